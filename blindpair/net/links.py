@@ -17,7 +17,7 @@ from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailab
 from blindpair.base.hashing import Buffer
 from blindpair.base.signing import Signer
 from blindpair.net import logs, tls
-from blindpair.net.stream import Stream
+from blindpair.net.stream import RECORD_BYTES, Stream, shake_hands
 
 T = TypeVar("T")
 
@@ -31,16 +31,15 @@ HANDSHAKES_PER_S = 100
 HANDSHAKE_BURST = 100
 
 _HEADER_BYTES = 4
-_COPY_LIMIT_BYTES = 2**14  # joining a header to a smaller frame is cheaper than a second record
-_CLOSE_TIMEOUT_S = 2.0
+_HEAD_BYTES = RECORD_BYTES - _HEADER_BYTES  # of a frame, in the same record as its header
 
 
 class Link:
     """Any task may send. One task at a time may receive."""
 
     def __init__(self, stream: Stream) -> None:
-        self._stream, self._transport = stream, stream.transport
-        self.peer = tls.peer_key(self._transport.get_extra_info("ssl_object"))
+        self._stream, self.peer = stream, tls.peer_key(stream.connection)
+        self._promised_bytes: int | None = None  # by a header whose frame is still on its way
 
     def __enter__(self) -> Self:
         return self
@@ -54,21 +53,21 @@ class Link:
 
     def break_if_unacknowledged(self, after_s: float) -> None:
         """For a peer that need not answer. Else TCP backs off for minutes after a partition."""
-        if hasattr(socket, "TCP_USER_TIMEOUT") and not self._stream.is_closing:
-            connection = self._transport.get_extra_info("socket")
+        if hasattr(socket, "TCP_USER_TIMEOUT") and self._stream.can_write:
+            connection = self._stream.connection
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * after_s))
 
     def post(self, frame: Buffer, backlog_bytes: int = 2 * MAX_FRAME_BYTES) -> None:
         """Send without waiting. A peer that has fallen `backlog_bytes` behind loses the link."""
-        if self._stream.is_closing:
+        if not self._stream.can_write:
             raise Unavailable("the link is closed")
-        if self._transport.get_write_buffer_size() > backlog_bytes:
+        if self._stream.unsent_bytes > backlog_bytes:
             raise self._fail(Unavailable("the peer does not keep up"))
-        header = len(frame).to_bytes(_HEADER_BYTES)
-        if len(frame) < _COPY_LIMIT_BYTES:
-            self._transport.write(header + frame)
+        header, body = len(frame).to_bytes(_HEADER_BYTES), memoryview(bytes(frame))
+        if len(body) <= _HEAD_BYTES:
+            self._stream.write(memoryview(header + body))
         else:
-            self._transport.writelines((header, frame))
+            self._stream.write(memoryview(header + body[:_HEAD_BYTES]), body[_HEAD_BYTES:])
 
     async def send(self, frame: Buffer, timeout_s: float = IDLE_TIMEOUT_S) -> None:
         """Send, and wait while the peer is behind."""
@@ -77,7 +76,7 @@ class Link:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(timeout_s):
                     await self._stream.writable.wait()
-                if not self._stream.has_ended:
+                if self._stream.can_write:
                     return
             raise self._fail(Unavailable("the peer does not read"))
 
@@ -85,15 +84,15 @@ class Link:
         self, timeout_s: float = IDLE_TIMEOUT_S, max_bytes: int = MAX_FRAME_BYTES
     ) -> bytes:
         """The next frame. Cancelling this loses nothing."""
-        stream, deadline_s = self._stream, asyncio.get_running_loop().time() + timeout_s
-        if await stream.fill(_HEADER_BYTES, deadline_s):
-            size = int.from_bytes(stream.peek(_HEADER_BYTES))
+        stream, deadline_s = self._stream, self._stream.deadline(timeout_s)
+        if self._promised_bytes is None and await stream.fill(_HEADER_BYTES, deadline_s):
+            self._promised_bytes = int.from_bytes(stream.take(_HEADER_BYTES))
+        if (size := self._promised_bytes) is not None:
             if size > max_bytes:
                 raise self._fail(PeerFault("the frame is too large"))
-            if await stream.fill(_HEADER_BYTES + size, deadline_s):
-                frame = bytes(stream.peek(_HEADER_BYTES + size)[_HEADER_BYTES:])
-                stream.skip(_HEADER_BYTES + size)
-                return frame
+            if await stream.fill(size, deadline_s):
+                self._promised_bytes = None
+                return stream.take(size)
         raise self._fail(Unavailable("the peer fell silent or left"))
 
     async def call(self, request: object, decode: Decoder[T], timeout_s: float) -> T:
@@ -102,7 +101,7 @@ class Link:
         return decode(await self.receive(timeout_s))
 
     def _fail(self, error: BlindpairError) -> BlindpairError:
-        self._transport.abort()
+        self._stream.abort()
         return error
 
 
@@ -120,19 +119,13 @@ class Links:
         """Connect to the holder of `key`. Anyone else at that address is sent no frame."""
         try:
             async with asyncio.timeout(timeout_s):
-                transport, stream = await asyncio.get_running_loop().create_connection(
-                    Stream,
-                    *split_address(address),
-                    ssl=self._dialling,
-                    server_hostname="",
-                    ssl_shutdown_timeout=_CLOSE_TIMEOUT_S,
-                )
+                stream = await _secure(await _connect(address), self._dialling)
         except (OSError, ValueError, BadInput):
             raise Unavailable("the peer cannot be reached") from None
         with contextlib.suppress(PeerFault):
             if (link := Link(stream)).peer == key:
                 return link
-        transport.abort()
+        stream.abort()
         raise Unavailable("another machine answers at the peer's address")
 
     @contextlib.asynccontextmanager
@@ -196,19 +189,32 @@ class _Door:
             logs.log_bug(error)
 
     async def _shake_hands(self, caller: socket.socket) -> Stream:
-        stream = Stream()
         try:
-            caller.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # as a dialled one has
-            await self._loop.connect_accepted_socket(
-                lambda: stream,
-                caller,
-                ssl=self._context,
-                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
-                ssl_shutdown_timeout=_CLOSE_TIMEOUT_S,
-            )
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                return await _secure(caller, self._context)
         except OSError:
             raise Unavailable("the handshake failed") from None
-        return stream
+
+
+async def _connect(address: str) -> socket.socket:
+    loop = asyncio.get_running_loop()
+    places = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
+    for family, *_, place in places:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as on_failure:
+            connection = on_failure.enter_context(socket.socket(family))
+            connection.setblocking(False)
+            await loop.sock_connect(connection, place)
+            on_failure.pop_all()
+            return connection
+    raise ConnectionError
+
+
+async def _secure(connection: socket.socket, context: ssl.SSLContext) -> Stream:
+    is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
+    with connection:  # which is only a husk, once it has been wrapped
+        connection.setblocking(False)
+        wrapped = context.wrap_socket(connection, is_server, do_handshake_on_connect=False)
+    return await shake_hands(wrapped)
 
 
 def _listen(address: str) -> socket.socket:

@@ -1,99 +1,227 @@
-"""A byte stream that TLS decrypts straight into, so that a frame is copied once on its way in.
+"""A TLS connection that OpenSSL reads and writes itself, on a socket that never blocks.
 
-asyncio's own streams took three times the processor time to receive tape (see journal/links.md).
+The event loop's own TLS passes every byte through three more buffers, and keeps the largest of each
+for as long as the link lives (see journal/a-volunteers-overhead.md).
 """
 
 import asyncio
-from typing import cast
+import contextlib
+import math
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
 
-READ_AHEAD_BYTES = 2**18
-_FIRST_BUFFER_BYTES = 2**12
+RECORD_BYTES = 2**14  # the most that TLS puts in one
+BEHIND_BYTES = 2**16
+
+_LINGER_S = 2.0
+_RECORDS_A_TURN = 128
+_CRUMB_BYTES = 1024  # a smaller piece joins the next, or tiny records would multiply our memory
+_MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
-class Stream(asyncio.BufferedProtocol):
-    """Reading stops once it holds what was asked for, or `READ_AHEAD_BYTES` if that is more."""
+class Stream:
+    """It reads only what somebody waits for, and so holds at most one record more than that."""
 
-    transport: asyncio.Transport
-
-    def __init__(self) -> None:
-        self._buffer = memoryview(bytearray(_FIRST_BUFFER_BYTES))
-        self._start = self._end = self._wanted = 0
+    def __init__(self, connection: ssl.SSLSocket) -> None:
+        self.connection, self._descriptor = connection, connection.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._pieces: deque[bytes] = deque()
+        self._unsent: deque[memoryview] = deque()
+        self._held_bytes = self._wanted_bytes = self.unsent_bytes = 0
         self._arrival: asyncio.Future[None] | None = None
-        self._is_paused = self.has_ended = False
+        self._alarm: asyncio.TimerHandle | None = None
+        self._alarm_at_s = self._deadline_s = math.inf
+        self._is_reading = self._is_writing = self._is_closing = False
+        self.can_write = True
         self.writable = asyncio.Event()  # also set at the end, so that nobody waits in vain
         self.writable.set()
 
-    def __len__(self) -> int:
-        return self._end - self._start
-
-    @property
-    def is_closing(self) -> bool:
-        return self.has_ended or self.transport.is_closing()
-
-    def close(self) -> None:
-        if not self.is_closing:  # asyncio's TLS transport does not survive a second close
-            self.transport.close()
-
-    def peek(self, size: int) -> memoryview:
-        """Good until the next `await`."""
-        return self._buffer[self._start : self._start + size]
-
-    def skip(self, size: int) -> None:
-        self._start += size
-        self._wanted = 0
-        if self._start == self._end:
-            self._start = self._end = 0
+    def deadline(self, after_s: float) -> float:
+        return self._loop.time() + after_s
 
     async def fill(self, size: int, deadline_s: float) -> bool:
         """Wait for `size` bytes. False if the stream ends, or the loop's clock gets there first."""
-        if len(self) < size and not self.has_ended:
-            loop = asyncio.get_running_loop()
-            self._wanted, self._arrival = size, loop.create_future()
-            if self._is_paused:
-                self._is_paused = False
-                self.transport.resume_reading()
-            timer = loop.call_at(deadline_s, self._wake)
-            try:
-                await self._arrival
-            finally:
-                timer.cancel()
-        return len(self) >= size
+        if self._held_bytes < size and not self._is_closing:
+            self._wanted_bytes, self._arrival = size, self._loop.create_future()
+            self._wake_by(deadline_s)
+            if not self._is_reading:
+                self._is_reading = True
+                self._loop.add_reader(self._descriptor, self._read)
+            await self._arrival
+        return self._held_bytes >= size
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self.transport = cast(asyncio.Transport, transport)
+    def take(self, size: int) -> bytes:
+        """Some of what `fill` has waited for."""
+        taken, missing = [], size
+        while missing > 0:
+            taken.append(self._pieces.popleft())
+            missing -= len(taken[-1])
+        if missing < 0:
+            self._pieces.appendleft(taken[-1][missing:])
+            taken[-1] = taken[-1][:missing]
+        self._held_bytes -= size
+        return b"".join(taken)
 
-    def connection_lost(self, _: Exception | None) -> None:
-        self.has_ended = True
+    def write(self, *parts: memoryview) -> None:
+        self._unsent += parts
+        self.unsent_bytes += sum(map(len, parts))
+        if not self._is_writing:
+            self._write()
+        if self.unsent_bytes > BEHIND_BYTES:
+            self.writable.clear()
+
+    def close(self) -> None:
+        """What was written is still delivered, if the peer takes it promptly."""
+        if not self._is_closing:
+            self._end()
+            self._alarm = self._loop.call_later(_LINGER_S, self.abort)
+            # To close a socket with bytes unread would reset it, and lose those still on their way.
+            self._loop.add_reader(self._descriptor, self._discard)
+            self._write()
+
+    def abort(self) -> None:
+        self._end()
+        if self.connection.fileno() >= 0:
+            self._loop.remove_reader(self._descriptor)
+            self._loop.remove_writer(self._descriptor)
+            self.connection.close()
+            self._drop_unsent()
+
+    def _end(self) -> None:
+        self._is_closing, self.can_write = True, False
         self.writable.set()
         self._wake()
+        if self._alarm:
+            self._alarm.cancel()
 
-    def get_buffer(self, _: int) -> memoryview:
-        if self._end == len(self._buffer):
-            self._make_room()
-        return self._buffer[self._end :]
+    def _read(self) -> None:
+        if self._arrival is None or self._arrival.done():
+            self._is_reading = False
+            self._loop.remove_reader(self._descriptor)
+            return
+        try:
+            self._read_records()
+        except _MUST_WAIT:
+            pass
+        except OSError:
+            self.abort()
 
-    def buffer_updated(self, size: int) -> None:
-        self._end += size
-        if len(self) >= self._wanted:
+    def _read_records(self) -> None:
+        for _ in range(_RECORDS_A_TURN):
+            if not (piece := self.connection.read(RECORD_BYTES)):
+                raise ConnectionError
+            self._held_bytes += len(piece)
+            if self._pieces and len(self._pieces[-1]) < _CRUMB_BYTES:
+                piece = self._pieces.pop() + piece
+            self._pieces.append(piece)
+            if self._held_bytes >= self._wanted_bytes:
+                self._wake()
+                return
+
+    def _discard(self) -> None:
+        try:
+            if self.connection.recv(RECORD_BYTES):
+                return
+        except (*_MUST_WAIT, BlockingIOError):
+            return
+        except OSError:
+            pass
+        self.abort()
+
+    def _write(self) -> None:
+        try:
+            if self.unsent_bytes > RECORD_BYTES:
+                self._write_together()
+            else:
+                self._write_records()
+            if self._is_closing:
+                self.connection.shutdown(socket.SHUT_WR)
+        except _MUST_WAIT:
+            pass
+        except OSError:
+            self._drop_unsent()  # the reader will meet the end, after all that came before it
+        if self._is_writing != bool(self._unsent):
+            self._watch_for_room()
+        if self.unsent_bytes <= BEHIND_BYTES:
+            self.writable.set()
+
+    def _write_together(self) -> None:
+        """Or each record would go as a packet of its own, and wake the peer."""
+        self._cork(True)
+        try:
+            self._write_records()
+        finally:
+            self._cork(False)
+
+    def _cork(self, is_corked: bool) -> None:
+        if hasattr(socket, "TCP_CORK"):
+            self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, is_corked)
+
+    def _write_records(self) -> None:
+        while self._unsent:
+            size = self.connection.write(part := self._unsent[0])
+            self.unsent_bytes -= size
+            if size < len(part):
+                self._unsent[0] = part[size:]
+            else:
+                self._unsent.popleft()
+
+    def _drop_unsent(self) -> None:
+        self._unsent.clear()
+        self.unsent_bytes, self.can_write = 0, False
+
+    def _watch_for_room(self) -> None:
+        self._is_writing = bool(self._unsent)
+        if self._is_writing:
+            self._loop.add_writer(self._descriptor, self._write)
+        else:
+            self._loop.remove_writer(self._descriptor)
+
+    def _wake_by(self, deadline_s: float) -> None:
+        """One timer serves many waits: if it rings too soon, it is set again."""
+        self._deadline_s = deadline_s
+        if deadline_s < self._alarm_at_s:
+            if self._alarm:
+                self._alarm.cancel()
+            self._alarm_at_s, self._alarm = deadline_s, self._loop.call_at(deadline_s, self._ring)
+
+    def _ring(self) -> None:
+        rang_at_s, self._alarm_at_s = self._alarm_at_s, math.inf
+        if self._deadline_s > rang_at_s:
+            self._wake_by(self._deadline_s)
+        else:
             self._wake()
-            if len(self) >= READ_AHEAD_BYTES and not self._is_paused:
-                self._is_paused = True
-                self.transport.pause_reading()
-
-    def pause_writing(self) -> None:
-        self.writable.clear()
-
-    def resume_writing(self) -> None:
-        self.writable.set()
-
-    def _make_room(self) -> None:
-        """It grows with what arrives, never with what a header promises."""
-        held = self.peek(len(self))
-        if 2 * len(held) > len(self._buffer):
-            self._buffer = memoryview(bytearray(2 * len(self._buffer)))
-        self._buffer[: len(held)] = held
-        self._start, self._end = 0, len(held)
 
     def _wake(self) -> None:
         if self._arrival and not self._arrival.done():
             self._arrival.set_result(None)
+
+
+async def shake_hands(connection: ssl.SSLSocket) -> Stream:
+    """Raises `OSError`. Unless it succeeds, the connection is closed."""
+    loop = asyncio.get_running_loop()
+    with contextlib.ExitStack() as on_failure:
+        on_failure.callback(connection.close)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while True:
+            try:
+                connection.do_handshake()
+                on_failure.pop_all()
+                return Stream(connection)
+            except ssl.SSLWantReadError:
+                await _ready(connection.fileno(), loop.add_reader, loop.remove_reader)
+            except ssl.SSLWantWriteError:
+                await _ready(connection.fileno(), loop.add_writer, loop.remove_writer)
+
+
+async def _ready(
+    descriptor: int, watch: Callable[..., None], unwatch: Callable[[int], bool]
+) -> None:
+    is_ready = asyncio.Event()
+    watch(descriptor, is_ready.set)
+    try:
+        await is_ready.wait()
+    finally:
+        unwatch(descriptor)

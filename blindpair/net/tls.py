@@ -34,7 +34,7 @@ def make_context(signer: Signer, *, server: bool) -> ssl.SSLContext:
     return context
 
 
-def peer_key(connection: ssl.SSLObject) -> bytes:
+def peer_key(connection: ssl.SSLSocket) -> bytes:
     try:
         key = x509.load_der_x509_certificate(connection.getpeercert(True) or b"").public_key()
     except Exception:  # the parser's errors have no common base
