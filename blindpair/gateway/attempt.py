@@ -10,6 +10,7 @@ from blindpair.gateway.slots import DOUBTFUL_AFTER_S, LOST_AFTER_S, Pace
 from blindpair.protocol.beats import Offer, Stream
 from blindpair.protocol.canary import Canary, Expose, check_consent
 from blindpair.protocol.dispatch import (
+    LEASE_INTERVAL_S,
     MAX_TRAIL_BYTES,
     Challenge,
     Complaint,
@@ -70,6 +71,8 @@ class Attempt:
         self._evidence: tuple[list[Tokens], list[Tokens]] = ([], [])
         self._marks: tuple[list[bytes], list[bytes]] = ([], [])
         self._trail_bytes = [0, 0]
+        self._sent_at_s = [0.0, 0.0]
+        self._lag_s = 0.0  # the hosts send at their own moments, so `count` is this old at first
         self._first: tuple[int, float] | None = None  # the count when tokens first came, and when
 
     @property
@@ -83,8 +86,11 @@ class Attempt:
         self._follow_trail(Side(seat), tokens)
         self._sealed[seat].extend(tokens.sealed)
         self._evidence[seat].append(tokens)
+        self._sent_at_s[seat] = now_s
         if self.count > before:
-            self._first = self._first or (self.count, now_s)
+            behind = min(Side, key=lambda side: len(self._sealed[side]))
+            self._lag_s = min(now_s - self._sent_at_s[behind], LEASE_INTERVAL_S)
+            self._first = self._first or (self.count, now_s - self._lag_s)
             self.advanced_at_s = now_s
             self._loads += (self.count - before) * self.booking.tenancies[Seat.HOST_A].hosted
 
@@ -162,7 +168,8 @@ class Attempt:
         """Seconds a token, once there is enough to go by."""
         if self._first is None:
             return None
-        tokens, time_s = self.count - self._first[0], self.advanced_at_s - self._first[1]
+        tokens = self.count - self._first[0]
+        time_s = max(0.0, self.advanced_at_s - self._lag_s - self._first[1])
         return time_s / tokens if tokens >= _MEASURABLE_TOKENS or time_s >= _MEASURABLE_S else None
 
     def measure(self, now_s: float) -> Pace | None:

@@ -152,7 +152,8 @@ class Gateway:
             await ration.pay_for(frame)
             if self._links.get(link.peer) is not link:
                 return
-            self.desk.hear(link.peer, decode_from_volunteer(frame), time.monotonic())
+            for message in decode_from_volunteer(frame):
+                self.desk.hear(link.peer, message, time.monotonic())
             self._carry_out()
 
     def _drop(self, volunteer: bytes) -> None:

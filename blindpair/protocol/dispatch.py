@@ -23,6 +23,8 @@ STAMP_LIFE_S = 60.0
 MAX_TRAIL_BYTES = 2**21
 """Of one host in one attempt. The longest answer of `small` leaves about half of this."""
 
+MAX_BUNDLED = 64
+
 _NO_TRAIL = Trail()
 
 
@@ -173,5 +175,17 @@ class Summons(Message, tag="summons"):
 FromVolunteer = Lease | Receipt | Tokens | Ended
 FromGateway = Run | Cancel | Challenge | Summons
 
-decode_from_volunteer: Decoder[FromVolunteer] = Decoder(FromVolunteer)
+
+class Bundle(Message, tag="bundle"):
+    """Several of a volunteer's messages in one frame, which costs a gateway far more than each."""
+
+    messages: Annotated[tuple[FromVolunteer, ...], msgspec.Meta(max_length=MAX_BUNDLED)]
+
+
+_decode_frame: Decoder[FromVolunteer | Bundle] = Decoder(FromVolunteer | Bundle)
 decode_from_gateway: Decoder[FromGateway] = Decoder(FromGateway)
+
+
+def decode_from_volunteer(frame: bytes) -> tuple[FromVolunteer, ...]:
+    message = _decode_frame(frame)
+    return message.messages if isinstance(message, Bundle) else (message,)

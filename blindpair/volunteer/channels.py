@@ -7,7 +7,7 @@ from blindpair.base.codec import Message
 from blindpair.volunteer.testimony import Plea
 
 
-class Peer(enum.Enum):
+class Peer(enum.IntEnum):
     """What the other end is to us. One machine may be several of these at once."""
 
     GATEWAY = enum.auto()

@@ -11,7 +11,15 @@ from blindpair.model.weights import Model
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.protocol import dispatch, teamwork
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Complaint, Ended, Outcome, Receipt
+from blindpair.protocol.dispatch import (
+    MAX_BUNDLED,
+    Bundle,
+    Complaint,
+    Ended,
+    FromVolunteer,
+    Outcome,
+    Receipt,
+)
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.notices import Accusation, attest
 from blindpair.protocol.question import Part, Seat, open_as_dealer, open_as_host
@@ -26,6 +34,9 @@ from blindpair.volunteer.leases import Leases
 from blindpair.volunteer.pair import NoSeat
 from blindpair.volunteer.stamps import Stamps
 from blindpair.volunteer.watch import Watch
+
+FEW_REQUESTS = 8
+"""With more, news waits for the next lease. Gateways could not bear more from a busy network."""
 
 _DOUBT_S = 5.0
 """A client reads its last tokens after the crew is done. If we had left, a liar would go free."""
@@ -105,6 +116,7 @@ class Volunteer:
 
     def drain(self) -> None:
         self._leases.withdraw()
+        self._tell_gateways(at_once=True)
 
     @property
     def is_idle(self) -> bool:
@@ -118,7 +130,7 @@ class Volunteer:
     def connect(self, channel: Channel) -> None:
         self._watch.add(channel)
         if channel.peer is Peer.GATEWAY:
-            self._leases.send()
+            self._tell_gateways(at_once=True)
         elif channel.peer is Peer.DEALER:
             self._hosting.greet_dealer(channel)
         self._send_frames()
@@ -154,7 +166,15 @@ class Volunteer:
         self._dealing.tick()
         self._end_overdue()
         self._send_frames()
-        self._leases.send()
+        self._tell_gateways(at_once=len(self._requests) <= FEW_REQUESTS)
+
+    def _tell_gateways(self, *, at_once: bool) -> None:
+        for gateway in self._watch.channels(Peer.GATEWAY):
+            if at_once or self._leases.is_due(gateway):
+                news: tuple[FromVolunteer, ...] = (*self._hosting.take_tokens(gateway),)
+                news += (*self._leases.renew(gateway),)
+                for start in range(0, len(news), MAX_BUNDLED):
+                    self._outbox.send(gateway, Bundle(news[start : start + MAX_BUNDLED]))
 
     def _route(self, channel: Channel, message: object) -> None:
         match message:

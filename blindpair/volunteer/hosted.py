@@ -58,17 +58,23 @@ class Hosted:
         self._unsent.append(masked)
         self._trails.append(trail)
         self._starved_at_s = self._progressed_at_s = self._context.clock.now_s()
+        if not self._tokens_sent:
+            self.flush()
 
     def flush(self) -> None:
-        """Send the gateway the tokens since the last tick, under one signature."""
-        if self._unsent:
-            sealed = seal_tokens(self._reply_key, self._tokens_sent, bytes(self._unsent))
-            signer, trail = self._context.signer, joined(self._trails)
-            tokens = Tokens.signed(signer, self.request.id, self._tokens_sent, sealed, trail)
+        if tokens := self.take_tokens():
             self._context.outbox.send(self.request.gateway, tokens)
-            self._tokens_sent += len(self._unsent)
-            self._unsent.clear()
-            self._trails.clear()
+
+    def take_tokens(self) -> Tokens | None:
+        """Those that the gateway has not been sent, under one signature."""
+        if not self._unsent:
+            return None
+        index, trail = self._tokens_sent, joined(self._trails)
+        sealed = seal_tokens(self._reply_key, index, bytes(self._unsent))
+        self._tokens_sent += len(self._unsent)
+        self._unsent.clear()
+        self._trails.clear()
+        return Tokens.signed(self._context.signer, self.request.id, index, sealed, trail)
 
     def dismiss_dealer(self) -> None:
         is_finished = self._tokens_sent == self.request.manifest.terms.job.answer_length

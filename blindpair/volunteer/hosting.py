@@ -52,6 +52,10 @@ class Hosting:
             if hosted := self._find(event.manifest):
                 self._handle(hosted, event)
 
+    def take_tokens(self, gateway: Channel) -> list[Tokens]:
+        its_own = (hosted for hosted in self._hosted.values() if hosted.request.gateway == gateway)
+        return [tokens for hosted in its_own if (tokens := hosted.take_tokens())]
+
     def challenge(self, gateway: Channel, tokens: Tokens) -> None:
         hosted = self._find(tokens.manifest)
         if hosted is None or hosted.request.gateway != gateway:
@@ -88,7 +92,6 @@ class Hosting:
         now_s, needed_at_s = self._context.clock.now_s(), self._dealer_needed_at_s
         self._ended.tick(now_s)
         for hosted in list(self._hosted.values()):
-            hosted.flush()
             needed_at_s[hosted.dealer] = now_s
             if (suspect := hosted.late_member()) is not None:
                 self._context.end(hosted.request, Outcome.SILENT, suspect)

@@ -56,7 +56,6 @@ class Leases:
     def withdraw(self) -> None:
         """Lease nothing more. What the gateways have already promised is still taken."""
         self._closes_at_s = self._context.clock.now_s() + PROMISE_S
-        self.send()
 
     def has_room_for(self, request: Request) -> bool:
         return not (self.is_closed or self._seats(request).is_full)
@@ -74,15 +73,18 @@ class Leases:
     def forget(self, gateway: Channel) -> None:
         self._sent.pop(gateway, None)
 
-    def send(self) -> None:
-        """To each gateway whose lease has changed, or would be overdue by the next tick."""
-        gateways, now_s = self._context.watch.channels(Peer.GATEWAY), self._context.clock.now_s()
-        for gateway in gateways:
-            lease = self._lease(gateway.key, len(gateways))
-            last, sent_at_s = self._sent.get(gateway, (None, now_s))
-            if lease != last or now_s + TICK_S - sent_at_s > LEASE_INTERVAL_S:
-                self._sent[gateway] = lease, now_s
-                self._context.outbox.send(gateway, lease)
+    def is_due(self, gateway: Channel) -> bool:
+        """At whichever tick comes nearest to the interval."""
+        _, sent_at_s = self._sent.get(gateway, (None, -math.inf))
+        return self._context.clock.now_s() - sent_at_s > LEASE_INTERVAL_S - TICK_S / 2
+
+    def renew(self, gateway: Channel) -> list[Lease]:
+        """The lease to send now, if it has changed or is due."""
+        lease = self._lease(gateway.key, len(self._context.watch.channels(Peer.GATEWAY)))
+        if not self.is_due(gateway) and lease == self._sent[gateway][0]:
+            return []
+        self._sent[gateway] = lease, self._context.clock.now_s()
+        return [lease]
 
     def _lease(self, gateway: bytes, gateway_count: int) -> Lease:
         if self._closes_at_s < math.inf:

@@ -1,11 +1,12 @@
 """Which links are up, which have fallen silent, and how far away their peers are."""
 
+import math
 from collections import deque
 from dataclasses import dataclass, field
 
-from blindpair.protocol.teamwork import PING_INTERVAL_S, SILENCE_S, Ping, Pong
+from blindpair.protocol.teamwork import PING_INTERVAL_S, SILENCE_S, TAPE_PING_INTERVAL_S, Ping, Pong
 from blindpair.volunteer.channels import PARTNERS, Channel, Outbox, Peer
-from blindpair.volunteer.clock import Clock
+from blindpair.volunteer.clock import TICK_S, Clock
 
 _ROUND_TRIPS_KEPT = 32
 _WRAP_MS = 2**32
@@ -14,7 +15,7 @@ _WRAP_MS = 2**32
 @dataclass
 class _Line:
     heard_at_s: float
-    pinged_at_s: float = -PING_INTERVAL_S
+    pinged_at_s: float = -math.inf
     round_trips_ms: deque[int] = field(default_factory=lambda: deque(maxlen=_ROUND_TRIPS_KEPT))
 
 
@@ -53,7 +54,8 @@ class Watch:
         now_s = self._clock.now_s()
         crew = {c: line for c, line in self._lines.items() if c.peer is not Peer.GATEWAY}
         for channel, line in crew.items():
-            if now_s - line.pinged_at_s >= PING_INTERVAL_S:
+            interval_s = PING_INTERVAL_S if channel.peer in PARTNERS else TAPE_PING_INTERVAL_S
+            if now_s - line.pinged_at_s > interval_s - TICK_S / 2:
                 line.pinged_at_s = now_s
                 self._outbox.send(channel, Ping(self._now_ms()))
         return [channel for channel, line in crew.items() if now_s - line.heard_at_s > SILENCE_S]

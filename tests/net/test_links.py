@@ -190,3 +190,33 @@ async def test_a_malformed_address_is_a_clear_error(address: str) -> None:
         split_address(address)
     with pytest.raises(Unavailable):
         await dial(address)
+
+
+async def test_what_was_posted_is_delivered_though_the_sender_closes_with_frames_unread() -> None:
+    frame = os.urandom(MAX_FRAME_BYTES)
+
+    async def post_and_leave(link: Link) -> None:
+        link.post(frame)
+        link.post(b"goodbye")
+
+    async with serving(post_and_leave) as address:
+        with await dial(address) as link:
+            link.post(b"never read")
+            assert [await link.receive(), await link.receive()] == [frame, b"goodbye"]
+            with pytest.raises(Unavailable):
+                await link.receive()
+
+
+async def test_each_wait_has_its_own_limit() -> None:
+    async def dawdle(link: Link) -> None:
+        await link.send(b"prompt")
+        await asyncio.sleep(1.5)
+        await link.send(b"slow")
+        await ignore(link)
+
+    async with serving(dawdle) as address:
+        with await dial(address) as link:
+            assert await link.receive(timeout_s=1.0) == b"prompt"
+            assert await link.receive(timeout_s=3600) == b"slow"
+            with pytest.raises(Unavailable):
+                await link.receive(timeout_s=0.05)

@@ -114,8 +114,8 @@ class LiveCrew:
     async def _listen(self, link: Link) -> None:
         self._links[link.peer] = link
         while True:
-            message = decode_from_volunteer(await link.receive())
-            if isinstance(message, Lease):
-                self.leases[link.peer] = message
-            else:
-                self._askings[message.manifest].hear(link.peer, message)
+            for message in decode_from_volunteer(await link.receive()):
+                if isinstance(message, Lease):
+                    self.leases[link.peer] = message
+                else:
+                    self._askings[message.manifest].hear(link.peer, message)

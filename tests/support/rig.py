@@ -178,8 +178,8 @@ class Rig:
     def _listen(self) -> None:
         for (gateway, volunteer), end in self._gateway_ends.items():
             while end.inbox and (data := end.inbox.popleft()):
-                message = decode_from_volunteer(data)
-                if isinstance(message, Lease):
-                    self.leases[gateway, volunteer] = message
-                elif asking := self._askings.get(message.manifest):
-                    asking.hear(volunteer, message)
+                for message in decode_from_volunteer(data):
+                    if isinstance(message, Lease):
+                        self.leases[gateway, volunteer] = message
+                    elif asking := self._askings.get(message.manifest):
+                        asking.hear(volunteer, message)

@@ -7,7 +7,15 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.protocol.dispatch import STAMP_LIFE_S, Cancel, Outcome, Run
+from blindpair.protocol.dispatch import (
+    STAMP_LIFE_S,
+    Cancel,
+    Lease,
+    Outcome,
+    Run,
+    Tokens,
+    decode_from_volunteer,
+)
 from blindpair.protocol.question import Seat
 from blindpair.protocol.teamwork import SILENCE_S, Stop, Tape, Want
 from blindpair.shares.agreement import CHUNKS_AHEAD
@@ -279,3 +287,17 @@ def test_dealing_gets_as_long_as_the_hosting_took_and_then_rests() -> None:
     assert share.rest_after(0.000, 0.004) == pytest.approx(0.004)
     rests = [share.rest_after(at_s, at_s + 0.004) for at_s in (0.014, 0.018, 0.022)]
     assert rests == [None, None, pytest.approx(0.002)]
+
+
+def test_a_busy_volunteer_sends_a_gateway_one_bundle_a_second(
+    rig: Rig, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("blindpair.volunteer.core.FEW_REQUESTS", 1)
+    host, gateway = rig.member(Seat.HOST_A), Channel(Peer.GATEWAY, rig.gateways[0])
+    for _ in range(2):
+        rig.release(rig.seal(length=300), *Seat)
+    rig.wait(1.0)
+    host.sent.clear()
+    rig.wait(2.0)
+    frames = [decode_from_volunteer(encode(sent)) for to, sent in host.sent if to == gateway]
+    assert [list(map(type, frame)) for frame in frames] == 2 * [[Tokens, Tokens, Lease]]

@@ -10,7 +10,7 @@ from blindpair.lab.linking.view import Packet, Stint
 from blindpair.lab.local.layout import Layout
 from blindpair.lab.local.notes import Notes
 from blindpair.lab.local.taps import after
-from blindpair.protocol.dispatch import Run, Tokens, decode_from_gateway
+from blindpair.protocol.dispatch import Bundle, Run, Tokens, decode_from_gateway
 from blindpair.protocol.question import Seat
 from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
 from blindpair.volunteer.channels import Channel, Peer
@@ -51,9 +51,10 @@ def watch_host(notes: Notes) -> None:
             note(_Started(manifest.id(), packet, pair, channel.key, manifest.holder, epoch))
 
     def sent(_: Switchboard, channel: Channel, message: Message, __: None) -> None:
-        if isinstance(message, Tokens):
-            count = len(message.sealed) // SEALED_TOKEN_BYTES
-            note(_Streamed(message.manifest, Packet(time.time(), count)))
+        for each in message.messages if isinstance(message, Bundle) else (message,):
+            if isinstance(each, Tokens):
+                count = len(each.sealed) // SEALED_TOKEN_BYTES
+                note(_Streamed(each.manifest, Packet(time.time(), count)))
 
     after(Volunteer, "receive", received)
     after(Switchboard, "send", sent)
