@@ -22,14 +22,18 @@ def workload(
     churn: Annotated[float, typer.Option(help="Share of volunteers replaced an hour.")] = 0.0,
     cheaters: Annotated[float, typer.Option(help="Share who corrupt 1 request in 40.")] = 0.0,
     scenario: Annotated[list[str] | None, typer.Option(help="Faults: see docs/faults.md.")] = None,
-    volunteers: Volunteers = None,
+    volunteers: Annotated[int | None, typer.Option(min=1, help="For those shares.")] = None,
+    burst_share: Annotated[float, typer.Option(help="Share of asks that come in bursts.")] = 0.2,
+    lengths: Annotated[
+        tuple[int, int] | None, typer.Option(help="Every prompt's bytes and answer's tokens.")
+    ] = None,
 ) -> None:
     """Print a workload with uneven groups and bursts."""
     from blindpair.lab.workloads.traffic import Traffic, generate
     from blindpair.lab.workloads.workload import render
 
-    machines = make_plan(volunteers, 0).volunteers
-    traffic = Traffic(rate, seconds, churn, cheaters, machines, tuple(scenario or ()))
+    machines, scenarios = volunteers or make_plan(None, 0).volunteers, tuple(scenario or ())
+    traffic = Traffic(rate, seconds, churn, cheaters, machines, scenarios, burst_share, lengths)
     sys.stdout.buffer.writelines(render(event) for event in generate(traffic, seed).events)
 
 

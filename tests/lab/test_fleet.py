@@ -55,7 +55,7 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
         subprocess.Popen([*play, f"--dir={tmp_path / m}", f"--machine={m}"]) for m in machines
     ]
     try:
-        while len(list(gathered.glob("*.gz"))) < 5:
+        while len(list(gathered.glob("*.xz"))) < 5:
             assert time.time() < at + PATIENCE_S
             assert all(player.poll() is None for player in players)
             time.sleep(0.5)
@@ -68,5 +68,5 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
     report = json.loads(blindpair(*judge).stdout)
     assert (report["asks"], report["violations"]) == (6, [])
     assert report["finished"] > 0
-    next(gathered.glob("*.OfNodes.gz")).unlink()
+    next(gathered.glob("*.OfNodes.xz")).unlink()
     assert blindpair(*judge).returncode == 2

@@ -1,40 +1,75 @@
-"""What one machine's nodes use."""
+"""What one machine and its nodes use, from moment to moment."""
 
 import contextlib
 import socket
 import time
+from collections.abc import Iterable, Mapping
 
+import msgspec
 import psutil
 
-from blindpair.lab.fleet.testimony import Usage
-from blindpair.lab.local.network import Network, Node
-from blindpair.lab.trial.report import Cost
+from blindpair.lab.local.processes import Process
+
+
+class Use(msgspec.Struct, array_like=True):
+    """Of one node, with its children, since the last look."""
+
+    core_s: float
+    busiest_core_s: float  # of any one of its processes
+    mb: float  # resident now, with the pages that it shares
+
+
+class Look(msgspec.Struct, array_like=True):
+    at: float
+    span_s: float  # since the last
+    busy_core_s: float  # of the whole machine, with its kernel and any tunnel
+    sent_bytes: int  # to other machines, with headers
+    serving: int  # volunteers here whom the roster lists, and has not struck off
+    use: dict[str, Use]  # by node
 
 
 class Meter:
-    """Counts from when it is made. Bytes are those sent to other machines, with headers."""
+    def __init__(self, machine: str) -> None:
+        self._interfaces = _interfaces(machine)
+        self._core_s: dict[psutil.Process, float] = {}
+        self._totals = self._read_totals()
+        self.looks: list[Look] = []
 
-    def __init__(self, network: Network, machine: str) -> None:
-        self._network, self._interfaces = network, _interfaces(machine)
-        self._last = {node.name: _measure(node)[0] for node in network.nodes}
-        self._looked_at_s, self._before = time.monotonic(), self._total()
-        self.usage: dict[str, Usage] = {}
-        self.cost = Cost(0, 0)
+    def look(self, at: float, nodes: Mapping[str, Process], serving: int) -> None:
+        before, self._totals = self._totals, self._read_totals()
+        span_s, busy_s, sent = (now - then for then, now in zip(before, self._totals, strict=True))
+        families = _families(nodes)
+        use = {name: self._use(family) for name, family in families.items()}
+        self.looks.append(Look(at, span_s, busy_s, int(sent), serving, use))
 
-    def look(self) -> None:
-        span_s, self._looked_at_s = time.monotonic() - self._looked_at_s, time.monotonic()
-        self.cost = self._total() - self._before
-        for node in self._network.nodes:
-            (core_s, mb), usage = _measure(node), self.usage.setdefault(node.name, Usage(node.role))
-            spent_s, self._last[node.name] = max(0, core_s - self._last.get(node.name, 0)), core_s
-            usage.core_s += spent_s
-            usage.most_of_a_core = max(usage.most_of_a_core, spent_s / span_s)
-            usage.most_mb = max(usage.most_mb, mb)
+    def _use(self, family: Iterable[psutil.Process]) -> Use:
+        spent_s, resident_bytes = [0.0], 0
+        for process in family:
+            with contextlib.suppress(psutil.Error):
+                core_s = sum(process.cpu_times()[:2])
+                spent_s.append(core_s - self._core_s.get(process, 0))
+                self._core_s[process] = core_s
+                resident_bytes += process.memory_info().rss
+        return Use(round(sum(spent_s), 2), round(max(spent_s), 2), round(resident_bytes / 1e6))
 
-    def _total(self) -> Cost:
-        counters = psutil.net_io_counters(pernic=True)
-        sent_bytes = sum(counters[name].bytes_sent for name in self._interfaces)
-        return Cost(self._network.core_s(), sent_bytes)
+    def _read_totals(self) -> tuple[float, float, float]:
+        times, counters = psutil.cpu_times(), psutil.net_io_counters(pernic=True)
+        busy_s = times.user + times.nice + times.system + times.irq + times.softirq
+        return time.monotonic(), busy_s, sum(counters[n].bytes_sent for n in self._interfaces)
+
+
+def _families(nodes: Mapping[str, Process]) -> dict[str, list[psutil.Process]]:
+    """Each living node's process, and those below it."""
+    children: dict[int, list[psutil.Process]] = {}
+    by_pid = {process.pid: process for process in psutil.process_iter(["ppid"])}
+    for process in by_pid.values():
+        children.setdefault(process.info["ppid"], []).append(process)
+    living = {name: node.pid for name, node in nodes.items() if node.alive and node.pid in by_pid}
+    families = {name: [by_pid[pid]] for name, pid in living.items()}
+    for family in families.values():
+        for member in family:
+            family.extend(children.get(member.pid, ()))
+    return families
 
 
 def _interfaces(machine: str) -> list[str]:
@@ -46,14 +81,3 @@ def _interfaces(machine: str) -> list[str]:
         for each in addresses
         if each.address == own
     ]
-
-
-def _measure(node: Node) -> tuple[float, float]:
-    """Its core-seconds so far, and its megabytes now."""
-    if node.alive:
-        with contextlib.suppress(psutil.Error):
-            process = psutil.Process(node.process.pid)
-            family = [process, *(process.children() if node.role == "ledger" else ())]
-            core_s = sum(sum(member.cpu_times()[:2]) for member in family)
-            return core_s, sum(member.memory_info().rss for member in family) / 1e6
-    return 0, 0

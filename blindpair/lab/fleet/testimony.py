@@ -1,136 +1,114 @@
-"""What each machine of a fleet leaves behind, and the verdict on all of it."""
+"""What each machine of a fleet leaves behind: about 500 bytes for each ask, all told."""
 
 import dataclasses
-import gzip
-from collections import defaultdict
+import lzma
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from blindpair.base.errors import BadInput
-from blindpair.lab.fleet.script import Script, read_script, read_workload
-from blindpair.lab.local.layout import Layout
-from blindpair.lab.local.plan import Plan
-from blindpair.lab.trial import checker, report
+from blindpair.lab.fleet.meter import Look
 from blindpair.lab.trial.checker import Violation
-from blindpair.lab.trial.history import Attempt, Books, Conduct, History, Record
-from blindpair.lab.trial.run import write_results
-from blindpair.lab.trial.witness import first_eviction
+from blindpair.lab.trial.history import Attempt, Blow, Books, Conduct, Piece, Record
 from blindpair.net.folder import write_atomically
 
 T = TypeVar("T")
-
-
-class Usage(msgspec.Struct):
-    """One node, with its children. The most is of any one look."""
-
-    role: str
-    core_s: float = 0.0
-    most_of_a_core: float = 0.0
-    most_mb: float = 0.0
 
 
 class OfNodes(msgspec.Struct):
     machine: str
     at: float
     cores: int
-    cost: report.Cost
-    usage: dict[str, Usage]
+    looks: list[Look]
     volunteers: list[Conduct]
     evictions: list[tuple[float, str]]
+    blows: list[Blow]  # those whose victims the script could not know
     mishaps: list[Violation]
     batch_wait_max_s: float
     tamperings: int
     cover_tokens: frozenset[str]
     cover_attempts: list[Attempt]
+    reference_digests: dict[int, bytes]
+
+
+class Packed(msgspec.Struct, array_like=True):
+    """A record whose pieces are in columns, which takes a third of the room."""
+
+    record: Record
+    text: str
+    waits_ms: list[int]
+    skips: list[int]  # from where the piece before ended, so 0 unless a promise was broken
+    sizes: list[int]
+
+    @classmethod
+    def of(cls, record: Record) -> "Packed":
+        packed, at_ms, due = cls(replace(record, pieces=[]), record.text, [], [], []), 0, 0
+        for piece in record.pieces:
+            packed.waits_ms.append(round(1000 * piece.at) - at_ms)
+            packed.skips.append(piece.index - due)
+            packed.sizes.append(len(piece.text))
+            at_ms, due = round(1000 * piece.at), piece.index + len(piece.text)
+        return packed
+
+    def unpack(self) -> Record:
+        pieces, at_ms, due, read = [], 0, 0, 0
+        for wait_ms, skip, size in zip(self.waits_ms, self.skips, self.sizes, strict=True):
+            at_ms += wait_ms
+            pieces.append(Piece(at_ms / 1000, due + skip, self.text[read : read + size]))
+            due, read = due + skip + size, read + size
+        return replace(self.record, pieces=pieces)
+
+
+class Revision(msgspec.Struct):
+    """Books that hold only the charges that differ from the last reading's."""
+
+    books: Books
+    vanished: list[str]
+
+
+def revisions(readings: Iterable[Books]) -> Iterator[Revision]:
+    last: dict[str, list[str]] = {}
+    for books in readings:
+        charges = books.payees_by_charge
+        news = {token: payees for token, payees in charges.items() if last.get(token) != payees}
+        vanished = list(last.keys() - charges.keys())
+        yield Revision(dataclasses.replace(books, payees_by_charge=news), vanished)
+        last = charges
+
+
+def readings(revised: Iterable[Revision]) -> Iterator[Books]:
+    charges: dict[str, list[str]] = {}
+    for revision in revised:
+        charges = charges | revision.books.payees_by_charge
+        for token in revision.vanished:
+            del charges[token]
+        yield dataclasses.replace(revision.books, payees_by_charge=charges)
 
 
 class OfAskers(msgspec.Struct):
     machine: str
-    records: list[Record]
-    references: list[str | None]
-    books: list[Books]
+    records: list[Packed]
+    books: list[Revision]
     is_settled: bool
 
 
+def path_of(folder: Path, machine: str, kind: type) -> Path:
+    return folder / f"{machine}.{kind.__name__}.xz"
+
+
 def write(out: Path, testimony: OfNodes | OfAskers) -> None:
-    data = gzip.compress(msgspec.msgpack.encode(testimony), compresslevel=3)
-    write_atomically(out / f"{testimony.machine}.{type(testimony).__name__}.gz", data)
+    data = lzma.compress(msgspec.msgpack.encode(testimony), preset=1)
+    write_atomically(path_of(out, testimony.machine, type(testimony)), data)
 
 
-def judge(layout: Layout, gathered: Path, out: Path) -> tuple[report.Report, dict[str, Usage]]:
-    """Checks every promise, as a trial on one machine does. Also gives the usage by role."""
-    script = read_script(layout)
-    nodes = _read(gathered, OfNodes, {part.machine for part in script.parts})
-    askers = _read(gathered, OfAskers, set(script.crowds))
-    history = _history(layout, script, nodes, askers)
-    violations = checker.check(history) + [each for of in nodes for each in of.mishaps]
-    if not history.is_settled:
-        violations.append(Violation(checker.Kind.CRASH, "the ledger", "never came back"))
-    cost = report.Cost(sum(of.cost.core_s for of in nodes), sum(of.cost.sent_bytes for of in nodes))
-    plan = Plan(4, seats=script.seats)
-    summary = msgspec.structs.replace(
-        report.summarise(history, violations, plan, cost, max(of.batch_wait_max_s for of in nodes)),
-        cores=sum(of.cores for of in nodes),
-        volunteers=sum(part.role == "volunteer" and not part.is_spare for part in script.parts),
-        cover_floor=script.cover_floor,
-        round_trip_ms=None,
-    )
-    out.mkdir(parents=True, exist_ok=True)
-    write_results(out, summary, history.records)
-    return summary, _by_role(nodes)
-
-
-def _read(folder: Path, kind: type[T], machines: set[str]) -> list[T]:
-    files = {path.name: path for path in folder.rglob(f"*.{kind.__name__}.gz")}
-    wanted = {machine: files.get(f"{machine}.{kind.__name__}.gz") for machine in sorted(machines)}
-    if missing := [machine for machine, path in wanted.items() if path is None]:
-        raise BadInput(f"{folder} has no testimony from {', '.join(missing)}")
-    packed = (gzip.decompress(path.read_bytes()) for path in wanted.values() if path)
-    return [msgspec.msgpack.decode(data, type=kind) for data in packed]
-
-
-def _history(
-    layout: Layout, script: Script, nodes: list[OfNodes], askers: list[OfAskers]
-) -> History:
-    asks = [ask for _, ask in read_workload(layout).asks]
-    references = {
-        record.ask: reference
-        for of in askers
-        for record, reference in zip(of.records, of.references, strict=True)
-    }
-    evictions = [eviction for of in nodes for eviction in of.evictions]
-    (reader,) = (of for of in askers if of.machine == script.crowds[0])
-    return History(
-        asks=asks,
-        references=[references.get(number) for number in range(len(asks))],
-        records=sorted((record for of in askers for record in of.records), key=lambda r: r.ask),
-        books=reader.books,
-        is_settled=reader.is_settled,
-        volunteers=[
-            dataclasses.replace(volunteer, evicted_at=first_eviction(volunteer.keys, evictions))
-            for of in nodes
-            for volunteer in of.volunteers
-        ],
-        ended_at=min(of.at for of in nodes),
-        blows=script.blows,
-        tamperings=sum(of.tamperings for of in nodes),
-        cover_tokens=frozenset(token for of in nodes for token in of.cover_tokens),
-        cover_attempts=[attempt for of in nodes for attempt in of.cover_attempts],
-    )
-
-
-def _by_role(nodes: list[OfNodes]) -> dict[str, Usage]:
-    by_role: defaultdict[str, list[Usage]] = defaultdict(list)
-    for usage in (usage for of in nodes for usage in of.usage.values()):
-        by_role[usage.role].append(usage)
+def read(folder: Path, kind: type[T], machines: Iterable[str]) -> dict[str, T]:
+    """Of those of `machines` whose file is anywhere under `folder`."""
+    files = {path.name: path for path in folder.rglob("*.xz")}
+    wanted = {machine: files.get(path_of(folder, machine, kind).name) for machine in machines}
     return {
-        role: Usage(
-            role,
-            round(sum(usage.core_s for usage in group), 1),
-            round(max(usage.most_of_a_core for usage in group), 2),
-            round(max(usage.most_mb for usage in group)),
-        )
-        for role, group in by_role.items()
+        machine: msgspec.msgpack.decode(lzma.decompress(path.read_bytes()), type=kind)
+        for machine, path in wanted.items()
+        if path
     }

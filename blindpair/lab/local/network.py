@@ -7,7 +7,7 @@ import itertools
 import math
 import shutil
 import signal
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -129,9 +129,12 @@ class Network:
                 add_members(folder, group_by_code)
 
     async def start(self, node: Node) -> None:
-        program = Program(self.layout.root, node.name, node.role, self.plan)
-        node.process = await self._nursery.call(Birth(program, self.layout.log(node.name)))
+        birth = Birth(self.program_of(node), self.layout.log(node.name))
+        node.process = await self._nursery.call(birth)
         self._write_census()
+
+    def program_of(self, node: Node) -> Callable[[], None]:
+        return Program(self.layout.root, node.name, node.role, self.plan)
 
     def core_s(self) -> float:
         """Of all nodes so far, with etcd. The nursery reaps the dead, and inherits their time."""

@@ -179,8 +179,9 @@ def exclusion_s(history: History, volunteer: Conduct) -> float | None:
     One that never signs is not detected. Its pair is, and so that must be given no more work.
     """
     if not volunteer.signs_its_lies:
-        return max(pair_out_s(list(_attempts(history)), volunteer), default=None)
-    seen = (each.at for each in volunteer.corruptions if not _may_go_unseen(history, each))
+        return max(pair_out_s(history.attempts_with(volunteer), volunteer), default=None)
+    attempts = history.attempts_with(volunteer)
+    seen = (c.at for c in volunteer.corruptions if not _may_go_unseen(history, attempts, c))
     # Even if each lie might have gone unseen, an eviction shows that one did not.
     evicted_at = -math.inf if volunteer.evicted_at is None else volunteer.evicted_at
     last_at = max(
@@ -190,26 +191,20 @@ def exclusion_s(history: History, volunteer: Conduct) -> float | None:
         return None
     ends = (volunteer.evicted_at, volunteer.stopped_at, history.ended_at)
     out_at = min(at for at in ends if at is not None)
-    work_at = [each.at for each in _attempts(history) if volunteer.keys.intersection(each.crew)]
-    return max([first_at, out_at, *work_at]) - first_at
+    return max([first_at, out_at, *(each.at for each in attempts)]) - first_at
 
 
-def _may_go_unseen(history: History, corruption: Corruption) -> bool:
+def _may_go_unseen(history: History, attempts: list[Attempt], corruption: Corruption) -> bool:
     """Whether its asker had left, or a fault could have ended the attempt before its check."""
     by_s = corruption.at + CHECKED_WITHIN_S
     gone = (r for r in history.records if r.outcome == "hung_up" and (r.ended_at or 0) <= by_s)
     left = (each for record in gone for each in record.attempts)
-    for attempt in _attempts(history):
+    for attempt in attempts:
         if attempt.manifest == corruption.manifest:
             crew = {each.name for each in history.volunteers if each.keys & set(attempt.crew)}
             cut_short = (_cuts_short(blow, crew, corruption.at) for blow in history.blows)
             return attempt in left or any(cut_short)
     return False
-
-
-def _attempts(history: History) -> Iterator[Attempt]:
-    yield from (attempt for record in history.records for attempt in record.attempts)
-    yield from history.cover_attempts
 
 
 def _cuts_short(blow: Blow, crew: set[str], at: float) -> bool:

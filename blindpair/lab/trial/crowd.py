@@ -3,12 +3,10 @@
 import asyncio
 import contextlib
 from dataclasses import dataclass
-from itertools import islice
 from pathlib import Path
 
 import uvloop
 
-from blindpair.base.errors import BadInput
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror, follow
 from blindpair.federation.roles import allow_many_files
@@ -19,8 +17,9 @@ from blindpair.lab.local.layout import Layout
 from blindpair.lab.trial.asker import Asker
 from blindpair.lab.trial.history import Record
 from blindpair.lab.trial.people import Person
-from blindpair.lab.workloads.workload import GROUPS, Ask
-from blindpair.model import catalogue, reference, tokenizer
+from blindpair.lab.trial.references import refer
+from blindpair.lab.workloads.workload import Ask
+from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol.charter import decode_charter
@@ -64,7 +63,7 @@ class _Crowd:
         if isinstance(request, Play):
             return await self._play(request)
         await self._disperse()
-        return [self._refer(ask, tokens) for ask, tokens in request.asks]
+        return [refer(ask, tokens) for ask, tokens in request.asks]
 
     async def _gather(self, request: Gather) -> None:
         if request.audited:
@@ -94,14 +93,6 @@ class _Crowd:
         for ending in await asyncio.gather(*self._playing, return_exceptions=True):
             if isinstance(ending, Exception):
                 raise ending
-
-    def _refer(self, ask: Ask, tokens: int) -> str | None:
-        model = catalogue.load(self._mirror.charter.rules.model_name)
-        with contextlib.suppress(BadInput):
-            if 0 <= ask.group < GROUPS and tokenizer.encode(ask.prompt, ask.max_tokens):
-                answer = reference.generate(model, ask.prompt, ask.seed, ask.max_tokens)
-                return "".join(islice(answer, tokens))
-        return None
 
 
 async def _serve() -> None:

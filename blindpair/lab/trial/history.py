@@ -1,6 +1,7 @@
 """What a trial records. Times are seconds from its start; keys and tokens are hexadecimal."""
 
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import Literal
 
 import msgspec
@@ -11,7 +12,7 @@ from blindpair.lab.workloads.workload import Ask, Fault
 Outcome = Literal["finished", "failed", "refused", "invalid", "hung_up", "dropped"]
 
 
-class Piece(msgspec.Struct):
+class Piece(msgspec.Struct, gc=False):
     at: float
     index: int
     text: str
@@ -105,3 +106,15 @@ class History:
     tamperings: int = 0  # by relays and gateways, whom no judge can convict
     cover_tokens: frozenset[str] = frozenset()  # those that the cover nodes took out to spend
     cover_attempts: list[Attempt] = field(default_factory=list)
+
+    @cached_property
+    def _attempts_by_key(self) -> dict[str, list[Attempt]]:
+        index: dict[str, list[Attempt]] = {}
+        for attempt in [*(a for r in self.records for a in r.attempts), *self.cover_attempts]:
+            for key in attempt.crew:
+                index.setdefault(key, []).append(attempt)
+        return index
+
+    def attempts_with(self, volunteer: Conduct) -> list[Attempt]:
+        """Those whose crew it was in, cover's too."""
+        return [each for key in volunteer.keys for each in self._attempts_by_key.get(key, ())]

@@ -11,6 +11,7 @@ from blindpair.lab.trial.report import Privacy, Report
 _WIDTH, _HEIGHT = 960, 280
 _LEFT, _RIGHT, _TOP, _BOTTOM = 44, 16, 26, 28
 _BUCKETS = 40
+_DOTS_MAX = 4000  # of each colour
 _VIOLATIONS_SHOWN = 100
 _STYLE = """
 body { font: 16px/1.5 system-ui, sans-serif; color: #1f2933; background: #fff;
@@ -186,7 +187,8 @@ def _line(axes: _Axes, colour: str, points: Points) -> str:
 
 
 def _dots(axes: _Axes, colour: str, points: Points) -> str:
-    dots = "".join(f'<circle cx="{axes.x(at)}" cy="{axes.y(v)}" r="2.5"/>' for at, v in points)
+    shown = points[:: math.ceil(len(points) / _DOTS_MAX)]
+    dots = "".join(f'<circle cx="{axes.x(at)}" cy="{axes.y(v)}" r="2.5"/>' for at, v in shown)
     return f'<g fill="{colour}" fill-opacity="0.65">{dots}</g>'
 
 

@@ -67,6 +67,7 @@ class Report(msgspec.Struct, kw_only=True):
     cheaters_evicted: int
     honest_evicted: int
     exclusion_max_s: float
+    exclusion_p50_s: float | None
     cheaters_benched: int
     honest_benched: int
     judges_share: float | None
@@ -97,6 +98,7 @@ def summarise(
     subjects = Counter(kind for kind, _ in {(each.kind, each.subject) for each in violations})
     charged = history.books[-1].payees_by_charge if history.books else {}
     benched = [each for each in volunteers if each.benched_at is not None]
+    exclusions_s = [s for each in volunteers if (s := exclusion_s(history, each)) is not None]
     answers = outcomes["finished"]
     finish_s = [r.ended_at - r.sent_at for r in records if r.outcome == "finished" and r.ended_at]
     return Report(
@@ -121,7 +123,8 @@ def summarise(
         cheaters_evicted=sum(each.evicted_at is not None for each in volunteers)
         - subjects[Kind.HONEST_EVICTED],
         honest_evicted=subjects[Kind.HONEST_EVICTED],
-        exclusion_max_s=round(max(exclusion_s(history, each) or 0.0 for each in volunteers), 3),
+        exclusion_max_s=round(max(exclusions_s, default=0.0), 3),
+        exclusion_p50_s=percentile(exclusions_s, 50),
         cheaters_benched=sum(bool(each.corruptions) for each in benched),
         honest_benched=sum(not each.corruptions for each in benched),
         judges_share=_ratio(cost.judges_core_s, cost.core_s) if cost.judges_core_s else None,

@@ -44,7 +44,7 @@ Say = Callable[[str], None]
 async def run_trial(workload: Workload, folder: Path, plan: Plan, say: Say) -> report.Report:
     for _, fault in workload.faults:
         require_playable(fault)
-    plan = dataclasses.replace(plan, cover_lengths=_lengths(workload))
+    plan = dataclasses.replace(plan, cover_lengths=sample_lengths(workload))
     say(f"Starting {plan}.")
     async with contextlib.AsyncExitStack() as stack:
         network = await stack.enter_async_context(launch(folder, plan))
@@ -61,7 +61,7 @@ async def run_trial(workload: Workload, folder: Path, plan: Plan, say: Say) -> r
         return await _Trial(workload, people, network, store, crowds, seizures).run(say)
 
 
-def _lengths(workload: Workload) -> tuple[tuple[int, int], ...]:
+def sample_lengths(workload: Workload) -> tuple[tuple[int, int], ...]:
     """A sample for cover to imitate, as a federation would take from its gateways."""
     lengths = ((len(a.prompt.encode(errors="replace")), a.max_tokens) for _, a in workload.asks)
     valid = [each for each in lengths if min(each) > 0 and sum(each) <= CONTEXT_TOKENS]

@@ -13,7 +13,7 @@ from blindpair.lab.local.network import Network, Node
 from blindpair.lab.local.notes import Notes
 from blindpair.lab.trial.history import Attempt, Books, Conduct, Corruption
 from blindpair.ledger.audit import Audit, take_audit
-from blindpair.ledger.records import State
+from blindpair.ledger.records import HOLDS, State
 from blindpair.ledger.store import Store
 
 _LOOK_EVERY_S = 2.0
@@ -49,11 +49,21 @@ class Witness:
     async def settle(self, within_s: float) -> bool:
         """Wait until no token is held. False if the ledger cannot be read in the end."""
         deadline_s = asyncio.get_running_loop().time() + within_s
-        while not (books := await self._read_books()) or books.held:
-            if asyncio.get_running_loop().time() > deadline_s:
-                break
+        while asyncio.get_running_loop().time() <= deadline_s:
+            if (
+                await self._holds_nothing()
+                and (books := await self._read_books())
+                and not books.held
+            ):
+                return True
             await asyncio.sleep(_SETTLE_EVERY_S)
-        return books is not None
+        return await self._read_books() is not None
+
+    async def _holds_nothing(self) -> bool:
+        """The index of holds is short, while the books of a long trial take seconds to read."""
+        with contextlib.suppress(Unavailable):
+            return not await self._store.list(HOLDS)
+        return False
 
     async def _read_books(self) -> Books | None:
         async with self._reading:

@@ -45,6 +45,8 @@ class Traffic:
     cheaters: float = 0.0  # The share of volunteers who cheat, each replaced when evicted.
     volunteers: int = 100  # How many machines those shares are of.
     scenarios: tuple[str, ...] = ()
+    burst_share: float = BURST_SHARE  # Bursts reach 1 + 9 x this of the rate, or more if two meet.
+    lengths: tuple[int, int] | None = None  # Every prompt's bytes and answer's tokens, if fixed.
 
     def __post_init__(self) -> None:
         if not (self.rate > 0 and 0 < self.seconds <= LONGEST_S):
@@ -53,6 +55,10 @@ class Traffic:
             raise BadInput(f"a workload holds at most {ASKS_MAX:,} asks")
         if not (0 <= self.cheaters <= 1 and 0 <= self.churn_per_hour <= CHURN_MAX):
             raise BadInput(f"cheaters are a share from 0 to 1, and churn from 0 to {CHURN_MAX}")
+        if not 0 <= self.burst_share <= 1:
+            raise BadInput("the share of asks that come in bursts is from 0 to 1")
+        if self.lengths and (min(self.lengths) < 1 or sum(self.lengths) > CONTEXT_TOKENS):
+            raise BadInput(f"lengths are positive, and together at most {CONTEXT_TOKENS}")
 
 
 def generate(traffic: Traffic, seed: int) -> Workload:
@@ -69,19 +75,23 @@ def _asks(traffic: Traffic, rng: random.Random) -> Iterator[Event]:
         for _ in range(math.ceil(traffic.seconds / BURST_EVERY_S))
     ]
     for _ in range(round(traffic.rate * traffic.seconds)):
-        if rng.random() < BURST_SHARE:
+        if rng.random() < traffic.burst_share:
             start, group = rng.choice(bursts)
             at = start + rng.uniform(0, min(BURST_S, traffic.seconds))
         else:
             at, group = rng.uniform(0, traffic.seconds), _group(rng)
-        yield Event(round(at, 3), ask=_ask(rng, group))
+        yield Event(round(at, 3), ask=_ask(rng, group, traffic.lengths))
 
 
 def _group(rng: random.Random) -> int:
     return rng.choices(range(GROUPS), _GROUP_WEIGHTS)[0]
 
 
-def _ask(rng: random.Random, group: int) -> Ask:
+def _ask(rng: random.Random, group: int, lengths: tuple[int, int] | None) -> Ask:
+    if lengths:
+        prompt = make_prompt(rng, lengths[0])
+        whole = prompt + "." * (lengths[0] - len(prompt.encode()))  # if a letter was cut in two
+        return Ask(whole, lengths[1], rng.getrandbits(32), group)
     max_tokens = round(rng.triangular(220, 380))
     prompt_bytes = min(CONTEXT_TOKENS - max_tokens, round(rng.triangular(450, 750)))
     return Ask(make_prompt(rng, prompt_bytes), max_tokens, rng.getrandbits(32), group)

@@ -1,0 +1,49 @@
+"""The whole real federation on this machine, with stand-ins for the volunteers."""
+
+import asyncio
+import math
+import os
+import time
+from pathlib import Path
+
+from blindpair.lab.fleet import player, testimony, verdict
+from blindpair.lab.fleet.script import Machines, Map, write_script
+from blindpair.lab.fleet.steady import Steady
+from blindpair.lab.local.layout import Layout
+from blindpair.lab.trial.report import Report
+from blindpair.lab.workloads.traffic import Traffic, generate
+from blindpair.net.links import HANDSHAKES_PER_S
+from blindpair.net.member import background
+
+_OPERATORS_PER_VOLUNTEER = 900 / 2500
+_STAND_INS_PER_PROCESS = 125
+# Questions a second that one of each carries, with the beats that follow their answers.
+_RATE_PER = {"gateway": 100, "relay": 15, "crowd": 8}
+_FIXED = {"ledger": 3, "registry": 4, "issuer": 2, "judge": 5, "cover": 2}
+_START_S = 25.0  # besides the handshakes: first with the registries, and then with the gateways
+
+
+async def measure(folder: Path, traffic: Traffic, fronts: int) -> tuple[Report, Steady]:
+    # The map's ports are fixed, so the address must be one that no other run uses.
+    address = f"127.{1 + os.getpid() // 256 % 98}.{os.getpid() % 256}.1"
+    layout, gathered = Layout(folder / "fleet"), folder / "testimony"
+    write_script(layout, _map(address, traffic, fronts), generate(traffic, seed=0))
+    gathered.mkdir()
+    start_unix_s = time.time() + _START_S + 2 * traffic.volunteers / HANDSHAKES_PER_S
+    async with background(player.play(layout, address, start_unix_s, gathered)):
+        while not testimony.path_of(gathered, address, testimony.OfAskers).exists():  # noqa: ASYNC110
+            await asyncio.sleep(1)
+    return verdict.judge(layout, gathered, folder)
+
+
+def _map(address: str, traffic: Traffic, fronts: int) -> Map:
+    counts = {role: math.ceil(traffic.rate / rate) for role, rate in _RATE_PER.items()}
+    crowds = counts.pop("crowd")
+    return Map(
+        [Machines([address], _FIXED | counts | {"volunteer": traffic.volunteers}, crowds)],
+        operators=math.ceil(_OPERATORS_PER_VOLUNTEER * traffic.volunteers),
+        seats=48,
+        rules={"max_pairs": traffic.volunteers // 3},
+        options={"gateway": {"fronts": fronts}} if fronts else {},
+        stand_ins=_STAND_INS_PER_PROCESS,
+    )

@@ -1,0 +1,97 @@
+"""Volunteers that compute nothing, many to a process, to load the federation at its full size.
+
+Each is the real node, with its own keys and links, around the sketch of the engine.
+"""
+
+import asyncio
+import contextlib
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from blindpair.federation.roles import read_settings, run_until_signalled
+from blindpair.federation.sites import SETTINGS_FILE
+from blindpair.lab.local.program import Program
+from blindpair.lab.simulation.sketch import continuation, sketch_engine
+from blindpair.lab.trial.references import is_valid
+from blindpair.lab.workloads.workload import Ask
+from blindpair.model import reference, tokenizer
+from blindpair.model.weights import Model
+from blindpair.protocol import directory
+from blindpair.protocol.charter import Charter
+from blindpair.protocol.roster import Roster, SignedRoster
+from blindpair.volunteer import node as volunteer
+
+_TOKENS_PER_EXCHANGE = 2  # so that an answer takes about as long as a real one at 20 ms
+
+
+@dataclass(frozen=True)
+class StandIn:
+    folder: Path
+    joins_at_unix_s: float
+    dies_at_unix_s: float
+
+
+@dataclass(frozen=True)
+class Troupe:
+    """The program of one process. Its members read each listing once, between them."""
+
+    members: tuple[StandIn, ...]
+
+    def __call__(self) -> None:
+        rosters: dict[int, Roster] = {}
+
+        def shared(charter: Charter, signed: SignedRoster) -> Roster:
+            if (epoch := signed.certificate.edition.epoch) not in rosters:
+                rosters[epoch] = Roster(charter, signed)
+            return rosters[epoch]
+
+        with (
+            patch.object(directory, "Roster", shared),
+            patch.object(volunteer.Node, "_trim_heap", lambda _: asyncio.sleep(0)),
+        ):
+            run_until_signalled("volunteer", self._run())
+
+    async def _run(self) -> None:
+        await asyncio.gather(*map(_live, self.members))
+
+
+async def _live(member: StandIn) -> None:
+    await asyncio.sleep(member.joins_at_unix_s - time.time())
+    settings = read_settings(member.folder / SETTINGS_FILE, volunteer.Settings)
+    paths = {each: str(member.folder / getattr(settings, each)) for each in _PATHS}
+    node = volunteer.Node(replace(settings, **paths), sketch_engine(_TOKENS_PER_EXCHANGE))
+    with patch.object(node, "_drain", lambda: asyncio.sleep(0)), contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(member.dies_at_unix_s - time.time()):
+            await node.run()
+
+
+_PATHS = ("dir", "charter", "credential")
+
+
+@dataclass(frozen=True)
+class SketchCover:
+    """A cover node that does all the work of a canary, and then expects the sketch's answer."""
+
+    program: Program
+
+    def __call__(self) -> None:
+        real = reference.answer
+
+        def answer(model: Model, prompt: str, seed: int, max_tokens: int) -> str | None:
+            real(model, prompt, seed, max_tokens)
+            return refer(Ask(prompt, max_tokens, seed, 0), max_tokens)
+
+        with patch.object(reference, "answer", answer):
+            self.program()
+
+
+def refer(ask: Ask, tokens: int) -> str | None:
+    """What stand-ins should answer."""
+    if not is_valid(ask):
+        return None
+    count = min(tokens, ask.max_tokens)
+    return continuation(tokenizer.encode(ask.prompt, ask.max_tokens), count).decode()

@@ -1,0 +1,110 @@
+"""From every machine's testimony to the reports, by the checker of a trial on one machine."""
+
+import dataclasses
+import gc
+from pathlib import Path
+
+import msgspec
+
+from blindpair.base.errors import BadInput
+from blindpair.lab.fleet import stand_ins, steady, testimony
+from blindpair.lab.fleet.references import Refer, references
+from blindpair.lab.fleet.script import Script, read_asks, read_script
+from blindpair.lab.fleet.steady import Metered, Steady, Window
+from blindpair.lab.fleet.testimony import OfAskers, OfNodes
+from blindpair.lab.local.layout import Layout
+from blindpair.lab.local.plan import Plan
+from blindpair.lab.trial import checker, report
+from blindpair.lab.trial import references as real
+from blindpair.lab.trial.checker import Kind, Violation
+from blindpair.lab.trial.history import History
+from blindpair.lab.trial.run import write_results
+from blindpair.lab.trial.witness import first_eviction
+
+STEADY_FILE = "steady.json"
+_FILLS_IN_S = 60.0  # about as long as an answer takes
+
+
+def refer_for(script: Script) -> Refer:
+    return stand_ins.refer if script.stand_ins else real.refer
+
+
+def judge(
+    layout: Layout, gathered: Path, out: Path, lost: frozenset[str] = frozenset()
+) -> tuple[report.Report, Steady]:
+    """A machine that is `lost` need not testify, and counts as a crash."""
+    gc.disable()  # It would go through millions of records again and again, and free nothing.
+    script = read_script(layout)
+    nodes = testimony.read(gathered, OfNodes, script.machines)
+    askers = testimony.read(gathered, OfAskers, script.crowds)
+    missing = (set(script.machines) - nodes.keys()) | (set(script.crowds) - askers.keys())
+    if missing - lost:
+        raise BadInput(f"{gathered} has no testimony from {', '.join(sorted(missing - lost))}")
+
+    history = _history(layout, script, list(nodes.values()), askers)
+    violations = [Violation(Kind.CRASH, machine, "was lost") for machine in sorted(missing)]
+    violations += checker.check(history) + [each for of in nodes.values() for each in of.mishaps]
+    if not history.is_settled:
+        violations.append(Violation(Kind.CRASH, "the ledger", "never came back"))
+    summary = _summarise(script, history, violations, list(nodes.values()))
+    window = Window(min(_FILLS_IN_S, script.last_ask_at / 2), max(1.0, script.last_ask_at))
+    metered = {machine: Metered(of.cores, of.looks) for machine, of in nodes.items()}
+    figures = steady.measure(window, history.records, metered)
+
+    out.mkdir(parents=True, exist_ok=True)
+    (out / STEADY_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(figures)) + b"\n")
+    write_results(out, summary, history.records)
+    return summary, figures
+
+
+def _summarise(
+    script: Script, history: History, violations: list[Violation], nodes: list[OfNodes]
+) -> report.Report:
+    whole = Window(0, script.last_ask_at + checker.DEADLINE_S)
+    looks = list(whole.weighed(look for of in nodes for look in of.looks))
+    used = [
+        (steady.role_of(node), use.core_s * weight)
+        for look, weight in looks
+        for node, use in look.use.items()
+    ]
+    cost = report.Cost(
+        sum(core_s for role, core_s in used if role != steady.CROWD),
+        round(sum(look.sent_bytes * weight for look, weight in looks)),
+        sum(core_s for role, core_s in used if role == "judge"),
+    )
+    wait_s = max(of.batch_wait_max_s for of in nodes)
+    return msgspec.structs.replace(
+        report.summarise(history, violations, Plan(4, seats=script.seats), cost, wait_s),
+        cores=sum(of.cores for of in nodes),
+        volunteers=sum(part.role == "volunteer" and not part.is_spare for part in script.parts),
+        cover_floor=script.cover_floor,
+        round_trip_ms=None,
+    )
+
+
+def _history(
+    layout: Layout, script: Script, nodes: list[OfNodes], askers: dict[str, OfAskers]
+) -> History:
+    asks = [ask for _, ask in read_asks(layout)]
+    records = [packed.unpack() for of in askers.values() for packed in of.records]
+    digests = {ask: digest for of in nodes for ask, digest in of.reference_digests.items()}
+    evictions = [eviction for of in nodes for eviction in of.evictions]
+    blows = [blow for blow in script.blows if blow.victims]
+    reader = askers.get(script.crowds[0])
+    return History(
+        asks=asks,
+        references=references(refer_for(script), asks, records, digests),
+        records=sorted(records, key=lambda record: record.ask),
+        books=list(testimony.readings(reader.books if reader else ())),
+        is_settled=bool(reader and reader.is_settled),
+        volunteers=[
+            dataclasses.replace(volunteer, evicted_at=first_eviction(volunteer.keys, evictions))
+            for of in nodes
+            for volunteer in of.volunteers
+        ],
+        ended_at=min(of.at for of in nodes),
+        blows=sorted(blows + [blow for of in nodes for blow in of.blows], key=lambda b: b.at),
+        tamperings=sum(of.tamperings for of in nodes),
+        cover_tokens=frozenset(token for of in nodes for token in of.cover_tokens),
+        cover_attempts=[attempt for of in nodes for attempt in of.cover_attempts],
+    )
