@@ -12,12 +12,11 @@ from blindpair.base.hashing import digest
 from blindpair.shares import check, seeds, trail
 from blindpair.shares.circuit import Form, Source
 from blindpair.shares.dealer import Voucher
-from blindpair.shares.host_gates import HostGates
+from blindpair.shares.host_gates import RANDOM
 from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel.layout import Words
-from blindpair.shares.memory import Memory, Rows
+from blindpair.shares.kernel.script import Region, Rows, Script
 from blindpair.shares.schedule import Engine, Span, by_position, steps
-from blindpair.shares.wires import Masked
 
 
 @dataclass(frozen=True, repr=False)
@@ -56,12 +55,11 @@ class Attempt:
     def __init__(self, engine: Engine, side: Side, assignment: Assignment) -> None:
         self.assignment, self.manifest = assignment, assignment.manifest
         self.chunks = engine.chunks(assignment.job)
-        self.inputs = by_position(
-            assignment.job, *seeds.unpack_input(assignment.masked_input, assignment.job)
-        )
-        self.alpha = seeds.mac_key_share(assignment.seed)
-        self.tree_key = seeds.tree_key(self.manifest)
-        self.seat = -1
+        masked = seeds.unpack_input(assignment.masked_input, assignment.job)
+        keys = seeds.mac_key_share(assignment.seed), seeds.tree_key(self.manifest)
+        self._inputs = by_position(assignment.job, *masked, *keys)
+        script = engine.host_script(side, self.chunks[0].form)
+        self._memory = np.zeros(script.words[Region.MEMORY], np.uint64)
         self.chunks_fed = 0
         self.waiting: deque[Step] = deque()
         self.sent: list[bytes] = []  # by step: what a judge needs to replay the partner
@@ -77,13 +75,24 @@ class Attempt:
 
     def add_tape(self, tape: bytes, tape_digest: bytes) -> None:
         chunk = self.chunks[self.chunks_fed]
-        if len(tape) != 8 * chunk.rows * self._engine.row_size(chunk.form).tape_words:
+        if len(tape) != 8 * chunk.rows * self._engine.dealer_script(chunk.form).words[Region.TAPE]:
             raise DealerFault("a chunk of tape has the wrong length")
         rows = np.frombuffer(tape, np.uint64).reshape(chunk.rows, -1)
         for span in steps(chunk):
             own = rows[span.start - chunk.start :][: span.rows]
             self.waiting.append(Step(span, self.chunks_fed, tape_digest, own))
         self.chunks_fed += 1
+
+    def rows(self, script: Script, step: Step) -> Rows:
+        span, random = step.span, RANDOM[self._side]
+        return {
+            Region.INPUT: self._inputs[span.start : span.start + span.rows],
+            random: seeds.rows_randomness(
+                self.assignment.seed, span.positions, script.words[random]
+            ),
+            Region.TAPE: step.tape,
+            Region.MEMORY: self._memory,
+        }
 
     def record(
         self, step: Step, sent: Words, received: Words, differences: Words, marks: bytes
@@ -114,50 +123,39 @@ class Attempt:
 
 
 class Cohort:
-    """The next step of several attempts, all of one form, as one run of the circuit."""
+    """The next step of several attempts, all of one form, as one run of its script."""
 
-    def __init__(
-        self, engine: Engine, side: Side, memory: Memory, form: Form, attempts: Sequence[Attempt]
-    ) -> None:
-        self._side = side
+    def __init__(self, engine: Engine, side: Side, form: Form, attempts: Sequence[Attempt]) -> None:
+        self._side, self._script = side, engine.host_script(side, form)
         self._members = [(attempt, attempt.waiting.popleft()) for attempt in attempts]
-        rows = [(attempt, at) for attempt, step in self._members for at in step.span.positions]
-        size = engine.row_size(form).random_words
-        random = b"".join(seeds.row_randomness(own.assignment.seed, at, size) for own, at in rows)
-        self._gates = HostGates(
-            engine.trees,
-            side,
-            alpha=np.array([own.alpha for own, _ in rows], np.uint64),
-            keys=np.frombuffer(b"".join(own.tree_key for own, _ in rows), np.uint8).reshape(-1, 16),
-            random=np.frombuffer(random, np.uint64).reshape(-1, size),
-            tape=np.concatenate([step.tape for _, step in self._members]),
-        )
-        seats, positions = np.array([(own.seat, at) for own, at in rows]).T
-        tokens, draws = np.array([own.inputs[:, at] for own, at in rows]).T[:, None]
-        inputs = Rows(seats, positions, Masked(tokens), Masked(draws))
-        self._program = engine.circuit.run(self._gates, memory, form, inputs)
-        self.outgoing = next(self._program)
+        rows = [attempt.rows(self._script, step) for attempt, step in self._members]
+        self._run = engine.kernel.start(self._script, rows)
+        self._sent, self._received = self._run.made[Region.SENT], self._run.made[Region.RECEIVED]
+        self._differences = self._run.made[Region.DIFFERENCES]
+        self._run.advance()
+        self._openings = deque(self._script.openings)
+
+    @property
+    def outgoing(self) -> Words:
+        """This exchange's words: (rows, words)."""
+        return self._sent[:, self._openings[0]]
 
     def advance(self, theirs: Words) -> list[Outcome]:
         """Take the partner's answer to `outgoing`. Returns nothing until the step is over."""
-        try:
-            self.outgoing = self._program.send(theirs)
-        except StopIteration:
-            return self._outcomes()
-        return []
+        self._received[:, self._openings.popleft()] = theirs
+        self._run.advance()
+        return [] if self._openings else self._outcomes()
 
     def _outcomes(self) -> list[Outcome]:
-        gates = self._gates
-        records = [
-            np.concatenate(part, 1) for part in (gates.sent, gates.received, gates.differences)
-        ]
-        halves = (gates.sent, gates.received)[:: 1 if self._side == Side.A else -1]
-        exchanges = list(zip(*halves, strict=True))
         outcomes, row = [], 0
         for attempt, step in self._members:
             own = slice(row, row + step.span.rows)
-            marks = trail.mark((a[own].tobytes(), b[own].tobytes()) for a, b in exchanges)
-            sent, received, differences = (part[own] for part in records)
-            outcomes.append(attempt.record(step, sent, received, differences, marks))
+            sent, received = self._sent[own], self._received[own]
+            of_a, of_b = (sent, received) if self._side == Side.A else (received, sent)
+            halves = (
+                (of_a[:, at].tobytes(), of_b[:, at].tobytes()) for at in self._script.openings
+            )
+            marks = trail.mark(halves)
+            outcomes.append(attempt.record(step, sent, received, self._differences[own], marks))
             row += step.span.rows
         return outcomes

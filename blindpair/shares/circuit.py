@@ -1,6 +1,7 @@
 """The transformer on shares. Written once; run by the dealers, the hosts and the judges.
 
-Each `yield from party.open(...)` is one exchange between the hosts. A token of `tiny` takes 13:
+It is written for one position, a *row*, and what it does is recorded as a script.
+Each `party.open(...)` is one exchange between the hosts. A token of `tiny` takes 13:
 
     1        the first layer's keys, values and query, with the last token for the client
     2 to 4   scores; their exponentials; the weighted sum with the reciprocal
@@ -19,9 +20,10 @@ from blindpair.model.tables import Table
 from blindpair.model.tokenizer import ALPHABET, INPUT_TOKENS
 from blindpair.model.weights import Block, Model
 from blindpair.shares.kernel.layout import Layout, Words
-from blindpair.shares.memory import Memory, Rows
+from blindpair.shares.memory import Memory
+from blindpair.shares.recording import Cells
 from blindpair.shares.sampling import Sampler
-from blindpair.shares.wires import Masked, Opened, Party, Program, Shared, words
+from blindpair.shares.wires import Masked, Opened, Party, Shared, words
 
 
 class Source(enum.IntEnum):
@@ -44,6 +46,14 @@ class Form(NamedTuple):
     slots: tuple[int, ...] = ()
 
 
+class Row(NamedTuple):
+    """A position, and the client's masked input to it."""
+
+    position: Cells
+    token: Masked
+    draw: Masked
+
+
 def _optional(table: Table | None) -> Layout | None:
     return Layout.of(table) if table else None
 
@@ -64,7 +74,9 @@ class _Block:
         self.bias = words(
             np.outer(block.layer.slopes, BIAS_SLOTS // 2 - np.minimum(slot, BIAS_SLOTS))
         )
-        self.sum_gains = words([block.layer.sum_gain(count) for count in (0, *slot + 1)])
+        self.distances = words(block.layer.stride * slot)
+        # The first n of these add up to the gain for n slots.
+        self.gain_steps = words(np.diff([0, *map(block.layer.sum_gain, (slot + 1).tolist())]))
 
 
 class Circuit:
@@ -79,84 +91,76 @@ class Circuit:
         self._client_entry = _entry_table(model)
         self._sampled_entry = self._client_entry[list(ALPHABET)]
 
-    def run(self, party: Party, memory: Memory, form: Form, rows: Rows) -> Program[None]:
+    def run(self, party: Party, memory: Memory, form: Form, row: Row) -> None:
         if form.source == Source.FINAL:
-            yield from party.open(memory.sampled(rows) @ self._alphabet)
+            party.open(memory.sampled @ self._alphabet)
             return
-        projected, stream = yield from self._enter(party, memory, form, rows)
+        projected, stream = self._enter(party, memory, form, row)
         for n, slots in enumerate(form.slots):
-            stream += yield from self._attend(party, memory, rows, n, slots, projected)
-            (opened,) = yield from party.open(stream)
-            (normed,) = yield from party.open(party.look_up(self._norms[n], opened.masked))
+            stream += self._attend(party, memory, row.position, n, slots, projected)
+            (opened,) = party.open(stream)
+            (normed,) = party.open(party.look_up(self._norms[n], opened.masked))
             if n + 1 == len(self._blocks):
                 logits = normed.masked @ self._unembedding
-                one_hot = yield from self._sampler.sample(party, logits, rows.draws)
-                memory.keep_sampled(rows, one_hot)
+                memory.keep_sampled(self._sampler.sample(party, logits, row.draw))
                 return
             block, attends = self._blocks[n + 1], n + 1 < form.depth
-            projected = yield from self._project(party, block, normed, attends)
+            projected = self._project(party, block, normed, attends)
             if attends:
                 hidden = party.look_up(block.gelu, normed.masked @ block.up)
                 stream = stream * block.layer.stream_gain + hidden @ block.down
-        memory.remember(form.depth, rows, projected)
+        memory.remember(form.depth, row.position, projected)
 
-    def _enter(
-        self, party: Party, memory: Memory, form: Form, rows: Rows
-    ) -> Program[tuple[Opened, Shared]]:
+    def _enter(self, party: Party, memory: Memory, form: Form, row: Row) -> tuple[Opened, Shared]:
         """All that the first layer does to a token alone is a linear map of its one-hot vector."""
         width, for_client = self.shape.width, []
         if form.source == Source.SAMPLED:
-            entry = memory.sampled(rows) @ self._sampled_entry
-            for_client = [memory.sampled(rows) @ self._alphabet]
+            entry = memory.sampled @ self._sampled_entry
+            for_client = [memory.sampled @ self._alphabet]
         else:
             table = self._client_entry if form.depth else self._client_entry[:, : 2 * width]
-            entry = party.one_hot(self._any_token, rows.tokens) @ table
-        *_, projected = yield from party.open(*for_client, entry[:, : 3 * width])
-        return projected, entry[:, 3 * width :]
+            entry = party.one_hot(self._any_token, row.token) @ table
+        *_, projected = party.open(*for_client, entry[: 3 * width])
+        return projected, entry[3 * width :]
 
-    def _project(
-        self, party: Party, block: _Block, normed: Opened, with_query: bool
-    ) -> Program[Opened]:
+    def _project(self, party: Party, block: _Block, normed: Opened, with_query: bool) -> Opened:
         matrix = block.projection if with_query else block.projection[:, : 2 * self.shape.width]
         if not block.narrow_projection:
             return normed @ matrix
-        narrowed = party.look_up(block.narrow_projection, normed.masked @ matrix)
-        (projected,) = yield from party.open(narrowed)
+        (projected,) = party.open(party.look_up(block.narrow_projection, normed.masked @ matrix))
         return projected
 
     def _attend(
-        self, party: Party, memory: Memory, rows: Rows, n: int, slots: int, projected: Opened
-    ) -> Program[Shared]:
+        self, party: Party, memory: Memory, position: Cells, n: int, slots: int, projected: Opened
+    ) -> Shared:
         block, heads, width = self._blocks[n], self.shape.heads, self.shape.width
-        memory.remember(n, rows, projected[:, : 2 * width])
-        query = projected[:, 2 * width :].reshape(heads, -1)
+        memory.remember(n, position, projected[: 2 * width])
+        query = projected[2 * width :].reshape(heads, -1)
 
         # A slot from before the start reads the row's own position, and is given no weight.
-        wanted = rows.positions[:, None] - block.layer.stride * np.arange(slots)
-        real = wanted >= 0
-        seen = memory.recall(n, rows, np.where(real, wanted, wanted[:, :1])).reshape(
-            slots, 2, heads, -1
-        )
-        gains = real * block.sum_gains[real.sum(1), None]
+        real = position >= block.distances[:slots]
+        seen = position - real * block.distances[:slots]
+        gains = real * real.dot(block.gain_steps[:slots])
 
-        (scores,) = yield from party.open(party.multiply("rhd,rshd->rhs", query, seen[:, :, 0]))
+        keys = memory.keys(n, seen).reshape(slots, heads, -1)
+        (scores,) = party.open(party.multiply("hd,shd->hs", query, keys))
         biased = party.offset(scores.masked, block.bias[:, :slots])
-        (weights,) = yield from party.open(party.look_up(block.exponential, biased))
-        weights *= gains[:, None]
+        (weights,) = party.open(party.look_up(block.exponential, biased))
+        weights *= gains
 
-        summed = party.multiply("rhs,rshd->rhd", weights, seen[:, :, 1])
-        summed = (yield from _narrow(party, block.narrow_sum, summed)) or party.settle(summed)
-        total: Masked = weights.masked.map(lambda planes: planes.sum(-1))
-        factors = yield from party.open(party.look_up(block.reciprocal, total), summed)
-        mixed = party.multiply("rh,rhd->rhd", *factors)
-        mixed = (yield from _narrow(party, block.narrow_mix, mixed)) or mixed
+        values = memory.values(n, seen).reshape(slots, heads, -1)
+        summed = party.multiply("hs,shd->hd", weights, values)
+        summed = _narrow(party, block.narrow_sum, summed) or party.settle(summed)
+        factors = party.open(party.look_up(block.reciprocal, weights.masked.sum(-1)), summed)
+        mixed = party.multiply("h,hd->hd", *factors)
+        mixed = _narrow(party, block.narrow_mix, mixed) or mixed
         return mixed.reshape(width) @ block.output
 
 
-def _narrow(party: Party, table: Layout | None, wire: Shared) -> Program[Shared | None]:
+def _narrow(party: Party, table: Layout | None, wire: Shared) -> Shared | None:
     if table is None:
         return None
-    (opened,) = yield from party.open(wire)
+    (opened,) = party.open(wire)
     return party.look_up(table, opened.masked)
 
 

@@ -10,11 +10,10 @@ from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.model.weights import Model
 from blindpair.shares import seeds
-from blindpair.shares.dealer_gates import DealerGates
+from blindpair.shares.host_gates import RANDOM
 from blindpair.shares.job import Job, Side
-from blindpair.shares.memory import Memory, Rows
+from blindpair.shares.kernel.script import Region
 from blindpair.shares.schedule import by_position, engine_for
-from blindpair.shares.wires import Cursor, Masked
 
 
 class Chunk(Message):
@@ -73,20 +72,17 @@ def deal(model: Model, job: Job, master: bytes, manifest: bytes) -> Iterator[byt
     chunks = engine.chunks(job)
     host_seeds = [seeds.host_seed(master, side) for side in Side]
     alpha = sum(map(seeds.mac_key_share, host_seeds)) % 2**64
-    key = np.frombuffer(seeds.tree_key(manifest), np.uint8)
-    masks = by_position(job, *seeds.input_masks(master, job))
-    memory = Memory(model.shape, 1, DealerGates.SHARED_PLANES, DealerGates.OPENED_PLANES)
+    inputs = by_position(job, *seeds.input_masks(master, job), alpha, seeds.tree_key(manifest))
+    memory = np.zeros(engine.dealer_script(chunks[0].form).words[Region.MEMORY], np.uint64)
 
     for span in chunks:
-        size = engine.row_size(span.form).random_words
-        stream = (
-            seeds.row_randomness(seed, at, size) for seed in host_seeds for at in span.positions
-        )
-        random = np.frombuffer(b"".join(stream), np.uint64).reshape(2, span.rows, size)
-        gates = DealerGates(engine.trees, alpha, np.tile(key, (span.rows, 1)), Cursor(random))
-        positions = np.array(span.positions)
-        rows = Rows(np.zeros_like(positions), positions, *map(Masked, masks[:, None, positions]))
-        yield gates.run(engine.circuit.run(gates, memory, span.form, rows)).tobytes()
+        script = engine.dealer_script(span.form)
+        rows = {Region.INPUT: inputs[span.start :][: span.rows], Region.MEMORY: memory}
+        for region, seed in zip(RANDOM, host_seeds, strict=True):
+            rows[region] = seeds.rows_randomness(seed, span.positions, script.words[region])
+        run = engine.kernel.start(script, [rows])
+        run.advance()
+        yield run.made[Region.TAPE].tobytes()
 
 
 def dealt_wrongly(

@@ -1,79 +1,73 @@
 """The gates as a dealer runs them: it follows every mask, sees no value, and writes the tape."""
 
-import numpy as np
-
-from blindpair.shares.kernel.layout import Keys, Layout, Trees, Words
-from blindpair.shares.wires import Cursor, Masked, Opened, Program, Shared, flatten, unflatten
+from blindpair.shares.host_gates import RANDOM
+from blindpair.shares.kernel.layout import Layout, Words
+from blindpair.shares.kernel.script import Operation, Region
+from blindpair.shares.recording import Cells, Recorder, concatenate, einsum
+from blindpair.shares.wires import Masked, Opened, Shared, flatten, unflatten
 
 
 class DealerGates:
-    """A `Party`, for rows of one request. `random` holds both hosts' words: (2, rows, words)."""
+    """A `Party` that has both hosts' random words, and the whole MAC key."""
 
-    SHARED_PLANES, OPENED_PLANES = 1, 2
+    SHARED_PLANES, OPENED_PLANES = 1, 1
 
-    def __init__(self, trees: Trees, alpha: int, keys: Keys, random: Cursor) -> None:
-        self._trees, self._keys, self._random = trees, keys, random
-        self._one = np.array([1, alpha], np.uint64)  # times a value: that value, and its MAC
-        self._pieces: list[Words] = []
+    def __init__(self, recorder: Recorder, alpha: Cells, key: Cells) -> None:
+        self._recorder, self._alpha, self._key = recorder, alpha, key
+        # Times a value: that value, and its MAC.
+        self._one = concatenate([recorder.cells(1)[None], alpha[None]], 0)
 
-    def run(self, program: Program[object]) -> Words:
-        """The tape of a program that uses these gates: (rows, words)."""
-        for _ in program:
-            raise AssertionError("a dealer never waits for an exchange")
-        return np.concatenate(self._pieces, 1)
-
-    def open(self, *wires: Shared) -> Program[list[Opened]]:
-        (drift,) = flatten(wires)
-        fresh = self._random_sum(drift.shape[1])
-        self._pieces.append(fresh * self._one[1] - self._random_sum(drift.shape[1]))
-        yield from ()
-        return unflatten(np.stack([drift + fresh, drift]), wires)
+    def open(self, *wires: Shared) -> list[Opened]:
+        drift = flatten(wires)
+        fresh = self._random_sum(drift.size)
+        self._deal(fresh * self._alpha)
+        return unflatten(drift + fresh, wires)
 
     def settle(self, wire: Shared) -> Shared:
-        self._deal(wire.planes[0])
-        return _steady(wire.shape)
+        self._deal(self._one[:, None] * wire.reshape(-1).planes)
+        return self._steady(*wire.shape)
 
-    def constant(self, public: Words) -> Shared:
-        return _steady(public.shape)
+    def constant(self, public: Cells | Words) -> Shared:
+        return self._steady(*public.shape)
 
     def offset(self, wire: Masked, public: Words) -> Masked:
         return wire
 
     def multiply(self, subscripts: str, x: Opened, y: Opened) -> Shared:
-        if x.planes[1].any() or y.planes[1].any():
-            raise AssertionError("settle a product before multiplying it again")
-        return Shared(-np.einsum(subscripts, x.planes[0], y.planes[0])[None])
+        product = einsum(subscripts, x.factor[0], y.factor[0])
+        return Shared(self._recorder.zeros(1) - product[None], drifts=True)
 
     def look_up(self, table: Layout, x: Masked) -> Shared:
-        self._grow_trees(table, x, np.ones((*x.shape, 1), np.uint64))
-        return _steady(x.shape)
+        self._grow_trees(table, x, self._recorder.zeros(*x.shape, 1) + 1)
+        return self._steady(*x.shape)
 
     def look_up_times(self, table: Layout, x: Masked, factors: Masked) -> tuple[Shared, Shared]:
-        lanes = np.ones((*x.shape, 1 + factors.shape[-1]), np.uint64)
+        lanes = self._recorder.empty(*x.shape, 1 + factors.shape[-1])
+        lanes[..., 0] = 1
         lanes[..., 1:] = factors.planes[0]
         self._grow_trees(table, x, lanes)
-        return _steady(x.shape), _steady(lanes[..., 1:].shape)
+        return self._steady(*x.shape), self._steady(*x.shape, factors.shape[-1])
 
     def one_hot(self, table: Layout, x: Masked) -> Shared:
         self.look_up(table, x)
-        return _steady((*x.shape, len(table.entries)))
+        return self._steady(*x.shape, len(table.entries))
 
-    def _grow_trees(self, table: Layout, x: Masked, lanes: Words) -> None:
-        masks = x.reshape(-1).planes[0]
-        rows, count = masks.shape
-        roots = self._random.take(2 * count).reshape(2, rows, count, 2).transpose(1, 2, 0, 3)
-        payloads = lanes.reshape(rows, count, -1, 1) * self._one
-        self._pieces.append(self._trees.deal(table, self._keys, roots, masks, payloads))
+    def _grow_trees(self, table: Layout, x: Masked, lanes: Cells) -> None:
+        masks, take = x.planes.reshape(-1).dense(), self._recorder.take
+        roots = concatenate([take(region, masks.size, 1, 2) for region in RANDOM], 1)
+        payloads = lanes.reshape(masks.size, -1, 1) * self._one
+        tape = take(Region.TAPE, masks.size * table.tape_words(lanes.shape[-1]))
+        self._recorder.note(Operation.DEAL, tape, self._key, roots, masks, payloads, layout=table)
 
-    def _deal(self, values: Words) -> None:
-        wanted = (values.reshape(len(values), 1, -1) * self._one[:, None]).reshape(len(values), -1)
-        self._pieces.append(wanted - self._random_sum(wanted.shape[1]))
+    def _deal(self, wanted: Cells) -> None:
+        """Writes what host B must add to its random words, for the hosts to share `wanted`."""
+        self._recorder.take(Region.TAPE, *wanted.shape)[:] = wanted - self._random_sum(
+            *wanted.shape
+        )
 
-    def _random_sum(self, count: int) -> Words:
-        of_a, of_b = self._random.take(count)
-        total: Words = of_a + of_b
-        return total
+    def _random_sum(self, *shape: int) -> Cells:
+        of_a, of_b = (self._recorder.take(region, *shape) for region in RANDOM)
+        return of_a + of_b
 
-
-def _steady(shape: tuple[int, ...]) -> Shared:
-    return Shared(np.zeros((1, *shape), np.uint64))
+    def _steady(self, *shape: int) -> Shared:
+        return Shared(self._recorder.zeros(1, *shape))

@@ -24,9 +24,7 @@ from blindpair.shares.attempt import Assignment, Attempt, Cohort, Outcome
 from blindpair.shares.circuit import Form
 from blindpair.shares.dealer import Chunk, Voucher
 from blindpair.shares.events import Disputed, Dropped, Event, Finished, Released, TapeDisputed
-from blindpair.shares.host_gates import HostGates
 from blindpair.shares.job import Side
-from blindpair.shares.memory import Memory
 from blindpair.shares.replay import Evidence, Record
 from blindpair.shares.schedule import engine_for
 from blindpair.shares.trail import Trail
@@ -63,7 +61,6 @@ class Host:
             raise ValueError(f"a host has 1 to {MAX_SEATS} seats")
         self._engine, self._side, self._seats = engine_for(model), side, seats
         self._signer, self._partner_key = signer, partner_key
-        self._memory: Memory | None = None
         self._agreement = Agreement()
         self._attempts: dict[bytes, Attempt] = {}
         self._records: dict[bytes, Record] = {}
@@ -224,26 +221,11 @@ class Host:
         return [outcome for outcome in outcomes if self._live(outcome.attempt.manifest)]
 
     def _begin_pass(self) -> list[Cohort]:
-        """Seats change hands only here: a dropped request's rows run to the end of their pass."""
-        taken = {attempt.seat for attempt in self._attempts.values()}
-        free = (seat for seat in range(self._seats) if seat not in taken)
         ready: defaultdict[Form, list[Attempt]] = defaultdict(list)
         for manifest, attempt in sorted(self._attempts.items()):
             if attempt.chunks_spent < self._agreement.chunks_agreed(manifest):
-                attempt.seat = attempt.seat if attempt.seat >= 0 else next(free)
                 ready[attempt.waiting[0].span.form].append(attempt)
-        if not self._attempts:
-            self._memory = None  # an idle host gives its caches back
-            return []
-        self._memory = self._memory or self._new_memory()
-        return [
-            Cohort(self._engine, self._side, self._memory, form, attempts)
-            for form, attempts in ready.items()
-        ]
-
-    def _new_memory(self) -> Memory:
-        shape = self._engine.circuit.shape
-        return Memory(shape, self._seats, HostGates.SHARED_PLANES, HostGates.OPENED_PLANES)
+        return [Cohort(self._engine, self._side, *alike) for alike in ready.items()]
 
     def _live(self, manifest: bytes) -> Attempt | None:
         return None if manifest in self._leaving else self._attempts.get(manifest)

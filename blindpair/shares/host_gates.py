@@ -1,51 +1,44 @@
-"""The gates as one host runs them, for rows that may each belong to a different request."""
-
-import numpy as np
+"""The gates as one host runs them."""
 
 from blindpair.shares.job import Side
-from blindpair.shares.kernel.layout import Keys, Layout, Trees, Words
-from blindpair.shares.wires import Cursor, Masked, Opened, Program, Shared, flatten, unflatten
+from blindpair.shares.kernel.layout import Layout, Words
+from blindpair.shares.kernel.script import Operation, Region
+from blindpair.shares.recording import Cells, Recorder, concatenate, einsum
+from blindpair.shares.wires import Masked, Opened, Shared, flatten, unflatten
+
+RANDOM = (Region.RANDOM_A, Region.RANDOM_B)  # by side
 
 
 class HostGates:
-    """A `Party`. It keeps a record of its openings, from which the check is made."""
+    """A `Party`. Its MAC differences are the same as its partner's, unless someone lied."""
 
     SHARED_PLANES, OPENED_PLANES = 2, 3
 
-    def __init__(
-        self, trees: Trees, side: Side, alpha: Words, keys: Keys, random: Words, tape: Words
-    ) -> None:
-        self._trees, self._side, self._keys = trees, side, keys
-        self._random, self._tape = Cursor(random), Cursor(tape)
-        # Shares of 1 and of its MAC, (2, rows): a public number times this is a sharing of it.
-        self._one = np.stack([np.full_like(alpha, side == Side.A), alpha])
-        self.sent: list[Words] = []
-        self.received: list[Words] = []
-        self.differences: list[Words] = []  # the same at both hosts, unless someone lied
+    def __init__(self, side: Side, recorder: Recorder, alpha: Cells, key: Cells) -> None:
+        self._side, self._recorder, self._alpha, self._key = side, recorder, alpha, key
+        # Shares of 1 and of its MAC: a public number times this is a sharing of it.
+        self._one = concatenate([recorder.cells(int(side == Side.A))[None], alpha[None]], 0)
 
-    def open(self, *wires: Shared) -> Program[list[Opened]]:
+    def open(self, *wires: Shared) -> list[Opened]:
         shares = flatten(wires)
-        planes = np.empty((self.OPENED_PLANES, *shares.shape[1:]), np.uint64)
-        opened, mask, mask_mac = planes
-        count = mask.shape[1]
-        mask[:] = self._random.take(count)
-        mask_mac[:] = self._corrected(self._random.take(count), self._tape.take(count))
+        count = shares.shape[1]
+        planes = self._recorder.empty(self.OPENED_PLANES, count)
+        planes[1] = self._random(count)
+        planes[2] = self._dealt(count)
+        difference = self._recorder.take(Region.DIFFERENCES, count)
+        difference[:] = shares[1] + planes[2]
 
-        mine = shares[0] + mask
-        theirs = yield mine
-        np.add(mine, theirs, out=opened)
-
-        difference = shares[1] + mask_mac - self._one[1, :, None] * opened
-        self.sent.append(mine)
-        self.received.append(theirs)
-        self.differences.append(-difference if self._side == Side.B else difference)
+        mine, theirs = self._recorder.exchange(shares[0] + planes[1])
+        planes[0] = mine + theirs
+        due = planes[0] * self._alpha
+        difference[:] = due - difference if self._side == Side.B else difference - due
         return unflatten(planes, wires)
 
     def settle(self, wire: Shared) -> Shared:
-        return wire - Shared(self._dealt(wire.shape))
+        return Shared(wire.planes - self._dealt(*wire.planes.shape))
 
-    def constant(self, public: Words) -> Shared:
-        return Shared(self._one.reshape(2, -1, *[1] * (public.ndim - 1)) * public)
+    def constant(self, public: Cells | Words) -> Shared:
+        return Shared(self._one.reshape(2, *[1] * len(public.shape)) * public)
 
     def offset(self, wire: Masked, public: Words) -> Masked:
         return Masked(wire.planes + public)
@@ -53,40 +46,36 @@ class HostGates:
     def multiply(self, subscripts: str, x: Opened, y: Opened) -> Shared:
         """`x (y + s) - (x + r) s` is `x y`, with a drift of `-r s`."""
         left, right, result = subscripts.replace("->", ",").split(",")
-        on_planes = f"...{left},...{right}->...{result}"
-        x_shares = self.constant(x.planes[0]).planes - x.planes[1:]
-        first = np.einsum(on_planes, x_shares, y.planes[0])
-        return Shared(first - np.einsum(on_planes, x.planes[0], y.planes[1:]))
+        x_shares = self.constant(x.factor[0]).planes - x.factor[1:]
+        first = einsum(f"P{left},{right}->P{result}", x_shares, y.factor[0])
+        second = einsum(f"{left},P{right}->P{result}", x.factor[0], y.factor[1:])
+        return Shared(first - second, drifts=True)
 
     def look_up(self, table: Layout, x: Masked) -> Shared:
-        return Shared(self._look_up(table, x, lanes=1)[..., 0])
+        return Shared(self._climb(Operation.LOOK_UP, table, x, lanes=1, outputs=1)[..., 0])
 
     def look_up_times(self, table: Layout, x: Masked, factors: Masked) -> tuple[Shared, Shared]:
-        lanes = self._look_up(table, x, lanes=1 + factors.shape[-1])
+        count = 1 + factors.shape[-1]
+        lanes = self._climb(Operation.LOOK_UP, table, x, lanes=count, outputs=count)
         entry, entry_times_masks = lanes[..., :1], lanes[..., 1:]
         return Shared(entry[..., 0]), Shared(entry * factors.planes - entry_times_masks)
 
     def one_hot(self, table: Layout, x: Masked) -> Shared:
-        units = self._trees.spread(table, self._keys, self._side, *self._take_trees(table, x, 1))
-        return Shared(units[:, 0].transpose(2, 0, 1))
+        return Shared(self._climb(Operation.SPREAD, table, x, lanes=1, outputs=len(table.entries)))
 
-    def _look_up(self, table: Layout, x: Masked, lanes: int) -> Words:
-        """(2, *x.shape, lanes)"""
-        inputs = self._take_trees(table, x, lanes)
-        shares = self._trees.look_up(table, self._keys, self._side, *inputs)
-        return shares.transpose(3, 0, 1, 2).reshape(2, *x.shape, lanes)
+    def _climb(self, how: Operation, table: Layout, x: Masked, lanes: int, outputs: int) -> Cells:
+        """A tree for each word of `x`. Returns (2, *x.shape, outputs)."""
+        opened = x.planes.reshape(-1).dense()
+        roots = self._random(opened.size, 2)
+        tape = self._recorder.take(Region.TAPE, opened.size * table.tape_words(lanes))
+        out = self._recorder.empty(opened.size, outputs, 2)
+        self._recorder.note(how, out, self._key, roots, tape, opened, layout=table, side=self._side)
+        return out.reshape(*x.shape, outputs, 2).moveaxis(-1, 0)
 
-    def _take_trees(self, table: Layout, x: Masked, lanes: int) -> tuple[Words, Words, Words]:
-        opened = x.reshape(-1).planes[0]
-        rows, count = opened.shape
-        roots = self._random.take(2 * count).reshape(rows, count, 2)
-        return roots, self._tape.take(count * table.tape_words(lanes)), opened
-
-    def _dealt(self, shape: tuple[int, ...]) -> Words:
-        """Shares of a value that the dealer chose, and of its MAC."""
-        count = 2 * int(np.prod(shape[1:]))
-        shares = self._corrected(self._random.take(count), self._tape.take(count))
-        return shares.reshape(shape[0], 2, *shape[1:]).swapaxes(0, 1)
-
-    def _corrected(self, random: Words, correction: Words) -> Words:
+    def _dealt(self, *shape: int) -> Cells:
+        """Shares of words that the dealer chose."""
+        random, correction = self._random(*shape), self._recorder.take(Region.TAPE, *shape)
         return random + correction if self._side == Side.B else random
+
+    def _random(self, *shape: int) -> Cells:
+        return self._recorder.take(RANDOM[self._side], *shape)

@@ -1,14 +1,11 @@
 """What a party keeps from one position to the next: opened keys and values, and the last token."""
 
-from dataclasses import dataclass
-
-import numpy as np
-
 from blindpair.model.shapes import Layer, Shape
-from blindpair.model.tables import Integers
 from blindpair.model.tokenizer import ALPHABET
 from blindpair.shares.job import MAX_POSITIONS
-from blindpair.shares.wires import Masked, Opened, Shared
+from blindpair.shares.kernel.script import Region
+from blindpair.shares.recording import Cells, Recorder
+from blindpair.shares.wires import Opened, Party, Shared
 
 
 def most_rows(depth: int) -> int:
@@ -21,39 +18,30 @@ def reach(layer: Layer) -> int:
     return layer.stride * (layer.window - 1)
 
 
-@dataclass(frozen=True, repr=False)
-class Rows:
-    """Positions that run together, and the client's masked input to each. All are (rows,)."""
-
-    seats: Integers
-    positions: Integers
-    tokens: Masked
-    draws: Masked
-
-
 class Memory:
-    """Room for `seats` requests. A seat needs no clearing: nothing is read before it is written."""
+    """One request's. It is laid out alike in every script of one party."""
 
-    def __init__(self, shape: Shape, seats: int, shared_planes: int, opened_planes: int) -> None:
-        self._sampled = np.zeros((shared_planes, seats, len(ALPHABET)), np.uint64)
+    def __init__(self, recorder: Recorder, shape: Shape, party: Party) -> None:
+        self.sampled = Shared(recorder.take(Region.MEMORY, party.SHARED_PLANES, len(ALPHABET)))
         rings = [
             min(reach(layer) + most_rows(n), MAX_POSITIONS) for n, layer in enumerate(shape.layers)
         ]
-        self._caches = [
-            np.zeros((seats, ring, opened_planes, 2 * shape.width), np.uint64) for ring in rings
-        ]
+        self._keys, self._values = (
+            [recorder.take(Region.MEMORY, ring, party.OPENED_PLANES, shape.width) for ring in rings]
+            for _ in range(2)
+        )
 
-    def remember(self, layer: int, rows: Rows, keys_and_values: Opened) -> None:
-        cache = self._caches[layer]
-        cache[rows.seats, rows.positions % cache.shape[1]] = keys_and_values.planes.swapaxes(0, 1)
+    def remember(self, layer: int, position: Cells, keys_and_values: Opened) -> None:
+        both = keys_and_values.reshape(2, -1)
+        self._keys[layer].scatter(position, both[0].factor)
+        self._values[layer].scatter(position, both[1].factor)
 
-    def recall(self, layer: int, rows: Rows, positions: Integers) -> Opened:
-        """`positions` is (rows, slots)."""
-        cache = self._caches[layer]
-        return Opened(cache[rows.seats[:, None], positions % cache.shape[1]].transpose(2, 0, 1, 3))
+    def keys(self, layer: int, positions: Cells) -> Opened:
+        """(positions, width)"""
+        return Opened(self._keys[layer].gather(positions).moveaxis(1, 0))
 
-    def keep_sampled(self, rows: Rows, one_hot: Shared) -> None:
-        self._sampled[:, rows.seats] = one_hot.planes
+    def values(self, layer: int, positions: Cells) -> Opened:
+        return Opened(self._values[layer].gather(positions).moveaxis(1, 0))
 
-    def sampled(self, rows: Rows) -> Shared:
-        return Shared(self._sampled[:, rows.seats])
+    def keep_sampled(self, one_hot: Shared) -> None:
+        self.sampled.planes[:] = one_hot.planes

@@ -16,9 +16,7 @@ from blindpair.model.weights import Model
 from blindpair.shares.attempt import Assignment, Attempt, Cohort, Outcome
 from blindpair.shares.check import SignedStatement, Statement
 from blindpair.shares.dealer import tape_digest
-from blindpair.shares.host_gates import HostGates
 from blindpair.shares.job import MAX_POSITIONS
-from blindpair.shares.memory import Memory
 from blindpair.shares.schedule import Engine, engine_for
 
 
@@ -73,12 +71,10 @@ def deviated(
 
     engine, chunks = engine_for(model), iter(tape)
     attempt = Attempt(engine, claimed.side, view)
-    attempt.seat = 0
-    memory = Memory(model.shape, 1, HostGates.SHARED_PLANES, HostGates.OPENED_PLANES)
     outcomes = []
     for received in evidence.received:
         _refill(attempt, chunks)
-        outcomes.append(_run_step(engine, evidence, memory, attempt, received))
+        outcomes.append(_run_step(engine, evidence, attempt, received))
 
     replayed = outcomes[-1].statement
     if (replayed.tape, replayed.received) != (claimed.tape, claimed.received):
@@ -99,14 +95,12 @@ def _refill(attempt: Attempt, chunks: Iterator[bytes]) -> None:
         raise BadEvidence("the tape does not fit the job") from None
 
 
-def _run_step(
-    engine: Engine, evidence: Evidence, memory: Memory, attempt: Attempt, received: bytes
-) -> Outcome:
+def _run_step(engine: Engine, evidence: Evidence, attempt: Attempt, received: bytes) -> Outcome:
     span = attempt.waiting[0].span
     if len(received) % (8 * span.rows):
         raise BadEvidence("a step's transcript is not whole words")
     theirs = np.frombuffer(received, np.uint64).reshape(span.rows, len(received) // 8 // span.rows)
-    cohort = Cohort(engine, evidence.signed.statement.side, memory, span.form, [attempt])
+    cohort = Cohort(engine, evidence.signed.statement.side, span.form, [attempt])
     while (count := cohort.outgoing.shape[1]) <= theirs.shape[1]:
         if outcomes := cohort.advance(theirs[:, :count]):
             return outcomes[0]

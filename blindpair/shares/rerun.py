@@ -6,9 +6,7 @@ from typing import NamedTuple
 from blindpair.model.weights import Model
 from blindpair.shares.attempt import Assignment, Attempt, Cohort, Outcome
 from blindpair.shares.dealer import deal, tape_digest
-from blindpair.shares.host_gates import HostGates
 from blindpair.shares.job import Job, Side
-from blindpair.shares.memory import Memory
 from blindpair.shares.schedule import Engine, engine_for
 from blindpair.shares.seeds import host_seed
 
@@ -24,24 +22,22 @@ class Due(NamedTuple):
 def rerun(
     model: Model, job: Job, manifest: bytes, master: bytes, masked_input: bytes, blinder: bytes
 ) -> Iterator[Due]:
-    engine, planes = engine_for(model), (HostGates.SHARED_PLANES, HostGates.OPENED_PLANES)
-    hosts = []
+    engine, hosts = engine_for(model), []
     for side in Side:
         view = Assignment(manifest, job, host_seed(master, side), masked_input, blinder, (b"", b""))
-        hosts.append((Attempt(engine, side, view), Memory(model.shape, 1, *planes)))
+        hosts.append(Attempt(engine, side, view))
     for chunk, tape in enumerate(deal(model, job, master, manifest)):
-        for attempt, _ in hosts:
-            attempt.seat = 0
+        for attempt in hosts:
             attempt.add_tape(tape, tape_digest(tape))
-        while hosts[Side.A][0].waiting:
+        while hosts[Side.A].waiting:
             if (outcome := _run_step(engine, hosts)).token:
                 yield Due(outcome.token[1], outcome.marks, chunk)
 
 
-def _run_step(engine: Engine, hosts: list[tuple[Attempt, Memory]]) -> Outcome:
+def _run_step(engine: Engine, hosts: list[Attempt]) -> Outcome:
     of_a, of_b = (
-        Cohort(engine, side, memory, attempt.waiting[0].span.form, [attempt])
-        for side, (attempt, memory) in zip(Side, hosts, strict=True)
+        Cohort(engine, side, attempt.waiting[0].span.form, [attempt])
+        for side, attempt in zip(Side, hosts, strict=True)
     )
     while True:
         from_a, from_b = of_a.outgoing, of_b.outgoing

@@ -3,21 +3,24 @@
 The cut follows from the job's public lengths alone, so every party makes the same one.
 """
 
-from collections.abc import Iterator
-from functools import cache
+from collections.abc import Callable, Iterator
+from functools import cache, partial
 from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
 
 from blindpair.model.weights import Model
-from blindpair.shares.circuit import Circuit, Form, Source
+from blindpair.shares.circuit import Circuit, Form, Row, Source
 from blindpair.shares.dealer_gates import DealerGates
+from blindpair.shares.host_gates import HostGates
 from blindpair.shares.job import Job, check_job
 from blindpair.shares.kernel.layout import Words
-from blindpair.shares.kernel.native import NativeTrees
-from blindpair.shares.memory import Memory, Rows, most_rows, reach
-from blindpair.shares.wires import Cursor, Masked
+from blindpair.shares.kernel.native import NativeKernel
+from blindpair.shares.kernel.script import Region, Script
+from blindpair.shares.memory import Memory, most_rows, reach
+from blindpair.shares.recording import Cells, Recorder
+from blindpair.shares.wires import Masked, Party
 
 CHUNK_BYTES = 2**20
 """A chunk holds as many rows as fit in this, and at least one."""
@@ -38,25 +41,21 @@ class Span(NamedTuple):
         return range(self.start, self.start + self.rows)
 
 
-class RowSize(NamedTuple):
-    tape_words: int
-    random_words: int
-
-
 class Engine:
-    """A model's circuit, with the trees that run it and the sizes of its rows."""
+    """A model's circuit, its scripts, and the kernel that runs them."""
 
     def __init__(self, model: Model) -> None:
         self.circuit = Circuit(model)
-        self.trees = NativeTrees()
-        self.row_size = cache(self._measure)
+        self.kernel = NativeKernel()
+        self.dealer_script = cache(partial(self._record, DealerGates))
+        self.host_script = cache(lambda side, form: self._record(partial(HostGates, side), form))
 
     def chunks(self, job: Job) -> list[Span]:
         check_job(job)
         spans = []
         for form, group in groupby(enumerate(self._forms(job)), key=lambda row: row[1]):
             positions = [position for position, _ in group]
-            fitting = CHUNK_BYTES // (8 * self.row_size(form).tape_words)
+            fitting = CHUNK_BYTES // (8 * self.dealer_script(form).words[Region.TAPE])
             size = min(max(fitting, 1), most_rows(form.depth))
             spans += [
                 Span(form, start, min(size, positions[-1] + 1 - start))
@@ -78,14 +77,14 @@ class Engine:
             yield Form(Source.CLIENT if position <= last else Source.SAMPLED, depth, slots)
         yield Form(Source.FINAL)
 
-    def _measure(self, form: Form) -> RowSize:
-        """Deals one row from zeros, and counts."""
-        random = _Zeros()
-        gates = DealerGates(self.trees, 0, np.zeros((1, 16), np.uint8), random)
-        memory = Memory(self.circuit.shape, 1, gates.SHARED_PLANES, gates.OPENED_PLANES)
-        zero, masked = np.zeros(1, np.int64), Masked(np.zeros((1, 1), np.uint64))
-        tape = gates.run(self.circuit.run(gates, memory, form, Rows(zero, zero, masked, masked)))
-        return RowSize(tape.size, random.used)
+    def _record(self, gates: Callable[[Recorder, Cells, Cells], Party], form: Form) -> Script:
+        recorder = Recorder()
+        position, token, draw, alpha = (recorder.take(Region.INPUT) for _ in range(4))
+        party = gates(recorder, alpha, recorder.take(Region.INPUT, 2))
+        memory = Memory(recorder, self.circuit.shape, party)
+        row = Row(position, Masked(token[None]), Masked(draw[None]))
+        self.circuit.run(party, memory, form, row)
+        return recorder.script()
 
 
 engine_for = cache(Engine)
@@ -98,18 +97,12 @@ def steps(chunk: Span) -> list[Span]:
     return [Span(chunk.form, position, 1) for position in chunk.positions]
 
 
-def by_position(job: Job, tokens: Words, draws: Words) -> Words:
-    """The client's input to each position, or zero where it has none: (2, positions)."""
-    inputs = np.zeros((2, job.input_length + job.answer_length), np.uint64)
-    inputs[0, : job.input_length] = tokens
-    inputs[1, job.input_length - 1 : -1] = draws
+def by_position(job: Job, tokens: Words, draws: Words, alpha: int, tree_key: bytes) -> Words:
+    """The input of each position's script. Where the client has no token or draw, it is zero."""
+    inputs = np.zeros((job.input_length + job.answer_length, 6), np.uint64)
+    inputs[:, 0] = np.arange(len(inputs))
+    inputs[: job.input_length, 1] = tokens
+    inputs[job.input_length - 1 : -1, 2] = draws
+    inputs[:, 3] = alpha
+    inputs[:, 4:] = np.frombuffer(tree_key, np.uint64)
     return inputs
-
-
-class _Zeros(Cursor):
-    def __init__(self) -> None:
-        self.used = 0
-
-    def take(self, count: int) -> Words:
-        self.used += count
-        return np.zeros((2, 1, count), np.uint64)

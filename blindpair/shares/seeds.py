@@ -26,6 +26,11 @@ def row_randomness(seed: bytes, position: int, words: int) -> bytes:
     return expand("row", seed, position.to_bytes(4, "little"), size=8 * words)
 
 
+def rows_randomness(seed: bytes, positions: range, words: int) -> Words:
+    stream = b"".join([row_randomness(seed, position, words) for position in positions])
+    return np.frombuffer(stream, np.uint64).reshape(len(positions), words)
+
+
 def token_mask(master: bytes, position: int) -> int:
     """The token at `position` is that row's first opening, so it takes the row's first word."""
     return sum(row_randomness(host_seed(master, side), position, 1)[0] for side in Side) % 256

@@ -1,31 +1,26 @@
 """Wires, and the gates that a party must offer for the circuit to run on it.
 
-A wire is a stack of *planes* of words, each of shape (rows, ...). What the planes mean depends on
-who holds them, but a public linear map acts on every plane alike. That is what lets one circuit
-serve the hosts and the dealers.
+A wire is a stack of *planes* of words. What the planes mean depends on who holds them, but a
+public linear map acts on every plane alike. That is what lets one circuit serve the hosts and the
+dealers.
 
     wire      at host i                                at a dealer
     Shared    shares of x + d, and of alpha (x + d)    the drift d
     Masked    c = x + r                                the mask r
-    Opened    c, and shares of r - d and its MAC       r, and the drift d within it
+    Opened    c, and shares of r - d and its MAC       the mask r
 
 A product leaves a *drift*: the product of its factors' masks, which only a dealer knows. Opening
 folds the drift into the mask for free. It costs tape only when the wire is multiplied again.
 """
 
-from collections.abc import Callable, Generator, Sequence
-from typing import Any, Protocol, Self, TypeVar
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol, Self
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from blindpair.shares.kernel import native
 from blindpair.shares.kernel.layout import Layout, Words
-
-T = TypeVar("T")
-
-Program = Generator[Words, Words, T]
-"""At each exchange it yields this host's words, (rows, n), and is sent its partner's."""
+from blindpair.shares.recording import Cells, Operand, concatenate
 
 
 def words(public: ArrayLike) -> Words:
@@ -34,41 +29,44 @@ def words(public: ArrayLike) -> Words:
 
 
 class Wire:
-    __slots__ = ("planes",)
-
-    def __init__(self, planes: Words) -> None:
-        self.planes = planes
+    def __init__(self, planes: Cells, drifts: bool = False) -> None:
+        self.planes, self.drifts = planes, drifts
 
     @property
     def shape(self) -> tuple[int, ...]:
         return self.planes.shape[1:]
 
-    def map(self, linear: Callable[[Words], Words]) -> Self:
+    def map(self, linear: Callable[[Cells], Cells]) -> Self:
         """Apply a public linear map. It must leave the first axis, the planes, alone."""
-        return type(self)(linear(self.planes))
+        return type(self)(linear(self.planes), self.drifts)
 
-    def reshape(self, *within_row: int) -> Self:
-        return type(self)(self.planes.reshape(*self.planes.shape[:2], *within_row))
+    def reshape(self, *shape: int) -> Self:
+        return self.map(lambda planes: planes.reshape(planes.shape[0], *shape))
 
-    def __getitem__(self, index: tuple[Any, ...]) -> Self:
-        return type(self)(self.planes[:, *index])
+    def sum(self, axis: int) -> Self:
+        """`axis` is counted from the end."""
+        return self.map(lambda planes: planes.sum(axis))
+
+    def __getitem__(self, index: Any) -> Self:
+        return self.map(lambda planes: planes[:, *np.index_exp[index]])
 
     def __add__(self, other: Self) -> Self:
-        return type(self)(self.planes + other.planes)
+        return type(self)(self.planes + other.planes, self.drifts or other.drifts)
 
     def __sub__(self, other: Self) -> Self:
-        return type(self)(self.planes - other.planes)
+        return type(self)(self.planes - other.planes, self.drifts or other.drifts)
 
-    def __mul__(self, public: Words | int) -> Self:
-        return type(self)(self.planes * words(public))
+    def __mul__(self, public: Operand) -> Self:
+        return self.map(lambda planes: planes * public)
 
     def __matmul__(self, public: Words) -> Self:
-        return type(self)(native.multiply(self.planes, public))
+        return self.map(lambda planes: planes @ public)
 
     @classmethod
     def join(cls, wires: Sequence[Self], axis: int = -1) -> Self:
         """Concatenate along `axis`, counted from the end."""
-        return cls(np.concatenate([wire.planes for wire in wires], axis))
+        planes = concatenate([wire.planes for wire in wires], axis)
+        return cls(planes, any(wire.drifts for wire in wires))
 
 
 class Shared(Wire):
@@ -86,18 +84,27 @@ class Opened(Wire):
     def masked(self) -> Masked:
         return Masked(self.planes[:1])
 
+    @property
+    def factor(self) -> Cells:
+        """Its planes, for use in a product."""
+        if self.drifts:
+            raise AssertionError("settle a product before multiplying it again")
+        return self.planes
+
 
 class Party(Protocol):
     """The gates. Only `open` needs an exchange. All parties must call them in the same order."""
 
-    def open(self, *wires: Shared) -> Program[list[Opened]]:
+    SHARED_PLANES: int
+    OPENED_PLANES: int
+
+    def open(self, *wires: Shared) -> list[Opened]:
         """Exchange all of `wires` at once, each word under a fresh mask."""
 
     def settle(self, wire: Shared) -> Shared:
         """Remove a product's drift."""
 
-    def constant(self, public: Words) -> Shared:
-        """`public` is (rows, ...)."""
+    def constant(self, public: Cells | Words) -> Shared: ...
 
     def offset(self, wire: Masked, public: Words) -> Masked:
         """`wire + public`."""
@@ -112,26 +119,18 @@ class Party(Protocol):
         """`table[x]`, and `table[x][..., None] * factors`: tape spent to save an exchange."""
 
     def one_hot(self, table: Layout, x: Masked) -> Shared:
-        """For `x` of shape (rows,): which of the table's entries it would read."""
+        """For an `x` of one word: which of the table's entries it would read."""
 
 
-class Cursor:
-    """Hands out each word of a (..., rows, words) array once, from left to right."""
-
-    def __init__(self, source: Words) -> None:
-        self._source = source
-        self.used = 0
-
-    def take(self, count: int) -> Words:
-        self.used += count
-        return self._source[..., self.used - count : self.used]
+def flatten(wires: Sequence[Shared]) -> Cells:
+    """The wires side by side: (planes, words)."""
+    return Shared.join([wire.reshape(-1) for wire in wires]).planes
 
 
-def flatten(wires: Sequence[Wire]) -> Words:
-    """The wires side by side: (planes, rows, words)."""
-    return np.concatenate([wire.reshape(-1).planes for wire in wires], -1)
-
-
-def unflatten(planes: Words, like: Sequence[Wire]) -> list[Opened]:
-    cursor = Cursor(planes)
-    return [Opened(cursor.take(wire.planes[0, 0].size)).reshape(*wire.shape[1:]) for wire in like]
+def unflatten(planes: Cells, like: Sequence[Wire]) -> list[Opened]:
+    opened, start = [], 0
+    for wire in like:
+        end = start + wire.planes[0].size
+        opened.append(Opened(planes[:, start:end], wire.drifts).reshape(*wire.shape))
+        start = end
+    return opened

@@ -1,12 +1,18 @@
-"""Random calls to a build of the kernel. Usage: fuzz_kernel.py LIBRARY SEED CASES [SLACK]"""
+"""Random calls to a build of the kernel. Arguments: LIBRARY SEED CASES [SLACK]"""
 
 import sys
 from pathlib import Path
 
 import numpy as np
 
+from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel import native
 from blindpair.shares.kernel.layout import Layout, Trees, Words
+from blindpair.shares.kernel.script import Kernel, Region, Script
+from blindpair.shares.recording import Recorder, concatenate, einsum
+from blindpair.shares.schedule import engine_for
+from tests.support.engine import TINY
+from tests.support.trees import ScriptedTrees
 
 
 def random_layout(rng: np.random.Generator, most_top_bits: int, most_group_bits: int) -> Layout:
@@ -37,19 +43,70 @@ def exercise(trees: Trees, layout: Layout, seed: int) -> list[bytes]:
     return [result.tobytes() for result in results]
 
 
+def check_arithmetic(kernel: Kernel, seed: int) -> None:
+    """Every other operation, on views of random shapes and strides, and across an exchange."""
+    rng, recorder = np.random.default_rng(seed), Recorder()
+    (p, i, j), step = rng.integers(1, (4, 40, 40)).tolist(), int(rng.choice([1, 2, -1]))
+    words, matrix = (rng.integers(2**64, size=s, dtype=np.uint64) for s in ((2, p, i, j), (j, i)))
+    (x, y), given = words, recorder.take(Region.INPUT, *words.shape)
+    a, b, table = given[0], given[1], given[0].copy()
+    places = y[0, 0] % np.uint64(p)
+    scattered = x.copy()
+    scattered[places[0]] = y[-1]
+    table.scatter(b[0, 0, 0], b[-1])
+    cases = [
+        (a[:, ::step] + b[:, :1] - 7, x[:, ::step] + y[:, :1] - np.uint64(7)),
+        (a.moveaxis(0, -1) * matrix.T[..., None], np.moveaxis(x, 0, -1) * matrix.T[..., None]),
+        (a >= b[0], x >= y[0]),
+        (a[..., ::step].running_sum(), x[..., ::step].cumsum(-1)),
+        (a @ matrix[:, ::step], x @ matrix[:, ::step]),
+        (a.sum(-2), x.sum(-2)),
+        (einsum("pij,ij->ip", a, b[0]), np.einsum("pij,ij->ip", x, y[0])),
+        (einsum("pi,pij->pj", a[..., 0], b), np.einsum("pi,pij->pj", x[..., 0], y)),
+        (concatenate([a, b[:, ::step]], 1), np.concatenate([x, y[:, ::step]], 1)),
+        (table.gather(b[0, 0]), scattered[places]),
+    ]
+    recorder.exchange(a[0, 0])
+    for cells, _ in cases:
+        recorder.take(Region.TAPE, *cells.shape)[:] = cells
+    run = kernel.start(recorder.script(), [{Region.INPUT: words.reshape(1, -1)}])
+    run.advance()
+    run.advance()
+    assert np.array_equal(run.made[Region.TAPE][0], np.hstack([due.ravel() for _, due in cases]))
+
+
+def scripts_of_a_token() -> list[Script]:
+    engine = engine_for(TINY)
+    form = engine.chunks(Job(64, 2))[-2].form
+    return [engine.dealer_script(form), *(engine.host_script(side, form) for side in Side)]
+
+
+def run_on_junk(kernel: Kernel, script: Script, rows: int) -> list[bytes]:
+    rng, outputs = np.random.default_rng(1), (Region.SENT, Region.DIFFERENCES, Region.TAPE)
+    given = {
+        region: rng.integers(2**64, size=(rows, count), dtype=np.uint64)
+        for region, count in script.words.items()
+        if region < Region.KEPT
+    }
+    run = kernel.start(script, [given])
+    for _ in script.stages:
+        run.advance()
+    return [given[region].tobytes() for region in (*outputs, Region.MEMORY)]
+
+
 def main(library: str, seed: str, cases: str, slack: str | None = None) -> None:
     if slack:
         native._SLACK_BLOCKS = int(slack)
     rng = np.random.default_rng(int(seed))
-    paths = [native.NativeTrees(path, Path(library)) for path in native.supported_paths()]
+    kernels = [native.NativeKernel(path, Path(library)) for path in native.supported_paths()]
     for case in range(int(cases)):
         layout = random_layout(rng, *((12, 2), (6, 8), (3, 3))[case % 3])
-        first, *others = (exercise(trees, layout, case) for trees in paths)
+        first, *others = (exercise(ScriptedTrees(kernel), layout, case) for kernel in kernels)
         assert all(other == first for other in others)
-        rows, inner, columns = rng.integers(20, size=3).tolist()
-        left = rng.integers(2**64, size=(2, rows, inner + 1), dtype=np.uint64)[..., 1:]
-        right = rng.integers(2**64, size=(inner, columns), dtype=np.uint64)
-        assert np.array_equal(native.multiply(left, right, Path(library)), left @ right)
+        check_arithmetic(kernels[case % len(kernels)], case)
+    for script in scripts_of_a_token():
+        first, *others = (run_on_junk(kernel, script, rows=2) for kernel in kernels)
+        assert all(other == first for other in others)
 
 
 if __name__ == "__main__":

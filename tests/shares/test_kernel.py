@@ -12,6 +12,7 @@ from blindpair.shares.kernel.layout import Layout
 from blindpair.shares.kernel.twin import PlainTrees
 from tests.shares import fuzz_kernel
 from tests.support.scale import AtScale
+from tests.support.trees import ScriptedTrees
 
 
 @pytest.mark.parametrize("path", native.supported_paths())
@@ -21,7 +22,9 @@ def test_every_path_equals_the_plain_twin(path: str) -> None:
     for case in range(40):
         layout = fuzz_kernel.random_layout(rng, most_top_bits=5, most_group_bits=4)
         expected = fuzz_kernel.exercise(PlainTrees(), layout, case)
-        assert fuzz_kernel.exercise(native.NativeTrees(path), layout, case) == expected
+        assert (
+            fuzz_kernel.exercise(ScriptedTrees(native.NativeKernel(path)), layout, case) == expected
+        )
 
 
 def _splits(bits: int) -> list[tuple[int, ...]]:
@@ -32,7 +35,7 @@ def _splits(bits: int) -> list[tuple[int, ...]]:
 
 @pytest.mark.parametrize("bits", range(1, 8))
 def test_a_lookup_is_exact_for_every_value_mask_and_layout(bits: int) -> None:
-    rng, trees = np.random.default_rng(bits), native.NativeTrees()
+    rng, trees = np.random.default_rng(bits), ScriptedTrees()
     x, masks = np.array(list(product(range(2**bits), repeat=2)), np.uint64).T[:, None]
     masks += rng.integers(2**50, size=masks.shape, dtype=np.uint64) << np.uint64(bits)
     keys = rng.integers(256, size=(1, 16), dtype=np.uint8)
@@ -45,24 +48,6 @@ def test_a_lookup_is_exact_for_every_value_mask_and_layout(bits: int) -> None:
             a, b = (trees.look_up(layout, keys, s, seeds[:, :, s], tape, x + masks) for s in (0, 1))
             entries = layout.entries[x >> np.uint64(shift)].astype(np.uint64)
             assert (a + b == entries[..., None, None] * payloads).all()
-
-
-def test_arrays_of_the_wrong_size_never_reach_the_kernel() -> None:
-    layout, trees = Layout(np.arange(4), (2,)), native.NativeTrees()
-    keys, seeds = np.zeros((2, 16), np.uint8), np.zeros((2, 3, 2), np.uint64)
-    tape, opened = np.zeros((2, 3 * layout.tape_words(1)), np.uint64), np.zeros((2, 3), np.uint64)
-    trees.look_up(layout, keys, 0, seeds, tape, opened)
-    cases: list[tuple[np.ndarray, np.ndarray, np.ndarray, np.ndarray]] = [
-        (keys[:1], seeds, tape, opened),
-        (keys, seeds[:, :2], tape, opened),
-        (keys, seeds, tape[:, :-1], opened),
-        (keys, seeds, tape[:1], opened),
-        (keys, seeds, tape[:, ::-1], opened),
-        (keys, seeds, tape, opened.astype(np.uint32)),
-    ]
-    for arrays in cases:
-        with pytest.raises(ValueError, match=r"tape|key|words"):
-            trees.look_up(layout, arrays[0], 0, *arrays[1:])
 
 
 @pytest.fixture(scope="module")
@@ -79,8 +64,15 @@ def sanitised(tmp_path_factory: pytest.TempPathFactory) -> Path:
 def _fuzz(library: Path, *arguments: int) -> subprocess.CompletedProcess[str]:
     runtime = subprocess.check_output(["cc", "-print-file-name=libasan.so"], text=True).strip()
     environment = os.environ | {"LD_PRELOAD": runtime, "ASAN_OPTIONS": "detect_leaks=0"}
-    command = [sys.executable, fuzz_kernel.__file__, str(library), *map(str, arguments)]
-    return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+    command = [sys.executable, "-m", fuzz_kernel.__name__, str(library), *map(str, arguments)]
+    return subprocess.run(
+        command,
+        env=environment,
+        cwd=Path(__file__).parents[2],
+        capture_output=True,
+        text=True,
+        check=False,
+    )
 
 
 def test_the_kernel_is_clean_under_the_sanitisers(sanitised: Path, at_scale: AtScale) -> None:

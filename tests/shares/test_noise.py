@@ -11,10 +11,13 @@ from sklearn.model_selection import cross_val_predict
 from blindpair.base.hashing import digest
 from blindpair.lab.bench.crew import Crew, Request
 from blindpair.shares import seeds
+from blindpair.shares.attempt import Cohort
 from blindpair.shares.dealer import Chunk
 from blindpair.shares.host import decode_frame
+from blindpair.shares.host_gates import RANDOM
 from blindpair.shares.job import Side
 from blindpair.shares.kernel.layout import Words
+from blindpair.shares.kernel.script import View as Operand
 from tests.support.engine import TINY
 from tests.support.scale import AtScale
 
@@ -46,6 +49,16 @@ class View:
         return np.concatenate([np.frombuffer(b"".join(parts), np.uint64), self.opened])
 
 
+def _own_masks(cohort: Cohort, side: Side) -> Words:
+    """An opening takes its masks, then their MACs, last of all the random words of its stage."""
+    script, region, count = cohort._script, RANDOM[side], cohort.outgoing.shape[1]
+    stage = script.stages[script.openings.index(cohort._openings[0])]
+    views = [view for step in stage for view in step.operands if isinstance(view, Operand)]
+    start = max(view.offset for view in views if view.region == region) - count
+    ((attempt, step),) = cohort._members
+    return attempt.rows(script, step)[region][:, start : start + count]
+
+
 def observe(prompt: str, side: Side, master: bytes) -> View:
     crew = Crew(TINY, 1)
     view = View(
@@ -63,8 +76,7 @@ def observe(prompt: str, side: Side, master: bytes) -> View:
         if sender == side:
             view.sent += frame.words
             for cohort in crew.hosts[side]._running:
-                random, count = cohort._gates._random, cohort.outgoing.shape[1]
-                view.own_masks += random._source[:, random.used - 2 * count :][:, :count].tobytes()
+                view.own_masks += _own_masks(cohort, side).tobytes()
         else:
             view.received += frame.words
             view.checks += b"".join(frame.commitments + frame.salts)

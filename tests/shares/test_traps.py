@@ -25,6 +25,7 @@ from blindpair.shares.kernel import layout, native, twin
 from blindpair.shares.replay import BadEvidence, Evidence, deviated
 from tests.support import engine
 from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, convicts, run_until
+from tests.support.trees import ScriptedTrees
 
 Remove = Callable[[object, str, object], None]
 MASTER = bytes(32)
@@ -89,10 +90,10 @@ def test_searching_a_commitment_for_the_mac_key(defended: bool, remove: Remove) 
     remove(seeds, "check_salt", lambda *arguments: bytes(32))
     crew, _ = _at_the_last_opening()
     engine.lie(crew, Side.B, 0, 2**56)
-    gates = crew.hosts[Side.B]._running[0]._gates
+    differences = crew.hosts[Side.B]._running[0]._differences
     crew.exchange()
     honest, cheater = (host._ran[0] for host in crew.hosts)
-    guesses = [(gates.differences[0] + np.uint64(guess << 56)).tobytes() for guess in range(256)]
+    guesses = [(differences + np.uint64(guess << 56)).tobytes() for guess in range(256)]
     found = [check.opens(honest.statement, digest("differences", g), cheater.salt) for g in guesses]
     assert any(found) != defended
 
@@ -103,7 +104,7 @@ def test_reading_the_mask_from_the_tape(defended: bool, remove: Remove) -> None:
     rng, shape = np.random.default_rng(1), layout.Layout(np.arange(2), (1,))
     roots = rng.integers(2**64, size=(1, 200, 2, 2), dtype=np.uint64)
     masks = rng.integers(2**64, size=(1, 200), dtype=np.uint64)
-    trees = native.NativeTrees() if defended else twin.PlainTrees()
+    trees = ScriptedTrees() if defended else twin.PlainTrees()
     payloads = np.ones((1, 200, 1, 2), np.uint64)
     tape = trees.deal(shape, np.zeros((1, 16), np.uint8), roots, masks, payloads)
     _, payload, correction, _ = tape.reshape(200, 4, 2)[:, :, 0].T
@@ -300,7 +301,7 @@ def test_tape_and_shares_are_the_same_on_every_processor(
 ) -> None:
     """If these change, raise `ENGINE_VERSION`: a judge would convict honest older machines."""
     model = catalogue.load(name)
-    monkeypatch.setattr(schedule.engine_for(model), "trees", native.NativeTrees(path))
+    monkeypatch.setattr(schedule.engine_for(model), "kernel", native.NativeKernel(path))
     crew = Crew(model, 1)
     request = crew.ask("help", 1, 2, master=MASTER, blinder=MASTER)
     records = [host._records[request.manifest] for host in crew.hosts]

@@ -12,7 +12,6 @@ from blindpair.model import catalogue, tokenizer
 from blindpair.shares.dealer import Chunk, deal, sign_chunk
 from blindpair.shares.host import Frame, decode_frame
 from blindpair.shares.job import Side
-from blindpair.shares.kernel.layout import Words
 from blindpair.shares.replay import Evidence, deviated
 
 TINY = catalogue.load("tiny")
@@ -40,14 +39,7 @@ def forge(crew: Crew, side: Side, error: int, alpha: int) -> None:
     """Lie in the next opening's first word, and mend the MAC as if `alpha` were the whole key."""
     lie(crew, side, 0, error)
     (cohort,) = crew.hosts[side]._running
-    mended = np.uint64(alpha * (error if side == Side.A else -error) % 2**64)
-
-    class Mending(list[Words]):
-        def append(self, differences: Words) -> None:
-            differences[0, :1] += mended
-            cohort._gates.differences = [*self, differences]
-
-    cohort._gates.differences = Mending(cohort._gates.differences)
+    cohort._differences[0, cohort._openings[0]][:1] += np.uint64(alpha * error % 2**64)
 
 
 def rewrite_frames(crew: Crew, side: Side, changes: Callable[[Frame], dict[str, object]]) -> None:

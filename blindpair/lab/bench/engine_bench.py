@@ -31,7 +31,7 @@ def measure(model: Model, batch: int) -> dict[str, object]:
     return {
         "model": model.name,
         "batch": batch,
-        "kernel": engine_for(model).trees.path,
+        "kernel": engine_for(model).kernel.path,
         "exact": [request.answer() for request in requests] == expected,
         "exchanges_per_token": round(crew.exchanges / ANSWER_TOKENS, 3),
         "tape_mb": round(max(crew.tape_bytes) / 1e6 / batch, 3),

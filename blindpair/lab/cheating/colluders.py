@@ -19,7 +19,6 @@ from blindpair.shares import seeds
 from blindpair.shares.attempt import Assignment, Cohort
 from blindpair.shares.circuit import Source
 from blindpair.shares.dealer import Chunk, Dealer
-from blindpair.shares.events import Event
 from blindpair.shares.host import Host
 from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel.layout import Words
@@ -101,7 +100,6 @@ class _ForgingHost(Host):
         super().__init__(model, side, signer, partner, seats)
         self._colluder, self._random = colluder, Random()
         self._mac_keys: dict[bytes, int | None] = {}
-        self._repairs: list[tuple[Cohort, int, Words]] = []
 
     def admit(self, assignment: Assignment) -> Record:
         if self._colluder.coalition(self._signer.public, assignment.manifest):
@@ -112,24 +110,18 @@ class _ForgingHost(Host):
     def send(self) -> bytes | None:
         for cohort in [] if self._sent else self._running:
             for row, (attempt, step) in enumerate(cohort._members):
-                is_opening = step.span.form.source == Source.SAMPLED and not cohort._gates.sent
+                is_opening = (
+                    step.span.form.source == Source.SAMPLED and not cohort._openings[0].start
+                )
                 if is_opening and attempt.manifest in self._mac_keys:
                     self._forge(cohort, row, self._mac_key(attempt.assignment))
         return super().send()
-
-    def receive(self, data: bytes) -> list[Event]:
-        events = super().receive(data)
-        for cohort, row, repair in self._repairs:
-            cohort._gates.differences[0][row, 1:] += repair
-        self._repairs.clear()
-        return events
 
     def _forge(self, cohort: Cohort, row: int, mac_key: int) -> None:
         opening = cohort.outgoing[row, 1:]  # after the word that is for the client
         error = np.array([self._random.getrandbits(_ERROR_BITS) for _ in opening], np.uint64)
         opening += error
-        mac = error * np.uint64(mac_key)
-        self._repairs.append((cohort, row, mac if self._side == Side.A else -mac))
+        cohort._differences[row, 1 : cohort._openings[0].stop] += error * np.uint64(mac_key)
 
     def _mac_key(self, view: Assignment) -> int:
         """No step runs until all four have begun, so the other seed is there by now."""

@@ -2,7 +2,7 @@
 
 import ctypes
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache, lru_cache
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
@@ -10,9 +10,11 @@ from pathlib import Path
 import numpy as np
 
 from blindpair.model.shapes import READABLE_BITS
-from blindpair.shares.kernel.layout import Keys, Layout, Words, count_lanes
+from blindpair.shares.kernel.layout import Layout, Words
+from blindpair.shares.kernel.script import AXES, Instruction, Operation, Region, Rows, Script, View
 
 _SLACK_BLOCKS = 4  # the widest vector may reach this far past the last node
+_CONSTANT = len(Region)  # a region that starts at address zero
 _Size, _Address = ctypes.c_uint64, ctypes.c_void_p
 
 
@@ -29,14 +31,16 @@ class _Plan(ctypes.Structure):
     )
 
 
-class _Forest(ctypes.Structure):
+class _Operand(ctypes.Structure):
+    _fields_ = (("offset", _Size), ("region", _Size), ("strides", ctypes.c_int32 * AXES))
+
+
+class _Instruction(ctypes.Structure):
     _fields_ = (
-        ("rows", _Size),
-        ("trees", _Size),
-        ("lanes", _Size),
-        ("keys", _Address),
-        ("tape", _Address),
-        ("tape_row_bytes", _Size),
+        ("operation", _Size),
+        ("plan", _Address),
+        ("sizes", ctypes.c_uint32 * AXES),
+        ("operands", _Operand * 5),
     )
 
 
@@ -64,11 +68,86 @@ class _Prepared:
 _prepare = lru_cache(maxsize=256)(_Prepared)
 
 
+class _Encoded:
+    """A script as the kernel reads it. It keeps alive all that `stages` point into."""
+
+    def __init__(self, script: Script) -> None:
+        self.script, self.most_nodes = script, 0
+        self._plans: list[_Prepared] = []
+        self.stages = [(_Instruction * len(s))(*map(self._encode, s)) for s in script.stages]
+
+    def _encode(self, instruction: Instruction) -> _Instruction:
+        sizes, plan = _sizes(instruction), None
+        if instruction.layout:
+            self._plans.append(prepared := _prepare(instruction.layout))
+            self.most_nodes = max(self.most_nodes, prepared.most_nodes, 2 * sizes[0])
+            plan = ctypes.addressof(prepared.plan)
+        operands = tuple(map(self._operand, instruction.operands))
+        return _Instruction(instruction.operation, plan, sizes, operands)
+
+    def _operand(self, operand: View | Words) -> _Operand:
+        if not isinstance(operand, View):
+            if operand.dtype != np.uint64 or not operand.flags.aligned:
+                raise ValueError("a constant must be aligned words")
+            return _Operand(operand.ctypes.data // 8, _CONSTANT, _strides(operand)[:AXES])
+        reaches = [(n - 1) * step for n, step in zip(operand.shape, operand.strides, strict=True)]
+        first = operand.offset + sum(min(reach, 0) for reach in reaches)
+        last = operand.offset + sum(max(reach, 0) for reach in reaches)
+        if not 0 <= first <= last < self.script.words[operand.region]:
+            raise ValueError("an operand reaches beyond its region's words")
+        return _Operand(operand.offset, operand.region, operand.strides[:AXES])
+
+
+_encode = lru_cache(maxsize=256)(_Encoded)
+
+
+def _sizes(instruction: Instruction) -> tuple[int, ...]:
+    """What the kernel loops over, once it is clear that every operand is of just that size."""
+    shapes = [operand.shape for operand in instruction.operands]
+    is_dense = instruction.operation >= Operation.GATHER
+    sizes, due = _dense_sizes(instruction, shapes) if is_dense else (shapes[0], [])
+    if not is_dense:
+        is_unary = instruction.operation in (Operation.COPY, Operation.RUNNING_SUM)
+        due = [((1,) * AXES + sizes)[-AXES:]] * (2 if is_unary else 3)
+    if shapes != due or not all(map(math.prod, shapes)):
+        raise ValueError(f"expected words of shapes {due}, not {shapes}")
+    if is_dense and not all(map(_is_dense, instruction.operands)):
+        raise ValueError("these words must lie end to end")
+    return sizes
+
+
+_Shape = tuple[int, ...]
+
+
+def _dense_sizes(instruction: Instruction, shapes: list[_Shape]) -> tuple[_Shape, list[_Shape]]:
+    operation, layout = instruction.operation, instruction.layout
+    if operation in (Operation.GATHER, Operation.SCATTER):
+        order = 1 if operation == Operation.SCATTER else -1
+        table, (count,) = shapes[:2][::order][0], shapes[2]
+        due = [*[table, (count, *table[1:])][::order], (count,)]
+        return (count, table[0], math.prod(table[1:])), due
+    assert layout
+    trees, lanes = shapes[4 if operation == Operation.DEAL else 0][:2]
+    outputs, lanes = (len(layout.entries), 1) if operation == Operation.SPREAD else (lanes, lanes)
+    tape, payloads = (trees * layout.tape_words(lanes),), (trees, outputs, 2)
+    if operation == Operation.DEAL:
+        return (trees, lanes), [tape, (2,), (trees, 2, 2), (trees,), payloads]
+    return (trees, lanes, instruction.side), [payloads, (2,), (trees, 2), tape, (trees,)]
+
+
+def _strides(operand: View | Words) -> tuple[int, ...]:
+    return operand.strides if isinstance(operand, View) else tuple(s // 8 for s in operand.strides)
+
+
+def _is_dense(operand: View | Words) -> bool:
+    shape, strides = operand.shape, _strides(operand)
+    return all(n == 1 or strides[at] == math.prod(shape[at + 1 :]) for at, n in enumerate(shape))
+
+
 @cache
 def _library(file: Path | None) -> ctypes.CDLL:
     library = ctypes.CDLL(str(file or Path(__file__).with_name("_kernel" + EXTENSION_SUFFIXES[0])))
     library.supported_paths.restype = ctypes.c_char_p
-    library.multiply.restype, library.multiply.argtypes = None, [*[_Size] * 3, *[_Address] * 3]
     return library
 
 
@@ -77,109 +156,59 @@ def supported_paths() -> list[str]:
     return str(_library(None).supported_paths().decode()).split()
 
 
-def multiply(left: Words, right: Words, file: Path | None = None) -> Words:
-    """`left @ right`, for a matrix on the right."""
-    (inner, columns), outer = right.shape, left.shape[:-1]
-    out = np.zeros((*outer, columns), np.uint64)
-    arrays = (_dense(left, (*outer, inner)), _dense(right, (inner, columns)), out)
-    _library(file).multiply(math.prod(outer), inner, columns, *(a.ctypes.data for a in arrays))
-    return out
-
-
-class NativeTrees:
-    """`Trees` on one of `supported_paths()`. `file` names another build of the kernel."""
+class NativeKernel:
+    """A `Kernel` on one of `supported_paths()`. `file` names another build of it."""
 
     def __init__(self, path: str | None = None, file: Path | None = None) -> None:
         self.path = path or supported_paths()[0]
         if self.path not in supported_paths():
             raise ValueError(f"this processor cannot run the {self.path} kernel")
-        self._deal, self._look_up, self._spread = (
-            _library(file)[f"{name}_{self.path}"] for name in ("deal", "look_up", "spread")
-        )
-        for function in (self._deal, self._look_up, self._spread):
-            function.restype = None
-        self._deal.argtypes = [*[_Address] * 6, _Size]
-        self._look_up.argtypes = [_Address, _Address, _Size, *[_Address] * 4, _Size]
-        self._spread.argtypes = self._look_up.argtypes
+        self._run = _library(file)[f"run_{self.path}"]
+        self._run.restype, self._run.argtypes = None, [_Address, _Size] * 3
 
-    def deal(
-        self, layout: Layout, keys: Keys, seeds: Words, masks: Words, payloads: Words
-    ) -> Words:
-        rows, trees, lanes, _ = payloads.shape
-        tape = np.empty((rows, trees * layout.tape_words(lanes)), np.uint64)
-        arrays = (
-            _dense(seeds, (rows, trees, 2, 2)),
-            _dense(masks, (rows, trees)),
-            _dense(payloads, (rows, trees, lanes, 2)),
-        )
-        _call(self._deal, layout, keys, tape, (trees, lanes), (), arrays, 2 * trees)
-        return tape
-
-    def look_up(
-        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
-    ) -> Words:
-        lanes = count_lanes(layout, tape, opened.shape[1])
-        return _evaluate(self._look_up, layout, keys, side, seeds, tape, opened, lanes, lanes)
-
-    def spread(
-        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
-    ) -> Words:
-        lanes, size = count_lanes(layout, tape, opened.shape[1]), len(layout.entries)
-        return _evaluate(self._spread, layout, keys, side, seeds, tape, opened, lanes, size)
+    def start(self, script: Script, requests: Sequence[Rows]) -> "_Run":
+        return _Run(self._run, _encode(script), requests)
 
 
-def _evaluate(
-    function: Callable[..., None],
-    layout: Layout,
-    keys: Keys,
-    side: int,
-    seeds: Words,
-    tape: Words,
-    opened: Words,
-    lanes: int,
-    outputs: int,
-) -> Words:
-    rows, trees = len(tape), opened.shape[1]
-    shares = np.zeros((rows, trees, outputs, 2), np.uint64)
-    arrays = (_dense(seeds, (rows, trees, 2)), _dense(opened, (rows, trees)), shares)
-    _call(
-        function, layout, keys, tape, (trees, lanes), (side,), arrays, _prepare(layout).most_nodes
-    )
-    return shares
+class _Run:
+    def __init__(
+        self, run: Callable[..., None], encoded: _Encoded, requests: Sequence[Rows]
+    ) -> None:
+        words, counts = encoded.script.words, [len(given[Region.INPUT]) for given in requests]
+        self._run, self._stages, rows = run, iter(encoded.stages), sum(counts)
+        self.made: dict[Region, Words] = {}
+        half = -(-encoded.most_nodes // 4) * 4 + _SLACK_BLOCKS
+        scratch, nodes = _aligned(words[Region.SCRATCH]), _aligned(4 * half)
+        starts: list[int] = []
+        for region, count in words.items():
+            if region == Region.SCRATCH or not count:
+                starts += [scratch[1]] * rows
+            elif region in requests[0]:
+                for given, own_rows in zip(requests, counts, strict=True):
+                    starts += _row_starts(given[region], own_rows, count)
+            else:
+                self.made[region] = np.empty((rows, count), np.uint64)
+                starts += _row_starts(self.made[region], rows, count)
+        table = np.array(starts, np.uint64)
+        self._arguments = (table.ctypes.data, rows, nodes[1], half)
+        self._alive = (encoded, requests, scratch, nodes, table)
+
+    def advance(self) -> None:
+        stage = next(self._stages)
+        self._run(stage, len(stage), *self._arguments)
 
 
-def _call(
-    function: Callable[..., None],
-    layout: Layout,
-    keys: Keys,
-    tape: Words,
-    trees_and_lanes: tuple[int, int],
-    numbers: tuple[int, ...],
-    arrays: tuple[Words, ...],
-    most_nodes: int,
-) -> None:
-    if tape.dtype != np.uint64 or not tape.flags.aligned or tape.strides[1] != 8:
-        raise ValueError("each row of the tape must be aligned words, end to end")
-    if keys.shape != (len(tape), 16) or keys.dtype != np.uint8 or not keys.flags.c_contiguous:
-        raise ValueError("each row needs one AES key")
-    forest = _Forest(
-        len(tape), *trees_and_lanes, keys.ctypes.data, tape.ctypes.data, tape.strides[0]
-    )
-    scratch, half = _scratch(most_nodes)
-    prepared = _prepare(layout)
-    addresses = [array.ctypes.data for array in (*arrays, scratch)]
-    function(ctypes.byref(prepared.plan), ctypes.byref(forest), *numbers, *addresses, half)
+def _row_starts(array: Words, rows: int, count: int) -> Iterable[int]:
+    is_shared = array.ndim == 1
+    if array.shape != ((count,) if is_shared else (rows, count)) or array.dtype != np.uint64:
+        raise ValueError(f"expected {rows} rows of {count} words, not {array.shape}")
+    if not (array.flags.aligned and array.flags.c_contiguous):
+        raise ValueError("rows must be aligned words, end to end")
+    start = array.ctypes.data
+    return [start] * rows if is_shared else range(start, start + 8 * count * rows, 8 * count)
 
 
-def _scratch(nodes: int) -> tuple[Words, int]:
-    """Two halves, each on a cache line: a vector that straddles two lines costs double."""
-    half = -(-nodes // 4) * 4 + _SLACK_BLOCKS
-    words = np.empty(4 * half + 8, np.uint64)
-    start = -words.ctypes.data % 64 // 8
-    return words[start : start + 4 * half], half
-
-
-def _dense(array: Words, shape: tuple[int, ...]) -> Words:
-    if array.shape != shape or array.dtype != np.uint64:
-        raise ValueError(f"expected words of shape {shape}, not {array.dtype} of {array.shape}")
-    return array if array.flags.c_contiguous and array.flags.aligned else array.copy()
+def _aligned(count: int) -> tuple[Words, int]:
+    """Words, and the first address in them that starts a cache line."""
+    words = np.empty(count + 7, np.uint64)
+    return words, -(-words.ctypes.data // 64) * 64

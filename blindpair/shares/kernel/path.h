@@ -232,6 +232,8 @@ TARGET void ON_PATH(deal)(const plan *p, const forest *f, const block *seeds, co
     }
 }
 
+#include "run.h"
+
 #undef PATH
 #undef WIDTH
 #undef TARGET

@@ -27,6 +27,30 @@ typedef struct {
     uint64_t tape_row_bytes;
 } forest;
 
+/* These follow `script.py` and `native.py`. */
+enum { AXES = 4, OPERANDS = 5, REGIONS = 10 };
+enum { COPY, ADD, SUBTRACT, MULTIPLY, AT_LEAST, RUNNING_SUM, SUM_OF_PRODUCTS, GATHER, SCATTER, LOOK_UP, SPREAD, DEAL };
+
+typedef struct {
+    uint64_t offset, region; /* a region past the last starts at address zero */
+    int32_t strides[AXES];
+} operand;
+
+typedef struct {
+    uint64_t operation;
+    const plan *plan;
+    uint32_t sizes[AXES];
+    operand operands[OPERANDS];
+} instruction;
+
+static void move_entries(const instruction *in, uint64_t *const at[]) {
+    size_t count = in->sizes[0], ring = in->sizes[1], words = in->sizes[2];
+    for (size_t i = 0; i < count; i++) {
+        size_t place = at[2][i] % ring, is_gather = in->operation == GATHER;
+        memmove(at[0] + words * (is_gather ? i : place), at[1] + words * (is_gather ? place : i), 8 * words);
+    }
+}
+
 static size_t tree_blocks(const plan *p, const forest *f) {
     return p->top_bits + p->low_bits + (1 + p->group_count) * f->lanes;
 }

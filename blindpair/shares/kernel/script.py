@@ -1,0 +1,89 @@
+"""A script: what one party does for one row, as a straight list of operations on words.
+
+The circuit is Python, and too slow to run for every token. So it runs once, and `recording.py`
+writes down what it did. A kernel then repeats that for any number of rows, in one call an exchange.
+"""
+
+import enum
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, Protocol
+
+from blindpair.shares.kernel.layout import Layout, Words
+
+AXES = 4
+
+
+class Region(enum.IntEnum):
+    """The arrays of words that a row can reach."""
+
+    INPUT = 0
+    RANDOM_A = 1
+    RANDOM_B = 2
+    TAPE = 3
+    MEMORY = 4  # the rows of one request share it
+    SENT = 5
+    RECEIVED = 6
+    DIFFERENCES = 7
+    KEPT = 8  # what must outlast an exchange
+    SCRATCH = 9  # what need not, so that all rows can share it
+
+
+class Operation(enum.IntEnum):
+    """Each writes its first operand, and reads the others. `plain.py` says exactly how."""
+
+    # On operands of one shape, with `AXES` axes.
+    COPY = 0
+    ADD = 1
+    SUBTRACT = 2
+    MULTIPLY = 3
+    AT_LEAST = 4
+    RUNNING_SUM = 5
+    SUM_OF_PRODUCTS = 6
+    # On dense operands.
+    GATHER = 7
+    SCATTER = 8
+    LOOK_UP = 9
+    SPREAD = 10
+    DEAL = 11
+
+
+class View(NamedTuple):
+    """Words of a region. `offset` and `strides` count words."""
+
+    region: Region
+    offset: int
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+
+
+class Instruction(NamedTuple):
+    operation: Operation
+    operands: tuple[View | Words, ...]  # an array is a public constant
+    layout: Layout | None = None
+    side: int = 0
+
+
+@dataclass(frozen=True, eq=False)
+class Script:
+    """Between each two `stages` the hosts exchange: one of `openings`, of the words sent."""
+
+    stages: tuple[tuple[Instruction, ...], ...]
+    openings: tuple[slice, ...]
+    words: Mapping[Region, int]
+
+
+Rows = Mapping[Region, Words]
+"""The regions that a caller brings for some rows of one request: (rows, words) each, but for the
+memory, which is (words,). A run makes the others."""
+
+
+class Run(Protocol):
+    made: dict[Region, Words]  # (rows, words), for all the requests in turn
+
+    def advance(self) -> None:
+        """Run the next stage for each row in turn."""
+
+
+class Kernel(Protocol):
+    def start(self, script: Script, requests: Sequence[Rows]) -> Run: ...

@@ -1,0 +1,57 @@
+"""One operation on trees at a time, on any kernel, for tests that bring their own seeds."""
+
+import numpy as np
+
+from blindpair.shares.kernel.layout import Keys, Layout, Words, count_lanes
+from blindpair.shares.kernel.native import NativeKernel
+from blindpair.shares.kernel.script import Kernel, Operation, Region
+from blindpair.shares.recording import Recorder
+
+
+class ScriptedTrees:
+    """`Trees`, as scripts of one instruction."""
+
+    def __init__(self, kernel: Kernel | None = None) -> None:
+        self._kernel = kernel or NativeKernel()
+
+    def deal(
+        self, layout: Layout, keys: Keys, seeds: Words, masks: Words, payloads: Words
+    ) -> Words:
+        _, trees, lanes, _ = payloads.shape
+        shape = (trees * layout.tape_words(lanes),)
+        return self._run(Operation.DEAL, layout, 0, shape, keys, seeds, masks, payloads)
+
+    def look_up(
+        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
+    ) -> Words:
+        shape = (opened.shape[1], count_lanes(layout, tape, opened.shape[1]), 2)
+        return self._run(Operation.LOOK_UP, layout, side, shape, keys, seeds, tape, opened)
+
+    def spread(
+        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
+    ) -> Words:
+        shape = (opened.shape[1], len(layout.entries), 2)
+        return self._run(Operation.SPREAD, layout, side, shape, keys, seeds, tape, opened)
+
+    def _run(
+        self,
+        operation: Operation,
+        layout: Layout,
+        side: int,
+        shape: tuple[int, ...],
+        keys: Keys,
+        *others: Words,
+    ) -> Words:
+        """Each input is a region of its own, so that a sanitiser sees any step outside it."""
+        recorder, regions = (
+            Recorder(),
+            (Region.INPUT, Region.RANDOM_A, Region.RANDOM_B, Region.TAPE),
+        )
+        given = dict(zip(regions, (keys.view(np.uint64), *others), strict=True))
+        inputs = [recorder.take(region, *words.shape[1:]) for region, words in given.items()]
+        out = recorder.take(Region.SENT, *shape)
+        recorder.note(operation, out, *inputs, layout=layout, side=side)
+        rows = {region: words.reshape(len(words), -1).copy() for region, words in given.items()}
+        run = self._kernel.start(recorder.script(), [rows])
+        run.advance()
+        return run.made[Region.SENT].reshape(-1, *shape)
