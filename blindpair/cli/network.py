@@ -18,6 +18,10 @@ CoverFloor = Annotated[
     float | None,
     typer.Option(help="Questions a tick at each gateway. By default, to suit this machine."),
 ]
+Fronts = Annotated[
+    int | None,
+    typer.Option(min=0, max=32, help="Each gateway's further processes. By default, to suit."),
+]
 FullCover = Annotated[
     bool, typer.Option("--full-cover", help="Use a real federation's cover floor.")
 ]
@@ -28,13 +32,21 @@ def make_plan(
     round_trip_ms: float,
     cover_floor: float | None = None,
     full_cover: bool = False,
+    fronts: int | None = None,
 ) -> "Plan":
-    from blindpair.lab.local.plan import FULL_COVER_FLOOR, Plan, usual_cover_floor, usual_volunteers
+    from blindpair.lab.local.plan import (
+        FULL_COVER_FLOOR,
+        Plan,
+        usual_cover_floor,
+        usual_fronts,
+        usual_volunteers,
+    )
 
     count = usual_volunteers() if volunteers is None else volunteers
     if cover_floor is None:
         cover_floor = FULL_COVER_FLOOR if full_cover else usual_cover_floor(count)
-    return Plan(count, round_trip_ms, cover_floor=cover_floor)
+    fronts = usual_fronts() if fronts is None else fronts
+    return Plan(count, round_trip_ms, fronts=fronts, cover_floor=cover_floor)
 
 
 def up(
@@ -43,10 +55,11 @@ def up(
     round_trip_ms: RoundTrip = 0.0,
     cover_floor: CoverFloor = None,
     full_cover: FullCover = False,
+    fronts: Fronts = None,
     detach: Annotated[bool, typer.Option("--detach", help="Return once it is ready.")] = False,
 ) -> None:
     """Found a new federation on this machine, and start every node as its own process."""
-    plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover)
+    plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover, fronts)
     if detach:
         _up_in_background(folder, plan)
     else:
@@ -57,7 +70,7 @@ def _up_in_background(folder: Path, plan: "Plan") -> None:
     from blindpair.lab.local import control, layout
 
     size = [f"--volunteers={plan.volunteers}", f"--round-trip-ms={plan.round_trip_ms}"]
-    size.append(f"--cover-floor={plan.cover_floor}")
+    size += [f"--cover-floor={plan.cover_floor}", f"--fronts={plan.fronts}"]
     control.detach(layout.Layout(folder), ["up", f"--dir={folder}", *size])
     _say_ready(folder, plan)
 

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from blindpair.base.errors import BlindpairError
-from blindpair.cli.network import CoverFloor, FullCover, RoundTrip, Volunteers, make_plan
+from blindpair.cli.network import CoverFloor, Fronts, FullCover, RoundTrip, Volunteers, make_plan
 
 if TYPE_CHECKING:
     from blindpair.lab.trial.report import Report
@@ -45,6 +45,7 @@ def trial(
     seats: Annotated[int | None, typer.Option(min=1, help="Each volunteer's capacity.")] = None,
     cover_floor: CoverFloor = None,
     full_cover: FullCover = False,
+    fronts: Fronts = None,
     audit: Annotated[
         bool, typer.Option("--audit", help="Check privacy too, with the full cover floor.")
     ] = False,
@@ -53,11 +54,13 @@ def trial(
     import asyncio
     import dataclasses
 
-    from blindpair.lab.trial.run import run_trial
+    from blindpair.lab.local.plan import fronts_for
+    from blindpair.lab.trial.run import most_lines, run_trial
     from blindpair.lab.workloads.workload import load
 
     events = load(file)
-    plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover or audit)
+    fronts = fronts_for(most_lines(events)) if fronts is None else fronts
+    plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover or audit, fronts)
     plan = dataclasses.replace(plan, seats=seats, audited=audit)
     report = asyncio.run(run_trial(events, out, plan, lambda news: typer.echo(news, err=True)))
     conclude(report, out)

@@ -2,11 +2,11 @@
 
 from collections.abc import Iterator
 
-from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.gateway.effects import Prosecute, Send
 from blindpair.gateway.placement import Option
 from blindpair.gateway.slots import DOUBTFUL_AFTER_S, LOST_AFTER_S, Pace
+from blindpair.gateway.vetting import FINGERPRINT_BYTES, Delivery, decode_tokens
 from blindpair.protocol.beats import Offer, Stream
 from blindpair.protocol.canary import Canary, Expose, check_consent
 from blindpair.protocol.dispatch import (
@@ -68,8 +68,9 @@ class Attempt:
         self.desertion: Complaint | None = None  # counts only if nobody says why
         self._loads = 0  # the pair's, summed over the tokens
         self._sealed = (bytearray(), bytearray())
-        self._evidence: tuple[list[Tokens], list[Tokens]] = ([], [])
-        self._marks: tuple[list[bytes], list[bytes]] = ([], [])
+        # Kept encoded: millions of small objects would make the garbage collector's pauses long.
+        self._evidence: tuple[list[bytes], list[bytes]] = ([], [])
+        self._marks = (bytearray(), bytearray())
         self._trail_bytes = [0, 0]
         self._sent_at_s = [0.0, 0.0]
         self._lag_s = 0.0  # the hosts send at their own moments, so `count` is this old at first
@@ -80,12 +81,12 @@ class Attempt:
         """The tokens that both hosts have sent."""
         return min(map(len, self._sealed)) // SEALED_TOKEN_BYTES
 
-    def add(self, seat: Seat, tokens: Tokens, now_s: float) -> None:
+    def add(self, seat: Seat, tokens: Delivery, now_s: float) -> None:
         before = self.count
         self._check(seat, tokens)
         self._follow_trail(Side(seat), tokens)
         self._sealed[seat].extend(tokens.sealed)
-        self._evidence[seat].append(tokens)
+        self._evidence[seat].append(tokens.encoded)
         self._sent_at_s[seat] = now_s
         if self.count > before:
             behind = min(Side, key=lambda side: len(self._sealed[side]))
@@ -116,7 +117,7 @@ class Attempt:
         canaries = {
             judge: Canary(manifest, expose.consent, e, sealed_input) for judge, e in envelopes
         }
-        return Prosecute(canaries, (tuple(self._evidence[Side.A]), tuple(self._evidence[Side.B])))
+        return Prosecute(canaries, (self._sent_by(Side.A), self._sent_by(Side.B)))
 
     def summonses(self) -> Iterator[Send]:
         """Nobody knows yet which host lied, so both dealers go, each to a different judge."""
@@ -182,12 +183,16 @@ class Attempt:
             return False
         return self.advanced_at_s + (self.length - self.count) * (self.pace_s() or 0) > deadline_s
 
+    def _sent_by(self, side: Side) -> tuple[Tokens, ...]:
+        return tuple(map(decode_tokens, self._evidence[side]))
+
     def _sent_at(self, index: int) -> Iterator[tuple[Side, Tokens]]:
-        for side, evidence in zip(Side, self._evidence, strict=True):
-            if tokens := next((each for each in reversed(evidence) if each.index <= index), None):
+        for side in Side:
+            latest_first = reversed(self._sent_by(side))
+            if tokens := next((each for each in latest_first if each.index <= index), None):
                 yield side, tokens
 
-    def _check(self, seat: Seat, tokens: Tokens) -> None:
+    def _check(self, seat: Seat, tokens: Delivery) -> None:
         if not seat.is_host or not tokens.sealed or len(tokens.sealed) % SEALED_TOKEN_BYTES:
             raise PeerFault("these are not a host's tokens")
         start = tokens.index * SEALED_TOKEN_BYTES
@@ -195,15 +200,17 @@ class Attempt:
             raise PeerFault("the tokens are out of order")
         if start + len(tokens.sealed) > self.length * SEALED_TOKEN_BYTES:
             raise PeerFault("there are more tokens than were asked for")
-        if not tokens.is_from(self.booking.crew.members[seat]):
+        if not tokens.is_signed:
             raise Unsigned("the tokens are not signed")
 
-    def _follow_trail(self, side: Side, tokens: Tokens) -> None:
+    def _follow_trail(self, side: Side, tokens: Delivery) -> None:
         """The hosts must swear to the same exchanges, or two colluders could blame each other."""
-        self._trail_bytes[side] += len(encode(tokens.trail))
+        self._trail_bytes[side] += len(tokens.encoded)
         if self._trail_bytes[side] > MAX_TRAIL_BYTES:
             raise PeerFault("the trail is too long")
-        marks, theirs = tokens.marks(), self._marks[side.other][tokens.index :]
-        if any(own != other for own, other in zip(marks, theirs, strict=False)):
+        if (marks := tokens.marks) is None:
+            raise PeerFault("the tokens' trail has been left out")
+        start = tokens.index * FINGERPRINT_BYTES
+        if not marks.startswith(self._marks[side.other][start : start + len(marks)]):
             raise PeerFault("the hosts swear to different exchanges")
         self._marks[side].extend(marks)

@@ -1,4 +1,4 @@
-"""The gateway's core. Messages and the time go in; replies and effects come out.
+"""The gateway's core. Vetted messages and the time go in; replies and effects come out.
 
 `now_s` is any steady clock. Call `advance` every `ADVANCE_EVERY_S`, `tick` on the shared tick,
 and `take_effects` after any call.
@@ -19,11 +19,12 @@ from blindpair.gateway.shared import Shared
 from blindpair.gateway.slots import Slots
 from blindpair.gateway.spread import Spread
 from blindpair.gateway.stages import Mishap, Stage
+from blindpair.gateway.vetting import Said, Vetted
 from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import PAD_MULTIPLE
-from blindpair.protocol.beats import Ask, Beat, End, Ending, Reply, Word
+from blindpair.protocol.beats import Ask, End, Ending, Reply, Word
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Ended, FromVolunteer, Lease
+from blindpair.protocol.dispatch import Ended, Lease
 from blindpair.protocol.keyring import keyring
 from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.shares.job import MAX_POSITIONS, Job
@@ -43,8 +44,8 @@ class _Memory:
 
 
 class Desk:
-    def __init__(self, key: bytes, directory: Directory, random: Random, now_s: float) -> None:
-        self._key, self._directory = key, directory
+    def __init__(self, directory: Directory, random: Random, now_s: float) -> None:
+        self._directory = directory
         self.slots = Slots(shun_s=directory.charter.rules.epoch_s)
         self._shared = Shared(directory, self.slots, Spread(directory.charter.rules, now_s), random)
         self._unsent: list[Send] = []  # a few for each attempt, until the tick
@@ -72,13 +73,10 @@ class Desk:
         effects, self._shared.effects = self._shared.effects, []
         return effects
 
-    def beat(self, beat: Beat, now_s: float) -> Reply:
+    def beat(self, said: Said, now_s: float) -> Reply:
         self._wake(now_s)
-        try:
-            word = beat.open(self._key)
-        except ClientFault:
-            return End(Ending.MALFORMED)
-        name = (beat.holder, word.ask_id)
+        word = said.word
+        name = (said.holder, word.ask_id)
         memory = self._memories.get(name)
         if memory and word.sequence <= memory.sequence:
             return End(Ending.REPLAYED)
@@ -89,7 +87,7 @@ class Desk:
             self._memories.move_to_end(name)
         return reply
 
-    def hear(self, volunteer: bytes, message: FromVolunteer, now_s: float) -> None:
+    def hear(self, volunteer: bytes, message: Vetted, now_s: float) -> None:
         self._wake(now_s)
         if isinstance(message, Lease):
             self.slots.renew(volunteer, message, now_s)

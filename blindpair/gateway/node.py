@@ -1,39 +1,43 @@
-"""The gateway's shell: beats over HTTP, links from volunteers, the ledger and the clock."""
+"""The gateway's shell: the desk with its ledger and its clock, and the fronts before it."""
 
 import asyncio
 import contextlib
 import random
 import time
+from collections.abc import AsyncIterator
+from typing import Annotated
 
+import msgspec
 from prometheus_client import REGISTRY
 
-from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError, ClientFault, PeerFault, Unavailable
+from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.gateway.books import Books
 from blindpair.gateway.courier import Courier
 from blindpair.gateway.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.effects import Confirm, Prosecute, RequestName, Send
+from blindpair.gateway.front import Front
+from blindpair.gateway.front_process import Kit
+from blindpair.gateway.fronts import Keeper
 from blindpair.gateway.last_hour import LastHour
 from blindpair.gateway.metrics import DeskCollector
+from blindpair.gateway.reception import Hatch, Reception
 from blindpair.ledger import bulletins
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.ledger.till import Till
 from blindpair.net import http
 from blindpair.net.folder import Folder
-from blindpair.net.links import Link, split_address
+from blindpair.net.links import split_address
+from blindpair.net.listeners import shared_listeners
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.net.metrics import until_next
-from blindpair.net.ration import Ration
 from blindpair.protocol import beats, ohttp
-from blindpair.protocol.beats import End, Ending
+from blindpair.protocol.beats import Ending
 from blindpair.protocol.charter import Role
-from blindpair.protocol.dispatch import MAX_TRAIL_BYTES, Complaint, decode_from_volunteer
+from blindpair.protocol.dispatch import Complaint
 from blindpair.protocol.notices import Stall
 
-# Longer than any beat takes to handle, so the time of a reply says nothing of what it holds.
-REPLY_AFTER_S = 0.04
-_VOLUNTEER_FRAME_BYTES = MAX_TRAIL_BYTES + 16_384
-_VOLUNTEER_SILENCE_S = 30.0
+MAX_FRONTS = 32
+_FRONTS_START_S = 90.0
 
 
 class Settings(MemberSettings, kw_only=True):
@@ -43,6 +47,7 @@ class Settings(MemberSettings, kw_only=True):
     url: str
     store: StoreSettings
     tls: str = ""  # a PEM file with the private key and its chain
+    fronts: Annotated[int, msgspec.Meta(ge=0, le=MAX_FRONTS)] = 0  # processes besides the desk's
 
 
 async def run(settings: Settings) -> None:
@@ -55,49 +60,69 @@ async def run(settings: Settings) -> None:
 async def _serve(settings: Settings) -> None:
     key = ohttp.GatewayKey(Folder(settings.dir).secret("ohttp"))
     member = make_member(settings, Role.GATEWAY, url=settings.url, ohttp_config=key.config.encode())
-    tls = http.server_tls(settings.tls)
     async with Store(settings.store) as store, asyncio.TaskGroup() as tasks:
         till = Till(store)
-        gateway = Gateway(member, key, till, tasks)
+        gateway = Gateway(member, till, tasks)
         REGISTRY.register(DeskCollector(gateway.desk))
         async with (
-            member.links.serve(settings.listen, gateway.serve_volunteer),
-            http.serve(*split_address(settings.http_listen), gateway.routes(), tls),
+            _many_fronts(settings, gateway.reception)
+            if settings.fronts
+            else _own_front(settings, gateway.reception, member, key),
             belong(member, settings.metrics_listen),
             background(till.run(), gateway.keep_ticking(), gateway.keep_advancing()),
         ):
             await gateway.keep_posting(store)
 
 
+@contextlib.asynccontextmanager
+async def _own_front(
+    settings: Settings, reception: Reception, member: Member, key: ohttp.GatewayKey
+) -> AsyncIterator[None]:
+    rules, tls = member.charter.rules, http.server_tls(settings.tls)
+    front = Front(rules, member.signer.public, key, lambda slip: reception.take(hatch, [slip]))
+    hatch: Hatch = Hatch(front.obey)
+    async with (
+        member.links.serve(settings.listen, front.serve_volunteer),
+        http.serve(*split_address(settings.http_listen), front.routes(), tls),
+        background(front.keep_pulsing()),
+    ):
+        yield
+
+
+@contextlib.asynccontextmanager
+async def _many_fronts(settings: Settings, reception: Reception) -> AsyncIterator[None]:
+    http.server_tls(settings.tls)  # A bad file stops the gateway, and not each front in turn.
+    with (
+        shared_listeners(*split_address(settings.http_listen), settings.fronts) as for_beats,
+        shared_listeners(*split_address(settings.listen), settings.fronts) as for_links,
+    ):
+        paths = (settings.dir, settings.charter, settings.tls)
+        keepers = [
+            Keeper(reception, Kit(*paths, one.fileno(), other.fileno()))
+            for one, other in zip(for_beats, for_links, strict=True)
+        ]
+        async with background(*(keeper.run() for keeper in keepers)):
+            await _until_started(keepers)
+            yield
+
+
+async def _until_started(keepers: list[Keeper]) -> None:
+    try:
+        async with asyncio.timeout(_FRONTS_START_S):
+            for keeper in keepers:
+                await keeper.has_started.wait()
+    except TimeoutError:
+        raise Unavailable("the gateway's fronts did not start") from None
+
+
 class Gateway:
-    def __init__(
-        self, member: Member, key: ohttp.GatewayKey, till: Till, tasks: asyncio.TaskGroup
-    ) -> None:
-        self._member, self._key, self._tasks = member, key, tasks
+    def __init__(self, member: Member, till: Till, tasks: asyncio.TaskGroup) -> None:
+        self._member, self._tasks = member, tasks
         self._rules = member.charter.rules
-        directory = member.follower.directory
-        self.desk = Desk(member.signer.public, directory, random.SystemRandom(), time.monotonic())
+        self.desk = Desk(member.follower.directory, random.SystemRandom(), time.monotonic())
+        self.reception = Reception(self.desk, member.follower, tasks, self._carry_out)
         self._books = Books(till, tasks, self._held, self._not_held)
         self._courier = Courier(member)
-        self._links: dict[bytes, Link] = {}
-
-    def routes(self) -> list[http.Route]:
-        size = self._rules.beat_request_bytes
-        return [
-            http.Route("POST", ohttp.GATEWAY_PATH, self._serve_beat, ohttp.REQUEST_TYPE, size),
-            http.Route("GET", ohttp.GATEWAY_PATH, self._serve_keys),
-        ]
-
-    async def serve_volunteer(self, link: Link) -> None:
-        if (await self._member.follower.identify(link.peer)).role is not Role.VOLUNTEER:
-            raise PeerFault("only volunteers link to a gateway")
-        self._drop(link.peer)
-        self._links[link.peer] = link
-        try:
-            await self._listen(link)
-        finally:
-            if self._links.get(link.peer) is link:
-                self._drop(link.peer)
 
     async def keep_ticking(self) -> None:
         period_s = self._rules.tick_s
@@ -121,46 +146,6 @@ class Gateway:
             with contextlib.suppress(Unavailable):
                 await bulletins.post_bulletin(store, self._member.signer.public, bulletin)
 
-    async def _serve_keys(self, _: http.Request) -> http.Reply:
-        return http.Reply(ohttp.encode_key_configs([self._key.config]), ohttp.KEYS_TYPE)
-
-    async def _serve_beat(self, request: http.Request) -> http.Reply:
-        # Set before the work. The loop's clock stands still meanwhile, so a timer set afterwards
-        # for the time that remains would ring early, by just as long as the work took.
-        is_due = asyncio.Event()
-        asyncio.get_running_loop().call_later(REPLY_AFTER_S, is_due.set)
-        if len(request.body) != self._rules.beat_request_bytes:
-            raise ClientFault(f"a beat has exactly {self._rules.beat_request_bytes} bytes")
-        plaintext, exchange = self._key.open_request(request.body)
-        reply = beats.pack_reply(self._rules, self._reply(plaintext), self.desk.headcount.crowd)
-        sealed = exchange.seal_response(reply)
-        self._carry_out()
-        await is_due.wait()
-        return http.Reply(sealed, ohttp.RESPONSE_TYPE)
-
-    def _reply(self, plaintext: bytes) -> beats.Reply | None:
-        try:
-            beat = beats.unpack_beat(plaintext)
-        except PeerFault:
-            return End(Ending.MALFORMED)
-        return self.desk.beat(beat, time.monotonic()) if beat else None
-
-    async def _listen(self, link: Link) -> None:
-        ration = Ration()
-        while True:
-            frame = await link.receive(_VOLUNTEER_SILENCE_S, _VOLUNTEER_FRAME_BYTES)
-            await ration.pay_for(frame)
-            if self._links.get(link.peer) is not link:
-                return
-            for message in decode_from_volunteer(frame):
-                self.desk.hear(link.peer, message, time.monotonic())
-            self._carry_out()
-
-    def _drop(self, volunteer: bytes) -> None:
-        self.desk.lose(volunteer)
-        if link := self._links.pop(volunteer, None):
-            link.close()
-
     def _held(self, name: RequestName, earlier_attempts: int) -> None:
         self.desk.held(name, earlier_attempts, time.monotonic())
 
@@ -171,19 +156,13 @@ class Gateway:
     def _carry_out(self) -> None:
         for effect in self.desk.take_effects():
             if isinstance(effect, Send):
-                self._send(effect)
+                self.reception.send(effect)
             elif isinstance(effect, Confirm):
                 self._tasks.create_task(self._confirm(effect.complaint))
             elif isinstance(effect, Prosecute):
                 self._tasks.create_task(self._courier.carry(effect))
             else:
                 self._books.enter(effect)
-
-    def _send(self, send: Send) -> None:
-        # A link that fails here also fails its reader, which tells the core.
-        with contextlib.suppress(BlindpairError):
-            if link := self._links.get(send.volunteer):
-                link.post(encode(send.message))
 
     async def _confirm(self, complaint: Complaint) -> None:
         accusation = complaint.accusation

@@ -23,12 +23,13 @@ from blindpair.gateway.stages import (
     Mishap,
     Stage,
 )
+from blindpair.gateway.vetting import Delivery, decode_tokens
 from blindpair.ledger.records import TokenId
 from blindpair.protocol import beats
 from blindpair.protocol.beats import Ask, Decline, Doubt, End, Ending, Progress, Reply, Submit, Word
 from blindpair.protocol.canary import Expose
 from blindpair.protocol.crews import Crew
-from blindpair.protocol.dispatch import Cancel, Ended, Outcome, Receipt, Run, Tokens
+from blindpair.protocol.dispatch import Cancel, Ended, Outcome, Receipt, Run
 from blindpair.protocol.question import Question, Seat, Terms
 
 _LAST_WORD_BEATS = 3  # before the client's deadline, so that it hears how its request ended
@@ -274,7 +275,7 @@ class Request:
         shared.effects.append(Record(self.token, members))
         return True
 
-    def hear_member(self, member: bytes, message: Receipt | Tokens | Ended, now_s: float) -> None:
+    def hear_member(self, member: bytes, message: Receipt | Delivery | Ended, now_s: float) -> None:
         attempt = self._attempt
         assert attempt
         if member not in attempt.booking.crew.members:
@@ -282,7 +283,7 @@ class Request:
         seat = Seat(attempt.booking.crew.members.index(member))
         if isinstance(message, Receipt):
             attempt.receipts[seat] = message
-        elif isinstance(message, Tokens):
+        elif isinstance(message, Delivery):
             self._take_tokens(attempt, seat, message, now_s)
         elif message.outcome is Outcome.FINISHED:
             attempt.booking.vacate(seat)
@@ -291,12 +292,14 @@ class Request:
         elif message.complaint and attempt.bears_out(seat, message.complaint.accusation):
             attempt.desertion = message.complaint
 
-    def _take_tokens(self, attempt: Attempt, seat: Seat, tokens: Tokens, now_s: float) -> None:
+    def _take_tokens(self, attempt: Attempt, seat: Seat, tokens: Delivery, now_s: float) -> None:
         try:
             attempt.add(seat, tokens, now_s)
         except PeerFault as fault:
             if isinstance(fault, Unsigned):
-                self._shared.effects.append(attempt.challenge(seat.side, tokens))
+                self._shared.effects.append(
+                    attempt.challenge(seat.side, decode_tokens(tokens.encoded))
+                )
                 self._shared.unsigned.append(attempt)
             self._shared.slots.shun(attempt.couple(seat), now_s)
             self._recrew(Mishap.MEMBER_QUIT, now_s)

@@ -7,6 +7,7 @@ any other header, since it never has one.
 import asyncio
 import logging
 import math
+import socket
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
@@ -17,6 +18,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
+from blindpair.net.listeners import BACKLOG, listen_on
 from blindpair.net.logs import log_bug
 
 # Open to every origin, because a saved copy of the page has none. No cookie is ever honoured.
@@ -34,7 +36,6 @@ _PREFLIGHT_HEADERS = {
 }
 _HEADER_LINE_MAX_BYTES = 2048
 _HEADERS_MAX = 48
-_BACKLOG = 4096
 _UNAVAILABLE_RETRY_S = 2.0
 
 # aiohttp's own messages quote the peer's address and the bytes that it sent.
@@ -111,13 +112,25 @@ async def serve(
     limits: Limits | None = None,
 ) -> AsyncIterator[int]:
     """Serve for as long as the block runs. Yields the port, which is chosen if given as 0."""
+    with listen_on(host, port) as listener:
+        async with serve_on(listener, routes, tls, limits):
+            yield listener.getsockname()[1]
+
+
+@asynccontextmanager
+async def serve_on(
+    listener: socket.socket,
+    routes: Sequence[Route],
+    tls: ssl.SSLContext | None = None,
+    limits: Limits | None = None,
+) -> AsyncIterator[None]:
     server = _Server(routes, limits or Limits())
-    listener = await server.listen(host, port, tls)
+    accepting = await server.listen(listener, tls)
     sweeper = asyncio.create_task(server.sweep())
     try:
-        yield listener.sockets[0].getsockname()[1]
+        yield
     finally:
-        listener.close()
+        accepting.close()
         sweeper.cancel()
         server.cut_off(math.inf)
         await server.shutdown(timeout=0.1)
@@ -143,14 +156,11 @@ class _Server(web.Server):
         self._deadlines: dict[web.RequestHandler, float] = {}
         self._transports: dict[web.RequestHandler, asyncio.Transport] = {}
 
-    async def listen(self, host: str, port: int, tls: ssl.SSLContext | None) -> asyncio.Server:
+    async def listen(self, listener: socket.socket, tls: ssl.SSLContext | None) -> asyncio.Server:
         handshake_s = self.limits.step_s if tls else None
-        try:
-            return await self._loop.create_server(
-                self, host, port, ssl=tls, ssl_handshake_timeout=handshake_s, backlog=_BACKLOG
-            )
-        except OSError as error:
-            raise BadInput(f"cannot listen on {host}:{port}: {error.strerror}") from None
+        return await self._loop.create_server(
+            self, sock=listener, ssl=tls, ssl_handshake_timeout=handshake_s, backlog=BACKLOG
+        )
 
     def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
         super().connection_made(handler, transport)

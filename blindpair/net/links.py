@@ -17,6 +17,7 @@ from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailab
 from blindpair.base.hashing import Buffer
 from blindpair.base.signing import Signer
 from blindpair.net import logs, tls
+from blindpair.net.listeners import listen_on
 from blindpair.net.stream import RECORD_BYTES, Stream, shake_hands
 
 T = TypeVar("T")
@@ -129,12 +130,13 @@ class Links:
         raise Unavailable("another machine answers at the peer's address")
 
     @contextlib.asynccontextmanager
-    async def serve(self, listen: str, handle: Handler) -> AsyncIterator[int]:
+    async def serve(self, listen: str | socket.socket, handle: Handler) -> AsyncIterator[int]:
         """Run `handle` for each link, then close it. Yields the port.
 
         Anybody can connect, so `handle` must first decide whether `link.peer` is welcome.
         """
-        with _listen(listen) as listener:
+        with listen_on(*split_address(listen)) if isinstance(listen, str) else listen as listener:
+            listener.setblocking(False)
             door = _Door(tls.make_context(self._signer, server=True), handle)
             asyncio.get_running_loop().add_reader(listener.fileno(), door.answer, listener)
             try:
@@ -215,17 +217,6 @@ async def _secure(connection: socket.socket, context: ssl.SSLContext) -> Stream:
         connection.setblocking(False)
         wrapped = context.wrap_socket(connection, is_server, do_handshake_on_connect=False)
     return await shake_hands(wrapped)
-
-
-def _listen(address: str) -> socket.socket:
-    host, port = split_address(address)
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        listener = socket.create_server((host, port), family=family, backlog=1024)
-    except OSError as error:
-        raise BadInput(f"cannot listen on {address}: {error.strerror}") from None
-    listener.setblocking(False)
-    return listener
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -178,8 +178,11 @@ def unpack_beat(plaintext: bytes) -> Beat | None:
 
 
 def pack_reply(rules: Rules, reply: Reply | None, crowd: Crowd | None = None) -> bytes:
-    fields = crowd.fields() if crowd else ()
-    response = bhttp.Response(HTTPStatus.OK, encode(reply) if reply else b"", fields)
+    return pack_encoded_reply(rules, encode(reply) if reply else b"", crowd)
+
+
+def pack_encoded_reply(rules: Rules, reply: bytes, crowd: Crowd | None) -> bytes:
+    response = bhttp.Response(HTTPStatus.OK, reply, crowd.fields() if crowd else ())
     size = rules.beat_response_bytes - ohttp.RESPONSE_OVERHEAD_BYTES
     return bhttp.pad(bhttp.encode_response(response), size)
 

@@ -13,6 +13,7 @@ from unittest import mock
 
 from blindpair.client.attempt import Attempt
 from blindpair.gateway.desk import Desk
+from blindpair.gateway.vetting import vet
 from blindpair.lab.linking.view import Packet, Stint
 from blindpair.protocol.dispatch import Cancel, FromGateway, Run, Tokens
 from blindpair.protocol.question import Part, Seat
@@ -97,7 +98,7 @@ class Crews:
         for host in running.hosts if count else ():
             blank = bytes(SEALED_TOKEN_BYTES * count)
             tokens = Tokens(running.manifest, running.sent, blank, bytes(64))
-            self._desks[running.stint.gateway].hear(host.key, tokens, now_s)
+            self._desks[running.stint.gateway].hear(host.key, vet(host.key, tokens), now_s)
         running.sent += count
         if not running.due:
             del self._running[holder]

@@ -153,8 +153,9 @@ def is_telling(differences_s: list[float]) -> bool:
     return abs(median(differences_s)) > NOTICEABLE_S and wilcoxon(differences_s).pvalue < 1e-5
 
 
+@pytest.mark.parametrize("fronts", [0, 2])
 async def test_beats_of_every_kind_look_alike(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, at_scale: AtScale
+    fronts: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, at_scale: AtScale
 ) -> None:
     post = Beater._post
 
@@ -163,7 +164,7 @@ async def test_beats_of_every_kind_look_alike(
         return reply
 
     monkeypatch.setattr(Beater, "_post", noted)
-    async with launch(tmp_path, Plan(8, seats=1, audited=True)) as network:
+    async with launch(tmp_path, Plan(8, seats=1, fronts=fronts, audited=True)) as network:
         audience = Audience(network, at_scale(LEAST_OF_EACH, 150))
         await audience.play()
         await network.wiring.capture(None)

@@ -22,8 +22,9 @@ from blindpair.cover.pacing import Pacer, next_window_s
 from blindpair.cover.questions import Composer
 from blindpair.gateway.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.effects import Hold, Send
-from blindpair.gateway.node import REPLY_AFTER_S
+from blindpair.gateway.front import REPLY_AFTER_S
 from blindpair.gateway.spread import EARLY_S, Spread
+from blindpair.gateway.vetting import vet_beat
 from blindpair.lab.linking.view import Packet, View, Visit
 from blindpair.lab.workloads.traffic import Traffic, generate
 from blindpair.lab.workloads.workload import Ask
@@ -90,7 +91,7 @@ class Town:
         self._world = world = Rehearsal(2 * scenario.pairs, 10_000, scenario.gateways)
         self._rules, self._now_s = world.rules, _OPENS_AT_S - 2 * world.rules.tick_s
         world.now_s = self._now_s
-        self._desks = {key: world.new_desk(key) for key in world.desks}
+        self._desks = {key: world.new_desk() for key in world.desks}
         self._crews = Crews(world.volunteers, self._desks, self._random, self._jitter_s)
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._order = itertools.count()
@@ -214,7 +215,7 @@ class Town:
         gateway, asking = caller.line.gateway, caller.asking
         desk = self._desks[gateway]
         self._crews.catch_up(beat.holder, self._now_s)
-        reply = desk.beat(beat, self._now_s)
+        reply = desk.beat(vet_beat(gateway, beat), self._now_s)
         self._carry_out(gateway)
         asking.hear(gateway, asking.sequence, reply)
         word = beats.decode_word(beat.word)

@@ -61,7 +61,7 @@ class Front:
         plaintext, exchange = self.key.open_request(request.body)
         reply = None
         if beat := beats.unpack_beat(plaintext):
-            reply = self.world.desk.beat(beat, self.world.now_s)
+            reply = self.world.say(beat)
             self.world.run(0.5)
         response = exchange.seal_response(beats.pack_reply(self.world.rules, reply, self.crowd))
         self.seen.append((time.time(), request.path, len(request.body), len(response)))

@@ -49,7 +49,7 @@ def test_nothing_goes_to_a_volunteer_before_the_hold_is_saved() -> None:
     for sequence in range(2):
         beat = person.asking.beat(key, world.now_s)
         assert beat
-        person.asking.hear(key, sequence, world.desk.beat(beat, world.now_s))
+        person.asking.hear(key, sequence, world.say(beat))
     [hold] = world.desk.take_effects()
     world.desk.tick(world.now_s)
     assert world.desk.take_effects() == []
@@ -173,7 +173,7 @@ def test_an_impossible_job_is_rejected(job: Job) -> None:
     world, credit = Rehearsal(), issuer_key().mint()
     word = Word(bytes(16), 0, 1, Ask(credit.token, 1, job))
     beat = Beat.signed(credit.holder, world.gateways[0].key, word)
-    assert world.desk.beat(beat, world.now_s) == End(Ending.MALFORMED)
+    assert world.say(beat) == End(Ending.MALFORMED)
 
 
 def test_replayed_beats_are_named_as_such_and_change_nothing() -> None:
@@ -182,7 +182,7 @@ def test_replayed_beats_are_named_as_such_and_change_nothing() -> None:
     for _ in range(14):
         world.run(1)
         for _, beat in person.said:
-            assert world.desk.beat(beat, world.now_s) == End(Ending.REPLAYED)
+            assert world.say(beat) == End(Ending.REPLAYED)
     assert person.is_answered
     assert len(person.attempts) == len(world.ledger.charges) == 1
 
@@ -193,10 +193,10 @@ def test_beats_replayed_to_a_gateway_that_forgot_them_cost_their_sender_nothing(
     person = world.ask()
     world.finish()
     world.ledger.is_up, key = True, world.gateways[0].key
-    world.desks[key] = world.new_desk(key)
+    world.desks[key] = world.new_desk()
     for _, beat in person.said:
         world.run(1)
-        assert isinstance(world.desk.beat(beat, world.now_s), Progress)
+        assert isinstance(world.say(beat), Progress)
     world.finish()
     assert not world.sent
     assert not world.ledger.charges
@@ -211,7 +211,7 @@ def test_a_beat_counts_only_from_its_holder_and_at_its_gateway() -> None:
     assert elsewhere
     assert honest
     for beat in (elsewhere, replace(honest, holder=Signer.generate().public)):
-        assert world.desk.beat(beat, world.now_s) == End(Ending.MALFORMED)
+        assert world.say(beat) == End(Ending.MALFORMED)
 
 
 def test_a_past_epoch_serves_for_a_while_and_then_asks_for_a_newer_roster() -> None:
@@ -257,7 +257,7 @@ def test_a_late_word_from_the_ledger_is_not_taken_for_a_later_hold() -> None:
 
     def say(sequence: int, step: Step) -> Reply:
         word = Word(bytes(16), sequence, 16, step)
-        return world.desk.beat(Beat.signed(credit.holder, world.gateways[0].key, word), world.now_s)
+        return world.say(Beat.signed(credit.holder, world.gateways[0].key, word))
 
     for sequence in range(0, 100, 2):
         say(sequence, ask)

@@ -7,6 +7,7 @@ import pytest
 from blindpair.client.asking import Stage
 from blindpair.client.events import Accepted, Failed
 from blindpair.gateway.stages import Mishap
+from blindpair.gateway.vetting import vet
 from blindpair.protocol.dispatch import (
     Ended,
     Outcome,
@@ -100,7 +101,9 @@ def test_tokens_out_of_place_end_the_attempt(index: int | None, size: int) -> No
     host = work.crew[0]
     at = work.sent if index is None else index
     world.desk.hear(
-        host.key, Tokens.signed(host.signer, work.manifest, at, bytes(size)), world.now_s
+        host.key,
+        vet(host.key, Tokens.signed(host.signer, work.manifest, at, bytes(size))),
+        world.now_s,
     )
     world.finish()
     assert person.is_answered

@@ -27,7 +27,7 @@ def test_a_gateway_that_restarts_is_asked_again() -> None:
     world = Rehearsal()
     person, key = midway(world), world.gateways[0].key
     world.down.add(world.desk)
-    world.desks[key] = world.new_desk(key)
+    world.desks[key] = world.new_desk()
     world.finish()
     assert person.is_answered
     assert len(world.ledger.charges) == 1

@@ -141,7 +141,7 @@ def test_tokens_that_the_next_crew_is_to_make_cannot_be_fetched_from_the_last() 
     for sequence, missing in enumerate((300, 200), 100):
         word = replace(person.said[-1][1].open(key := world.gateways[0].key), step=None)
         word = replace(word, sequence=sequence, missing=missing)
-        reply = world.desk.beat(Beat.signed(person.asking.credit.holder, key, word), world.now_s)
+        reply = world.say(Beat.signed(person.asking.credit.holder, key, word))
         assert isinstance(reply, Progress)
         assert reply.offer
         assert reply.stream

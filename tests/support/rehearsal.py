@@ -8,16 +8,18 @@ from dataclasses import dataclass, field
 from random import Random
 from typing import Any
 
+from blindpair.base.errors import ClientFault
 from blindpair.client.asking import Asking, Stage
 from blindpair.client.attempt import Query
 from blindpair.client.events import Attempting, Event
 from blindpair.client.line import Line
 from blindpair.gateway.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.effects import Charge, Confirm, Entry, Hold, Prosecute, Record, Send
+from blindpair.gateway.vetting import vet, vet_beat
 from blindpair.lab.simulation.sketch import continuation
 from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import beats
-from blindpair.protocol.beats import Beat, Reply
+from blindpair.protocol.beats import Beat, End, Ending, Reply
 from blindpair.protocol.charter import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import (
@@ -80,7 +82,7 @@ class Rehearsal:
         self.roster = Roster(self.federation.charter, self.federation.sign(self.listing))
         self.directory = Directory(self.federation.charter)
         self.directory.add_roster(self.roster.signed)
-        self.desks = {gateway.key: self.new_desk(gateway.key) for gateway in self.gateways}
+        self.desks = {gateway.key: self.new_desk() for gateway in self.gateways}
         self.ledger, self.people = Ledger(), list[Person]()
         self.down: set[object] = set()  # desks, and relays' keys
         self.sent: list[tuple[float, Send]] = []
@@ -95,8 +97,8 @@ class Rehearsal:
         [desk] = self.desks.values()
         return desk
 
-    def new_desk(self, key: bytes) -> Desk:
-        return Desk(key, self.directory, self.random, self.now_s)
+    def new_desk(self) -> Desk:
+        return Desk(self.directory, self.random, self.now_s)
 
     def ask(
         self, max_tokens: int = 300, credit: Credit | None = None, canary: bool = False, **more: Any
@@ -175,7 +177,7 @@ class Rehearsal:
 
     def _tell(self, desk: Desk, volunteer: Volunteer, message: FromVolunteer) -> None:
         if volunteer.is_awake:
-            desk.hear(volunteer.key, message, self.now_s)
+            desk.hear(volunteer.key, vet(volunteer.key, message), self.now_s)
 
     def _beat(self, person: Person) -> None:
         route, asking = person.line.depart(self.roster, self.now_s), person.asking
@@ -191,11 +193,20 @@ class Rehearsal:
         if person.ended_at_s is None and (asking.error or not asking.missing):
             person.ended_at_s = self.now_s
 
+    def say(self, beat: Beat, gateway: bytes = b"") -> Reply:
+        """As a front would pass it on. The first gateway's, unless another is named."""
+        gateway = gateway or self.gateways[0].key
+        try:
+            said = vet_beat(gateway, beat)
+        except ClientFault:
+            return End(Ending.MALFORMED)
+        return self.desks[gateway].beat(said, self.now_s)
+
     def _exchange(self, person: Person, gateway: bytes, beat: Beat) -> Reply:
         heard = beats.unpack_beat(beats.pack_beat(self.rules, person.alter_beat(gateway, beat)))
         assert heard
         person.said.append((gateway, heard))
-        packed = beats.pack_reply(self.rules, self.desks[gateway].beat(heard, self.now_s))
+        packed = beats.pack_reply(self.rules, self.say(heard, gateway))
         reply = beats.unpack_reply(packed)
         assert reply
         return reply

@@ -8,10 +8,11 @@ from unittest import mock
 from msgspec.structs import replace
 
 from blindpair.gateway.desk import Desk
+from blindpair.gateway.vetting import Said
 from blindpair.lab.cheating.cheaters import flipped
 from blindpair.net.http import Reply
 from blindpair.protocol import beats
-from blindpair.protocol.beats import Beat, Progress
+from blindpair.protocol.beats import Progress
 from blindpair.protocol.roster import Machine
 from blindpair.relay.service import Relay
 
@@ -39,7 +40,7 @@ class Meddler:
         """It alters the first tokens that it hands over for one attempt in `one_in`."""
         honest = Desk.beat
 
-        def beat(desk: Desk, heard: Beat, now_s: float) -> beats.Reply:
+        def beat(desk: Desk, heard: Said, now_s: float) -> beats.Reply:
             reply = honest(desk, heard, now_s)
             if not (isinstance(reply, Progress) and (stream := reply.stream)):
                 return reply

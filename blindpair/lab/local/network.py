@@ -197,6 +197,8 @@ class Network:
             return {"nodes": self.plan.cover_nodes(), "lengths": self.plan.cover_lengths}
         if role == "volunteer":
             return self.plan.volunteer_limits()
+        if role == "gateway":
+            return {"fronts": self.plan.fronts}
         return {"hold_grace_s": HOLD_GRACE_S} if role == "ledger" else {}
 
     def _write_census(self) -> None:

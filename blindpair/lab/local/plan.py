@@ -26,6 +26,9 @@ _COVER_FLOOR_PER_NODE = 3
 _SEATS_PER_CORE = 32  # journal/local-network.md has the runs behind this
 _SEATS_MIN, _SEATS_MAX = 2, 48
 _SHORT_ANSWERS_PER_SEAT = 4
+_LINES_PER_FRONT = 1200
+_LINES_PER_CORE = 50  # when the volunteers are as busy as they can be
+_CORES_PER_FRONT = 4
 
 
 def cores() -> int:
@@ -40,11 +43,22 @@ def usual_cover_floor(volunteers: int) -> float:
     return round(_COVER_FLOOR_PER_CORE * min(cores(), volunteers), 2)
 
 
+def fronts_for(lines: int) -> int:
+    """For a gateway at which so many clients beat at once. One process serves one front's worth."""
+    fronts = min(math.ceil(lines / _LINES_PER_FRONT), cores() // _CORES_PER_FRONT)
+    return fronts if fronts > 1 else 0
+
+
+def usual_fronts() -> int:
+    return fronts_for(cores() * _LINES_PER_CORE)
+
+
 @dataclass(frozen=True)
 class Plan:
     volunteers: int
     round_trip_ms: float = 0.0
     seats: int | None = None  # for each volunteer; usually scaled to the machine
+    fronts: int = 0  # for each gateway
     tapped: bool = False  # whether to note what each node sees
     audited: bool = False  # whether to gather all that each node could know
     colluding: bool = False  # whether volunteers obey a ring, and not their orders to cheat

@@ -11,10 +11,11 @@ from typing import Any
 import msgspec
 
 from blindpair.gateway.desk import Desk
+from blindpair.gateway.vetting import Said
 from blindpair.issuer.service import Issuer
 from blindpair.lab.local.notes import Notes
 from blindpair.net import http
-from blindpair.protocol.beats import Ask, Beat, Submit
+from blindpair.protocol.beats import Ask, Submit
 from blindpair.relay.service import Relay
 from blindpair.shares.attempt import Assignment
 from blindpair.shares.dealer import Dealer
@@ -57,8 +58,8 @@ class Taps:
         for blinded in rest[0]:
             self._saw("blinded token", blinded)
 
-    def _heard(self, desk: Desk, beat: Beat, *_: object) -> None:
-        step = beat.open(desk._key).step
+    def _heard(self, _: Desk, said: Said, *__: object) -> None:
+        step = said.word.step
         if isinstance(step, Ask):
             self._saw("token", step.token.id)
             self._saw_lengths(step.job)

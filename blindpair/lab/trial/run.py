@@ -1,6 +1,7 @@
 """A trial from start to end: launch, play, settle, judge, and write it all down."""
 
 import asyncio
+import bisect
 import contextlib
 import dataclasses
 import math
@@ -34,6 +35,7 @@ from blindpair.net.member import background
 _RESULTS = ("history.jsonl", "report.json", "report.html")
 _ASKS_PER_CROWD = 150
 _CORES_PER_CROWD = 4
+_LINE_S = 100
 _LENGTHS_SAMPLED = 1000
 SETTLE_WITHIN_S = checker.DEADLINE_S + HOLD_GRACE_S
 _LOOK_EVERY_S = 0.5
@@ -59,6 +61,13 @@ async def run_trial(workload: Workload, folder: Path, plan: Plan, say: Say) -> r
         if seizures:
             await seizures.take_controls()
         return await _Trial(workload, people, network, store, crowds, seizures).run(say)
+
+
+def most_lines(workload: Workload) -> int:
+    """The most clients that beat at once. One that is refused beats on like any other."""
+    times_s = [at_s for at_s, _ in workload.asks]
+    lines = (bisect.bisect(times_s, at_s + _LINE_S) - first for first, at_s in enumerate(times_s))
+    return max(lines, default=0)
 
 
 def sample_lengths(workload: Workload) -> tuple[tuple[int, int], ...]:

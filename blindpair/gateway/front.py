@@ -1,0 +1,158 @@
+"""A gateway's front: it ends HTTP and the volunteers' links, and does the cryptography.
+
+It knows of no request. The same class runs inside the desk's process, or in each of many others.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError, ClientFault, PeerFault, Unavailable
+from blindpair.gateway import slips
+from blindpair.gateway.vetting import vet, vet_beat
+from blindpair.net import http
+from blindpair.net.links import Link
+from blindpair.net.ration import Ration
+from blindpair.protocol import beats, ohttp
+from blindpair.protocol.beats import End, Ending
+from blindpair.protocol.charter import Rules
+from blindpair.protocol.crowd import Crowd
+from blindpair.protocol.dispatch import MAX_TRAIL_BYTES, decode_from_volunteer
+
+REPLY_AFTER_S = 0.1
+"""Every reply leaves this long after its beat came. If the desk is later, it leaves empty."""
+
+_MALFORMED = encode(End(Ending.MALFORMED))
+_PULSES_BEHIND = 4  # counted, not timed, so that a pause of our own is not held against the desk
+_VOLUNTEER_FRAME_BYTES = MAX_TRAIL_BYTES + 16_384
+_VOLUNTEER_SILENCE_S = 30.0
+
+
+@dataclass(repr=False)
+class _Visit:
+    link: Link
+    is_admitted: bool = False
+    is_decided: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Front:
+    def __init__(
+        self,
+        rules: Rules,
+        gateway: bytes,
+        key: ohttp.GatewayKey,
+        tell: Callable[[slips.ToDesk], None],
+    ) -> None:
+        self._rules, self._gateway, self._key, self._tell = rules, gateway, key, tell
+        self._numbers = itertools.count()
+        self._replies: dict[int, bytes] = {}  # one for each request that the server has in hand
+        self._visits: dict[int, _Visit] = {}
+        self._crowd = Crowd()
+        self._unechoed = 0
+        self._desk_keeps_up = asyncio.Event()
+        self._desk_keeps_up.set()
+
+    def routes(self) -> list[http.Route]:
+        size = self._rules.beat_request_bytes
+        return [
+            http.Route("POST", ohttp.GATEWAY_PATH, self._serve_beat, ohttp.REQUEST_TYPE, size),
+            http.Route("GET", ohttp.GATEWAY_PATH, self._serve_keys),
+        ]
+
+    async def serve_volunteer(self, link: Link) -> None:
+        number = next(self._numbers)
+        visit = self._visits[number] = _Visit(link)
+        try:
+            self._tell(slips.Knocked(number, link.peer))
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(visit.is_decided.wait(), _VOLUNTEER_SILENCE_S)
+            if visit.is_admitted:
+                self._tell(slips.Linked(number, link.peer))
+                await self._listen(number, link)
+        finally:
+            del self._visits[number]
+            self._tell(slips.Unlinked(number))
+
+    async def keep_pulsing(self) -> None:
+        while True:
+            self._count_pulses(+1)
+            self._tell(slips.Pulse())
+            await asyncio.sleep(slips.PULSE_S)
+
+    def obey(self, slip: slips.ToFront) -> None:
+        if isinstance(slip, slips.Answer):
+            if slip.beat in self._replies:
+                self._replies[slip.beat] = slip.reply
+        elif isinstance(slip, slips.Echo):
+            self._crowd = slip.crowd
+            self._count_pulses(-1)
+        elif visit := self._visits.get(slip.link):
+            _attend(visit, slip)
+
+    def _count_pulses(self, change: int) -> None:
+        self._unechoed += change
+        if self._unechoed > _PULSES_BEHIND:
+            self._desk_keeps_up.clear()
+        else:
+            self._desk_keeps_up.set()
+
+    async def _serve_keys(self, _: http.Request) -> http.Reply:
+        return http.Reply(ohttp.encode_key_configs([self._key.config]), ohttp.KEYS_TYPE)
+
+    async def _serve_beat(self, request: http.Request) -> http.Reply:
+        # Set before the work. The loop's clock stands still meanwhile, so a timer set afterwards
+        # for the time that remains would ring early, by just as long as the work took.
+        is_due = asyncio.Event()
+        asyncio.get_running_loop().call_later(REPLY_AFTER_S, is_due.set)
+        plaintext, exchange = self._open(request.body)
+        number = next(self._numbers)
+        self._replies[number] = b""
+        try:
+            self._pass_on(number, plaintext)
+            await is_due.wait()
+        finally:
+            reply = self._replies.pop(number)
+        packed = beats.pack_encoded_reply(self._rules, reply, self._crowd)
+        return http.Reply(exchange.seal_response(packed), ohttp.RESPONSE_TYPE)
+
+    def _open(self, body: bytes) -> tuple[bytes, ohttp.Exchange]:
+        """Without a desk every beat fails unread, idle or not, so that all clients move alike."""
+        if not self._desk_keeps_up.is_set():
+            raise Unavailable("the gateway is not keeping up")
+        if len(body) != self._rules.beat_request_bytes:
+            raise ClientFault(f"a beat has exactly {self._rules.beat_request_bytes} bytes")
+        return self._key.open_request(body)
+
+    def _pass_on(self, number: int, plaintext: bytes) -> None:
+        try:
+            beat = beats.unpack_beat(plaintext)
+            said = vet_beat(self._gateway, beat) if beat else None
+        except PeerFault:
+            self._replies[number] = _MALFORMED
+            return
+        if said:
+            self._tell(slips.Spoke(number, said))
+
+    async def _listen(self, number: int, link: Link) -> None:
+        ration = Ration()
+        while True:
+            frame = await link.receive(_VOLUNTEER_SILENCE_S, _VOLUNTEER_FRAME_BYTES)
+            await ration.pay_for(frame)
+            await self._desk_keeps_up.wait()  # meanwhile TCP holds the volunteer up
+            vetted = [vet(link.peer, message) for message in decode_from_volunteer(frame)]
+            self._tell(slips.Heard(number, vetted))
+
+
+def _attend(visit: _Visit, slip: slips.Admit | slips.Post | slips.Dismiss) -> None:
+    if isinstance(slip, slips.Post):
+        # A link that fails here also fails its reader, which tells the desk.
+        with contextlib.suppress(BlindpairError):
+            visit.link.post(slip.frame)
+        return
+    visit.is_admitted = isinstance(slip, slips.Admit)
+    visit.is_decided.set()
+    if not visit.is_admitted:
+        visit.link.close()

@@ -1,0 +1,63 @@
+"""A front in a process of its own. The desk starts it, and it ends when their pipe does."""
+
+import contextlib
+import gc
+import signal
+import socket
+import sys
+
+import msgspec
+import uvloop
+
+from blindpair.base.errors import Unavailable
+from blindpair.gateway import slips
+from blindpair.gateway.front import Front
+from blindpair.gateway.pipe import Pipe
+from blindpair.net import http
+from blindpair.net.folder import Folder, read_file
+from blindpair.net.links import Links
+from blindpair.net.logs import log_bug
+from blindpair.net.member import background
+from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.ohttp import GatewayKey
+
+GATHER_S = 0.01
+
+
+class Kit(msgspec.Struct, frozen=True):
+    """The paths in the gateway's settings, and the descriptors of two listening sockets."""
+
+    dir: str
+    charter: str
+    tls: str
+    beats: int
+    links: int
+
+
+def main() -> None:
+    """The last argument is a `Kit`, in JSON. Standard input is the pipe."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches us too, but is for the desk.
+    try:
+        with contextlib.suppress(Unavailable):
+            uvloop.run(_serve(msgspec.json.decode(sys.argv[-1], type=Kit)))
+    except Exception as error:
+        log_bug(error)  # A traceback would print the message, which may quote a secret.
+        sys.exit(1)
+
+
+async def _serve(kit: Kit) -> None:
+    folder, rules = Folder(kit.dir), decode_charter(read_file(kit.charter)).rules
+    signer, key = folder.signer(), GatewayKey(folder.secret("ohttp"))
+    end = socket.socket(fileno=sys.stdin.fileno()).dup()  # the loop will close no standard stream
+    pipe = await Pipe.over(end, slips.decode_for_front, GATHER_S)
+    front = Front(rules, signer.public, key, pipe.post)
+    gc.freeze()
+    async with (
+        Links(signer).serve(socket.socket(fileno=kit.links), front.serve_volunteer),
+        http.serve_on(socket.socket(fileno=kit.beats), front.routes(), http.server_tls(kit.tls)),
+        background(front.keep_pulsing()),
+    ):
+        while True:
+            _, batch = await pipe.receive()
+            for slip in batch:
+                front.obey(slip)

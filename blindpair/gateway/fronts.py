@@ -1,0 +1,91 @@
+"""Keeps one of the fronts' processes running: starts it, hears it, and replaces it."""
+
+import asyncio
+import contextlib
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import Iterator
+
+import msgspec
+
+from blindpair.base.errors import Unavailable
+from blindpair.gateway import slips
+from blindpair.gateway.front import REPLY_AFTER_S
+from blindpair.gateway.front_process import GATHER_S, Kit
+from blindpair.gateway.pipe import Pipe
+from blindpair.gateway.reception import Hatch, Reception
+from blindpair.net.logs import Event, log
+from blindpair.net.member import background
+
+# A fresh interpreter, since a fork would copy the ledger's threads and all that the desk knows.
+COMMAND = (sys.executable, "-P", "-c", "from blindpair.gateway.front_process import main; main()")
+
+_STALE_S = REPLY_AFTER_S - 2 * GATHER_S
+_START_S = 60.0
+_SILENCE_S = 5.0
+_REPLACE_AFTER_S = 0.25
+
+
+class FrontLost(Event):
+    status: int  # negative for a signal
+
+
+class Keeper:
+    """The listening sockets are the desk's, so a new front finds those who called meanwhile."""
+
+    def __init__(self, reception: Reception, kit: Kit) -> None:
+        self._reception, self._kit = reception, kit
+        self._patience_s = 0.0
+        self.has_started = asyncio.Event()
+
+    async def run(self) -> None:
+        while True:
+            ours, theirs = socket.socketpair()
+            with ours, self._process(theirs) as process:
+                await self._attend(await Pipe.over(ours.dup(), slips.decode_for_desk, 0))
+            log(FrontLost(process.returncode))
+            await asyncio.sleep(_REPLACE_AFTER_S)
+
+    @contextlib.contextmanager
+    def _process(self, end: socket.socket) -> Iterator[subprocess.Popen[bytes]]:
+        with end:
+            process = subprocess.Popen(
+                (*COMMAND, msgspec.json.encode(self._kit)),
+                stdin=end.fileno(),
+                pass_fds=(self._kit.beats, self._kit.links),
+                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+            )
+        try:
+            yield process
+        finally:
+            process.kill()
+            process.wait()
+
+    async def _attend(self, pipe: Pipe[slips.ToDesk]) -> None:
+        hatch, self._patience_s = Hatch(pipe.post), _START_S
+        try:
+            with contextlib.suppress(Unavailable):
+                async with background(self._watch()):
+                    while True:
+                        self._take(hatch, *await pipe.receive())
+                        await asyncio.sleep(0)  # or a backlog would keep the other fronts waiting
+        finally:
+            pipe.close()
+            self._reception.close(hatch)
+
+    def _take(self, hatch: Hatch, waited_s: float, batch: list[slips.ToDesk]) -> None:
+        """A beat whose reply would be too late counts as lost. That is how a desk catches up."""
+        self._patience_s = _SILENCE_S
+        self.has_started.set()
+        if waited_s > _STALE_S:
+            batch = [slip for slip in batch if not isinstance(slip, slips.Spoke)]
+        self._reception.take(hatch, batch)
+
+    async def _watch(self) -> None:
+        """Counted, not timed, so that a pause of our own is not held against the front."""
+        while self._patience_s > 0:
+            await asyncio.sleep(slips.PULSE_S)
+            self._patience_s -= slips.PULSE_S
+        raise Unavailable("the front has fallen silent")

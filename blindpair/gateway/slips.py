@@ -1,0 +1,69 @@
+"""What a front and the desk pass to each other. Both are one operator's, and trust each other.
+
+A front numbers its own beats and links.
+"""
+
+from blindpair.base.codec import Bytes32, Decoder, Message
+from blindpair.gateway.vetting import Said, Vetted
+from blindpair.protocol.crowd import Crowd
+
+PULSE_S = 0.25
+
+
+class Pulse(Message, tag="pulse"):
+    """Sent every `PULSE_S`. It waits its turn, so its `Echo` shows how far behind the desk is."""
+
+
+class Spoke(Message, tag="spoke"):
+    beat: int
+    said: Said
+
+
+class Knocked(Message, tag="knocked"):
+    """Answered with `Admit` or `Dismiss`."""
+
+    link: int
+    peer: Bytes32
+
+
+class Linked(Message, tag="linked"):
+    link: int
+    volunteer: Bytes32
+
+
+class Heard(Message, tag="heard"):
+    link: int
+    messages: list[Vetted]
+
+
+class Unlinked(Message, tag="unlinked"):
+    link: int
+
+
+class Echo(Message, tag="echo"):
+    crowd: Crowd
+
+
+class Answer(Message, tag="answer"):
+    beat: int
+    reply: bytes  # encoded
+
+
+class Admit(Message, tag="admit"):
+    link: int
+
+
+class Post(Message, tag="post"):
+    link: int
+    frame: bytes
+
+
+class Dismiss(Message, tag="dismiss"):
+    link: int
+
+
+ToDesk = Pulse | Spoke | Knocked | Linked | Heard | Unlinked
+ToFront = Echo | Answer | Admit | Post | Dismiss
+
+decode_for_desk: Decoder[tuple[float, list[ToDesk]]] = Decoder(tuple[float, list[ToDesk]])
+decode_for_front: Decoder[tuple[float, list[ToFront]]] = Decoder(tuple[float, list[ToFront]])

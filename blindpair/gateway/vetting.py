@@ -1,0 +1,48 @@
+"""The checks that need none of the desk's state, so that a front can make them. No I/O."""
+
+from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
+from blindpair.base.hashing import fingerprints
+from blindpair.protocol.beats import Beat, Word
+from blindpair.protocol.dispatch import Ended, FromVolunteer, Lease, Receipt, Tokens
+from blindpair.shares.trail import Trail
+
+FINGERPRINT_BYTES = 32
+
+decode_tokens: Decoder[Tokens] = Decoder(Tokens)
+
+
+class Said(Message):
+    """A word that the token's holder signed for this gateway."""
+
+    holder: Bytes32
+    word: Word
+
+
+class Delivery(Message, tag="delivery"):
+    """A host's `Tokens`, and what was found of them. The desk seldom looks inside `encoded`."""
+
+    manifest: Bytes32
+    index: Count
+    sealed: bytes
+    is_signed: bool  # by the volunteer that sent them
+    marks: bytes | None  # a fingerprint of each token's, unless the trail was left out
+    encoded: bytes
+
+
+Vetted = Lease | Receipt | Delivery | Ended
+
+
+def vet_beat(gateway: bytes, beat: Beat) -> Said:
+    """Raises `ClientFault`."""
+    return Said(beat.holder, beat.open(gateway))
+
+
+def vet(volunteer: bytes, message: FromVolunteer) -> Vetted:
+    if not isinstance(message, Tokens):
+        return message
+    has_trail = isinstance(message.trail, Trail)
+    marks = fingerprints("marks", message.marks(), FINGERPRINT_BYTES) if has_trail else None
+    is_signed = message.is_from(volunteer)
+    return Delivery(
+        message.manifest, message.index, message.sealed, is_signed, marks, encode(message)
+    )
