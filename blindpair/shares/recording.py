@@ -73,6 +73,9 @@ class Cells:
     def __mul__(self, other: "Operand") -> "Cells":
         return self._with(Operation.MULTIPLY, other)
 
+    def __rshift__(self, bits: int) -> "Cells":
+        return self._with(Operation.SHIFT_RIGHT, bits)
+
     def __ge__(self, other: "Operand") -> "Cells":
         return self._with(Operation.AT_LEAST, other)
 

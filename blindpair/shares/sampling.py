@@ -2,51 +2,66 @@
 
 import numpy as np
 
+from blindpair.model.shapes import READABLE_BITS
 from blindpair.model.tables import Table
 from blindpair.model.tokenizer import ALPHABET
 from blindpair.shares.kernel.layout import Layout
 from blindpair.shares.recording import Cells
 from blindpair.shares.wires import Masked, Party, Shared
 
-GROUPS = 8
+GROUPS = 6
 
 
 class Sampler:
     """A comparison for each of the 96 tokens would be a quarter of the tape. So first compare the
-    draw with the end of each group of tokens, and then only with the tokens of its own group.
+    draw with the start of each group of tokens, and then only with the tokens of one group.
+
+    No comparison reads the threshold's fraction. The first round ignores it, and so may come out
+    one unit high: a group too far, when the token is the last of its own. The second takes the
+    fraction off, is exact, and looks at the group's start again.
 
     Each of the three products that this needs rides on a lookup, and takes no exchange.
     """
 
     def __init__(self, exponential: Table, draw_bits: int) -> None:
-        self._scale = 2**draw_bits
-        magnitude_bits = (len(ALPHABET) * int(exponential.entries.max())).bit_length() + draw_bits
-        not_negative = Table(magnitude_bits, np.array([1, 0]))
+        if exponential.entries.min() < 1:
+            raise ValueError("one unit could span several tokens if some had no weight")
+        most = int(exponential.entries.max())
+        self._draw_bits = draw_bits
         self._exponential = Layout.of(exponential)
-        # These trees carry many payloads, so wide groups save more tape than usual.
-        self._reached = Layout.of(not_negative, top_bits=7, group_bits=8)
+        self._fraction = Layout(np.arange(2**draw_bits))
+        self._group_reached = _not_negative(len(ALPHABET) * most)
+        self._place_reached = _not_negative(len(ALPHABET) // GROUPS * most)
+        if draw_bits + self._group_reached.top_bits + self._group_reached.low_bits > READABLE_BITS:
+            raise ValueError("the MAC does not protect the bits that sampling would read")
 
     def sample(self, party: Party, logits: Masked, draw: Masked) -> Shared:
+        bits, unit = self._draw_bits, 2**self._draw_bits
         weights, drawn = party.look_up_times(self._exponential, logits, draw[None, None])
-        running = weights.map(Cells.running_sum).reshape(GROUPS, -1)
+        running = weights.map(Cells.running_sum)
+        starts = (running - weights).reshape(GROUPS, -1)
         threshold = drawn.sum(-2)  # the draw times the total weight
 
-        within = running[:, :-1]
-        rises, margins = party.open(
-            within[1:] - within[:-1], threshold - running[:-1, -1] * self._scale
-        )
-        groups, climbed = party.look_up_times(self._reached, margins.masked, rises.masked)
-        own_group = within[0] + climbed.sum(-2)
+        rises, margins = party.open(starts[1:] - starts[:-1], threshold - starts[1:, 0] * unit)
+        rough = margins.masked.coarse(bits)
+        groups, climbed = party.look_up_times(self._group_reached, rough, rises.masked)
+        own_starts = starts[0] + climbed.sum(-2)
+        whole = threshold - party.look_up(self._fraction, margins.masked[:1])
 
-        margins, opened = party.open(threshold - own_group * self._scale, groups)
-        places, both = party.look_up_times(self._reached, margins.masked, opened.masked[None])
+        margins, opened = party.open(whole - own_starts * unit, groups)
+        exact = margins.masked.coarse(bits)
+        places, both = party.look_up_times(self._place_reached, exact, opened.masked[None])
 
-        # reached[p, g] is 1 if the place within the group is p or later, and the group g or later.
-        one = party.constant(np.ones(1, np.uint64))
-        first_place = Shared.join([one, groups])[None]
-        later_places = Shared.join([places[:, None], both])
-        reached = Shared.join([first_place, later_places], axis=-2)
-        return reached.map(lambda planes: _edge(_edge(planes).moveaxis(-1, -2))).reshape(-1)
+        # A token is reached if the chosen group is a later one, or is its own and gets that far.
+        within = Shared.join([places[..., None], both]).map(_edge)
+        zero = party.constant(np.zeros(1, np.uint64))
+        reached = within + Shared.join([groups, zero])[None]
+        return reached.map(lambda planes: planes.moveaxis(-1, -2)).reshape(-1).map(_edge)
+
+
+def _not_negative(magnitude: int) -> Layout:
+    """These trees carry many payloads, so they have as few groups as they can."""
+    return Layout.of(Table(magnitude.bit_length(), np.array([1, 0])), top_bits=6, group_bits=8)
 
 
 def _edge(reached: Cells) -> Cells:

@@ -76,6 +76,13 @@ class Shared(Wire):
 class Masked(Wire):
     """Known to both hosts under a mask. Enough for a lookup."""
 
+    def coarse(self, bits: int) -> "Masked":
+        """`x >> bits`, plus the carry out of `x + r`'s low bits: none, if those of `x` are zero.
+
+        A lookup on the result reads `bits` higher in the opened word, where the MAC must hold.
+        """
+        return Masked(self.planes >> bits)
+
 
 class Opened(Wire):
     """Masked, and the hosts hold shares of the mask. Enough for a product."""

@@ -57,6 +57,7 @@ def check_arithmetic(kernel: Kernel, seed: int) -> None:
     cases = [
         (a[:, ::step] + b[:, :1] - 7, x[:, ::step] + y[:, :1] - np.uint64(7)),
         (a.moveaxis(0, -1) * matrix.T[..., None], np.moveaxis(x, 0, -1) * matrix.T[..., None]),
+        (a >> j, x >> np.uint64(j)),
         (a >= b[0], x >= y[0]),
         (a[..., ::step].running_sum(), x[..., ::step].cumsum(-1)),
         (a @ matrix[:, ::step], x @ matrix[:, ::step]),

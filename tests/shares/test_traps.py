@@ -1,5 +1,6 @@
 """Known attacks on this protocol. Each runs twice, and must succeed once its defence is removed."""
 
+import contextlib
 import dataclasses
 import os
 from collections.abc import Callable
@@ -15,7 +16,7 @@ from blindpair.base.signing import Signer
 from blindpair.lab.bench.crew import Crew, Request
 from blindpair.model import catalogue, reference
 from blindpair.protocol import question
-from blindpair.shares import agreement, check, dealer, schedule, seeds
+from blindpair.shares import agreement, check, dealer, sampling, schedule, seeds
 from blindpair.shares.asker import Asker
 from blindpair.shares.attempt import Assignment
 from blindpair.shares.events import Disputed, Dropped
@@ -203,6 +204,14 @@ def test_a_lookup_that_reads_such_a_bit(defended: bool, remove: Remove) -> None:
     assert (shares[0] + shares[1]).ravel().tolist() == [1, 42]  # zero is negative, with a good MAC
 
 
+def test_a_sampler_whose_shift_reads_such_a_bit(defended: bool, remove: Remove) -> None:
+    """Its trees are small enough by themselves, but they read above the draw's fraction."""
+    remove(sampling, "READABLE_BITS", 64)
+    sampling.Sampler(TINY.logit_exponential, draw_bits=11)
+    with pytest.raises(ValueError, match="MAC") if defended else contextlib.nullcontext():
+        sampling.Sampler(TINY.logit_exponential, draw_bits=12)
+
+
 def test_guessing_the_requests_seed(defended: bool, remove: Remove) -> None:
     """People pick seeds such as 1. Someone who guesses it must not get the masks."""
     masks = seeds.input_masks
@@ -290,10 +299,10 @@ def test_mending_the_mac_with_a_guessed_key(defended: bool, remove: Remove) -> N
     ("name", "path", "pinned"),
     [
         *(
-            ("tiny", path, "1 96240398b246e02978b419b7ffee3bff")
+            ("tiny", path, "2 0b273fd127f1e92533c6d6fbb7c37fc1")
             for path in native.supported_paths()
         ),
-        ("small", None, "1 41be011fb1b9b532e197d726a832a88a"),
+        ("small", None, "2 43be331cbae91676a35a562d0dcca6ad"),
     ],
 )
 def test_tape_and_shares_are_the_same_on_every_processor(

@@ -66,6 +66,7 @@ _ON_ARRAYS: dict[Operation, Callable[..., object]] = {
     Operation.ADD: lambda _, out, x, y: np.add(x, y, out=out),
     Operation.SUBTRACT: lambda _, out, x, y: np.subtract(x, y, out=out),
     Operation.MULTIPLY: lambda _, out, x, y: np.multiply(x, y, out=out),
+    Operation.SHIFT_RIGHT: lambda _, out, x, y: np.right_shift(x, y % np.uint64(64), out=out),
     Operation.AT_LEAST: lambda _, out, x, y: np.copyto(out, x >= y),
     Operation.RUNNING_SUM: lambda _, out, x: np.cumsum(x, -1, out=out),
     Operation.SUM_OF_PRODUCTS: lambda _, out, x, y: np.sum(x * y, -1, out=out[..., 0]),

@@ -37,6 +37,7 @@ INLINE void run_line(const instruction *in, uint64_t *out, const uint64_t *x, co
     case ADD: EACH(x[i * a] + y[i * b]);
     case SUBTRACT: EACH(x[i * a] - y[i * b]);
     case MULTIPLY: EACH(x[i * a] * y[i * b]);
+    case SHIFT_RIGHT: EACH(x[i * a] >> y[i * b] % 64);
     case AT_LEAST: EACH(x[i * a] >= y[i * b]);
     case RUNNING_SUM: EACH(sum += x[i * a]);
     }

@@ -37,15 +37,16 @@ class Operation(enum.IntEnum):
     ADD = 1
     SUBTRACT = 2
     MULTIPLY = 3
-    AT_LEAST = 4
-    RUNNING_SUM = 5
-    SUM_OF_PRODUCTS = 6
+    SHIFT_RIGHT = 4
+    AT_LEAST = 5
+    RUNNING_SUM = 6
+    SUM_OF_PRODUCTS = 7
     # On dense operands.
-    GATHER = 7
-    SCATTER = 8
-    LOOK_UP = 9
-    SPREAD = 10
-    DEAL = 11
+    GATHER = 8
+    SCATTER = 9
+    LOOK_UP = 10
+    SPREAD = 11
+    DEAL = 12
 
 
 class View(NamedTuple):

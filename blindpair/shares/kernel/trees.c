@@ -29,7 +29,8 @@ typedef struct {
 
 /* These follow `script.py` and `native.py`. */
 enum { AXES = 4, OPERANDS = 5, REGIONS = 10 };
-enum { COPY, ADD, SUBTRACT, MULTIPLY, AT_LEAST, RUNNING_SUM, SUM_OF_PRODUCTS, GATHER, SCATTER, LOOK_UP, SPREAD, DEAL };
+enum { COPY, ADD, SUBTRACT, MULTIPLY, SHIFT_RIGHT, AT_LEAST, RUNNING_SUM, SUM_OF_PRODUCTS,
+       GATHER, SCATTER, LOOK_UP, SPREAD, DEAL };
 
 typedef struct {
     uint64_t offset, region; /* a region past the last starts at address zero */
