@@ -10,7 +10,14 @@ from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.net.calls import Caller
 from blindpair.net.member import background
 from blindpair.protocol.charter import Charter, Role
-from blindpair.protocol.roster import MAX_ROSTER_BYTES, MIRROR_PATH, Roster, open_roster
+from blindpair.protocol.roster import (
+    CERTIFICATE_PATH,
+    MAX_ROSTER_BYTES,
+    MIRROR_PATH,
+    Roster,
+    decode_certificate,
+    open_roster,
+)
 
 REFRESH_EVERY_S = 60.0  # gateways honour a past epoch for longer than this
 _LEAST_GAP_S = 1.0
@@ -57,11 +64,24 @@ class Mirror:
         urls = list({*self._urls, *(issuer.url for issuer in issuers)})
         for url in random.sample(urls, min(len(urls), _MIRRORS_TRIED_MAX)):
             with contextlib.suppress(BlindpairError):
-                data = await self._caller.get(
-                    url + MIRROR_PATH, timeout_s=_FETCH_TIMEOUT_S, max_bytes=MAX_ROSTER_BYTES
-                )
-                self._adopt(open_roster(self.charter, data, time.time()))
+                if not await self._amend_from(url):
+                    data = await self._get(url + MIRROR_PATH)
+                    self._adopt(open_roster(self.charter, data, time.time()))
                 return
+
+    async def _amend_from(self, url: str) -> bool:
+        """Whether the mirror's epoch is ours. Then its certificate is all that we lack."""
+        if self._roster is None:
+            return False
+        certificate = decode_certificate(await self._get(url + CERTIFICATE_PATH))
+        if certificate.edition.epoch != self._roster.epoch:
+            return False
+        self._roster.check_fresh(time.time())
+        self._roster.amend(certificate)
+        return True
+
+    async def _get(self, url: str) -> bytes:
+        return await self._caller.get(url, timeout_s=_FETCH_TIMEOUT_S, max_bytes=MAX_ROSTER_BYTES)
 
     def _adopt(self, roster: Roster) -> None:
         if self._roster is None or roster.epoch > self._roster.epoch:

@@ -15,7 +15,7 @@ from blindpair.ledger.records import NoCredit, TokenExpired
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import tokens
 from blindpair.protocol.keyring import Keyring, keyring
-from blindpair.protocol.roster import MIRROR_PATH, Roster
+from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Roster
 from blindpair.protocol.tokens import IssuerKey, TokenKey
 
 # At about a millisecond each, these are signed well within a client's patience.
@@ -52,6 +52,7 @@ class Issuer:
         return [
             Route("GET", "/", self._page),
             Route("GET", MIRROR_PATH, self._mirror),
+            Route("GET", CERTIFICATE_PATH, self._certificate),
             Route("GET", tokens.DIRECTORY_PATH, self._directory),
             Route("POST", tokens.REQUEST_PATH, self._one, tokens.REQUEST_TYPE, one),
             Route("POST", tokens.BATCH_PREFIX + "*", self._batch, tokens.BATCH_REQUEST_TYPE, batch),
@@ -64,6 +65,9 @@ class Issuer:
     async def _mirror(self, _: Request) -> Reply:
         """Registries are on the content side, and must never learn a client's address."""
         return Reply(encode(self._roster().signed), "application/octet-stream")
+
+    async def _certificate(self, _: Request) -> Reply:
+        return Reply(encode(self._roster().signed.certificate), "application/octet-stream")
 
     async def _directory(self, _: Request) -> Reply:
         """For standard clients. Ours take the key from the roster, and trust no issuer for it."""

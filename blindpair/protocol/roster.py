@@ -20,6 +20,7 @@ MAX_ROSTER_BYTES = 4 * 2**20
 # With fewer groups than this, keeping each group's machines apart would leave many idle.
 MANY_GROUPS = 8
 MIRROR_PATH = "/roster"  # on every issuer
+CERTIFICATE_PATH = "/certificate"  # of the same roster, without its listing
 
 
 class Machine(Message):
@@ -95,6 +96,7 @@ class SignedRoster(Message):
 
 _decode_listing: Decoder[Listing] = Decoder(Listing)
 decode_signed_roster: Decoder[SignedRoster] = Decoder(SignedRoster)
+decode_certificate: Decoder[Certificate] = Decoder(Certificate)
 
 
 class Roster:

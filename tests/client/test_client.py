@@ -21,7 +21,7 @@ from blindpair.net import http
 from blindpair.net.calls import Caller
 from blindpair.protocol import beats, ohttp
 from blindpair.protocol.crowd import Crowd
-from blindpair.protocol.roster import MIRROR_PATH
+from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Listing, SignedRoster, Strike
 from tests.support.rehearsal import Rehearsal, issuer_key
 
 PERIOD_S, DEADLINE_S = 0.4, 20.0
@@ -41,6 +41,9 @@ class Front:
         self.federation.charter = replace(self.federation.charter, rules=rules)
         self.epoch, self.registries, self.url = 1, (0, 1), ""
         self.seen: list[tuple[float, str, int, int]] = []
+        self.listings: dict[int, Listing] = {}
+        self.strikes: dict[bytes, Strike] = {}
+        self.downloads = 0
         self.crowd = Crowd()
         self.wallet = Wallet("code", caller)
 
@@ -52,10 +55,17 @@ class Front:
         return Client(mirror, self.wallet, self.caller)
 
     async def serve_roster(self, _: http.Request) -> http.Reply:
+        self.downloads += 1
+        return http.Reply(encode(self.signed()), "application/octet-stream")
+
+    async def serve_certificate(self, _: http.Request) -> http.Reply:
+        return http.Reply(encode(self.signed().certificate), "application/octet-stream")
+
+    def signed(self) -> SignedRoster:
         listing, config = self.federation.listing(self.epoch), self.key.config.encode()
         machines = tuple(replace(m, url=self.url, ohttp_config=config) for m in listing.machines)
-        signed = self.federation.sign(replace(listing, machines=machines), {}, self.registries)
-        return http.Reply(encode(signed), "application/octet-stream")
+        listing = self.listings.setdefault(self.epoch, replace(listing, machines=machines))
+        return self.federation.sign(listing, self.strikes, self.registries)
 
     async def serve_beat(self, request: http.Request) -> http.Reply:
         plaintext, exchange = self.key.open_request(request.body)
@@ -74,6 +84,7 @@ async def front() -> AsyncIterator[Front]:
         front = Front(caller)
         routes = [
             http.Route("GET", MIRROR_PATH, front.serve_roster),
+            http.Route("GET", CERTIFICATE_PATH, front.serve_certificate),
             http.Route("POST", ohttp.RELAY_PREFIX + "*", front.serve_beat, None, 9999),
         ]
         async with http.serve("127.0.0.1", 0, routes) as port:
@@ -148,6 +159,20 @@ async def test_a_roster_without_a_majority_is_not_used(front: Front) -> None:
     front.registries = (0, 0)
     with pytest.raises(Unavailable, match="signed"):
         await front.client(tokens=0)
+
+
+async def test_a_listing_is_downloaded_once_and_its_strikes_still_arrive(
+    front: Front, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("blindpair.client.mirror._LEAST_GAP_S", 0)
+    mirror = Mirror(front.federation.charter, [front.url], front.caller)
+    first, second, *_ = (await mirror.refresh()).dealers
+    front.strikes[first] = Strike.EVICTED
+    assert ((await mirror.refresh()).strikes, front.downloads) == (front.strikes, 1)
+    front.strikes[second], front.registries = Strike.EVICTED, (0, 0)
+    assert (await mirror.refresh()).is_serving(second)
+    front.epoch, front.registries = 2, (0, 1)
+    assert ((await mirror.refresh()).epoch, front.downloads) == (2, 2)
 
 
 async def test_a_token_that_some_gateway_sits_on_does_not_block_the_wallet(front: Front) -> None:

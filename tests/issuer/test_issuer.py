@@ -12,7 +12,13 @@ from blindpair.issuer.folder import add_members
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.net.calls import Rejected
 from blindpair.protocol import tokens
-from blindpair.protocol.roster import MAX_ROSTER_BYTES, MIRROR_PATH, open_roster
+from blindpair.protocol.roster import (
+    CERTIFICATE_PATH,
+    MAX_ROSTER_BYTES,
+    MIRROR_PATH,
+    decode_certificate,
+    open_roster,
+)
 from blindpair.protocol.tokens import Draw, TokenKey
 from tests.support.issuers import GROUP, OPENING_CREDIT, Issuers, issuer_key
 from tests.support.ledger import LocalLedger
@@ -144,6 +150,9 @@ async def test_the_mirrored_roster_verifies(issuers: Issuers) -> None:
     data = await issuers.caller.get(url, timeout_s=PATIENCE_S, max_bytes=MAX_ROSTER_BYTES)
     roster = open_roster(issuers.federation.charter, data, time.time())
     assert roster.listing == issuers.roster.listing
+    url = issuers.url() + CERTIFICATE_PATH
+    data = await issuers.caller.get(url, timeout_s=PATIENCE_S, max_bytes=MAX_ROSTER_BYTES)
+    assert decode_certificate(data) == roster.signed.certificate
 
 
 async def test_nothing_is_signed_without_a_majority_and_the_repeat_pays_once(

@@ -71,7 +71,7 @@ each("amendments", vectors.amendments, ({ certificates }) => {
     const certificate = decode(rosters.Certificate, fromHex(hex));
     return new rosters.Roster(charter, { listing, certificate });
   });
-  item(editions, 0).amend(item(editions, 1));
+  item(editions, 0).amend(item(editions, 1).certificate);
   return item(editions, 0).serving("volunteer").length;
 });
 

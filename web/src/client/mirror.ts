@@ -1,8 +1,16 @@
 /** The roster, as the issuers mirror it. */
 
+import { decode } from "../base/codec.ts";
 import { expected, Unavailable } from "../base/errors.ts";
 import type { Charter } from "../protocol/charter.ts";
-import { MAX_ROSTER_BYTES, MIRROR_PATH, openRoster, type Roster } from "../protocol/roster.ts";
+import {
+  CERTIFICATE_PATH,
+  Certificate,
+  MAX_ROSTER_BYTES,
+  MIRROR_PATH,
+  openRoster,
+  type Roster,
+} from "../protocol/roster.ts";
 import { call } from "./calls.ts";
 import { shuffled } from "./chance.ts";
 import { wallNowS } from "./clock.ts";
@@ -10,6 +18,7 @@ import { wallNowS } from "./clock.ts";
 const REFRESH_EVERY_S = 60; // gateways honour a past epoch for longer than this
 const FETCH_TIMEOUT_S = 15; // a large roster, over a phone's link
 const MIRRORS_TRIED_MAX = 5;
+const LIMITS = { timeoutS: FETCH_TIMEOUT_S, maxBytes: MAX_ROSTER_BYTES };
 
 /** `urls` are needed only for the first roster, which names the issuers itself. */
 export class Mirror {
@@ -56,10 +65,8 @@ export class Mirror {
     const urls = new Set([...this.#urls, ...issuers.map(({ url }) => url)]);
     for (const url of shuffled(urls).slice(0, MIRRORS_TRIED_MAX)) {
       try {
-        const data = await call(url + MIRROR_PATH, {
-          timeoutS: FETCH_TIMEOUT_S,
-          maxBytes: MAX_ROSTER_BYTES,
-        });
+        if (await this.#amendFrom(url)) return;
+        const data = await call(url + MIRROR_PATH, LIMITS);
         return this.#adopt(openRoster(this.charter, data, wallNowS()));
       } catch (error) {
         expected(error);
@@ -67,10 +74,20 @@ export class Mirror {
     }
   }
 
+  /** Whether the mirror's epoch is ours. Then its certificate is all that we lack. */
+  async #amendFrom(url: string): Promise<boolean> {
+    if (!this.#roster) return false;
+    const certificate = decode(Certificate, await call(url + CERTIFICATE_PATH, LIMITS));
+    if (certificate.edition.epoch !== this.#roster.epoch) return false;
+    this.#roster.checkFresh(wallNowS());
+    this.#roster.amend(certificate);
+    return true;
+  }
+
   #adopt(roster: Roster): void {
     if (!this.#roster) this.#keepFresh();
     if (!this.#roster || roster.epoch > this.#roster.epoch) this.#roster = roster;
-    else if (roster.epoch === this.#roster.epoch) this.#roster.amend(roster);
+    else if (roster.epoch === this.#roster.epoch) this.#roster.amend(roster.certificate);
     else throw new Unavailable("the mirror is behind");
   }
 }

@@ -11,6 +11,7 @@ import { Address, type Charter, isOnIdentitySide, Name, Role } from "./charter.t
 
 export const MAX_ROSTER_BYTES = 4 * 2 ** 20;
 export const MIRROR_PATH = "/roster";
+export const CERTIFICATE_PATH = "/certificate";
 
 export const Machine = message({
   key: id,
@@ -51,7 +52,6 @@ export const Edition = message({
   listingDigest: id,
   strikes: list(tuple(count, wire.oneOf("gone", "draining", "benched", "evicted"))),
 });
-type Edition = Of<typeof Edition>;
 
 export const Certificate = message({ edition: Edition, signatures: list(tuple(count, bytes64)) });
 type Certificate = Of<typeof Certificate>;
@@ -66,7 +66,7 @@ export class Roster {
   readonly dealers: readonly Machine[];
   readonly #listingDigest: Id;
   readonly #byKey: ReadonlyMap<Id, Machine>;
-  #edition: Edition;
+  #certificate: Certificate;
   #struck: ReadonlySet<Id> = new Set();
 
   constructor(charter: Charter, signed: Of<typeof SignedRoster>) {
@@ -80,17 +80,23 @@ export class Roster {
     this.dealers = listing.dealers.map(at);
     this.#listingDigest = toHex(digest("listing", signed.listing));
     this.#byKey = new Map(listing.machines.map((machine) => [machine.key, machine]));
-    this.#edition = signed.certificate.edition;
-    this.#adopt(this.#edition);
+    this.#certificate = signed.certificate;
+    this.#adopt(signed.certificate);
   }
 
   get epoch(): number {
     return this.listing.epoch;
   }
 
+  get certificate(): Certificate {
+    return this.#certificate;
+  }
+
   /** Move to a later version of this epoch. An earlier one changes nothing. */
-  amend(other: Roster): void {
-    if (other.#edition.version > this.#edition.version) this.#adopt(other.#edition);
+  amend(certificate: Certificate): void {
+    if (certificate.edition.version <= this.#certificate.edition.version) return;
+    checkCertificate(this.charter, certificate);
+    this.#adopt(certificate);
   }
 
   machine(key: Id): Machine | undefined {
@@ -114,7 +120,8 @@ export class Roster {
     if (nowS >= this.listing.expiresAtS) throw new Unavailable("the roster has expired");
   }
 
-  #adopt(edition: Edition): void {
+  #adopt(certificate: Certificate): void {
+    const edition = certificate.edition;
     const machines = this.listing.machines;
     if (edition.epoch !== this.epoch || edition.listingDigest !== this.#listingDigest) {
       throw new PeerFault("the signatures are for another listing");
@@ -126,7 +133,7 @@ export class Roster {
     if ([...this.#struck].some((key) => !struck.has(key))) {
       throw new PeerFault("a later version may only strike machines off");
     }
-    this.#edition = edition;
+    this.#certificate = certificate;
     this.#struck = struck;
   }
 }
