@@ -17,6 +17,7 @@ BEHIND_BYTES = 2**16
 
 _LINGER_S = 2.0
 _RECORDS_A_TURN = 128
+_MOST_AWAITED_BYTES = 2**19
 _CRUMB_BYTES = 1024  # a smaller piece joins the next, or tiny records would multiply our memory
 _MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
@@ -30,6 +31,7 @@ class Stream:
         self._pieces: deque[bytes] = deque()
         self._unsent: deque[memoryview] = deque()
         self._held_bytes = self._wanted_bytes = self.unsent_bytes = 0
+        self._low_water_bytes = 1
         self._arrival: asyncio.Future[None] | None = None
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at_s = self._deadline_s = math.inf
@@ -103,22 +105,36 @@ class Stream:
             return
         try:
             self._read_records()
-        except _MUST_WAIT:
-            pass
+            self._expect(self._wanted_bytes - self._held_bytes)
         except OSError:
             self.abort()
 
+    def _expect(self, size: int) -> None:
+        """Have the kernel wake us once most of it is there, and not for every packet."""
+        # OpenSSL may have taken a part of the next record already.
+        low_water_bytes = max(1, min(size - 2 * RECORD_BYTES, _MOST_AWAITED_BYTES))
+        if low_water_bytes != self._low_water_bytes:
+            self._low_water_bytes = low_water_bytes
+            with contextlib.suppress(OSError):  # not every system has it
+                self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water_bytes)
+
     def _read_records(self) -> None:
         for _ in range(_RECORDS_A_TURN):
-            if not (piece := self.connection.read(RECORD_BYTES)):
-                raise ConnectionError
-            self._held_bytes += len(piece)
-            if self._pieces and len(self._pieces[-1]) < _CRUMB_BYTES:
-                piece = self._pieces.pop() + piece
-            self._pieces.append(piece)
+            try:
+                self._hold(self.connection.read(RECORD_BYTES))
+            except _MUST_WAIT:
+                return
             if self._held_bytes >= self._wanted_bytes:
                 self._wake()
                 return
+
+    def _hold(self, piece: bytes) -> None:
+        if not piece:
+            raise ConnectionError
+        self._held_bytes += len(piece)
+        if self._pieces and len(self._pieces[-1]) < _CRUMB_BYTES:
+            piece = self._pieces.pop() + piece
+        self._pieces.append(piece)
 
     def _discard(self) -> None:
         try:

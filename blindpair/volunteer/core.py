@@ -140,10 +140,12 @@ class Volunteer:
         self._send_frames()
 
     def receive(self, channel: Channel, data: bytes) -> None:
-        with self._confined_to_link(channel):
+        try:
             message = _DECODERS[channel.peer](data)
             self._watch.hear(channel, message)
             self._route(channel, message)
+        except Exception as error:
+            self._cut_for(error, channel)
         self._send_frames()
 
     def owes_tape(self, host: Channel) -> bool:
@@ -270,17 +272,16 @@ class Volunteer:
 
     def _send_frames(self) -> None:
         for partner in self._hosting.partners():
-            with self._confined_to_link(partner):
+            try:
                 self._hosting.send_frame(partner)
+            except Exception as error:
+                self._cut_for(error, partner)
 
-    @contextlib.contextmanager
-    def _confined_to_link(self, channel: Channel) -> Iterator[None]:
-        try:
-            yield
-        except PeerFault:
+    def _cut_for(self, error: Exception, channel: Channel) -> None:
+        if isinstance(error, PeerFault):
             self._cut(channel, Outcome.MISBEHAVED)
-        except Exception as bug:
-            log_bug(bug)
+        else:
+            log_bug(error)
             self._cut(channel, Outcome.BROKEN)
 
     @contextlib.contextmanager

@@ -220,3 +220,23 @@ async def test_each_wait_has_its_own_limit() -> None:
             assert await link.receive(timeout_s=3600) == b"slow"
             with pytest.raises(Unavailable):
                 await link.receive(timeout_s=0.05)
+
+
+async def test_a_large_frame_that_trickles_in_arrives_and_so_does_a_small_one_after_it() -> None:
+    """The reader asks the kernel to wake it only for most of a frame, and must take that back."""
+    frame, received = os.urandom(300_000), asyncio.Queue[bytes]()
+
+    async def note(link: Link) -> None:
+        while True:
+            received.put_nowait(await link.receive())
+
+    async with serving(note) as address:
+        context = make_context(CLIENT, server=False)
+        _, writer = await asyncio.open_connection(*split_address(address), ssl=context)
+        for sent in (frame, b"small"):
+            data = len(sent).to_bytes(4) + sent
+            for start in range(0, len(data), 7000):
+                writer.write(data[start : start + 7000])
+                await asyncio.sleep(0.001)
+            assert await asyncio.wait_for(received.get(), 30) == sent
+        writer.close()
