@@ -10,12 +10,11 @@ import struct
 from collections.abc import Iterable
 
 from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from pyhpke import AEADId, CipherSuite, ContextInterface, KDFId, KEMId, KEMKeyPair, OpenError
 
 from blindpair.base.codec import Bytes32, Message
 from blindpair.base.errors import ClientFault, PeerFault
+from blindpair.protocol import hpke
 
 REQUEST_TYPE = "message/ohttp-req"
 RESPONSE_TYPE = "message/ohttp-res"
@@ -24,19 +23,12 @@ KEYS_TYPE = "application/ohttp-keys"
 GATEWAY_PATH = "/.well-known/ohttp-gateway"  # RFC 9540
 RELAY_PREFIX = "/gateways/"
 
-_KEM, _KDF, _AEAD = KEMId.DHKEM_X25519_HKDF_SHA256, KDFId.HKDF_SHA256, AEADId.AES128_GCM
-_SUITE = CipherSuite.new(_KEM, _KDF, _AEAD)
-
 _CONFIG_BYTES = 41
 _HEADER_BYTES = 7
-_ENC_BYTES = 32
-_KEY_BYTES = 16
-_NONCE_BYTES = 12
-_TAG_BYTES = 16
-_RESPONSE_NONCE_BYTES = max(_KEY_BYTES, _NONCE_BYTES)
+_RESPONSE_NONCE_BYTES = max(hpke.KEY_BYTES, hpke.NONCE_BYTES)
 
-REQUEST_OVERHEAD_BYTES = _HEADER_BYTES + _ENC_BYTES + _TAG_BYTES
-RESPONSE_OVERHEAD_BYTES = _RESPONSE_NONCE_BYTES + _TAG_BYTES
+REQUEST_OVERHEAD_BYTES = _HEADER_BYTES + hpke.ENC_BYTES + hpke.TAG_BYTES
+RESPONSE_OVERHEAD_BYTES = _RESPONSE_NONCE_BYTES + hpke.TAG_BYTES
 
 
 def relay_path(gateway_name: bytes) -> str:
@@ -52,8 +44,8 @@ class KeyConfig(Message):
     key_id: int = 1
 
     def encode(self) -> bytes:
-        suites = struct.pack(">HH", _KDF.value, _AEAD.value)
-        head = struct.pack(">BH", self.key_id, _KEM.value)
+        suites = struct.pack(">HH", hpke.KDF, hpke.AEAD)
+        head = struct.pack(">BH", self.key_id, hpke.KEM)
         return head + self.public + len(suites).to_bytes(2) + suites
 
     @classmethod
@@ -61,13 +53,13 @@ class KeyConfig(Message):
         """Accepts only what `encode` writes, which is the one suite."""
         if len(data) != _CONFIG_BYTES:
             raise PeerFault("malformed key configuration")
-        config = cls(data[3 : 3 + _ENC_BYTES], key_id=data[0])
+        config = cls(data[3 : 3 + hpke.ENC_BYTES], key_id=data[0])
         if config.encode() != data:
             raise PeerFault("the key configuration names another suite")
         return config
 
     def header(self) -> bytes:
-        return struct.pack(">BHHH", self.key_id, _KEM.value, _KDF.value, _AEAD.value)
+        return struct.pack(">BHHH", self.key_id, hpke.KEM, hpke.KDF, hpke.AEAD)
 
 
 def encode_key_configs(configs: Iterable[KeyConfig]) -> bytes:
@@ -81,8 +73,8 @@ class Exchange:
 
     __slots__ = ("_secret", "enc")
 
-    def __init__(self, enc: bytes, context: ContextInterface) -> None:
-        self.enc = enc
+    def __init__(self, context: hpke.Context) -> None:
+        self.enc = context.enc
         self._secret = context.export(b"message/bhttp response", _RESPONSE_NONCE_BYTES)
 
     def seal_response(self, plaintext: bytes) -> bytes:
@@ -100,44 +92,32 @@ class Exchange:
     def _cipher(self, response_nonce: bytes) -> tuple[AESGCM, bytes]:
         # HKDF, whose expansion is a single HMAC for outputs this short.
         extracted = hmac.digest(self.enc + response_nonce, self._secret, "sha256")
-        key = hmac.digest(extracted, b"key\x01", "sha256")[:_KEY_BYTES]
-        nonce = hmac.digest(extracted, b"nonce\x01", "sha256")[:_NONCE_BYTES]
+        key = hmac.digest(extracted, b"key\x01", "sha256")[: hpke.KEY_BYTES]
+        nonce = hmac.digest(extracted, b"nonce\x01", "sha256")[: hpke.NONCE_BYTES]
         return AESGCM(key), nonce
 
 
-def seal_request(
-    config: KeyConfig, plaintext: bytes, ephemeral: KEMKeyPair | None = None
-) -> tuple[bytes, Exchange]:
-    """The client's half. `ephemeral` is for test vectors: it must never be used twice."""
+def seal_request(config: KeyConfig, plaintext: bytes) -> tuple[bytes, Exchange]:
+    """The client's half."""
     header = config.header()
-    try:
-        public = _SUITE.kem.deserialize_public_key(config.public)
-        enc, context = _SUITE.create_sender_context(public, _info(header), eks=ephemeral)
-    except ValueError:
-        raise PeerFault("the gateway's key is unusable") from None
-    return header + enc + context.seal(plaintext), Exchange(enc, context)
+    sealed, context = hpke.seal(config.public, _info(header), plaintext)
+    return header + sealed, Exchange(context)
 
 
 class GatewayKey:
     """The gateway's half, from 32 secret bytes."""
 
     def __init__(self, secret: bytes) -> None:
-        self._key = _SUITE.kem.deserialize_private_key(secret)
-        self.public = X25519PrivateKey.from_private_bytes(secret).public_key().public_bytes_raw()
+        self._recipient = hpke.Recipient(secret)
+        self.public = self._recipient.public
         self.config = KeyConfig(self.public)
         self._header = self.config.header()
-        self._info = _info(self._header)
 
     def open_request(self, data: bytes) -> tuple[bytes, Exchange]:
         if not data.startswith(self._header):
             raise ClientFault("the request names a key or suite that this gateway does not have")
-        enc = data[_HEADER_BYTES : _HEADER_BYTES + _ENC_BYTES]
-        try:
-            context = _SUITE.create_recipient_context(enc, self._key, self._info)
-            plaintext = context.open(data[_HEADER_BYTES + _ENC_BYTES :])
-        except (ValueError, OpenError):
-            raise ClientFault("the request was not sealed for this gateway") from None
-        return plaintext, Exchange(enc, context)
+        plaintext, context = self._recipient.open(_info(self._header), data[_HEADER_BYTES:])
+        return plaintext, Exchange(context)
 
 
 def _info(header: bytes) -> bytes:

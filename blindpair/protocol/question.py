@@ -14,12 +14,12 @@ from typing import Annotated
 import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from pyhpke import AEADId, CipherSuite, KDFId, KEMId, PyHPKEError
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
 from blindpair.base.errors import ClientFault
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
+from blindpair.protocol import hpke
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.sealed_tokens import reply_key
 from blindpair.shares.job import Job, Side, masked_input_bytes
@@ -28,9 +28,7 @@ from blindpair.shares.seeds import host_seed
 STAMP_BYTES = 8
 SECRET_BYTES = 32
 _TAG_BYTES = 16
-_ENCAPSULATION_BYTES = 32
 _INPUT_NONCE = bytes(12)  # an input key encrypts one message in its life
-_SUITE = CipherSuite.new(KEMId.DHKEM_X25519_HKDF_SHA256, KDFId.HKDF_SHA256, AEADId.AES128_GCM)
 
 Stamp = Annotated[bytes, msgspec.Meta(min_length=STAMP_BYTES, max_length=STAMP_BYTES)]
 Envelope = Annotated[bytes, msgspec.Meta(max_length=112)]
@@ -203,9 +201,7 @@ def _context(manifest_id: bytes, seat: Seat) -> bytes:
 
 
 def seal(sealing_key: bytes, context: bytes, contents: bytes) -> bytes:
-    recipient = _SUITE.kem.deserialize_public_key(sealing_key)
-    encapsulation, sender = _SUITE.create_sender_context(recipient, info=context)
-    return encapsulation + sender.seal(contents)
+    return hpke.seal(sealing_key, context, contents)[0]
 
 
 def _open(part: Part, sealing_secret: bytes, size: int) -> bytes:
@@ -214,12 +210,6 @@ def _open(part: Part, sealing_secret: bytes, size: int) -> bytes:
 
 
 def unseal(sealing_secret: bytes, context: bytes, envelope: bytes, size: int) -> bytes:
-    if len(envelope) != _ENCAPSULATION_BYTES + size + _TAG_BYTES:
+    if len(envelope) != hpke.ENC_BYTES + size + hpke.TAG_BYTES:
         raise ClientFault("the envelope has the wrong size")
-    secret = _SUITE.kem.deserialize_private_key(sealing_secret)
-    encapsulation = envelope[:_ENCAPSULATION_BYTES]
-    try:
-        recipient = _SUITE.create_recipient_context(encapsulation, secret, info=context)
-        return recipient.open(envelope[_ENCAPSULATION_BYTES:])
-    except (PyHPKEError, ValueError):
-        raise ClientFault("the envelope does not open") from None
+    return hpke.Recipient(sealing_secret).open(context, envelope)[0]

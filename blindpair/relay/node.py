@@ -19,8 +19,7 @@ class Settings(MemberSettings, kw_only=True):
 
 async def run(settings: Settings) -> None:
     member = make_member(settings, Role.RELAY, url=settings.url)
-    # The relay bounds each gateway's calls, so the pool needs no limit that all would share.
-    async with Caller(connections=0) as caller:
+    async with Caller() as caller:
         relay = Relay(caller, lambda: member.follower.roster)
         async with (
             serve(*split_address(settings.listen), relay.routes(), server_tls(settings.tls)),

@@ -1,8 +1,8 @@
+from unittest import mock
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from pyhpke import KEMKeyPair
-from pyhpke.keys.x25519_key import X25519Key
 
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.protocol import bhttp, ohttp
@@ -24,10 +24,9 @@ SEALED_RESPONSE = bytes.fromhex(
 
 
 def test_the_client_matches_the_published_example() -> None:
-    ephemeral = KEMKeyPair(
-        X25519Key.from_private_bytes(EPHEMERAL), X25519Key.from_public_bytes(SEALED_REQUEST[7:39])
-    )
-    sealed, exchange = ohttp.seal_request(KEY.config, REQUEST, ephemeral)
+    ephemeral = SEALED_REQUEST[7:39], EPHEMERAL
+    with mock.patch("blindpair.protocol.hpke.crypto_box_keypair", return_value=ephemeral):
+        sealed, exchange = ohttp.seal_request(KEY.config, REQUEST)
     assert sealed == SEALED_REQUEST
     assert bhttp.decode_response(exchange.open_response(SEALED_RESPONSE)) == bhttp.Response(200)
 

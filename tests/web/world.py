@@ -11,7 +11,6 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 from msgspec.structs import replace
 from nacl.bindings import crypto_scalarmult_base
 from pyhpke import AEADId, CipherSuite, KDFId, KEMId
-from pyhpke.kem_primitives.x25519 import X25519
 
 from blindpair.base.hashing import digest
 from blindpair.model import catalogue
@@ -30,10 +29,11 @@ EPHEMERAL_SEED = bytes([7]) * 32
 @contextlib.contextmanager
 def fixed_randomness() -> Iterator[None]:
     suite = CipherSuite.new(KEMId.DHKEM_X25519_HKDF_SHA256, KDFId.HKDF_SHA256, AEADId.AES128_GCM)
-    ephemeral = suite.kem.derive_key_pair(EPHEMERAL_SEED)
+    pair = suite.kem.derive_key_pair(EPHEMERAL_SEED)
+    ephemeral = pair.public_key.to_public_bytes(), pair.private_key.to_private_bytes()
     with (
         mock.patch("os.urandom", Random(1).randbytes),
-        mock.patch.object(X25519, "generate_key_pair", return_value=ephemeral),
+        mock.patch("blindpair.protocol.hpke.crypto_box_keypair", return_value=ephemeral),
     ):
         yield
 

@@ -6,7 +6,6 @@ from contextvars import ContextVar
 from typing import Any
 
 from msgspec.structs import replace
-from pyhpke import CipherSuite
 
 from blindpair.base.codec import Message, encode
 from blindpair.base.hashing import Buffer
@@ -19,7 +18,7 @@ from blindpair.lab.local.taps import after
 from blindpair.ledger import connection
 from blindpair.net.folder import Folder
 from blindpair.net.links import Link
-from blindpair.protocol import question, teamwork
+from blindpair.protocol import hpke, question, teamwork
 from blindpair.shares.asker import Asker
 from blindpair.shares.attempt import Attempt
 from blindpair.shares.dealer import tape_digest
@@ -104,16 +103,12 @@ class ClientTaps(_Taps):
 
     def put_on(self) -> None:
         self._manifests: dict[bytes, bytes] = {}  # by master seed
-        after(CipherSuite, "create_sender_context", self._will_seal)
+        after(hpke, "seal", self._sealed)
         after(client_attempt, "seal_question", self._attempted)
         after(question, "reply_key", self._keyed)
         after(Asker, "unmask", self._unmasked)
 
-    def _will_seal(self, _: CipherSuite, recipient: Any, *rest: Any) -> None:
-        key, (_, context) = recipient.to_public_bytes(), rest[-1]
-        after(context, "seal", lambda data, *_: self._sealed(key, data))
-
-    def _sealed(self, recipient: bytes, data: bytes) -> None:
+    def _sealed(self, recipient: bytes, _: bytes, data: bytes, __: object) -> None:
         self._traffic.write(spool.Sealed(recipient, data.rstrip(b"\0")))
 
     def _attempted(self, terms: question.Terms, holder: Any, _: object, *rest: Any) -> None:
