@@ -36,6 +36,7 @@ def found(
     """Write the charter from the groups' applications, and a welcome for each."""
     from blindpair.federation import papers, welcomes
     from blindpair.net.folder import read_file
+    from blindpair.protocol.benches import FEWEST_GROUPS
 
     groups = [papers.read_application(read_file(path)) for path in applications]
     rules = welcomes.make_rules(model, dict(each.partition("=")[::2] for each in rule or ()))
@@ -46,6 +47,8 @@ def found(
     typer.echo(f"Send each group its file from {written.folder}. Only that group can read it.")
     if not written.running("cover"):
         typer.echo("Nobody runs cover, so on a quiet day a question will set off alone.")
+    if len(written.running("judge")) < FEWEST_GROUPS:
+        typer.echo(f"Fewer than {FEWEST_GROUPS} run a judge, so losing one can let a cheater stay.")
 
 
 @app.command()

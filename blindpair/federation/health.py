@@ -18,6 +18,7 @@ from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.links import Links
 from blindpair.net.metrics import STEP
+from blindpair.protocol.benches import groups_needed
 from blindpair.protocol.charter import Registry, Role
 from blindpair.protocol.roster import Roster, Strike
 
@@ -70,10 +71,11 @@ class Health:
             "registries": f"{sum(self.registries_up.values())} of {len(self.registries_up)}",
             **(_services(self.roster) if self.roster else {}),
         }
+        frailty = _frailty(self.roster) if self.roster else ""
         return [
             Section("The last hour", counts | times, "With cover questions, and counted in tens."),
             Section("Capacity", _capacity(self.roster) if self.roster else {"volunteers": UNKNOWN}),
-            Section("Services", services, "One that stops may take a minute to show."),
+            Section("Services", services, f"One that stops may take a minute to show.{frailty}"),
             Section("Conduct", {"evicted, ever": evicted, "benched now": benched or UNKNOWN}),
         ]
 
@@ -135,6 +137,16 @@ def _shortages(roster: Roster) -> Iterator[str]:
     for role in (Role.GATEWAY, Role.ISSUER, Role.RELAY, Role.JUDGE):
         if missing := _owed(roster, role) - {each.operator for each in roster.serving(role)}:
             yield f"No {role.value} is running at: {', '.join(sorted(missing))}."
+
+
+def _frailty(roster: Roster) -> str:
+    groups, needed = {judge.group for judge in roster.serving(Role.JUDGE)}, groups_needed(roster)
+    if len(groups) >= needed:
+        return ""
+    return (
+        f" Too few groups run a judge ({len(groups)} of the {needed} needed): if one more is lost, "
+        "a cheater may not be evicted within 30 s."
+    )
 
 
 def _owed(roster: Roster, role: Role) -> set[str]:

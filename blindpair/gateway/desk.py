@@ -24,7 +24,7 @@ from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import PAD_MULTIPLE
 from blindpair.protocol.beats import Ask, End, Ending, Reply, Word
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Ended, Lease
+from blindpair.protocol.dispatch import Cancel, Ended, Hail, Lease
 from blindpair.protocol.keyring import keyring
 from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.shares.job import MAX_POSITIONS, Job
@@ -91,6 +91,8 @@ class Desk:
         self._wake(now_s)
         if isinstance(message, Lease):
             self.slots.renew(volunteer, message, now_s)
+        elif isinstance(message, Hail):
+            self._shared.effects.append(Send(volunteer, Cancel(message.manifest)))
         elif request := self._shared.running.get(message.manifest):
             request.hear_member(volunteer, message, now_s)
         elif isinstance(message, Ended) and message.complaint:

@@ -141,7 +141,7 @@ class Request:
             # Even if the crew has quit since, which colluders might do to lose the evidence.
             self._shared.effects.append(attempt.prosecution(step))
             self._attempt = attempt if is_current else None
-        elif isinstance(step, Doubt) and is_current:
+        elif isinstance(step, Doubt) and (is_current or self.stage is Stage.PAID):
             self._shared.effects.extend([*attempt.challenges(step.index), *attempt.summonses()])
         if self.stage is Stage.PAID:
             self._close(End(Ending.FORFEITED), pays=True)

@@ -3,7 +3,7 @@
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.hashing import fingerprints
 from blindpair.protocol.beats import Beat, Word
-from blindpair.protocol.dispatch import Ended, FromVolunteer, Lease, Receipt, Tokens
+from blindpair.protocol.dispatch import Ended, FromVolunteer, Hail, Lease, Receipt, Tokens
 from blindpair.shares.trail import Trail
 
 FINGERPRINT_BYTES = 32
@@ -29,7 +29,7 @@ class Delivery(Message, tag="delivery"):
     encoded: bytes
 
 
-Vetted = Lease | Receipt | Delivery | Ended
+Vetted = Lease | Receipt | Delivery | Ended | Hail
 
 
 def vet_beat(gateway: bytes, beat: Beat) -> Said:

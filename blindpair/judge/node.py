@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractAsyncContextManager
 
 from prometheus_client import Counter
 
@@ -11,18 +12,26 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.judge.exhibits import Exhibits
 from blindpair.judge.inquest import Inquest
-from blindpair.judge.standing import Case, Seen, admit, seconders
+from blindpair.judge.standing import Case, Seen, admit
 from blindpair.judge.waiting import Turns, Witnesses, limited_to
+from blindpair.net.court import Visit, sitting
 from blindpair.net.folder import Folder, write_atomically
 from blindpair.net.links import Link
 from blindpair.net.logs import Event, Key, log
-from blindpair.net.member import MemberSettings, belong, make_member
+from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol import evidence
+from blindpair.protocol.benches import seconders
 from blindpair.protocol.canary import Canary
 from blindpair.protocol.charter import Role, model_to_run
 from blindpair.protocol.evidence import Charge, HostCharge, Referral, View, Witness
-from blindpair.protocol.notices import Attestation, Conviction, Verdict, convict, siblings
-from blindpair.protocol.roster import Machine
+from blindpair.protocol.notices import (
+    Attestation,
+    Conviction,
+    Verdict,
+    check_notice,
+    convict,
+    siblings,
+)
 
 _OPENING_S = 10.0
 _REFER_AGAIN_S = 1.0
@@ -74,28 +83,36 @@ class Node:
         opening = evidence.decode_opening(
             await link.receive(_OPENING_S, evidence.MAX_OPENING_BYTES)
         )
-        if isinstance(opening, Witness):
-            await self._witnesses.wait(opening.manifest, link)
-            return
         if isinstance(opening, Canary):
             await self._inquest.hear(opening, bringer, link)
-            return
+        elif isinstance(opening, Witness):
+            async with sitting(link):
+                await self._witnesses.wait(opening.manifest, link)
+        else:
+            case = await self._admit(opening, link.peer)
+            async with sitting(link):
+                await self._try(case, link)
+
+    async def _admit(self, opening: Charge | Referral, bringer: bytes) -> Case:
         charge = opening.charge if isinstance(opening, Referral) else opening
         roster = await self._follower.roster_of(charge.manifest.terms.epoch)
         newest = self._follower.directory.newest
-        case = admit(opening, roster, link.peer, self.member.signer.public, newest)
-        async with contextlib.AsyncExitStack() as stack:
-            witness = link
-            if isinstance(opening, HostCharge):
-                crew, side = charge.manifest.terms.crew, opening.signed.statement.side
-                called = self._witnesses.call(case.manifest_id, crew.dealers[side.other])
-                witness = await stack.enter_async_context(called)
-            verdict = await self._take_turn(case, link, witness)
-            for party in {link, witness}:
+        return admit(opening, roster, bringer, self.member.signer.public, newest)
+
+    async def _try(self, case: Case, accuser: Link) -> None:
+        """The parties stay until the verdict is out, to go to a substitute if we die first."""
+        async with self._witness_for(case, accuser) as witness:
+            if verdict := await self._take_turn(case, accuser, witness):
+                await self._publish(verdict, case.charge)
+            for party in {accuser, witness}:
                 with contextlib.suppress(Unavailable):
                     party.post(evidence.CLOSED)
-        if verdict:
-            await self._publish(verdict, charge)
+
+    def _witness_for(self, case: Case, accuser: Link) -> AbstractAsyncContextManager[Link]:
+        if case.is_referred or not isinstance(case.charge, HostCharge):
+            return contextlib.nullcontext(accuser)
+        crew, side = case.charge.manifest.terms.crew, case.charge.signed.statement.side
+        return self._witnesses.call(case.manifest_id, crew.dealers[side.other])
 
     async def _take_turn(self, case: Case, accuser: Link, witness: Link) -> Verdict | None:
         turns = self._referrals if case.is_referred else self._charges
@@ -153,33 +170,31 @@ class Node:
     ) -> Verdict | None:
         ours = self.member.attest(conviction)
         if case.is_referred:
-            await bringer.send(encode(ours))
-            return None
-        seconding = await self._keep_referring(case, conviction, exhibits)
+            first = await bringer.call(ours, evidence.decode_seconding, evidence.ABSENT_S)
+            verdict = Verdict(conviction, (first, ours))
+            check_notice(self.member.charter, verdict)
+            return verdict
+        seconding = await self._keep_referring(case, conviction, exhibits, ours)
         return Verdict(conviction, (ours, seconding)) if seconding else None
 
     async def _keep_referring(
-        self, case: Case, conviction: Conviction, exhibits: Exhibits
+        self, case: Case, conviction: Conviction, exhibits: Exhibits, ours: Attestation
     ) -> Attestation | None:
         """None once the machine is convicted anyway, as when both dealers bring one charge."""
         referral = Referral(case.charge, conviction.spared)
         async with limited_to(evidence.PLEA_S):
             while conviction.key not in self._follower.directory.verdicts:
-                for key in seconders(case.charge, case.roster, self._follower.directory.newest):
+                for key in self._seconders(case):
                     with contextlib.suppress(Unavailable):
-                        seconder = await self._follower.identify(key)
-                        return await self._refer(seconder, referral, exhibits)
+                        return await _refer(Visit(self.member, key), referral, exhibits, ours)
                 await asyncio.sleep(_REFER_AGAIN_S)
         return None
 
-    async def _refer(
-        self, seconder: Machine, referral: Referral, exhibits: Exhibits
-    ) -> Attestation:
-        with await self.member.links.dial(seconder.address, seconder.key) as link:
-            await link.call(referral, evidence.decode_proceed, evidence.PLEA_S)
-            for frame in exhibits.frames():
-                await link.send(frame)
-            return evidence.decode_seconding(await link.receive())
+    def _seconders(self, case: Case) -> list[bytes]:
+        directory, charge = self._follower.directory, case.charge
+        crew, own_key = charge.manifest.terms.crew, self.member.signer.public
+        keys = seconders(case.roster, directory.newest, crew, charge.view, own_key)
+        return sorted(keys, key=lambda key: not directory.is_serving(key))
 
     async def _publish(self, verdict: Verdict, charge: Charge) -> None:
         """The view is not kept. The charge is, but never published: its statement hashes masked
@@ -188,6 +203,24 @@ class Node:
         folder = Folder(self.member.folder.path / "verdicts")
         write_atomically(folder.path / verdict.conviction.key.hex(), encode((verdict, charge)))
         await self._follower.insist(verdict)
+
+
+async def _refer(
+    visit: Visit, referral: Referral, exhibits: Exhibits, ours: Attestation
+) -> Attestation:
+    """The seconder gets our signature in return for its own, so that either can publish."""
+
+    async def show() -> None:
+        for frame in exhibits.frames():
+            await link.send(frame)
+
+    async with visit.dial() as link:
+        await link.send(encode(referral))
+        evidence.decode_proceed(await visit.next_word(link))
+        async with background(show()):
+            seconding = evidence.decode_seconding(await visit.next_word(link))
+        link.post(encode(ours))
+        return seconding
 
 
 async def run(settings: Settings) -> None:

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from blindpair.base.errors import PeerFault
+from blindpair.protocol.benches import bench, seconders
 from blindpair.protocol.canary import Canary, check_consent
 from blindpair.protocol.charter import Role
 from blindpair.protocol.evidence import Charge, Referral, View, has_judges
@@ -21,18 +22,6 @@ class Case:
     spared: tuple[bytes, ...] = ()  # by the judge who referred it
 
 
-def seconders(charge: Charge, roster: Roster, newest: Roster) -> list[bytes]:
-    """The manifest's, and then its stand-ins, whose operators have no other part in the request.
-
-    Only a convicted machine's own view goes to one, and that machine could show it to anybody.
-    """
-    crew = charge.manifest.terms.crew
-    named = crew.judges[charge.view.seconder]
-    taken = {roster[key].operator for key in (*crew.members, *crew.judges) if key != named}
-    others = (judge for judge in newest.listed(Role.JUDGE) if judge.operator not in taken)
-    return [named, *(judge.key for judge in others if judge.key != named)]
-
-
 def admit(
     opening: Charge | Referral,
     roster: Roster,
@@ -44,11 +33,14 @@ def admit(
     is_referred = isinstance(opening, Referral)
     charge = opening.charge if isinstance(opening, Referral) else opening
     _check_manifest(charge.manifest, roster)
-    judges, view = charge.manifest.terms.crew.judges, charge.view
-    bringers = (judges[view],) if is_referred else charge.accusers()
-    hearers = seconders(charge, roster, newest or roster) if is_referred else [judges[view]]
-    if bringer not in bringers or judge not in hearers:
-        raise PeerFault("the manifest does not let this machine bring this charge here")
+    crew, view = charge.manifest.terms.crew, charge.view
+    judges = bench(roster, crew, view)
+    bringers = judges if is_referred else charge.accusers()
+    if bringer not in bringers:
+        raise PeerFault("the manifest does not let this machine bring this charge")
+    hearers = seconders(roster, newest or roster, crew, view, bringer) if is_referred else judges
+    if judge not in hearers:
+        raise PeerFault("the manifest does not let this judge hear this charge")
     charge.check()
     spared = opening.spared if isinstance(opening, Referral) else ()
     return Case(charge, charge.manifest.id(), roster, bringer, is_referred, spared)

@@ -24,7 +24,7 @@ from blindpair.protocol.roster import Certificate, Machine, Roster, SignedRoster
 
 REQUEST_TIMEOUT_S = 30.0
 NEWS_TIMEOUT_S = 2.0  # a peer may hear of a roster a moment before we do
-REPORT_TRIES = 10
+REPORT_TRIES = 90
 REPORT_PAUSE_S = 2.0
 FIRST_RETRY_S = 0.1
 LAST_RETRY_S = 4.0

@@ -143,6 +143,12 @@ class Ended(Message, tag="ended"):
     complaint: Complaint | None = None
 
 
+class Hail(Message, tag="hail"):
+    """From a dealer whose host has raised the alarm. A gateway that is there answers `Cancel`."""
+
+    manifest: Bytes32
+
+
 class Run(Message, tag="run"):
     """Sent on the tick, and never before."""
 
@@ -166,13 +172,14 @@ class Summons(Message, tag="summons"):
     """To a dealer: bear witness to the judge of the host that you do not feed.
 
     A host cannot ask this itself. If it could, it would read any question with the help of that one
-    judge, without so much as a failed attempt to show for it.
+    judge, without so much as a failed attempt to show for it. Only a gateway that is gone is
+    done without.
     """
 
     manifest: Bytes32
 
 
-FromVolunteer = Lease | Receipt | Tokens | Ended
+FromVolunteer = Lease | Receipt | Tokens | Ended | Hail
 FromGateway = Run | Cancel | Challenge | Summons
 
 

@@ -26,7 +26,15 @@ PLEA_S = 60.0
 """From dialling a judge until the last exhibit has gone, the wait for a turn included."""
 
 INSIST_S = 25.0
-"""A plea that the judge did not see through is brought again for this long."""
+"""A plea that a sitting judge did not see through is brought again for this long."""
+
+KEPT_S = 180.0
+"""And for this long in all, while no judge can be reached. Its roster may be gone after that."""
+
+SITTING = b"\0"
+SITTING_EVERY_S = 1.0
+ABSENT_S = 4.0
+"""A judge that takes this long to answer a call, or to say `SITTING` again, is passed over."""
 
 CLOSED = b""
 """A judge's last frame, if there is no use in coming back."""

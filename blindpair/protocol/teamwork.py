@@ -65,9 +65,15 @@ class Contradiction(Message, tag="contradiction"):
     vouchers: tuple[Voucher, Voucher]  # by side
 
 
+class Alarm(Message, tag="alarm"):
+    """Host to dealer: a check failed. If the gateway is gone, bear witness without its summons."""
+
+    manifest: Bytes32
+
+
 FromPartner = Ping | Pong | Frame
 FromDealer = Ping | Ready | Tape
-FromHost = Ping | Want | Stop | Contradiction
+FromHost = Ping | Want | Stop | Contradiction | Alarm
 
 decode_hello: Decoder[Hello] = Decoder(Hello)
 decode_from_partner: Decoder[FromPartner] = Decoder(FromPartner)

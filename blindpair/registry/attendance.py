@@ -119,7 +119,7 @@ class Attendance:
             return True
         if any(not roster.serving(role) for role in {machine.role for machine in newcomers}):
             return True
-        return self._is_upheaval(roster, newcomers)
+        return _has_lost_judges(roster) or self._is_upheaval(roster, newcomers)
 
     def _is_upheaval(self, roster: Roster, newcomers: list[Machine]) -> bool:
         """Pairs count as well as machines, since a lost host idles its partner too."""
@@ -211,6 +211,12 @@ def _succeeds(machine: Machine, earlier: Presence) -> bool:
     old = earlier.enrolment.machine
     is_same_place = (old.role, old.address, old.url) == (machine.role, machine.address, machine.url)
     return is_same_place and bool(machine.address or machine.url)
+
+
+def _has_lost_judges(roster: Roster) -> bool:
+    """Crews can do without one group's. Nor may one group have the draw repeated at will."""
+    lost = {judge.group for judge in roster.listed(Role.JUDGE) if judge.key in roster.strikes}
+    return len(lost) > 1
 
 
 def _is_listed(roster: Roster, presence: Presence) -> bool:

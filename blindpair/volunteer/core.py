@@ -189,6 +189,13 @@ class Volunteer:
                 self._dealing.receive(channel, message)
             case teamwork.Contradiction():
                 self._dealing.take_to_judge(channel, message)
+            case teamwork.Alarm(manifest):
+                self._dealing.take_alarm(channel, manifest)
+            case _:
+                self._obey(channel, message)
+
+    def _obey(self, channel: Channel, message: object) -> None:
+        match message:
             case dispatch.Challenge(tokens):
                 self._hosting.challenge(channel, tokens)
             case dispatch.Summons(manifest):
@@ -196,6 +203,7 @@ class Volunteer:
             case dispatch.Run(part):
                 self._run(channel, part)
             case dispatch.Cancel(manifest):
+                self._dealing.drop_alarm(channel, manifest)
                 if (request := self._requests.get(manifest)) and request.gateway == channel:
                     self._release(request)
 

@@ -1,25 +1,27 @@
 """The dealer's half: tape for each request, as far ahead as its host asks."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from blindpair.protocol.dispatch import Outcome
+from blindpair.protocol.dispatch import Hail, Outcome
 from blindpair.protocol.evidence import TapeCharge, has_judges
 from blindpair.protocol.teamwork import Contradiction, Ready, Stop, Tape, Want
 from blindpair.shares.dealer import Chunk
-from blindpair.volunteer.channels import Channel
+from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.context import ARRIVAL_S, Context, Request
-from blindpair.volunteer.testimony import Recent, accuse_dealer, bear_witness
+from blindpair.volunteer.testimony import MEMORY_S, Recent, accuse_dealer, bear_witness
 
 LINGER_S = 5.0
 """A link outlives its last request by this long: a dial costs 3.5 ms, and an open link 2 MB."""
 
 _ENDED_KEPT = 1024
+_HAIL_S = 5.0  # a gateway that does not answer for this long is frozen or cut off
 
 
 @dataclass(repr=False)
 class Secret:
-    """It goes to one judge at most, and once."""
+    """One view of it goes to the judges at most, and once."""
 
     request: Request
     master: bytes
@@ -47,6 +49,8 @@ class Dealing:
         self._deals: dict[bytes, Deal] = {}  # in the order of their turns
         self._ended: Recent[Secret] = Recent(_ENDED_KEPT)
         self._served_at_s: dict[Channel, float] = {}
+        self._alarms: dict[bytes, tuple[Request, float]] = {}  # no more than have lately ended
+        self._lost_at_s: dict[Channel, float] = {}  # of gateways
 
     def channels(self) -> set[Channel]:
         return set(self._served_at_s)
@@ -70,6 +74,18 @@ class Dealing:
             request, model = secret.request, self._context.model
             plea = bear_witness(model, request.manifest, secret.master, request.seat.side.other)
             self._context.outbox.plead(plea)
+
+    def take_alarm(self, host: Channel, manifest: bytes) -> None:
+        secret = self._untold(manifest)
+        if secret and secret.request.channel(secret.request.host_seat) == host:
+            self._context.end(secret.request, Outcome.ABANDONED)
+            self._alarms.setdefault(manifest, (secret.request, self._context.clock.now_s()))
+
+    def drop_alarm(self, gateway: Channel, manifest: bytes) -> None:
+        """The gateway is there, so whether we speak is for it to say."""
+        request, _ = self._alarms.get(manifest, (None, 0))
+        if request and request.gateway == gateway and not self._is_orphan(request):
+            del self._alarms[manifest]
 
     def take_to_judge(self, host: Channel, contradiction: Contradiction) -> None:
         secret = self._untold(contradiction.manifest)
@@ -100,19 +116,36 @@ class Dealing:
         deal.sent, deal.is_complete = deal.sent + 1, chunk is None
         return None if chunk is None else Tape(request.id, chunk)
 
-    def lose(self, host: Channel, outcome: Outcome) -> None:
-        for deal in [deal for deal in self._deals.values() if deal.host == host]:
+    def lose(self, channel: Channel, outcome: Outcome) -> None:
+        if channel.peer is Peer.GATEWAY:
+            self._lost_at_s[channel] = self._context.clock.now_s()
+        for deal in [deal for deal in self._deals.values() if deal.host == channel]:
             self._context.end(deal.request, outcome, deal.request.host_seat)
 
     def tick(self) -> None:
         now_s = self._context.clock.now_s()
         self._ended.tick(now_s)
+        self._follow_alarms(now_s)
         for deal in list(self._deals.values()):
             self._served_at_s[deal.host] = now_s
             is_overdue = now_s - deal.request.started_at_s > ARRIVAL_S
             if is_overdue and deal.host not in self._context.watch:
                 self._context.end(deal.request, Outcome.SILENT, deal.request.host_seat)
         self._served_at_s = {h: s for h, s in self._served_at_s.items() if now_s - s < LINGER_S}
+
+    def _follow_alarms(self, now_s: float) -> None:
+        for manifest, (request, raised_at_s) in list(self._alarms.items()):
+            if self._is_orphan(request) or now_s - raised_at_s > _HAIL_S:
+                self.answer_summons(request.gateway, manifest)
+            if self._untold(manifest):
+                self._context.outbox.send(request.gateway, Hail(manifest))
+            else:
+                del self._alarms[manifest]
+        self._lost_at_s = {g: s for g, s in self._lost_at_s.items() if now_s - s < MEMORY_S}
+
+    def _is_orphan(self, request: Request) -> bool:
+        """If its gateway is back, it knows nothing of it."""
+        return self._lost_at_s.get(request.gateway, -math.inf) >= request.started_at_s
 
     def _untold(self, manifest: bytes) -> Secret | None:
         secret = (

@@ -2,7 +2,7 @@
 
 from blindpair.protocol.dispatch import Outcome, Tokens
 from blindpair.protocol.question import HostSecrets
-from blindpair.protocol.teamwork import Contradiction, Frame, Ready, Tape
+from blindpair.protocol.teamwork import Alarm, Contradiction, Frame, Ready, Tape
 from blindpair.shares.events import Disputed, Dropped, Event, Finished, Released, TapeDisputed
 from blindpair.volunteer.channels import Channel
 from blindpair.volunteer.context import Context, Request
@@ -111,6 +111,7 @@ class Hosting:
                 end(request, Outcome.ABANDONED, request.partner_seat)
             case Disputed():
                 hosted.accuse_partner()
+                self._context.outbox.send(hosted.dealer, Alarm(request.id))
                 end(request, Outcome.DISPUTED, request.partner_seat)
             case TapeDisputed():
                 self._context.outbox.send(hosted.dealer, Contradiction(request.id, event.vouchers))

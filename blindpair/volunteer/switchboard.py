@@ -6,7 +6,7 @@ import itertools
 import random
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import TypeVar
 
@@ -15,21 +15,18 @@ from prometheus_client import Counter
 from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.net.links import MAX_FRAME_BYTES, Link
-from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, background
-from blindpair.protocol.evidence import CLOSED, INSIST_S, PLEA_S, decode_proceed
 from blindpair.protocol.teamwork import MAX_TAPE_BYTES, SILENCE_S, Hello, decode_hello
 from blindpair.volunteer.channels import DIALLED, Channel, Peer
 from blindpair.volunteer.clock import TICK_S
 from blindpair.volunteer.core import Equipment, Volunteer
+from blindpair.volunteer.pleading import Pleading
 from blindpair.volunteer.share import DealingShare
 from blindpair.volunteer.testimony import Plea
 from blindpair.volunteer.throttle import Throttle
 
 T = TypeVar("T")
 
-_PLEAS_AT_ONCE = 16
-_PLEAD_AGAIN_S = 1.0
 _FIRST_REDIAL_S = 0.1
 _LAST_REDIAL_S = 1.0
 _MESSAGES_A_TURN = 8
@@ -60,7 +57,7 @@ class Switchboard:
         self._demand: defaultdict[Channel, asyncio.Event] = defaultdict(asyncio.Event)
         self._dealing_turn = asyncio.Lock()
         self._share = DealingShare()
-        self._pleas: set[asyncio.Task[None]] = set()
+        self._pleas = Pleading(member, self._show)
 
     @property
     def is_drained(self) -> bool:
@@ -77,17 +74,13 @@ class Switchboard:
             link.close()
 
     def plead(self, plea: Plea) -> None:
-        if len(self._pleas) < _PLEAS_AT_ONCE:
-            task = asyncio.create_task(self._visit_judge(plea))
-            self._pleas.add(task)
-            task.add_done_callback(self._pleas.discard)
+        self._pleas.start(plea)
 
     async def run(self) -> None:
         try:
             await self._keep_links()
         finally:
-            for plea in self._pleas:
-                plea.cancel()
+            self._pleas.cancel()
 
     async def _keep_links(self) -> None:
         async with background(self._tick(), self._follow()), asyncio.TaskGroup() as diallers:
@@ -203,31 +196,6 @@ class Switchboard:
                 await asyncio.sleep(rest_s if self.core.hosting() else 0)
         return tape
 
-    async def _visit_judge(self, plea: Plea) -> None:
-        """Again and again, since the judge, or another who is needed, may be away for a while."""
-        until_s = time.monotonic() + INSIST_S
-        try:
-            while time.monotonic() < until_s:
-                with contextlib.suppress(Unavailable, TimeoutError):
-                    await self._visit_once(plea)
-                    return
-                await asyncio.sleep(_PLEAD_AGAIN_S)
-        except BlindpairError:
-            pass  # the judge talks nonsense; the stall still counts
-        except Exception as bug:
-            log_bug(bug)
-
-    async def _visit_once(self, plea: Plea) -> None:
-        judge = await self._member.follower.identify(plea.judge)
-        async with asyncio.timeout(PLEA_S):
-            with await self._member.links.dial(judge.address, judge.key) as link:
-                await self._present(plea, link)
-
-    async def _present(self, plea: Plea, link: Link) -> None:
-        await link.send(encode(plea.opening))
-        if (reply := await link.receive(PLEA_S)) == CLOSED:
-            return
-        exhibits = plea.exhibits(decode_proceed(reply).chunks)
+    async def _show(self, judge: Link, exhibits: Iterator[bytes]) -> None:
         while exhibit := await self._deal(lambda: next(exhibits, None)):
-            await self._send_in_bulk(link, exhibit)
-        await link.receive(PLEA_S, max_bytes=len(CLOSED))
+            await self._send_in_bulk(judge, exhibit)

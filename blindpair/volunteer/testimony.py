@@ -23,9 +23,10 @@ MEMORY_S = 15.0
 
 @dataclass(frozen=True, repr=False)
 class Plea:
-    """One visit to a judge. `exhibits` is told how many chunks of tape the judge wants."""
+    """For the judges of one view. `exhibits` is told how many chunks of tape they want."""
 
-    judge: bytes
+    manifest: Manifest
+    view: View
     opening: HostCharge | TapeCharge | Witness
     exhibits: Callable[[int], Iterator[bytes]]
 
@@ -36,23 +37,24 @@ def accuse_partner(
     """Our own seed is no part of it."""
     charge = HostCharge(manifest, evidence.signed, tokens)
     transcript = Transcript(secrets.input_key, secrets.masked_input, evidence.received)
-    judge = manifest.terms.crew.judges[charge.view]
-    return Plea(judge, charge, lambda _: iter([encode(transcript)]))
+    return Plea(manifest, charge.view, charge, lambda _: iter([encode(transcript)]))
 
 
 def bear_witness(model: Model, manifest: Manifest, master: bytes, side: Side) -> Plea:
     """The seed of that side's host, for that side's judge alone."""
     seed = encode(Seed(host_seed(master, side)))
-    tape = deal(model, manifest.terms.job, master, manifest.id())
-    judge = manifest.terms.crew.judges[side]
-    return Plea(judge, Witness(manifest.id()), lambda chunks: chain([seed], islice(tape, chunks)))
+
+    def exhibits(chunks: int) -> Iterator[bytes]:
+        """From the start each time, since a hearing may break off and be held again."""
+        return chain([seed], islice(deal(model, manifest.terms.job, master, manifest.id()), chunks))
+
+    return Plea(manifest, View(side), Witness(manifest.id()), exhibits)
 
 
 def accuse_dealer(charge: TapeCharge, master: bytes) -> Plea:
     """Raises `PeerFault` unless a dealer has provably lied: nothing less releases the master."""
     charge.check()
-    judge = charge.manifest.terms.crew.judges[View.TAPE]
-    return Plea(judge, charge, lambda _: iter([encode(Seed(master))]))
+    return Plea(charge.manifest, View.TAPE, charge, lambda _: iter([encode(Seed(master))]))
 
 
 class Recent(Generic[T]):

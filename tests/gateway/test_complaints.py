@@ -2,11 +2,14 @@
 
 import pytest
 
+from blindpair.gateway.effects import Send
 from blindpair.protocol.charter import Role
 from blindpair.protocol.dispatch import (
+    Cancel,
     Challenge,
     Complaint,
     Ended,
+    Hail,
     Outcome,
     Summons,
     Tokens,
@@ -123,3 +126,11 @@ def test_a_host_that_drops_a_request_and_gives_no_reason_has_stalled(is_explaine
     world.finish()
     assert person.is_answered
     assert world.complaints == ([] if is_explained else [complaint])
+
+
+def test_a_dealer_that_hails_is_answered_at_once() -> None:
+    """Or it would take the gateway for gone, and bear witness on its host's word alone."""
+    world, manifest = Rehearsal(), bytes(32)
+    dealer = next(iter(world.volunteers))
+    world.desk.hear(dealer, Hail(manifest), world.now_s)
+    assert world.desk.take_effects() == [Send(dealer, Cancel(manifest))]

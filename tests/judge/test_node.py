@@ -10,8 +10,9 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.judge.waiting import MEETING_S
 from blindpair.lab.cheating.orders import Orders, Trick
+from blindpair.net.links import Link
 from blindpair.protocol.dispatch import Summons
-from blindpair.protocol.evidence import View, Witness
+from blindpair.protocol.evidence import SITTING, View, Witness
 from blindpair.protocol.question import Seat
 from tests.support.crew import LiveCrew
 from tests.support.waiting import eventually
@@ -91,7 +92,11 @@ async def test_a_caller_without_a_case_gets_nothing(live: LiveCrew) -> None:
         with await links.dial(judge.address, judge.key) as link:
             link.post(opening)
             with pytest.raises(Unavailable):
-                await link.receive(timeout_s=600)
+                await hear_out(link)
+
+    async def hear_out(link: Link) -> None:
+        while await link.receive(timeout_s=600) == SITTING:
+            pass
 
     async with asyncio.timeout(60):
         await asyncio.gather(*map(call, [b"nonsense", bytes(2**20), encode(Witness(bytes(32)))]))

@@ -19,12 +19,12 @@ from blindpair.lab.cheating.cheaters import Cheater
 from blindpair.lab.cheating.orders import Orders, Trick
 from blindpair.protocol import evidence, pulse
 from blindpair.protocol.charter import Role
-from blindpair.protocol.dispatch import Challenge, Outcome, Summons, Tokens
+from blindpair.protocol.dispatch import Cancel, Challenge, Hail, Outcome, Summons, Tokens
 from blindpair.protocol.evidence import HostCharge, Referral, TapeCharge, Transcript, View
 from blindpair.protocol.notices import Verdict, attest, convict, siblings
 from blindpair.protocol.question import Seat
 from blindpair.protocol.sealed_tokens import TokensDiffer
-from blindpair.protocol.teamwork import Contradiction, Tape
+from blindpair.protocol.teamwork import Alarm, Contradiction, Tape
 from blindpair.shares.dealer import Voucher
 from blindpair.shares.job import Side
 from blindpair.shares.seeds import host_seed
@@ -75,7 +75,7 @@ def dossiers(rig: Rig, asking: Asking) -> dict[Side, Dossier]:
         [witness] = rig.machines[asking.crew.dealers[side.other]].pleas
         for plea in rig.machines[asking.crew.hosts[side.other]].pleas:
             assert isinstance(plea.opening, HostCharge)
-            assert plea.judge == witness.judge == asking.crew.judges[side]
+            assert plea.view is witness.view is View(side)
             seed, *tape = witness.exhibits(chunks_needed(MODEL, plea.opening))
             transcript = evidence.decode_transcript(*plea.exhibits(0))
             found[side] = Dossier(plea.opening, transcript, evidence.decode_seed(seed).seed, tape)
@@ -124,7 +124,7 @@ def test_a_dealer_that_alters_the_tape_is_convicted(seat: Seat) -> None:
     assert {asking.report(host) for host in HOSTS} == {(Outcome.TAPE_DISPUTED, None)}
     [plea] = rig.machines[asking.crew.dealers[seat.side.other]].pleas
     assert isinstance(plea.opening, TapeCharge)
-    assert plea.judge == asking.crew.judges[View.TAPE]
+    assert plea.view is View.TAPE
     master = evidence.decode_seed(*plea.exhibits(0)).seed
     assert rule_on_tape(MODEL, plea.opening, master) == asking.crew.members[seat]
     with pytest.raises(PeerFault):
@@ -235,6 +235,29 @@ def test_a_dealer_speaks_once_and_only_for_the_requests_own_gateway() -> None:
         rig.tell(dealer.key, Summons(asking.id))
     rig.wait(0.25)
     assert len(dealer.pleas) == 1
+
+
+@pytest.mark.parametrize(("gateway", "speaks"), [("answers", False), ("is silent", True)])
+def test_a_host_can_do_without_the_summons_only_if_the_gateway_is_gone(
+    gateway: str, speaks: bool
+) -> None:
+    rig, asking = play()
+    dealer = rig.member(Seat.DEALER_A)
+    rig.member(Seat.HOST_A).send(Channel(Peer.DEALER, dealer.key), Alarm(asking.id))
+    rig.wait(1)
+    assert Hail(asking.id) in [message for _, message in dealer.sent]
+    assert not dealer.pleas
+    rig.tell(dealer.key, Cancel(asking.id), gateway=int(gateway != "answers"))
+    rig.wait(6)
+    assert [plea.view for plea in dealer.pleas] == [View.HOST_B] * speaks
+
+
+def test_a_witness_can_give_the_whole_tape_again() -> None:
+    rig, asking = play()
+    rig.tell(asking.crew.dealers[0], Summons(asking.id))
+    rig.wait(0.25)
+    [plea] = rig.member(Seat.DEALER_A).pleas
+    assert list(plea.exhibits(2)) == list(plea.exhibits(2))
 
 
 @pytest.mark.parametrize("flaw", ["same", "another chunk", "forged"])

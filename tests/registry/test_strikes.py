@@ -19,7 +19,7 @@ from blindpair.protocol.notices import (
     convict,
     siblings,
 )
-from blindpair.protocol.roster import Machine, Strike
+from blindpair.protocol.roster import Machine, Roster, Strike
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.bench import benched
 from blindpair.registry.rolls import Roll
@@ -213,6 +213,16 @@ def test_a_lost_judge_stays_listed_if_no_crew_could_be_drawn_without_it(has_spar
     listed = {enrolment.machine for enrolment in attendance.roll().enrolments}
     assert len(listed) == 3
     assert (lost in listed) != has_spare
+
+
+@pytest.mark.parametrize("lost", [1, 2])
+def test_an_epoch_is_cut_short_once_two_groups_have_lost_their_judges(lost: int) -> None:
+    court = Court()
+    strikes = {judge.key: Strike.GONE for judge in court.judges[:lost]}
+    federation = court.federation
+    roster = Roster(federation.charter, federation.sign(federation.listing(), strikes))
+    now_s = roster.listing.starts_at_s + 10
+    assert Attendance(court.directory, 0).wants_new_epoch(roster, now_s) == (lost == 2)
 
 
 def test_an_epoch_is_cut_short_once_a_quarter_of_its_pairs_are_idle() -> None:

@@ -11,7 +11,7 @@ from blindpair.protocol.charter import Rules
 from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS
 
 GROUP_NAMES = [f"group-{number:02}" for number in range(GROUPS)]
-FEDERATION = {"ledger": 3, "registry": 4, "gateway": 2, "issuer": 2, "relay": 2, "judge": 3}
+FEDERATION = {"ledger": 3, "registry": 4, "gateway": 2, "issuer": 2, "relay": 2, "judge": 5}
 CREW_SIZE = 4
 # Enough to lose a quarter of them and still have a choice of crews.
 USUAL_VOLUNTEERS_MIN = 8
@@ -101,7 +101,9 @@ class Plan:
         """Each one's role and operator. No group runs two of the federation's machines."""
         roles = [role for role, count in FEDERATION.items() for _ in range(count)]
         roles += ["cover"] * self.cover_nodes()
-        yield from zip(roles, GROUP_NAMES, strict=False)
+        # Judges take the last groups, which have no volunteers unless there are very many.
+        first, last = iter(GROUP_NAMES), reversed(GROUP_NAMES)
+        yield from ((role, next(last if role == "judge" else first)) for role in roles)
         operators = min(self.volunteers, max(USUAL_VOLUNTEERS_MIN, self.volunteers * 2 // 3))
         for number in range(self.volunteers):
             yield "volunteer", volunteer_operator(number % operators)
