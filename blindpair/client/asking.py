@@ -266,7 +266,8 @@ class Asking:
         self._attempts[attempt.manifest] = attempt
         self._claims.update(dict.fromkeys(self._operators(crew), self))
         self._home, self._offer = self._home or self._gateway, (self._gateway, offer)
-        self._events.append(Attempting(len(self._attempts), crew, attempt.manifest))
+        assert self._gateway
+        self._events.append(Attempting(len(self._attempts), crew, attempt.manifest, self._gateway))
         return attempt.submit
 
     def _operators(self, crew: Crew) -> list[str]:

@@ -28,6 +28,7 @@ class Attempting:
     number: int
     crew: Crew
     manifest: bytes
+    gateway: bytes
 
 
 @dataclass(frozen=True)

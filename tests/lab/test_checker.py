@@ -17,7 +17,7 @@ from blindpair.lab.trial.history import (
     Record,
 )
 from blindpair.lab.trial.setbacks import added_s_by_fault
-from blindpair.lab.workloads.workload import Ask, Fault, Target
+from blindpair.lab.workloads.workload import Action, Ask, Fault, Target
 
 CREW = ["a", "b", "c", "d"]
 CHEATER = Conduct("cheater", frozenset({"x"}), [Corruption(5.0, "m0")], evicted_at=9.0)
@@ -167,3 +167,54 @@ def test_an_eviction_that_came_is_timed_whatever_failed_nearby(role: Target) -> 
     blows = [Blow(3.0, Fault("pause", role, for_s=8), [f"{role}-1"])]
     history = replace(clean(), ended_at=200.0, volunteers=late, blows=blows)
     assert Kind.LATE_EXCLUSION in {violation.kind for violation in check(history)}
+
+
+def unevicted(*blows: Blow, is_output: bool = False) -> History:
+    """The lie is told at 5 s, in an attempt that went through the gateway with the key "g0"."""
+    liar = replace(CHEATER, evicted_at=None, corruptions=[Corruption(5.0, "m0", is_output)])
+    history = replace(clean(), volunteers=[liar, HONEST], blows=list(blows))
+    history.records[0].attempts[0].gateway = "g0"
+    return history
+
+
+def blow(at: float, do: Action, role: Target, victim: str) -> Blow:
+    return Blow(
+        at, Fault(do, role, for_s=None if do == "kill" else 4), [victim], frozenset({victim})
+    )
+
+
+@pytest.mark.parametrize(
+    ("blows", "is_output", "is_excused"),
+    [
+        ([blow(5.5, "kill", "gateway", "g0")], False, True),
+        ([blow(5.5, "kill", "gateway", "g1")], False, False),
+        ([blow(5.5, "cut", "gateway", "g1")], True, False),
+        ([blow(4.0, "pause", "gateway", "g0")], True, True),
+        ([blow(4.0, "pause", "gateway", "g0")], False, False),
+        ([blow(5.0, "kill", "judge", "j0")], False, False),
+        ([blow(4.0, "pause", "judge", "j0")], True, False),
+        ([blow(0.0, "cut", "judge", "j0"), blow(5, "cut", "judge", "j0")], False, False),
+        ([blow(4.0, "cut", "judge", "j0"), blow(20, "kill", "judge", "j1")], False, False),
+        ([blow(0.0, "kill", "judge", "j0"), blow(1, "kill", "judge", "j1")], False, False),
+        ([blow(0.0, "kill", "judge", "j0"), blow(5, "cut", "judge", "j1")], False, True),
+    ],
+)
+def test_a_lie_is_excused_by_its_own_gateway_or_by_two_judges_and_by_no_less(
+    blows: list[Blow], is_output: bool, is_excused: bool
+) -> None:
+    kinds = [each.kind for each in check(unevicted(*blows, is_output=is_output))]
+    assert kinds == ([] if is_excused else [Kind.LATE_EXCLUSION])
+
+
+@pytest.mark.parametrize(
+    ("is_output", "is_last", "is_excused"),
+    [(True, True, True), (False, True, False), (True, False, False)],
+)
+def test_a_hang_up_excuses_only_a_wrong_token_that_it_left_unread(
+    is_output: bool, is_last: bool, is_excused: bool
+) -> None:
+    history = unevicted(is_output=is_output)
+    asker = history.records[0]
+    asker.outcome, asker.ended_at = "hung_up", 6.0
+    asker.attempts = asker.attempts[:1] if is_last else asker.attempts
+    assert (Kind.LATE_EXCLUSION not in {each.kind for each in check(history)}) == is_excused

@@ -27,9 +27,14 @@ class Cheater:
     """`orders` is read for each request. `on_lie` gets its manifest as the lie is told."""
 
     def __init__(
-        self, orders: Callable[[], Orders], on_lie: Callable[[bytes], None], random: Random
+        self,
+        orders: Callable[[], Orders],
+        on_lie: Callable[[bytes], None],
+        random: Random,
+        on_false_output: Callable[[bytes], None] | None = None,
     ) -> None:
         self._orders, self.on_lie, self.random = orders, on_lie, random
+        self.on_false_output = on_false_output or on_lie
         self.engine = Engine(partial(_CheatingHost, self), partial(_CheatingDealer, self))
 
     def pick(self, *, as_dealer: bool) -> Trick | None:
@@ -80,7 +85,7 @@ class _CheatingHost(Host):
         if plot is None or plot.trick is not trick or plot.tokens_left > 0:
             return False
         del self._plots[manifest]
-        self._cheater.on_lie(manifest)
+        (self._cheater.on_false_output if trick is Trick.OUTPUT else self._cheater.on_lie)(manifest)
         return True
 
     def _rows(self) -> Iterator[tuple[bytes, int, int]]:

@@ -66,6 +66,13 @@ class Notes:
     def note_corruption(self, manifest: bytes) -> None:
         self.append("corruptions", f"{time.time()} {manifest.hex()}", durable=True)
 
+    def note_false_output(self, manifest: bytes) -> None:
+        self.append("false-outputs", manifest.hex(), durable=True)
+        self.note_corruption(manifest)
+
+    def false_outputs(self) -> frozenset[str]:
+        return frozenset(self.lines("false-outputs"))
+
     def corruptions(self) -> list[tuple[float, str]]:
         """Each one's Unix time, and its manifest in hexadecimal."""
         parts = (line.partition(" ") for line in self.lines("corruptions"))

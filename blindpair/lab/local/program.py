@@ -71,12 +71,14 @@ class Program:
         notes = self._notes
         if self.plan.audited:
             watch_host(notes)
-        cheater = Cheater(lambda: notes.orders, notes.note_corruption, Random())
+        cheater = Cheater(
+            lambda: notes.orders, notes.note_corruption, Random(), notes.note_false_output
+        )
 
         def crew_of(manifest: bytes) -> Crew:
             return node._switchboard.core._requests[manifest].manifest.terms.crew
 
-        colluder = Colluder(Ring(Layout(self.root).ring), crew_of, notes.note_corruption)
+        colluder = Colluder(Ring(Layout(self.root).ring), crew_of, notes.note_false_output)
         node = volunteer.Node(settings, (colluder if self.plan.colluding else cheater).engine)
         notes.note_key(node.member.signer.public)
         async with background(_watch(node, notes, CoverManifests(Layout(self.root)))):

@@ -58,7 +58,8 @@ class Troubles:
         self.played.append((now_s, trouble, victim.name))
         if (action := _AS_FAULT.get(trouble.harm)) and victim.role != "client":
             fault = Fault(action, cast(Target, victim.role), for_s=trouble.for_s)
-            self.blows.append(Blow(now_s, fault, [victim.name]))
+            keys = frozenset({self._world.key_of(victim.name).hex()})
+            self.blows.append(Blow(now_s, fault, [victim.name], keys))
 
     def _note_doubt(self, *_: object) -> None:
         """A doubt that no host caused ends its attempt, perhaps before a lie in it is checked."""

@@ -48,7 +48,7 @@ from blindpair.volunteer import node as volunteer
 MODEL = "tiny"
 MEMBER_CODE = "simulated"
 HOLD_GRACE_S = 120.0
-_SERVICES = {"gateway": 2, "relay": 2, "issuer": 1, "judge": 3}
+_SERVICES = {"gateway": 2, "relay": 2, "issuer": 1, "judge": 5}
 _LEDGER = (f"{etcd.NAME}:1",)
 _CREDIT = 1000
 
@@ -132,6 +132,9 @@ class World:
         machine.process, machine.gateway, machine.node = process, None, None
         machine.task = process.create_task(self._run(process, program))
 
+    def key_of(self, name: str) -> bytes:
+        return Folder(self._sites[name].folder).signer().public
+
     def wipe(self, name: str) -> None:
         shutil.rmtree(self._sites[name].folder)
 
@@ -146,13 +149,14 @@ class World:
     async def _volunteer(self, name: str, settings: volunteer.Settings) -> None:
         machine = self.machines[name]
 
-        def note_lie(manifest: bytes) -> None:
+        def note_lie(manifest: bytes, is_output: bool = False) -> None:
             if set(machine.orders.tricks) <= set(SIGNED_TRICKS):
-                machine.corruptions.append(Corruption(self.now_s, manifest.hex()))
+                machine.corruptions.append(Corruption(self.now_s, manifest.hex(), is_output))
             else:
                 machine.spoiled.add(manifest.hex())
 
-        real = Cheater(lambda: machine.orders, note_lie, self.random).engine
+        note_output = functools.partial(note_lie, is_output=True)
+        real = Cheater(lambda: machine.orders, note_lie, self.random, note_output).engine
         sketch = sketch_engine(self.schedule.tokens_per_exchange)
         machine.node = volunteer.Node(settings, real if self.schedule.is_engine_real else sketch)
         machine.keys.add(machine.node.member.signer.public)

@@ -119,7 +119,8 @@ class Asker:
             self.record.accepted_at = self._now()
         elif isinstance(event, events.Attempting):
             crew = [key.hex() for key in event.crew.members]
-            self.record.attempts.append(Attempt(self._now(), event.manifest.hex(), crew))
+            attempt = Attempt(self._now(), event.manifest.hex(), crew, event.gateway.hex())
+            self.record.attempts.append(attempt)
 
     async def _replay_meanwhile(self, twin: Client) -> None:
         await self._underway.wait()

@@ -6,14 +6,14 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from blindpair.lab.trial.history import Attempt, Blow, Books, Conduct, Corruption, History, Record
+from blindpair.lab.trial.excuses import is_excused
+from blindpair.lab.trial.history import Attempt, Books, Conduct, Corruption, History, Record
 from blindpair.lab.trial.setbacks import pair_out_s
 from blindpair.lab.workloads.workload import Ask
 
 DEADLINE_S = 90.0
 EXCLUSION_S = 30.0
 CREW_SIZE = 4
-CHECKED_WITHIN_S = 3.0
 
 
 class Kind(enum.Enum):
@@ -194,20 +194,5 @@ def exclusion_s(history: History, volunteer: Conduct) -> float | None:
     return max([first_at, out_at, *(each.at for each in attempts)]) - first_at
 
 
-def _may_go_unseen(history: History, attempts: list[Attempt], corruption: Corruption) -> bool:
-    """Whether its asker had left, or a fault could have ended the attempt before its check."""
-    by_s = corruption.at + CHECKED_WITHIN_S
-    gone = (r for r in history.records if r.outcome == "hung_up" and (r.ended_at or 0) <= by_s)
-    left = (each for record in gone for each in record.attempts)
-    for attempt in attempts:
-        if attempt.manifest == corruption.manifest:
-            crew = {each.name for each in history.volunteers if each.keys & set(attempt.crew)}
-            cut_short = (_cuts_short(blow, crew, corruption.at) for blow in history.blows)
-            return attempt in left or any(cut_short)
-    return False
-
-
-def _cuts_short(blow: Blow, crew: set[str], at: float) -> bool:
-    is_involved = blow.fault.role in ("gateway", "judge") or bool(crew & set(blow.victims))
-    is_near = -CHECKED_WITHIN_S <= at - blow.at <= (blow.fault.for_s or 0) + CHECKED_WITHIN_S
-    return is_involved and is_near and blow.fault.do not in ("cheat", "join", "leave")
+def _may_go_unseen(history: History, attempts: list[Attempt], lie: Corruption) -> bool:
+    return any(is_excused(history, each, lie) for each in attempts if each.manifest == lie.manifest)

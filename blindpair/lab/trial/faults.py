@@ -3,7 +3,6 @@
 import asyncio
 import random
 import signal
-from collections import Counter
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -57,7 +56,9 @@ class Faults:
         await self.strike(fault, victims)
 
     async def strike(self, fault: Fault, victims: list[Node]) -> None:
-        self.blows.append(Blow(self._now(), fault, [node.name for node in victims]))
+        statuses = (read_status(node.site.folder) for node in victims)
+        keys = frozenset(status.key for status in statuses if status)
+        self.blows.append(Blow(self._now(), fault, [node.name for node in victims], keys))
         self._ailing.update(victims)
         act = getattr(self, f"_{fault.do}")
         await asyncio.gather(*(act(node, fault) for node in victims))
@@ -122,14 +123,9 @@ class Faults:
         if role in _FIXED_BY_CHARTER:  # so a new machine can only take a dead one's seat
             return [node for node in nodes if node.name in self.stopped_at][:count]
         if role != "volunteer":
-            return [await self._network.add(role, self._neediest(nodes)) for _ in range(count)]
+            return [await self._network.add(role, nodes[0].site.operator) for _ in range(count)]
         machines = MACHINES_PER_NEW_OPERATOR if fault.role == "operator" else 1
         return [node for _ in range(count) for node in await self._new_operator(machines)]
-
-    def _neediest(self, nodes: list[Node]) -> str:
-        """Of the groups that run these machines, the one that has the fewest left."""
-        left = Counter(node.site.operator for node in nodes if node.name not in self.stopped_at)
-        return min((node.site.operator for node in nodes), key=left.__getitem__)
 
     async def _new_operator(self, machines: int) -> list[Node]:
         operator = volunteer_operator(next(self._network.operator_numbers))

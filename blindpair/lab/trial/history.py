@@ -22,6 +22,7 @@ class Attempt(msgspec.Struct):
     at: float
     manifest: str
     crew: list[str]
+    gateway: str = ""  # if it is known
 
     @property
     def hosts(self) -> list[str]:
@@ -69,6 +70,7 @@ class Books:
 class Corruption:
     at: float
     manifest: str
+    is_output: bool = False  # then the crew's own check passes, and only the asker can tell
 
 
 @dataclass(frozen=True)
@@ -91,6 +93,7 @@ class Blow:
     at: float
     fault: Fault
     victims: list[str]
+    keys: frozenset[str] = frozenset()  # theirs, if they are known
 
 
 @dataclass(frozen=True)

@@ -101,7 +101,8 @@ class Witness:
     ) -> Conduct:
         notes = Notes(self._network.layout, node.name)
         keys = notes.known_keys()
-        lies = [Corruption(at - self._origin_unix_s, each) for at, each in notes.corruptions()]
+        origin_s, outputs = self._origin_unix_s, notes.false_outputs()
+        lies = [Corruption(at - origin_s, lie, lie in outputs) for at, lie in notes.corruptions()]
         evicted_at, benched_at = (first_eviction(keys, each) for each in (evictions, benchings))
         signs = set(notes.orders.tricks) <= set(SIGNED_TRICKS)
         return Conduct(node.name, keys, lies, evicted_at, stopped_at, benched_at, signs)

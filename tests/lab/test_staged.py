@@ -1,0 +1,36 @@
+"""Troubles at the worst moment, which random schedules seldom hit. No known gap may excuse one."""
+
+from collections import Counter
+from collections.abc import Callable
+
+import pytest
+
+from blindpair.lab.simulation.runs import simulate
+from blindpair.lab.simulation.schedule import Schedule
+from tests.support import staged
+
+WORKERS = 2
+
+
+def play(stage: Callable[[Schedule], Schedule], count: int) -> Counter[str]:
+    results = list(simulate(range(1, count + 1), WORKERS, f"{staged.__name__}:{stage.__name__}"))
+    assert {result.seed: result.violations for result in results if result.violations} == {}
+    tally = sum((Counter(result.tally) for result in results), Counter[str]())
+    assert not [name for name in tally if name.startswith("known gap")]
+    return tally
+
+
+@pytest.mark.parametrize(
+    "stage",
+    [
+        staged.a_judge_is_away,
+        staged.a_judge_is_lost_as_it_convicts,
+        staged.a_gateway_is_lost_as_it_hears_of_a_dispute,
+    ],
+)
+def test_a_cheater_is_out_in_time(
+    stage: Callable[[Schedule], Schedule], at_scale: Callable[[int, int], int]
+) -> None:
+    count = at_scale(16, 200)
+    tally = play(stage, count)
+    assert tally["evictions"] == tally["corruptions"] > count / 2

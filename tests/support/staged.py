@@ -1,0 +1,102 @@
+"""Schedules with one chosen trouble, at the worst moment. The seed decides the rest."""
+
+import asyncio
+import dataclasses
+from collections.abc import Callable
+from random import Random
+from typing import Any
+
+from blindpair.gateway.desk import Desk
+from blindpair.judge import node as judge
+from blindpair.lab.cheating.cheaters import Cheater
+from blindpair.lab.cheating.orders import SIGNED_TRICKS, Trick
+from blindpair.lab.simulation.schedule import Harm, Schedule, Trouble
+from blindpair.lab.simulation.seams import substitute
+from blindpair.lab.simulation.troubles import Troubles
+from blindpair.lab.simulation.world import World
+from blindpair.lab.workloads.workload import Ask
+from blindpair.protocol.dispatch import Ended, Outcome
+
+_LOSSES = (Harm.KILL, Harm.PAUSE, Harm.CUT)
+_LONG_S = 60.0
+
+
+def a_judge_is_away(schedule: Schedule) -> Schedule:
+    harm = Random(schedule.seed).choice(_LOSSES)
+    return _with_a_liar(schedule, SIGNED_TRICKS, Trouble(0, harm, "judge", _LONG_S))
+
+
+def a_judge_is_lost_as_it_convicts(schedule: Schedule) -> Schedule:
+    """The first to convict, or its seconder, or whoever is about to publish."""
+    strike, random = _striker(schedule, "judge"), Random(f"moment {schedule.seed}")
+    step, is_referred = random.choice(
+        [("_conclude", False), ("_conclude", True), ("_publish", None)]
+    )
+    honest = getattr(judge.Node, step)
+
+    async def falter(node: judge.Node, case: Any, *more: Any) -> Any:
+        if is_referred is None or case.is_referred == is_referred:
+            strike()
+            await asyncio.sleep(0.01)
+        return await honest(node, case, *more)
+
+    substitute(judge.Node, **{step: falter})
+    return _with_a_liar(schedule, SIGNED_TRICKS)
+
+
+def a_gateway_is_lost_as_it_hears_of_a_dispute(schedule: Schedule) -> Schedule:
+    """The checker is not told, or it would excuse the lie as one that might never be checked."""
+    strike, hear = _striker(schedule, "gateway"), Desk.hear
+
+    def falter(desk: Desk, volunteer: bytes, message: Any, now_s: float) -> None:
+        if isinstance(message, Ended) and message.outcome is Outcome.DISPUTED:
+            strike()
+            deaf.add(desk)
+        if desk not in deaf:
+            hear(desk, volunteer, message, now_s)
+
+    deaf: set[Desk] = set()
+    substitute(Desk, hear=falter)
+    substitute(Troubles, _note=lambda *_: None)
+    return _with_a_liar(schedule, (Trick.OPENING, Trick.CHECK))
+
+
+def _striker(schedule: Schedule, role: str) -> Callable[[], None]:
+    """Its first call has the running machine killed, frozen or cut off."""
+    worlds: list[World] = []
+    trouble = Trouble(0, Random(schedule.seed).choice(_LOSSES), role, _LONG_S)
+    boot = World.boot
+
+    def strike() -> None:
+        if worlds and (world := worlds.pop()):
+            victim = world.machines[world.scheduler.current.name]
+            harm = getattr(Troubles(world), f"_{trouble.harm.name.lower()}")
+            world.scheduler.nature.create_task(harm(victim, trouble))
+
+    def note_boot(world: World) -> None:
+        worlds.append(world)
+        boot(world)
+
+    substitute(World, boot=note_boot)
+    return strike
+
+
+def _with_a_liar(schedule: Schedule, tricks: tuple[Trick, ...], *troubles: Trouble) -> Schedule:
+    """It lies once, so that no later lie can make up for a lost conviction."""
+    trick = Random(f"trick {schedule.seed}").choice(tricks)
+    lies = [trick]
+
+    def pick(_: Cheater, *, as_dealer: bool) -> Trick | None:
+        return lies.pop() if lies and as_dealer == (trick is Trick.TAPE) else None
+
+    substitute(Cheater, pick=pick)
+    return dataclasses.replace(
+        schedule,
+        is_engine_real=True,
+        volunteers=6,
+        seats=2,
+        epoch_s=300.0,
+        delay_s=0.01,
+        asks=[(1.0, Ask("question", 16, schedule.seed, 0))],
+        troubles=list(troubles),
+    )
