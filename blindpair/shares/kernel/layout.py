@@ -31,6 +31,8 @@ class Layout:
     def __post_init__(self) -> None:
         if len(self.entries) != 2**self.top_bits or self.top_bits > MAX_TOP_BITS:
             raise ValueError("a table has a power of two of entries, and not too many")
+        if np.abs(self.entries).max() >= 2**30:
+            raise ValueError("a table's entries, and the steps between them, must fit 32 bits")
         if not all(1 <= bits <= MAX_GROUP_BITS for bits in self.groups):
             raise ValueError("a group of levels is empty or too wide")
         if self.top_bits + self.low_bits > READABLE_BITS:

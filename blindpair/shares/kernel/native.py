@@ -13,6 +13,7 @@ from blindpair.model.shapes import READABLE_BITS
 from blindpair.shares.kernel.layout import Layout, Words
 from blindpair.shares.kernel.script import AXES, Instruction, Operation, Region, Rows, Script, View
 
+_WIDEST_BLOCKS = 4
 _SLACK_BLOCKS = 4  # the widest vector may reach this far past the last node
 _CONSTANT = len(Region)  # a region that starts at address zero
 _Size, _Address = ctypes.c_uint64, ctypes.c_void_p
@@ -25,6 +26,7 @@ class _Plan(ctypes.Structure):
         ("group_count", _Size),
         ("group_bits", _Size * READABLE_BITS),
         ("step_count", _Size),
+        ("top_total", _Size),
         ("steps", _Address),
         ("step_weights", _Address),
         ("top_weights", _Address),
@@ -49,18 +51,19 @@ class _Prepared:
 
     def __init__(self, layout: Layout) -> None:
         steps = np.flatnonzero(layout.borrows)
-        widest = 2 ** max(layout.groups, default=0)
-        step_weights = np.tile(layout.borrows[steps], widest)
+        step_count, padding = len(steps), (0, -len(steps) % _WIDEST_BLOCKS)
+        steps, step_weights = np.pad(steps, padding), np.pad(layout.borrows[steps], padding)
         top_weights = np.tile(np.roll(layout.entries[::-1], 1), 2)
         weights = (step_weights.repeat(2), top_weights.repeat(2))  # for the value, and the MAC
         self._arrays = [array.astype(np.uint64) for array in (steps, *weights)]
-        self.most_nodes = max(len(layout.entries), len(step_weights))
+        self.most_nodes = max(len(layout.entries), len(steps) * 2 ** max(layout.groups, default=0))
         self.plan = _Plan(
             layout.top_bits,
             layout.low_bits,
             len(layout.groups),
             (_Size * READABLE_BITS)(*layout.groups),
-            len(steps),
+            step_count,
+            int(layout.entries.sum()) % 2**64,
             *(array.ctypes.data for array in self._arrays),
         )
 

@@ -1,6 +1,7 @@
 /* The trees, on vectors of WIDTH blocks. Included once for each PATH; see `trees.c`. */
 
 #define vector ON_PATH(vector)
+#define halves ON_PATH(halves)
 #define cipher ON_PATH(cipher)
 #define load ON_PATH(load)
 #define store ON_PATH(store)
@@ -9,7 +10,8 @@
 #define hash ON_PATH(hash)
 #define hash_all ON_PATH(hash_all)
 #define when_marked ON_PATH(when_marked)
-#define payloads ON_PATH(payloads)
+#define times ON_PATH(times)
+#define mixed_up ON_PATH(mixed_up)
 #define split ON_PATH(split)
 #define weigh ON_PATH(weigh)
 #define expand_top ON_PATH(expand_top)
@@ -18,20 +20,21 @@
 #define deal_payloads ON_PATH(deal_payloads)
 
 #if WIDTH == 1
-#define EACH_BLOCK(lo, hi) lo, hi
-#define SHUFFLE(x, lo, hi) __builtin_shufflevector(x, x, lo, hi)
+#define EACH_BLOCK(part, a, b) part(0, a, b)
 #elif WIDTH == 2
-#define EACH_BLOCK(lo, hi) lo, hi, lo, hi
-#define SHUFFLE(x, lo, hi) __builtin_shufflevector(x, x, lo, hi, 2 + lo, 2 + hi)
+#define EACH_BLOCK(part, a, b) part(0, a, b), part(1, a, b)
 #else
-#define EACH_BLOCK(lo, hi) lo, hi, lo, hi, lo, hi, lo, hi
-#define SHUFFLE(x, lo, hi) \
-    __builtin_shufflevector(x, x, lo, hi, 2 + lo, 2 + hi, 4 + lo, 4 + hi, 6 + lo, 6 + hi)
+#define EACH_BLOCK(part, a, b) part(0, a, b), part(1, a, b), part(2, a, b), part(3, a, b)
 #endif
+#define WORDS(n, lo, hi) lo, hi
+/* By halves of words: by whole ones, compilers pick a slower instruction that crosses blocks. */
+#define HALVES(n, lo, hi) 4 * n + 2 * lo, 4 * n + 2 * lo + 1, 4 * n + 2 * hi, 4 * n + 2 * hi + 1
+#define SHUFFLE(x, lo, hi) (vector)__builtin_shufflevector((halves)(x), (halves)(x), EACH_BLOCK(HALVES, lo, hi))
 
 #define INLINE TARGET static inline __attribute__((always_inline))
 
 typedef uint64_t vector __attribute__((vector_size(16 * WIDTH)));
+typedef uint32_t halves __attribute__((vector_size(16 * WIDTH)));
 typedef struct {
     vector round_keys[AES_ROUNDS + 1];
 } cipher;
@@ -44,7 +47,7 @@ INLINE vector load(const block *from) {
 
 INLINE void store(block *to, vector x) { memcpy(to, &x, sizeof x); }
 
-INLINE vector repeat(block x) { return (vector){EACH_BLOCK(x.lo, x.hi)}; }
+INLINE vector repeat(block x) { return (vector){EACH_BLOCK(WORDS, x.lo, x.hi)}; }
 
 INLINE void set_key(cipher *c, const uint8_t *key) {
     block round_keys[AES_ROUNDS + 1];
@@ -56,108 +59,113 @@ INLINE void set_key(cipher *c, const uint8_t *key) {
 #define AS_BLOCK(x) ((block){(x)[0], (x)[1]})
 #define ROUND(x, key) repeat(portable_round(AS_BLOCK(x), AS_BLOCK(key)))
 #define LAST_ROUND(x, key) repeat(portable_last_round(AS_BLOCK(x), AS_BLOCK(key)))
+#define TIMES(x, y) {(int64_t)(int32_t)(x)[0] * (int32_t)(y)[0], (int64_t)(int32_t)(x)[1] * (int32_t)(y)[1]}
 #endif
 
-/* AES(s) ^ s, where s = (hi, lo ^ hi): circular correlation robust (Guo et al. 2020). */
-INLINE vector hash(const cipher *c, vector x) {
-    vector s = SHUFFLE(x, 1, 0) ^ (x & repeat((block){0, UINT64_MAX}));
-    vector state = s ^ c->round_keys[0];
+/* The products of the words' low halves, read as signed: one instruction, where whole words take seven. */
+INLINE vector times(vector x, vector y) { return (vector)TIMES(x, y); }
+
+INLINE vector mixed_up(vector x) { return SHUFFLE(x, 1, 0) ^ (x & repeat((block){0, UINT64_MAX})); }
+
+/* H(x ^ tweak) ^ pad, where H(x) = AES(s) ^ s and s = (hi, lo ^ hi): circular correlation robust
+ * (Guo et al. 2020). `s` is linear in `x`, so the tweak and the pad ride on the outer round keys. */
+INLINE vector hash(const cipher *c, vector x, vector tweak, vector pad) {
+    vector first = c->round_keys[0] ^ mixed_up(tweak), last = c->round_keys[AES_ROUNDS] ^ mixed_up(tweak) ^ pad;
+    vector s = mixed_up(x), state = s ^ first;
 #pragma GCC unroll 9
     for (int i = 1; i < AES_ROUNDS; i++) state = (vector)ROUND(state, c->round_keys[i]);
-    return (vector)LAST_ROUND(state, c->round_keys[AES_ROUNDS]) ^ s;
+    return (vector)LAST_ROUND(state, s ^ last);
 }
 
 /* `word` in each block whose node ends in 1, and zero in the others. */
 INLINE vector when_marked(vector nodes, vector word) { return -(SHUFFLE(nodes, 0, 0) & 1) & word; }
 
-INLINE vector payloads(const cipher *c, vector nodes, vector tweak, vector correction) {
-    return hash(c, nodes ^ tweak) + when_marked(nodes, correction);
-}
-
-/* Writes each node's child `first`, then each node's other child. It runs backwards because the
- * first half's last vector may spill over the start of the second. */
-INLINE void split(const cipher *c, const block *nodes, size_t count, block correction,
-                  uint64_t first, block *restrict children) {
+/* Writes each node's two children. Either may take the place of the nodes. */
+INLINE void split(const cipher *c, const block *nodes, size_t count, block correction, block *left, block *right) {
     vector word = repeat(correction);
-    for (size_t i = (count + WIDTH - 1) / WIDTH * WIDTH; i > 0;) {
-        i -= WIDTH;
-        vector node = load(nodes + i);
-        vector child = hash(c, node) ^ when_marked(node, word) ^ (node & -first);
-        store(children + i, child);
-        store(children + count + i, child ^ node);
+    for (size_t i = 0; i < count; i += WIDTH) {
+        vector node = load(nodes + i), child = hash(c, node, (vector){0}, when_marked(node, word));
+        store(left + i, child);
+        store(right + i, child ^ node);
     }
 }
 
-/* Adds the weighted sum of the nodes' payloads to `sums`, or subtracts it, lane by lane. */
-INLINE void weigh(const cipher *c, const block *nodes, size_t count, const block *weights,
-                  const block *corrections, size_t lanes, uint64_t subtract, block *sums) {
-    size_t whole = count / WIDTH * WIDTH;
-    block tail[WIDTH] = {{0, 0}};
-    for (size_t i = whole; i < count; i++) tail[i - whole] = weights[i];
-    for (size_t lane = 0; lane < lanes; lane++) {
-        vector tweak = repeat(payload_tweak(lane)), word = repeat(corrections[lane]), sum = {0};
-        for (size_t i = 0; i < whole; i += WIDTH)
-            sum += payloads(c, load(nodes + i), tweak, word) * load(weights + i);
-        if (whole < count) sum += payloads(c, load(nodes + whole), tweak, word) * load(tail);
-        if (subtract) sum = -sum;
-        for (int i = 0; i < WIDTH; i++) {
-            sums[lane].lo += sum[2 * i];
-            sums[lane].hi += sum[2 * i + 1];
+/* The weighted sum of one lane's payloads, over `runs` runs of `run` nodes that share `weights`.
+ *
+ * A payload is a hash, plus the correction if its node is marked. The correction is multiplied
+ * once, at the end. Flipping bit 31 makes a hash's low half signed, and 2^31 less: so the sum comes
+ * out short by 2^31 times the total of the weights. */
+INLINE block weigh(const cipher *c, const block *nodes, size_t runs, size_t run, const block *weights,
+                   size_t lane, block correction) {
+    vector tweak = repeat(payload_tweak(lane)), flip = repeat((block){BIT_31, BIT_31});
+    vector low = {0}, high = {0}, marked = {0};
+    for (; runs; runs--, nodes += run)
+        for (size_t i = 0; i < run; i += WIDTH) {
+            vector node = load(nodes + i), weight = load(weights + i), hashed = hash(c, node, tweak, flip);
+            low += times(hashed, weight);
+            high += times(hashed >> 32, weight);
+            marked += times(node & 1, weight);
         }
-    }
+    block sum = {0, 0};
+    uint64_t marks = 0;
+    low += high << 32;
+    for (int i = 0; i < WIDTH; i++) sum = plus(sum, (block){low[2 * i], low[2 * i + 1]}), marks += marked[2 * i];
+    return plus(sum, (block){marks * correction.lo, marks * correction.hi});
 }
 
-/* Leaves all nodes at depth `top_bits` in `*nodes`, in order. */
-INLINE void expand_top(const cipher *c, const plan *p, block root, const block *tape,
-                       block **nodes, block **spare) {
-    store(*nodes, repeat(root));
-    for (size_t level = 0; level < p->top_bits; level++) {
-        split(c, *nodes, (size_t)1 << level, tape[level], 0, *spare);
-        swap(nodes, spare);
-    }
+/* Leaves all nodes at depth `top_bits` in `nodes`, in order. */
+INLINE void expand_top(const cipher *c, const plan *p, block root, const block *tape, block *nodes) {
+    store(nodes, repeat(root));
+    for (size_t level = 0, count = 1; level < p->top_bits; level++, count *= 2)
+        split(c, nodes, count, tape[level], nodes, nodes + count);
 }
 
-/* Adds the borrow at each of the table's steps. `nodes` starts with the `step_count` nodes on the
- * opened value's path. After them, in runs of `step_count`, come the nodes on the path's nearer
- * side: those above it, or those below it, whose sum is taken from their ancestor's. */
+/* Adds the borrow at each of the table's steps. `path` starts with a run of nodes on the opened
+ * value's path, one for each step. After it come runs of the nodes on the path's nearer side: those
+ * above it, or those below it, whose sum is taken from their ancestor's. That ancestor ends the
+ * group before, so it is counted there, where it often cancels. */
 INLINE void descend(const cipher *c, const plan *p, size_t lanes, uint64_t opened,
-                    const block *tape, block *nodes, block *spare, block *sums) {
-    size_t run = p->step_count, bit = p->low_bits;
+                    const block *tape, block *path, size_t run, block *sums) {
+    size_t bit = p->low_bits;
     for (size_t group = 0; group < p->group_count; group++) {
-        uint64_t above = opened >> (bit - 1) & 1;
-        size_t count = run;
-        if (!above) weigh(c, nodes, run, p->step_weights, tape - lanes, lanes, 0, sums);
-        for (size_t level = 0; level < p->group_bits[group]; level++) {
+        uint64_t above = is_high(opened, bit);
+        size_t near = 0;
+        for (size_t level = 0; level < p->group_bits[group]; level++, tape++) {
             uint64_t turn = opened >> --bit & 1;
-            split(c, nodes, count, *tape++, turn, spare);
-            swap(&nodes, &spare);
-            count *= 2;
-            if (turn != above) continue;
-            /* The path's other children lie on its far side: overwrite them. */
-            count -= run;
-            if (count > run) memcpy(nodes + (count + run) / 2, nodes + count, run * sizeof(block));
+            block *others = path + run, *sibling = others + 2 * near * run;
+            split(c, others, near * run, *tape, others, others + near * run);
+            split(c, path, run, *tape, turn ? sibling : path, turn ? path : sibling);
+            near = 2 * near + (turn != above);
         }
-        weigh(c, nodes + above * run, count - above * run, p->step_weights, tape, lanes, !above, sums);
-        tape += lanes;
+        size_t with_path = above != is_high(opened, bit);
+        for (size_t lane = 0; lane < lanes; lane++, tape++) {
+            block sum = weigh(c, path + run * !with_path, near + with_path, run, p->step_weights, lane, *tape);
+            sums[lane] = plus(sums[lane], negate_if(!above, sum));
+        }
     }
 }
 
-/* `sums` is (rows, trees, lanes) and starts at zero. `scratch` is two halves of `half` blocks. */
+/* `sums` is (rows, trees, lanes). `scratch` is two halves of `half` blocks. */
 TARGET void ON_PATH(look_up)(const plan *p, const forest *f, uint64_t side, const block *seeds,
                              const uint64_t *opened, block *sums, block *scratch, size_t half) {
-    size_t size = (size_t)1 << p->top_bits, lanes = f->lanes;
-    block *nodes = scratch, *spare = scratch + half;
+    size_t size = (size_t)1 << p->top_bits, lanes = f->lanes, run = (p->step_count + WIDTH - 1) / WIDTH * WIDTH;
+    block *nodes = scratch, *path = scratch + half, padded[WIDTH] = {{0, 0}};
+    block short_by = {BIT_31 * p->top_total, BIT_31 * p->top_total};
     cipher c;
     for (size_t row = 0; row < f->rows; row++) {
         set_key(&c, f->keys + 16 * row);
         for (size_t tree = 0; tree < f->trees; tree++, seeds++, opened++, sums += lanes) {
             const block *tape = tree_tape(p, f, row, tree);
-            size_t top = *opened >> p->low_bits;
-            expand_top(&c, p, root_of(*seeds, side), tape, &nodes, &spare);
+            for (size_t i = 0; i < tree_blocks(p, f); i += 4) __builtin_prefetch(tape + tree_blocks(p, f) + i);
+            size_t top = *opened >> p->low_bits, borrowed = top - !is_high(*opened, p->low_bits);
+            const block *weights = p->top_weights + (-borrowed & (size - 1));
+            if (size < WIDTH) weights = memcpy(padded, weights, size * sizeof(block));
+            expand_top(&c, p, root_of(*seeds, side), tape, nodes);
             tape += p->top_bits;
-            weigh(&c, nodes, size, p->top_weights + (-top & (size - 1)), tape, lanes, 0, sums);
-            for (size_t i = 0; i < p->step_count; i++) spare[i] = nodes[(top - p->steps[i]) & (size - 1)];
-            descend(&c, p, lanes, *opened, tape + lanes, spare, nodes, sums);
+            for (size_t lane = 0; lane < lanes; lane++)
+                sums[lane] = plus(short_by, weigh(&c, nodes, 1, size, weights, lane, *tape++));
+            for (size_t i = 0; i < run; i++) path[i] = nodes[(top - p->steps[i]) & (size - 1)];
+            descend(&c, p, lanes, *opened, tape, path, run, sums);
             for (size_t lane = 0; lane < lanes; lane++) sums[lane] = negate_if(side, sums[lane]);
         }
     }
@@ -174,15 +182,16 @@ TARGET void ON_PATH(spread)(const plan *p, const forest *f, uint64_t side, const
         for (size_t tree = 0; tree < f->trees; tree++, seeds++, opened++, units += size) {
             const block *tape = tree_tape(p, f, row, tree);
             vector tweak = repeat(payload_tweak(0)), word = repeat(tape[p->top_bits]);
-            expand_top(&c, p, root_of(*seeds, side), tape, &nodes, &spare);
-            for (size_t i = 0; i < size; i += WIDTH) store(spare + i, payloads(&c, load(nodes + i), tweak, word));
+            expand_top(&c, p, root_of(*seeds, side), tape, nodes);
+            for (size_t i = 0; i < size; i += WIDTH)
+                store(spare + i, hash(&c, load(nodes + i), tweak, (vector){0}) + when_marked(load(nodes + i), word));
             for (size_t i = 0; i < size; i++) units[i] = negate_if(side, spare[(*opened - i) & (size - 1)]);
         }
     }
 }
 
 INLINE void hash_all(const cipher *c, const block *nodes, size_t count, block tweak, block *hashes) {
-    for (size_t i = 0; i < count; i += WIDTH) store(hashes + i, hash(c, load(nodes + i) ^ repeat(tweak)));
+    for (size_t i = 0; i < count; i += WIDTH) store(hashes + i, hash(c, load(nodes + i), repeat(tweak), (vector){0}));
 }
 
 /* One level of all a row's trees. `nodes` holds each tree's two nodes on the mask's path. */
@@ -237,8 +246,8 @@ TARGET void ON_PATH(deal)(const plan *p, const forest *f, const block *seeds, co
 #undef PATH
 #undef WIDTH
 #undef TARGET
+#undef TIMES
 #undef ROUND
 #undef LAST_ROUND
 #undef EACH_BLOCK
-#undef SHUFFLE
 #undef INLINE

@@ -68,7 +68,6 @@ TARGET void ON_PATH(run)(const instruction *stage, size_t length, const uintptr_
             case GATHER:
             case SCATTER: move_entries(in, at); break;
             case LOOK_UP:
-                memset(at[0], 0, f.trees * f.lanes * sizeof(block));
                 ON_PATH(look_up)(in->plan, &f, in->sizes[2], (block *)at[2], at[4], (block *)at[0], nodes, half);
                 break;
             case SPREAD:

@@ -12,11 +12,12 @@
 #include "aes.h"
 
 enum { MAX_GROUPS = 24 };
+static const uint64_t BIT_31 = 1u << 31;
 
 typedef struct {
-    uint64_t top_bits, low_bits, group_count, group_bits[MAX_GROUPS], step_count;
+    uint64_t top_bits, low_bits, group_count, group_bits[MAX_GROUPS], step_count, top_total;
     const uint64_t *steps;      /* the table's indices at which it steps */
-    const block *step_weights;  /* what a borrow adds there; repeated for the widest group */
+    const block *step_weights;  /* what a borrow adds there. Both are padded to whole vectors */
     const block *top_weights;   /* the table, reversed and repeated once */
 } plan;
 
@@ -75,11 +76,10 @@ static block root_of(block seed, uint64_t side) {
 
 static block payload_tweak(size_t lane) { return (block){0, lane + 1}; }
 
-static void swap(block **a, block **b) {
-    block *held = *a;
-    *a = *b;
-    *b = held;
-}
+static block plus(block x, block y) { return (block){x.lo + y.lo, x.hi + y.hi}; }
+
+/* Whether the low `bits` of `x` are in the upper half of their range. No bits at all count as high. */
+static uint64_t is_high(uint64_t x, size_t bits) { return (x << 1 | 1) >> bits & 1; }
 
 #define PASTE(name, path) name##_##path
 #define NAMED(name, path) PASTE(name, path)
@@ -97,6 +97,7 @@ static void swap(block **a, block **b) {
 #define PATH aesni
 #define WIDTH 1
 #define TARGET __attribute__((target("aes,sse4.1")))
+#define TIMES(x, y) _mm_mul_epi32((__m128i)(x), (__m128i)(y))
 #define ROUND(x, key) _mm_aesenc_si128((__m128i)(x), (__m128i)(key))
 #define LAST_ROUND(x, key) _mm_aesenclast_si128((__m128i)(x), (__m128i)(key))
 #include "path.h"
@@ -104,6 +105,7 @@ static void swap(block **a, block **b) {
 #define PATH vaes256
 #define WIDTH 2
 #define TARGET __attribute__((target("aes,vaes,avx2")))
+#define TIMES(x, y) _mm256_mul_epi32((__m256i)(x), (__m256i)(y))
 #define ROUND(x, key) _mm256_aesenc_epi128((__m256i)(x), (__m256i)(key))
 #define LAST_ROUND(x, key) _mm256_aesenclast_epi128((__m256i)(x), (__m256i)(key))
 #include "path.h"
@@ -111,6 +113,7 @@ static void swap(block **a, block **b) {
 #define PATH vaes512
 #define WIDTH 4
 #define TARGET __attribute__((target("aes,vaes,avx512f,avx512dq")))
+#define TIMES(x, y) _mm512_mul_epi32((__m512i)(x), (__m512i)(y))
 #define ROUND(x, key) _mm512_aesenc_epi128((__m512i)(x), (__m512i)(key))
 #define LAST_ROUND(x, key) _mm512_aesenclast_epi128((__m512i)(x), (__m512i)(key))
 #include "path.h"
