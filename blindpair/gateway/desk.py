@@ -114,14 +114,14 @@ class Desk:
     def tick(self, now_s: float) -> None:
         """Release every question that is ready, in an order that says nothing of their arrival."""
         self.advance(now_s)
-        self._shared.spread.ticked_at_s = now_s
+        pairs = self._directory.newest.pairs if self._directory.rosters else ()
+        self._shared.spread.tick(self.slots.strains(pairs), now_s)
         self._shared.effects += self._unsent
         self._unsent.clear()
         queued = [request for request in self._requests.values() if request.stage is Stage.QUEUED]
         self._shared.random.shuffle(queued)
         waits_s = [now_s - request.ready_at_s for request in queued if request.release(now_s)]
         self.longest_batch_wait_s = max([self.longest_batch_wait_s, *waits_s])
-        pairs = self._directory.newest.pairs if self._directory.rosters else ()
         self.headcount.tick(len(waits_s), is_busy=self.slots.is_half_full(pairs))
 
     def advance(self, now_s: float) -> None:

@@ -15,6 +15,8 @@ START_S = 5.0
 _HEADROOM = 1.25
 """A busy pair must have room for this much more than it has, since retries come unasked."""
 
+Drawbacks = tuple[int, ...]  # the gravest first
+
 
 class Option(NamedTuple):
     """A candidate that is able to work."""
@@ -52,11 +54,11 @@ def options(
 
 
 def for_newcomer(
-    among: Iterable[Option], tokens: int, time_s: float, company: Callable[[Crew], int]
+    among: Iterable[Option], tokens: int, time_s: float, in_tick: Callable[[Crew], Drawbacks]
 ) -> Option | None:
     """Only within the leases, which leaves the volunteers' spare seats to retries."""
     fit = (each for each in among if each.admits(tokens, time_s))
-    return min(fit, key=lambda o: (o.has_suspect, o.lacks_judge, company(o.crew)), default=None)
+    return _best(fit, lambda o: (o.has_suspect, o.lacks_judge, *in_tick(o.crew)))
 
 
 def for_retry(
@@ -64,7 +66,7 @@ def for_retry(
 ) -> Option | None:
     """The best there is, since an accepted request is never turned away."""
 
-    def drawbacks(option: Option) -> tuple[bool, ...]:
+    def drawbacks(option: Option) -> Drawbacks:
         return (
             any(option.crew.hosts == crew.hosts for crew in tried),
             not option.finishes(tokens, time_s),
@@ -74,7 +76,17 @@ def for_retry(
             option.lacks_judge,
         )
 
-    return min(among, key=drawbacks, default=None)
+    return _best(among, drawbacks)
+
+
+def _best(among: Iterable[Option], drawbacks: Callable[[Option], Drawbacks]) -> Option | None:
+    """It looks no further than the first without any, since drawing a candidate is dear."""
+    flawed = []
+    for option in among:
+        if not any(drawbacks(option)):
+            return option
+        flawed.append(option)
+    return min(flawed, key=drawbacks, default=None)
 
 
 def longest_answer(among: Iterable[Option], time_s: float) -> int | None:

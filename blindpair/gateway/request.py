@@ -15,7 +15,6 @@ from blindpair.gateway import placement
 from blindpair.gateway.attempt import Attempt, Booking, Unsigned
 from blindpair.gateway.effects import Charge, Confirm, Free, Hold, Record, RequestName, Send
 from blindpair.gateway.shared import Shared
-from blindpair.gateway.spread import EARLY_S
 from blindpair.gateway.stages import (
     MARKS_AGAINST_CLIENT,
     MARKS_TO_FORFEIT,
@@ -158,8 +157,8 @@ class Request:
         if self._is_accepted:
             option = placement.for_retry(options, self._missing, time_s, self._tried)
         else:
-            company = partial(shared.spread.company, now_s=now_s)
-            option = placement.for_newcomer(options, self._missing, time_s, company)
+            in_tick = partial(shared.spread.drawbacks, now_s=now_s)
+            option = placement.for_newcomer(options, self._missing, time_s, in_tick)
         if option:
             shared.spread.add(option.crew, now_s)
             self._move(Stage.OFFERED)
@@ -262,9 +261,9 @@ class Request:
         attempt, shared = self._attempt, self._shared
         if not (attempt and self.stage is Stage.QUEUED and self._is_held):
             return False
-        expected_s = attempt.booking.offered_at_s + self._rules.beat_period_s
-        if len(self._tried) == 1 and now_s < expected_s <= self.ready_at_s + EARLY_S:
-            return False  # its pair was chosen for the next tick
+        offered_at_s = attempt.booking.offered_at_s
+        if len(self._tried) == 1 and shared.spread.is_early(offered_at_s, self.ready_at_s, now_s):
+            return False
         self._move(Stage.RUNNING)
         attempt.advanced_at_s = now_s
         shared.running[attempt.manifest] = self

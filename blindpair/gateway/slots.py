@@ -17,14 +17,22 @@ _LETDOWNS_TO_REST = 3
 _LETDOWN_S = 5.0  # those that come closer together may have one cause
 _REST_S = 60.0
 _HALF_TRIPS_PER_TOKEN = 14  # 13 exchanges, and one more for the computing between them
+_JITTER_SHARE = 1 / 3  # of a round trip, since hosts report the least that they have seen
+_JITTER_GROWTH = 0.25
 
 Couple = frozenset[bytes]
+Hosts = tuple[bytes, bytes]
 
 
 class Pace(NamedTuple):
     token_s: float
     load: float  # how many of our requests the pair had meanwhile
     at_s: float
+
+
+class Strain(NamedTuple):
+    load: int  # how many of our requests the pair has
+    token_s: float  # 0 unless it was measured lately
 
 
 @dataclass(eq=False)
@@ -98,6 +106,13 @@ class Slots:
                 free += max(0, min(host.free(Seat.HOST_A) for host in hosts))
         return 2 * free <= leased
 
+    def strains(self, pairs: Iterable[Hosts]) -> dict[Hosts, Strain]:
+        linked = ((pair, self._tenancies.get(pair[0])) for pair in pairs)
+        paced = ((pair, host, self._paces.get(frozenset(pair))) for pair, host in linked if host)
+        return {
+            pair: Strain(host.hosted, pace.token_s if pace else 0) for pair, host, pace in paced
+        }
+
     def shun(self, couple: Iterable[bytes], now_s: float) -> None:
         self._shunned_until_s[frozenset(couple)] = now_s + self._shun_s
 
@@ -136,11 +151,18 @@ class Slots:
         )
 
     def loaded_pace_s(self, crew: Crew, load: int) -> float:
-        """With so many of our requests, if all but the round trips grows in proportion."""
+        """With so many of our requests, if all but the round trips grows in proportion.
+
+        The first part of that may be only jitter. Multiplied up from a light load, it would rule
+        out most pairs for longer answers, which would then crowd onto the rest.
+        """
         measured, wire_s = self._paces.get(frozenset(crew.hosts)), self._wire_pace_s(crew)
         if measured is None or load <= measured.load:
             return self.pace_s(crew)
-        return measured.token_s + max(0, measured.token_s - wire_s) * (load / measured.load - 1)
+        excess_s, growth = max(0, measured.token_s - wire_s), load / measured.load - 1
+        jitter_s = min(excess_s, _JITTER_SHARE * wire_s)
+        grown_s = (excess_s - jitter_s) * growth + jitter_s * min(growth, _JITTER_GROWTH)
+        return measured.token_s + grown_s
 
     def pace_s(self, crew: Crew) -> float:
         """Seconds a token: as lately measured, or else what the pair's round trip suggests."""

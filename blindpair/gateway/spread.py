@@ -1,33 +1,58 @@
 """Which tick a question will leave on, and how that tick's newcomers are spread over the pairs.
 
 An observer who knows an asker's tick does best to name the pair that started most questions in it.
-The count begins anew for each tick: a longer memory would hand pairs out in an order that shows.
+It gains as much again for each kind of pair that goes to early or to late askers. So the count
+begins anew for each tick, and whatever else makes a pair less welcome stays fixed through a tick.
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
+from collections.abc import Mapping
 
+from blindpair.gateway.slots import Hosts, Strain
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crews import Crew
 
-EARLY_S = 0.25
-"""A first beat waits for its connection, so the second may come this much sooner than a period."""
+LONGEST_WAIT_S = 1.9
+"""For a tick. The rest of the 2 s that are promised is for a timer that rings late."""
+
+_EARLY_S = 0.25  # a first beat waits for its connection, so the second may follow this much sooner
+_LATE_S = 0.03  # a question that comes this much later than a period after its offer is in time
+_TICKS_REMEMBERED = 4
+_PAIRS_PER_NEWCOMER = 3  # with fewer at work, a tick's last askers would often find none unused
+_SLOW = 1.1  # times the median pace
 
 
 class Spread:
     def __init__(self, rules: Rules, now_s: float) -> None:
         self._rules = rules
-        self.ticked_at_s = self._due_s = now_s
-        self._offers: Counter[tuple[bytes, bytes]] = Counter()
+        self._ticks_at_s: deque[float] = deque(maxlen=_TICKS_REMEMBERED)
+        self._phase_s = self._due_s = now_s
+        self._offers: Counter[Hosts] = Counter()
+        self._strains: Mapping[Hosts, Strain] = {}
+        self._resting: set[Hosts] = set()
 
-    def company(self, crew: Crew, now_s: float) -> int:
-        """How many of its tick the pair has already, for a newcomer who is offered it now."""
+    def tick(self, strains: Mapping[Hosts, Strain], now_s: float) -> None:
+        """A timer rings late and never early, so the earliest of the last few has the phase."""
+        self._ticks_at_s.append(now_s)
+        tick_s = self._rules.tick_s
+        self._phase_s = min(s + round((now_s - s) / tick_s) * tick_s for s in self._ticks_at_s)
+        self._strains = strains
+
+    def drawbacks(self, crew: Crew, now_s: float) -> tuple[int, bool]:
+        """For a newcomer now: how many of its tick the pair has already, and whether it rests."""
         self._turn(now_s)
-        return self._offers[crew.hosts]
+        return self._offers[crew.hosts], crew.hosts in self._resting
 
     def add(self, crew: Crew, now_s: float) -> None:
         self._turn(now_s)
         self._offers[crew.hosts] += 1
+
+    def is_early(self, offered_at_s: float, ready_at_s: float, now_s: float) -> bool:
+        """On a tick: whether a newcomer was counted in the next one, and can wait for it."""
+        tick_s = self._rules.tick_s
+        can_wait = self._phase_s + tick_s - ready_at_s <= min(tick_s + _EARLY_S, LONGEST_WAIT_S)
+        return can_wait and self._due_for(offered_at_s) > now_s + tick_s / 2
 
     def retry_from_s(self, lost_at_s: float) -> float:
         """When to offer a new crew, so that the retry's tick does not show when its client beats.
@@ -38,11 +63,29 @@ class Spread:
         return self._tick_at_s(lost_at_s + 2 * period_s) - self._rules.tick_s - period_s
 
     def _turn(self, now_s: float) -> None:
-        due_s = self._tick_at_s(now_s + self._rules.beat_period_s)
+        due_s = self._due_for(now_s)
         if due_s > self._due_s + self._rules.tick_s / 2:
+            spare = len(self._strains) - _PAIRS_PER_NEWCOMER * self._offers.total()
+            self._resting = _most_strained(self._strains, spare)
             self._due_s = due_s
             self._offers.clear()
 
+    def _due_for(self, offered_at_s: float) -> float:
+        return self._tick_at_s(offered_at_s + self._rules.beat_period_s + _LATE_S)
+
     def _tick_at_s(self, earliest_s: float) -> float:
-        ticks = math.ceil((earliest_s - self.ticked_at_s) / self._rules.tick_s)
-        return self.ticked_at_s + ticks * self._rules.tick_s
+        ticks = math.ceil((earliest_s - self._phase_s) / self._rules.tick_s)
+        return self._phase_s + ticks * self._rules.tick_s
+
+
+def _most_strained(strains: Mapping[Hosts, Strain], most: int) -> set[Hosts]:
+    """Slow pairs, and then those with more work than the median. Never over half of all."""
+    if not strains:
+        return set()
+    usual_load = sorted(each.load for each in strains.values())[len(strains) // 2]
+    paces_s = sorted(each.token_s for each in strains.values() if each.token_s) or [0.0]
+    slow_s = _SLOW * paces_s[len(paces_s) // 2]
+    ranks = {pair: (each.token_s > slow_s, each.load) for pair, each in strains.items()}
+    strained = [pair for pair, rank in ranks.items() if rank > (False, usual_load)]
+    strained.sort(key=ranks.__getitem__, reverse=True)
+    return set(strained[: max(0, min(most, len(strains) // 2))])

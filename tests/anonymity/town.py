@@ -7,6 +7,7 @@ recorded timings. The observer stands beside the gateways, so no client's distan
 import bisect
 import heapq
 import itertools
+import math
 import os
 from collections import defaultdict
 from collections.abc import Callable
@@ -18,18 +19,19 @@ from blindpair.base.codec import encode
 from blindpair.client.asking import Asking, Stage
 from blindpair.client.attempt import Query
 from blindpair.client.line import Line
-from blindpair.cover.pacing import Pacer, next_window_s
+from blindpair.cover.pacing import Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer
 from blindpair.gateway.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.effects import Hold, Send
 from blindpair.gateway.front import REPLY_AFTER_S
-from blindpair.gateway.spread import EARLY_S, Spread
+from blindpair.gateway.spread import LONGEST_WAIT_S, Spread
 from blindpair.gateway.vetting import vet_beat
 from blindpair.lab.linking.view import Packet, View, Visit
 from blindpair.lab.workloads.traffic import Traffic, generate
 from blindpair.lab.workloads.workload import Ask
 from blindpair.protocol import beats
 from blindpair.protocol.beats import Beat, Progress, Reply, Submit
+from blindpair.protocol.charter import Rules
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import LEASE_INTERVAL_S
 from tests.anonymity.crews import Crews, blank_tokens
@@ -39,8 +41,10 @@ from tests.support.rehearsal import Rehearsal, issuer_key
 _SET_UP_S = (0.02, 0.12)  # a first beat waits for its connection
 _JITTER_S = 0.002  # the mean of what the observer cannot account for, on each hop
 _HOLD_S = 0.01
+_UNBATCHED_S = 0.25  # from a question until it leaves, where there is no tick
 _TYPING_S = (5, 60)
 
+_RULES = Rules("", bytes(32))
 _SKEW_S = 0.5  # between the first gateway's clock and the last's
 _MARGIN_S = 1.5  # of unwatched askers at each end, since a tick that is cut short hides less
 _OPENS_AT_S = 102.5  # so that the first watched asker is the first to share a boundary of beats
@@ -53,7 +57,8 @@ class Scenario:
     rate: float
     seconds: float
     pairs: int = 200
-    gateways: int = 2
+    gateways: int = 3
+    tick_s: float = _RULES.tick_s
     strike_every_s: float = 0.0  # for each pair; half of the strikes pause it, and half cut it
     is_typed: bool = False  # the client beats for a while before it asks, as a page does
     tick: bool = True
@@ -88,7 +93,9 @@ class _Caller:
 class Town:
     def __init__(self, scenario: Scenario, seed: int) -> None:
         self.scenario, self._random = scenario, Random(seed)
-        self._world = world = Rehearsal(2 * scenario.pairs, 10_000, scenario.gateways)
+        self._world = world = Rehearsal(
+            2 * scenario.pairs, 10_000, scenario.gateways, tick_s=scenario.tick_s
+        )
         self._rules, self._now_s = world.rules, _OPENS_AT_S - 2 * world.rules.tick_s
         world.now_s = self._now_s
         self._desks = {key: world.new_desk() for key in world.desks}
@@ -122,7 +129,7 @@ class Town:
         positions = {holder: position for position, holder in enumerate(firsts)}
         view = View([], list(firsts.values()), [])
         for caller in self._watched:
-            if caller.visit and (holder := caller.asking.credit.holder.public) in positions:
+            if caller.visit and (holder := caller.asking._holder.public) in positions:
                 view.visits.append(caller.visit)
                 view.truth.append(positions[holder])
         return view
@@ -143,7 +150,7 @@ class Town:
         if not self.scenario.spread:
             desk._shared.spread = _Unspread(self._rules, self._now_s)
         if self.scenario.cover:
-            pacer = Pacer(self._rules.cover_floor, 1, self._random)
+            pacer = Pacer(1, self._random)
             fill = partial(self._fill, key, pacer, self._compose_cover())
             self._every(self._rules.tick_s, next_window_s(self._rules, self._now_s), fill)
 
@@ -156,8 +163,9 @@ class Town:
 
     def _fill(self, gateway: bytes, pacer: Pacer, queries: list[Query]) -> None:
         """Cover that could share a tick with no asker is only counted, which saves much time."""
-        arrivals_s, reach_s = self._arrivals_s[gateway], self._rules.tick_s + EARLY_S
-        for _ in range(pacer.count(self._desks[gateway].headcount.crowd)):
+        arrivals_s, reach_s = self._arrivals_s[gateway], LONGEST_WAIT_S
+        quota = quotas(self._world.roster, self._desks, math.inf)[gateway]
+        for _ in range(pacer.count(self._desks[gateway].headcount.crowd, quota)):
             self.cover_questions += self._now_s < _OPENS_AT_S + self.scenario.seconds
             at_s = self._now_s + self._random.uniform(0, self._rules.tick_s)
             if bisect.bisect(arrivals_s, at_s - reach_s) < bisect.bisect(
@@ -208,7 +216,7 @@ class Town:
     def _may_skip(self, caller: _Caller) -> bool:
         """To save time. Not where retries are many: theirs would start late, and so stand out."""
         is_unseen = not (caller.visit or self.scenario.strike_every_s)
-        is_quiet = is_unseen and self._crews.is_working(caller.asking.credit.holder.public)
+        is_quiet = is_unseen and self._crews.is_working(caller.asking._holder.public)
         return is_quiet and int(caller.line.next_at_s) % _SKIPPED_BEATS != 0
 
     def _exchange(self, caller: _Caller, beat: Beat) -> Reply:
@@ -221,7 +229,7 @@ class Town:
         word = beats.decode_word(beat.word)
         request = desk._requests.get((beat.holder, word.ask_id))
         if request and isinstance(word.step, Submit) and not self.scenario.tick:
-            self._at(self._now_s + EARLY_S, partial(self._call, gateway, request.release))
+            self._at(self._now_s + _UNBATCHED_S, partial(self._call, gateway, request.release))
         return reply
 
     def _idle(self, caller: _Caller, until_s: float) -> None:
