@@ -9,6 +9,7 @@ from random import Random
 from blindpair.base.errors import Unavailable
 from blindpair.protocol.beats import next_multiple
 from blindpair.protocol.charter import Role
+from blindpair.protocol.gateways import places_in_line
 from blindpair.protocol.roster import Machine, Roster
 
 _OVERDUE_BEATS = 2  # and one fewer after a miss: a late reply by any relay still counts
@@ -24,7 +25,7 @@ class Route:
 class Line:
     """`now_s` is Unix time, since all clients must share the boundary.
 
-    It starts at `gateway` if the roster lists it, and otherwise at any.
+    It starts at `gateway` if the roster lists it, and otherwise at any that is open.
     """
 
     def __init__(self, roster: Roster, random: Random, now_s: float, gateway: bytes = b"") -> None:
@@ -88,7 +89,11 @@ class Line:
         if self._failed.issuperset(machine.key for machine in machines):
             self._failed -= {machine.key for machine in machines}
         self._random.shuffle(machines)
-        return min(
-            machines,
-            key=lambda m: (m == present, m.key in self._failed, not roster.is_serving(m.key)),
-        )
+        places = places_in_line(roster)
+
+        def drawbacks(machine: Machine) -> tuple[int, ...]:
+            key = machine.key
+            is_struck = not roster.is_serving(key)
+            return machine == present, key in self._failed, is_struck, places.get(key, 0)
+
+        return min(machines, key=drawbacks)

@@ -4,7 +4,6 @@ A gateway's `busy` alone would let cover fill half of a small network at once, a
 until those answers ended. Whoever asked meanwhile would be alone.
 """
 
-from blindpair.protocol.charter import Role
 from blindpair.protocol.roster import Roster
 
 SEATS_SHARE = 0.4  # a little under the half at which gateways are busy
@@ -23,8 +22,8 @@ class Allowance:
         self._seat_s += _WEIGHT * (_START_S + length * time_s / tokens - self._seat_s)
 
     def questions_per_tick(self, roster: Roster) -> float:
-        """At each gateway, from all cover nodes together."""
+        """At all gateways, from all cover nodes together."""
         pairs = (pair for pair in roster.pairs if all(map(roster.is_serving, pair)))
         seats = sum(min(roster[host].capacity for host in pair) for pair in pairs)
         per_s = SEATS_SHARE * seats / self._seat_s
-        return per_s * roster.charter.rules.tick_s / max(1, len(roster.serving(Role.GATEWAY)))
+        return per_s * roster.charter.rules.tick_s

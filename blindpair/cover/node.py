@@ -25,7 +25,7 @@ from blindpair.client.events import Piece
 from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
 from blindpair.cover.allowance import Allowance
-from blindpair.cover.pacing import Pacer, next_window_s
+from blindpair.cover.pacing import Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer, Lengths
 from blindpair.model import catalogue, tokenizer
 from blindpair.net.calls import Caller
@@ -135,14 +135,16 @@ class Node:
 
     def _fill_ticks(self) -> None:
         """Each gateway has its own floor, since an observer sees which one a client uses."""
-        gateways = [machine.key for machine in self._fresh.roster.serving(Role.GATEWAY)]
+        roster = self._fresh.roster
+        gateways = [machine.key for machine in roster.serving(Role.GATEWAY)]
         for gone in self._lookouts.keys() - gateways:
             self._lookouts.pop(gone).task.cancel()
-            del self._pacers[gone]
-        allowed = self._allowance.questions_per_tick(self._fresh.roster)
-        for gateway in gateways:
-            pacer = Pacer(self._rules.cover_floor, self._settings.nodes, self._random)
-            count = self._pacers.setdefault(gateway, pacer).count(self._crowd_at(gateway), allowed)
+            self._pacers.pop(gone, None)
+        crowds = {gateway: crowd for gateway in gateways if (crowd := self._crowd_at(gateway))}
+        allowed = self._allowance.questions_per_tick(roster)
+        for gateway, quota in quotas(roster, crowds, allowed).items():
+            pacer = Pacer(self._settings.nodes, self._random)
+            count = self._pacers.setdefault(gateway, pacer).count(crowds[gateway], quota)
             for _ in range(min(count, MAX_LINES - len(self._lines))):
                 self._lines.add(asyncio.create_task(self._visit(gateway)))
 

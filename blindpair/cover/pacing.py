@@ -5,33 +5,60 @@ Nothing here hears of an arrival. The only news is the gateway's crowd, which ev
 
 import math
 from collections import deque
+from collections.abc import Collection
 from random import Random
 from statistics import fmean
+from typing import NamedTuple
 
 from blindpair.protocol.beats import next_multiple
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crowd import CROWD_TICKS, Crowd
+from blindpair.protocol.gateways import in_order, open_count
+from blindpair.protocol.roster import Roster
 
 CANARY_SHARE = 0.25
 """Of the floor, however many ask: canaries must go on, and a crowd may be an attacker's own."""
 
+_STANDBY_SHARE = 0.25  # of the floor, for a client that cannot reach an open gateway
+# A tick with more questions than there are pairs gives some pair two, and so a better guess.
+_PAIRS_SHARE = 2 / 3
 _HANDLING_S = 0.03  # from an ask until its first beat has reached the gateway
+
+
+class Quota(NamedTuple):
+    """Questions in a tick of one gateway, from all cover nodes together."""
+
+    floor: float
+    allowed: float = math.inf  # by the network's seats
+
+
+def quotas(roster: Roster, answering: Collection[bytes], allowed: float) -> dict[bytes, Quota]:
+    """Clients pass over a silent gateway for the next in order, and so does cover."""
+    gateways = [each.key for each in in_order(roster) if each.key in answering]
+    count = open_count(roster)
+    opened, standing_by = gateways[:count], gateways[count:]
+    floor = min(roster.charter.rules.cover_floor, _PAIRS_SHARE * len(roster.pairs))
+    left = max(0.0, allowed - floor * len(opened))
+    return {key: Quota(floor, allowed / len(opened)) for key in opened} | {
+        key: Quota(_STANDBY_SHARE * floor, left / len(standing_by)) for key in standing_by
+    }
 
 
 class Pacer:
     """`nodes` cover nodes share the work, without a word between them."""
 
-    def __init__(self, floor: float, nodes: int, random: Random) -> None:
-        self._floor, self._nodes, self._random = floor, nodes, random
+    def __init__(self, nodes: int, random: Random) -> None:
+        self._nodes, self._random = nodes, random
         # Two counts long, since the crowd that we hear of is that of the count before.
-        self._recent: deque[float] = deque([floor], maxlen=2 * CROWD_TICKS)
+        self._recent: deque[float] = deque(maxlen=2 * CROWD_TICKS)
 
-    def count(self, crowd: Crowd | None, allowed: float = math.inf) -> int:
-        """For the next tick. `None` is a gateway that does not answer."""
-        if crowd is None or crowd.is_busy:
+    def count(self, crowd: Crowd, quota: Quota) -> int:
+        """For the next tick."""
+        if crowd.is_busy:
             return 0
-        others = max(0.0, crowd.size - fmean(self._recent))
-        self._recent.append(min(allowed, max(CANARY_SHARE * self._floor, self._floor - others)))
+        others = max(0.0, crowd.size - fmean(self._recent or [quota.floor]))
+        wanted = max(CANARY_SHARE * quota.floor, quota.floor - others)
+        self._recent.append(min(quota.allowed, wanted))
         return self._draw(self._recent[-1])
 
     def _draw(self, mean: float) -> int:

@@ -117,6 +117,7 @@ class Roster:
         keys = [machine.key for machine in self.listing.machines]
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
+        self.seats = sum(min(self[a].capacity, self[b].capacity) for a, b in self.pairs)
         workers = (*self.dealers, *(host for pair in self.pairs for host in pair))
         # Whoever can keep honest machines from the registries would be left with its friends.
         self.is_thin = len({self[key].operator for key in workers}) < charter.rules.min_operators

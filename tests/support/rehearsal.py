@@ -139,7 +139,7 @@ class Rehearsal:
     def _enrol(self, gateways: int) -> None:
         add = self.federation.add
         for index, each in enumerate(self.volunteers.values()):
-            entry = {"address": "x:1", "sealing_key": each.sealing_key}
+            entry = {"address": "x:1", "sealing_key": each.sealing_key, "capacity": each.seats}
             add(Role.VOLUNTEER, f"gate/v{index}", each.signer, **entry)
         self.gateways = [add(Role.GATEWAY, "gate") for _ in range(gateways)]
         self.relays = [add(Role.RELAY, "front") for _ in range(2)]

@@ -8,6 +8,7 @@ import type { Id } from "../base/bytes.ts";
 import { Unavailable } from "../base/errors.ts";
 import { nextMultiple } from "../protocol/beats.ts";
 import type { Role, Rules } from "../protocol/charter.ts";
+import { placesInLine } from "../protocol/gateways.ts";
 import type { Machine, Roster } from "../protocol/roster.ts";
 import { shuffled } from "./chance.ts";
 
@@ -88,10 +89,12 @@ export class Line {
     if (machines.every(({ key }) => this.#failed.has(key))) {
       for (const { key } of machines) this.#failed.delete(key);
     }
+    const places = placesInLine(roster);
     const rank = ({ key }: Machine) =>
       4 * Number(key === present?.key) +
       2 * Number(this.#failed.has(key)) +
-      Number(!roster.isServing(key));
+      Number(!roster.isServing(key)) +
+      (places.get(key) ?? 0) / machines.length;
     const best = shuffled(machines, rank)[0] ?? present;
     if (!best) throw new Unavailable(`the roster lists no ${role}`);
     return best;

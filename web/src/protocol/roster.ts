@@ -64,6 +64,7 @@ export class Roster {
   readonly listing: Listing;
   readonly pairs: readonly Pair<Machine>[];
   readonly dealers: readonly Machine[];
+  readonly seats: number;
   readonly #listingDigest: Id;
   readonly #byKey: ReadonlyMap<Id, Machine>;
   #certificate: Certificate;
@@ -78,6 +79,7 @@ export class Roster {
     this.listing = listing;
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     this.dealers = listing.dealers.map(at);
+    this.seats = this.pairs.reduce((sum, [a, b]) => sum + Math.min(a.capacity, b.capacity), 0);
     this.#listingDigest = toHex(digest("listing", signed.listing));
     this.#byKey = new Map(listing.machines.map((machine) => [machine.key, machine]));
     this.#certificate = signed.certificate;

@@ -1,0 +1,34 @@
+"""Which gateways take newcomers. It follows from the roster, so all clients agree.
+
+An asker hides among the questions of one gateway's tick, so a network uses as few as it needs.
+"""
+
+import math
+
+from blindpair.protocol.charter import Role
+from blindpair.protocol.roster import Machine, Roster
+
+SEATS_PER_GATEWAY = 1000
+"""About what one process can serve, and the fewest on which cover can keep up its floor."""
+
+
+def in_order(roster: Roster) -> list[Machine]:
+    """Those in service, as the charter lists their groups, which no gateway can choose.
+
+    Epochs leave the order alone: a line that carries a question could not follow a change.
+    """
+    ranks = {group.name: rank for rank, group in enumerate(roster.charter.groups)}
+    return sorted(
+        roster.serving(Role.GATEWAY), key=lambda m: (ranks.get(m.group, len(ranks)), m.key)
+    )
+
+
+def open_count(roster: Roster) -> int:
+    """So many of the first in order are open. The rest stand by."""
+    return max(1, math.ceil(roster.seats / SEATS_PER_GATEWAY))
+
+
+def places_in_line(roster: Roster) -> dict[bytes, int]:
+    """0 for each open gateway, and from 1 up for those that stand by."""
+    count = open_count(roster)
+    return {each.key: max(0, at + 1 - count) for at, each in enumerate(in_order(roster))}
