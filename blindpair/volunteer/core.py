@@ -21,6 +21,7 @@ from blindpair.protocol.dispatch import (
     Receipt,
 )
 from blindpair.protocol.enrolment import Enrolment
+from blindpair.protocol.gateways import places_in_line
 from blindpair.protocol.notices import Accusation, attest
 from blindpair.protocol.question import Part, Seat, open_as_dealer, open_as_host
 from blindpair.volunteer.admission import is_lawful, standing_channels
@@ -113,6 +114,8 @@ class Volunteer:
 
     def read_directory(self) -> None:
         self._standing = standing_channels(self._directory, self._own.signer.public)
+        places = places_in_line(self._directory.newest) if self._directory.rosters else {}
+        self._leases.standing_by = {gateway for gateway, place in places.items() if place}
 
     def drain(self) -> None:
         self._leases.withdraw()

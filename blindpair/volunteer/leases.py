@@ -48,6 +48,8 @@ class Leases:
         self._tokens = Seats(capacity.tokens) if capacity.tokens else None
         self._sent: dict[Channel, tuple[Lease, float]] = {}
         self._closes_at_s = math.inf
+        # No room is kept for these gateways. The spare seats cover what they are leased.
+        self.standing_by: set[bytes] = set()
 
     @property
     def is_closed(self) -> bool:
@@ -80,7 +82,8 @@ class Leases:
 
     def renew(self, gateway: Channel) -> list[Lease]:
         """The lease to send now, if it has changed or is due."""
-        lease = self._lease(gateway.key, len(self._context.watch.channels(Peer.GATEWAY)))
+        linked = {each.key for each in self._context.watch.channels(Peer.GATEWAY)}
+        lease = self._lease(gateway.key, len({gateway.key, *linked - self.standing_by}))
         if not self.is_due(gateway) and lease == self._sent[gateway][0]:
             return []
         self._sent[gateway] = lease, self._context.clock.now_s()

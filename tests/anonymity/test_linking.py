@@ -52,7 +52,7 @@ def test_batching_adds_at_most_two_seconds_with_clocks_half_a_second_apart(
     view, _ = played({0.3: lone, 30: SMALL, 300: rush}[rate_per_s])
     couples = zip(view.visits, view.truth, strict=True)
     waits_s = [view.stints[own].question.at_s - visit.sent[1].at_s for visit, own in couples]
-    assert len({visit.gateway for visit in view.visits}) == 2
+    assert len({visit.gateway for visit in view.visits}) == 3
     assert 0 < min(waits_s) < 1 < max(waits_s) <= 2
 
 

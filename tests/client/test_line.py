@@ -4,7 +4,8 @@ import pytest
 
 from blindpair.client.line import Line
 from blindpair.protocol.charter import Role
-from blindpair.protocol.roster import Roster
+from blindpair.protocol.gateways import SEATS_PER_GATEWAY, in_order
+from blindpair.protocol.roster import Roster, Strike
 from tests.support.federation import Federation
 
 
@@ -58,3 +59,28 @@ def test_a_silent_gateway_is_left_after_four_beats_by_three_relays(roster: Roste
     *silent, fifth = (line.depart(roster, line.next_at_s) for _ in range(5))
     assert len({route.relay for route in silent}) == 3
     assert {route.gateway for route in silent} == {silent[0].gateway} != {fifth.gateway}
+
+
+@pytest.mark.parametrize(("seats", "used"), [(1, 1), (SEATS_PER_GATEWAY + 1, 2), (9000, 3)])
+def test_clients_share_as_few_gateways_as_the_seats_need(seats: int, used: int) -> None:
+    federation = Federation()
+    for number in range(2):
+        federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=seats)
+    federation.add(Role.RELAY, "front")
+    groups = ["court1", "gate", "court0"]
+    last, first, second = (federation.add(Role.GATEWAY, group).key for group in groups)
+
+    def starts(roster: Roster) -> set[bytes]:
+        return {Line(roster, Random(seed), 0).gateway for seed in range(50)}
+
+    assert starts(federation.roster(1)) == starts(federation.roster(2))
+    assert starts(federation.roster()) == set([first, second, last][:used])
+    struck = federation.sign(federation.listing(), {first: Strike.GONE})
+    assert starts(Roster(federation.charter, struck)) == set([second, last][:used])
+
+
+def test_all_who_lose_a_gateway_meet_at_the_next(roster: Roster) -> None:
+    for seed in range(20):
+        line = Line(roster, Random(seed), 0)
+        *_, fifth = (line.depart(roster, line.next_at_s) for _ in range(5))
+        assert fifth.gateway == in_order(roster)[1]

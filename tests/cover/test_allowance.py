@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from blindpair.cover.allowance import SEATS_SHARE, Allowance
-from blindpair.cover.pacing import Pacer
+from blindpair.cover.pacing import Pacer, Quota
 from blindpair.protocol.charter import Role
 from blindpair.protocol.crowd import Crowd
 from blindpair.protocol.roster import Roster
@@ -14,8 +14,6 @@ def roster_of(pairs: int, seats: int) -> Roster:
     federation = Federation()
     for number in range(2 * pairs):
         federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=seats)
-    for _ in range(2):
-        federation.add(Role.GATEWAY, "gate")
     return federation.roster()
 
 
@@ -30,11 +28,11 @@ def allowed(roster: Roster, pace_s: float) -> float:
 def test_on_a_small_network_cover_keeps_to_its_share_of_the_seats(pace_s: float) -> None:
     roster = roster_of(pairs=4, seats=24)
     rules, most = roster.charter.rules, allowed(roster, pace_s)
-    pacer = Pacer(rules.cover_floor, 1, Random(1))
-    per_s = 2 * sum(pacer.count(Crowd(), most) for _ in range(5000)) / (5000 * rules.tick_s)
+    pacer, quota = Pacer(1, Random(1)), Quota(2 * rules.cover_floor, most)
+    per_s = sum(pacer.count(Crowd(), quota) for _ in range(5000)) / (5000 * rules.tick_s)
     assert per_s * (2.5 + 300 * pace_s) == pytest.approx(SEATS_SHARE * 4 * 24, rel=0.05)
 
 
 def test_a_real_federation_can_carry_the_whole_floor() -> None:
     roster = roster_of(pairs=200, seats=16)
-    assert allowed(roster, 0.18) > roster.charter.rules.cover_floor
+    assert allowed(roster, 0.18) > 2 * roster.charter.rules.cover_floor

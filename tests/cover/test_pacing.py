@@ -8,11 +8,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from blindpair.cover.pacing import CANARY_SHARE, Pacer, next_window_s
+from blindpair.cover.pacing import CANARY_SHARE, Pacer, Quota, next_window_s, quotas
 from blindpair.gateway.headcount import Headcount
 from blindpair.protocol import beats
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crowd import CROWD_TICKS, Crowd, coarse
+from blindpair.protocol.gateways import in_order
 from tests.support.rehearsal import Rehearsal
 
 RULES = Rules("tiny", bytes(32))
@@ -21,10 +22,10 @@ FLOOR = RULES.cover_floor
 
 def cover_beside(real: list[int], nodes: int = 1, floor: float = FLOOR) -> list[int]:
     random, headcount = Random(1), Headcount()
-    pacers = [Pacer(floor, nodes, random) for _ in range(nodes)]
+    pacers = [Pacer(nodes, random) for _ in range(nodes)]
     counts = []
     for arrivals in real:
-        counts.append(sum(pacer.count(headcount.crowd) for pacer in pacers))
+        counts.append(sum(pacer.count(headcount.crowd, Quota(floor)) for pacer in pacers))
         headcount.tick(counts[-1] + arrivals, is_busy=False)
     return counts
 
@@ -46,7 +47,9 @@ def test_scattered_arrivals_do_not_move_the_cover() -> None:
 
 def test_a_tick_with_an_arrival_is_a_likely_size_without_one() -> None:
     sizes = Counter(cover_beside([0] * 20_000))
-    assert all(sizes[size] < 2.3 * sizes[size + 1] for size in range(9, 13))
+    assert all(
+        sizes[size] < 2.3 * sizes[size + 1] for size in range(int(FLOOR) - 1, int(FLOOR) + 3)
+    )
 
 
 @pytest.mark.parametrize("real", [2, 5, 8, 20, 200])
@@ -57,9 +60,27 @@ def test_cover_makes_up_the_floor_and_then_only_keeps_canaries(real: int) -> Non
     assert real < 20 or fmean(counts) <= 1.1 * CANARY_SHARE * FLOOR
 
 
-def test_none_goes_to_a_busy_or_silent_gateway() -> None:
-    pacer = Pacer(FLOOR, 1, Random(1))
-    assert pacer.count(Crowd(0, is_busy=True)) == pacer.count(None) == 0
+def test_none_goes_to_a_busy_gateway() -> None:
+    assert Pacer(1, Random(1)).count(Crowd(0, is_busy=True), Quota(FLOOR)) == 0
+
+
+def test_what_a_small_network_allows_goes_to_the_gateway_that_its_clients_reach() -> None:
+    roster = Rehearsal(volunteers=60, gateways=2).roster
+    first, second = (each.key for each in in_order(roster))
+    assert quotas(roster, {first, second}, 5) == {first: (FLOOR, 5), second: (FLOOR / 4, 0)}
+    assert quotas(roster, {first, second}, FLOOR + 1)[second] == (FLOOR / 4, 1)
+    assert quotas(roster, {second}, 5) == {second: (FLOOR, 5)}
+    assert quotas(roster, (), 5) == {}
+
+
+def test_a_large_network_has_the_floor_at_every_gateway() -> None:
+    world = Rehearsal(volunteers=60, seats=100, gateways=3)
+    assert [*quotas(world.roster, world.desks, 60).values()] == 3 * [(FLOOR, 20)]
+
+
+def test_the_floor_leaves_some_of_a_few_pairs_to_those_who_ask() -> None:
+    world = Rehearsal(volunteers=12)
+    assert [quota.floor for quota in quotas(world.roster, world.desks, 60).values()] == [4]
 
 
 def test_a_gateway_is_busy_while_half_its_seats_are_still_free() -> None:

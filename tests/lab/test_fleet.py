@@ -67,6 +67,7 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
     judge = ("fleet", "judge", gathered, "--dir", folder, "--out", tmp_path / "out")
     report = json.loads(blindpair(*judge).stdout)
     assert (report["asks"], report["violations"]) == (6, [])
-    assert report["finished"] > 0
+    assert report["link_askers"] >= report["finished"] > 0
+    assert report["link_rate"] > report["link_chance"]  # so few, and no cover
     next(gathered.glob("*.OfNodes.xz")).unlink()
     assert blindpair(*judge).returncode == 2

@@ -87,7 +87,7 @@ class Rig:
     def __init__(self) -> None:
         self.now_s = 0.0
         self.federation = Federation(model_digest=MODEL.digest).populate(0)
-        self.gateways = [self.federation.add(Role.GATEWAY, "gate").key for _ in range(2)]
+        self.gateways = sorted(self.federation.add(Role.GATEWAY, "gate").key for _ in range(2))
         self.sealing_secrets = dict(self._enrol(index) for index in range(8))
         self.directory = Directory(self.federation.charter)
         self.directory.add_roster(self.federation.roster().signed)

@@ -34,6 +34,7 @@ WATCHER = {
     Seat.DEALER_A: Seat.HOST_A,
     Seat.DEALER_B: Seat.HOST_B,
 }
+ALL_FREE = {(4, 4), (2, 2)}  # to the open gateway, and to the one that stands by
 
 
 @pytest.fixture
@@ -218,7 +219,7 @@ def test_a_cancel_that_comes_after_the_partners_drop_frees_every_seat(rig: Rig) 
         rig.tell(member, Cancel(cancelled.id))
     rig.wait(1)
     assert {ended.outcome for ended in cancelled.ended.values()} == {Outcome.ABANDONED}
-    assert {(lease.hosting, lease.dealing) for lease in rig.leases.values()} == {(2, 2)}
+    assert {(lease.hosting, lease.dealing) for lease in rig.leases.values()} == ALL_FREE
     rig.until(rig.ask().is_answered)
 
 
@@ -233,7 +234,7 @@ def test_cancelling_or_losing_the_gateway_frees_every_seat(rig: Rig) -> None:
         rig.tell(member, None, gateway=1)
     rig.wait(1)
     assert not cancelled.ended
-    assert {(lease.hosting, lease.dealing) for lease in rig.leases.values()} == {(2, 2)}
+    assert {(lease.hosting, lease.dealing) for lease in rig.leases.values()} == ALL_FREE
     rig.until(rig.ask().is_answered)
 
 
@@ -244,7 +245,7 @@ def test_leases_follow_the_load_and_the_spare_seats_end(rig: Rig) -> None:
         asking = rig.seal()
         rig.release(asking, Seat.HOST_A)
         rig.wait(0.25)
-    assert leased[: SEATS + 1] == [(2, 2), (3, 2), (3, 1), (4, 1), (4, 0)]
+    assert leased[: SEATS + 1] == [(4, 2), (4, 2), (4, 1), (4, 1), (4, 0)]  # one stands by
     assert asking.report(Seat.HOST_A) == (Outcome.FULL, None)
 
 

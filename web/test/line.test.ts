@@ -32,3 +32,13 @@ test("the line stays with a gateway that answers, and leaves one that does not",
   assert.equal(new Set(gateways.slice(0, 14)).size, 1);
   assert.notEqual(gateways[14], gateways[0]);
 });
+
+test("on a small network all lines start at one gateway", () => {
+  const starts = Array.from(
+    { length: 30 },
+    () => new Line(roster, 0).depart(roster, 0).gateway.key,
+  );
+  const keys = roster.serving("gateway").map(({ key }) => key);
+  assert(keys.length > 1);
+  assert.deepEqual([...new Set(starts)], keys.sort().slice(0, 1));
+});

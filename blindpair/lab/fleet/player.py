@@ -136,6 +136,7 @@ class _Player:
             witness.cover_tokens(),
             witness.cover_attempts(),
             self._digests,
+            witness.passages(),
         )
         testimony.write(self._out, seen)
 

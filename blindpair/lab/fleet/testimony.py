@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from blindpair.lab.fleet.meter import Look
+from blindpair.lab.linking.passages import Passage
 from blindpair.lab.trial.checker import Violation
 from blindpair.lab.trial.history import Attempt, Blow, Books, Conduct, Piece, Record
 from blindpair.net.folder import write_atomically
@@ -31,6 +32,7 @@ class OfNodes(msgspec.Struct):
     cover_tokens: frozenset[str]
     cover_attempts: list[Attempt]
     reference_digests: dict[int, bytes]
+    passages: dict[str, list[Passage]]  # by gateway
 
 
 class Packed(msgspec.Struct, array_like=True):

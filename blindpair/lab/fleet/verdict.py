@@ -12,6 +12,7 @@ from blindpair.lab.fleet.references import Refer, references
 from blindpair.lab.fleet.script import Script, read_asks, read_script
 from blindpair.lab.fleet.steady import Metered, Steady, Window
 from blindpair.lab.fleet.testimony import OfAskers, OfNodes
+from blindpair.lab.linking.large import link
 from blindpair.lab.local.layout import Layout
 from blindpair.lab.local.plan import Plan
 from blindpair.lab.trial import checker, report
@@ -47,6 +48,9 @@ def judge(
     if not history.is_settled:
         violations.append(Violation(Kind.CRASH, "the ledger", "never came back"))
     summary = _summarise(script, history, violations, list(nodes.values()))
+    passages = {name: each for of in nodes.values() for name, each in of.passages.items()}
+    if linking := link(passages, history.records):
+        report.add_linking(summary, linking)
     window = Window(min(_FILLS_IN_S, script.last_ask_at / 2), max(1.0, script.last_ask_at))
     metered = {machine: Metered(of.cores, of.looks) for machine, of in nodes.items()}
     figures = steady.measure(window, history.records, metered)

@@ -8,7 +8,7 @@ from statistics import fmean
 
 from blindpair.lab.linking.attacker import Score, attack, best
 from blindpair.lab.linking.hosts import read_stints
-from blindpair.lab.linking.view import Packet, View, Visit
+from blindpair.lab.linking.view import Packet, Stint, View, Visit
 from blindpair.lab.local.capture import Flow, read_flows
 from blindpair.lab.local.layout import Layout
 from blindpair.lab.trial.history import Record
@@ -36,7 +36,10 @@ def link(layout: Layout, records: list[Record]) -> Linking | None:
         if own and address_of(record.ask) in visits:
             view.visits.append(visits[address_of(record.ask)])
             view.truth.append(own[0])
-    return Linking(best(attack(view), len(view.visits)), _chance(view)) if view.visits else None
+    if not view.visits:
+        return None
+    askers = [view.stints[position] for position in view.truth]
+    return Linking(best(attack(view), len(askers)), chance(view.stints, askers))
 
 
 def _visits(flows: Iterable[Flow]) -> dict[str, Visit]:
@@ -53,7 +56,7 @@ def _visits(flows: Iterable[Flow]) -> dict[str, Visit]:
     return visits
 
 
-def _chance(view: View) -> float:
+def chance(stints: list[Stint], askers: list[Stint]) -> float:
     """Of naming at random one of the pairs that worked in the asker's epoch."""
-    pairs = Counter(epoch for epoch, _ in {(stint.epoch, stint.pair) for stint in view.stints})
-    return fmean(1 / pairs[view.stints[own].epoch] for own in view.truth)
+    pairs = Counter(epoch for epoch, _ in {(stint.epoch, stint.pair) for stint in stints})
+    return fmean(1 / pairs[own.epoch] for own in askers)

@@ -20,6 +20,7 @@ from blindpair.lab.cheating.cheaters import Cheater
 from blindpair.lab.cheating.colluders import Colluder, Ring
 from blindpair.lab.cheating.meddlers import Meddler
 from blindpair.lab.linking.hosts import watch_host
+from blindpair.lab.linking.passages import watch_gateway
 from blindpair.lab.local.layout import Layout
 from blindpair.lab.local.notes import CoverManifests, Notes
 from blindpair.lab.local.plan import Plan
@@ -50,6 +51,8 @@ class Program:
         if self.plan.audited:
             NodeTaps(Layout(self.root), self.name).put_on()
             tap_fronts(self.root, self.name, is_leaky=self.plan.leaky)
+        if self.role == "gateway":
+            watch_gateway(self._notes)
         if self.plan.leaky:
             plant_leaks(self.role)
         runs: dict[str, Run] = {

@@ -88,7 +88,7 @@ def _figures(report: Report) -> str:
         "Charges doubled / lost": f"{report.double_charges} / {report.lost_charges}",
     }
     if report.link_rate is not None:
-        figures["Linked / by guessing"] = f"{report.link_rate:.1%} / {report.link_chance:.1%}"
+        figures["Linked / by guessing"] = f"{report.link_rate:.2%} / {report.link_chance:.2%}"
     cells = (f"<div><dt>{name}</dt><dd>{value}</dd></div>" for name, value in figures.items())
     return f"<dl>{''.join(cells)}</dl>"
 

@@ -9,6 +9,7 @@ from typing import Any
 from blindpair.base.errors import Unavailable
 from blindpair.federation.office import COVER_ACCOUNT
 from blindpair.lab.cheating.orders import SIGNED_TRICKS
+from blindpair.lab.linking.passages import Passage, read_passages
 from blindpair.lab.local.network import Network, Node
 from blindpair.lab.local.notes import Notes
 from blindpair.lab.trial.history import Attempt, Books, Conduct, Corruption
@@ -115,6 +116,10 @@ class Witness:
         notes = (Notes(self._network.layout, node.name) for node in self._network.of_role("cover"))
         noted = (attempt for each in notes for attempt in each.cover_attempts())
         return [Attempt(at - self._origin_unix_s, manifest, crew) for at, manifest, crew in noted]
+
+    def passages(self) -> dict[str, list[Passage]]:
+        names = (node.name for node in self._network.of_role("gateway"))
+        return {name: read_passages(Notes(self._network.layout, name)) for name in names}
 
     def tamperings(self) -> int:
         nodes = self._network.of_role("relay") + self._network.of_role("gateway")

@@ -1,0 +1,65 @@
+"""Which pairs a tick's newcomers are steered from, and which tick they are counted in."""
+
+import pytest
+
+from blindpair.gateway.slots import Hosts, Pace, Slots, Strain
+from blindpair.gateway.spread import LONGEST_WAIT_S, Spread
+from blindpair.protocol.charter import Rules
+from blindpair.protocol.crews import Crew
+from blindpair.protocol.dispatch import Lease
+
+RULES = Rules("tiny", bytes(32))
+CREWS = [Crew((bytes([n]) * 32, bytes(32)), (bytes(32), bytes(32)), ()) for n in range(1, 21)]
+
+
+def resting(strains: dict[Hosts, Strain], newcomers: int = 0) -> set[int]:
+    spread = Spread(RULES, 0)
+    for _ in range(newcomers):
+        spread.add(CREWS[0], 0)
+    spread.tick(strains, RULES.tick_s)
+    return {at for at, crew in enumerate(CREWS) if spread.drawbacks(crew, RULES.tick_s)[1]}
+
+
+def test_slow_and_busy_pairs_rest_unless_the_tick_needs_them() -> None:
+    strains = {crew.hosts: Strain(at // 4, 0.15) for at, crew in enumerate(CREWS)}
+    strains[CREWS[0].hosts] = Strain(0, 0.2)
+    assert resting(strains) == {0, *range(12, 20)}
+    assert resting(strains, newcomers=5) == {0, *range(16, 20)}
+    assert resting(strains, newcomers=7) == set()
+    assert resting(dict.fromkeys(strains, Strain(3, 0.15))) == set()
+
+
+def test_who_rests_does_not_change_among_the_askers_of_one_tick() -> None:
+    spread = Spread(RULES, 0)
+    spread.tick({crew.hosts: Strain(at, 0) for at, crew in enumerate(CREWS)}, 0)
+    early = [spread.drawbacks(crew, 0.6) for crew in CREWS]
+    spread.tick({crew.hosts: Strain(20 - at, 0) for at, crew in enumerate(CREWS)}, 1.5)
+    assert [spread.drawbacks(crew, 1.9) for crew in CREWS] == early
+    assert [spread.drawbacks(crew, 2.1) for crew in CREWS] != early
+
+
+def test_a_tick_that_rang_late_does_not_move_the_next() -> None:
+    spread = Spread(RULES, 0)
+    for at_s in (0, 1.7):
+        spread.tick({}, at_s)
+    spread.add(CREWS[0], 1.9)
+    assert spread.drawbacks(CREWS[0], 2.05) == (0, False)
+
+
+@pytest.mark.parametrize("tick_s", [1.5, 1.75])
+def test_no_early_question_is_kept_beyond_the_promise(tick_s: float) -> None:
+    spread = Spread(Rules("tiny", bytes(32), tick_s=tick_s), 0)
+    spread.tick({}, 0)
+    kept_ms = [early_ms for early_ms in range(999) if spread.is_early(-1, -early_ms / 1000, 0)]
+    assert tick_s + 0.1 < tick_s + max(kept_ms) / 1000 <= LONGEST_WAIT_S < 2
+
+
+def test_jitter_is_not_multiplied_up_with_the_load_but_computing_is() -> None:
+    slots, crew = Slots(shun_s=1), CREWS[0]
+    for host in crew.hosts:
+        slots.renew(host, Lease(bytes(8), 48, 48, 20), 0)
+    slots.measure(crew, Pace(0.18, 1, 0))
+    assert slots.loaded_pace_s(crew, 4) == pytest.approx(0.19)
+    slots.forget(100)
+    slots.measure(crew, Pace(0.24, 1, 100))
+    assert slots.loaded_pace_s(crew, 4) > 0.4
