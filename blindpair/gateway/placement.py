@@ -1,7 +1,8 @@
 """Choosing among a question's candidate crews."""
 
-import math
 from collections.abc import Callable, Collection, Iterable, Iterator
+from functools import partial
+from itertools import tee
 from typing import NamedTuple
 
 from blindpair.gateway.slots import Slots, Tenancy
@@ -26,6 +27,7 @@ class Option(NamedTuple):
     tenancies: list[Tenancy]
     pace_s: float
     loaded_pace_s: float  # once it has a newcomer too
+    cautious_pace_s: float  # and the headroom
     has_suspect: bool
     lacks_judge: bool  # so that a cheater in it might go unconvicted
 
@@ -39,6 +41,9 @@ class Option(NamedTuple):
     def admits(self, tokens: int, time_s: float) -> bool:
         return self.has_room and START_S + tokens * self.loaded_pace_s <= time_s
 
+    def has_headroom(self, tokens: int, time_s: float) -> bool:
+        return START_S + tokens * self.cautious_pace_s <= time_s
+
 
 def options(
     directory: Directory, slots: Slots, epoch: int, seed: bytes, now_s: float
@@ -47,18 +52,31 @@ def options(
     for place, crew in enumerate(candidates(roster, seed) if roster else ()):
         tenancies = slots.tenancies(crew, now_s)
         if tenancies and directory.may_work(crew, epoch):
-            load = 1 + math.ceil(_HEADROOM * tenancies[Seat.HOST_A].hosted)
-            paces_s = slots.pace_s(crew), slots.loaded_pace_s(crew, load)
+            loaded_s = partial(slots.loaded_pace_s, crew, tenancies[Seat.HOST_A].hosted)
+            paces_s = slots.pace_s(crew), loaded_s(), loaded_s(_HEADROOM)
             lacks_judge = not all(map(directory.is_serving, crew.judges))
             yield Option(place, crew, tenancies, *paces_s, slots.has_suspect(crew), lacks_judge)
 
 
 def for_newcomer(
-    among: Iterable[Option], tokens: int, time_s: float, in_tick: Callable[[Crew], Drawbacks]
+    among: Iterable[Option], tokens: int, time_s: float, in_tick: Callable[[Crew], tuple[int, bool]]
 ) -> Option | None:
-    """Only within the leases, which leaves the volunteers' spare seats to retries."""
-    fit = (each for each in among if each.admits(tokens, time_s))
-    return _best(fit, lambda o: (o.has_suspect, o.lacks_judge, *in_tick(o.crew)))
+    """Only within the leases, which leaves the volunteers' spare seats to retries.
+
+    Some candidate must have headroom. But sooner than give that one a second question in a tick,
+    which shows, we give one without headroom its first.
+    """
+    fit, same_fit = tee(each for each in among if each.admits(tokens, time_s))
+    if not any(each.has_headroom(tokens, time_s) for each in same_fit):
+        return None
+
+    def drawbacks(option: Option) -> Drawbacks:
+        company, is_resting = in_tick(option.crew)
+        is_tight = not option.has_headroom(tokens, time_s)
+        is_overdrawn = is_tight and company > 0
+        return is_overdrawn, option.has_suspect, option.lacks_judge, company, is_tight, is_resting
+
+    return _best(fit, drawbacks)
 
 
 def for_retry(

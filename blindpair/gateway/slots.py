@@ -1,5 +1,6 @@
 """What a gateway knows of volunteers: their leases, their pace, and who has stalled with whom."""
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -18,7 +19,6 @@ _LETDOWN_S = 5.0  # those that come closer together may have one cause
 _REST_S = 60.0
 _HALF_TRIPS_PER_TOKEN = 14  # 13 exchanges, and one more for the computing between them
 _JITTER_SHARE = 1 / 3  # of a round trip, since hosts report the least that they have seen
-_JITTER_GROWTH = 0.25
 
 Couple = frozenset[bytes]
 Hosts = tuple[bytes, bytes]
@@ -150,18 +150,19 @@ class Slots:
             latest.at_s,
         )
 
-    def loaded_pace_s(self, crew: Crew, load: int) -> float:
-        """With so many of our requests, if all but the round trips grows in proportion.
+    def loaded_pace_s(self, crew: Crew, hosted: int, headroom: float = 1.0) -> float:
+        """With a newcomer beside `hosted`, if all but the round trips grows in proportion.
 
         The first part of that may be only jitter. Multiplied up from a light load, it would rule
         out most pairs for longer answers, which would then crowd onto the rest.
         """
         measured, wire_s = self._paces.get(frozenset(crew.hosts)), self._wire_pace_s(crew)
+        load = 1 + math.ceil(headroom * hosted)
         if measured is None or load <= measured.load:
             return self.pace_s(crew)
         excess_s, growth = max(0, measured.token_s - wire_s), load / measured.load - 1
         jitter_s = min(excess_s, _JITTER_SHARE * wire_s)
-        grown_s = (excess_s - jitter_s) * growth + jitter_s * min(growth, _JITTER_GROWTH)
+        grown_s = (excess_s - jitter_s) * growth + jitter_s * min(growth, headroom - 1)
         return measured.token_s + grown_s
 
     def pace_s(self, crew: Crew) -> float:

@@ -51,11 +51,14 @@ def test_nothing_goes_to_a_volunteer_before_the_hold_is_saved() -> None:
         assert beat
         person.asking.hear(key, sequence, world.say(beat))
     [hold] = world.desk.take_effects()
+    for _ in range(2):  # until its tick is due
+        world.now_s += world.rules.tick_s / 2
+        world.desk.advance(world.now_s)
     world.desk.tick(world.now_s)
     assert world.desk.take_effects() == []
     assert isinstance(hold, Hold)
     world.desk.held(hold.request, 0, world.now_s)
-    world.desk.tick(world.now_s + world.rules.tick_s)
+    world.desk.tick(world.now_s)
     assert len(world.desk.take_effects()) == 5
 
 

@@ -2,7 +2,8 @@
 
 import pytest
 
-from blindpair.gateway.slots import Hosts, Pace, Slots, Strain
+from blindpair.gateway.placement import Option, for_newcomer
+from blindpair.gateway.slots import Hosts, Pace, Slots, Strain, Tenancy
 from blindpair.gateway.spread import LONGEST_WAIT_S, Spread
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crews import Crew
@@ -59,7 +60,24 @@ def test_jitter_is_not_multiplied_up_with_the_load_but_computing_is() -> None:
     for host in crew.hosts:
         slots.renew(host, Lease(bytes(8), 48, 48, 20), 0)
     slots.measure(crew, Pace(0.18, 1, 0))
-    assert slots.loaded_pace_s(crew, 4) == pytest.approx(0.19)
+    assert slots.loaded_pace_s(crew, 3) == pytest.approx(0.18)
+    assert slots.loaded_pace_s(crew, 3, headroom=1.25) == pytest.approx(0.19)
     slots.forget(100)
     slots.measure(crew, Pace(0.24, 1, 100))
-    assert slots.loaded_pace_s(crew, 4) > 0.4
+    assert slots.loaded_pace_s(crew, 3) >= 0.39
+
+
+def test_a_pair_without_headroom_is_used_only_to_spare_another_its_second_question() -> None:
+    tenancies = 4 * [Tenancy(Lease(bytes(8), 48, 48), 0)]
+    tight, roomy = (
+        Option(place, CREWS[place], tenancies, 0.2, 0.2, cautious_s, False, False)
+        for place, cautious_s in enumerate([0.3, 0.2])
+    )
+
+    def choose(among: list[Option], company: tuple[int, int]) -> Option | None:
+        return for_newcomer(among, 300, 87, lambda crew: (company[CREWS.index(crew)], False))
+
+    assert choose([tight], (0, 0)) is None
+    assert choose([tight, roomy], (0, 0)) is roomy
+    assert choose([tight, roomy], (0, 1)) is tight
+    assert choose([tight, roomy], (1, 5)) is roomy
