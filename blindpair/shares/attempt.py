@@ -17,6 +17,7 @@ from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel.layout import Words
 from blindpair.shares.kernel.script import Region, Rows, Script
 from blindpair.shares.schedule import Engine, Span, by_position, steps
+from blindpair.shares.sprouts import BASE_BYTES, Grower
 
 
 @dataclass(frozen=True, repr=False)
@@ -60,6 +61,8 @@ class Attempt:
         self._inputs = by_position(assignment.job, *masked, *keys)
         script = engine.host_script(side, self.chunks[0].form)
         self._memory = np.zeros(script.words[Region.MEMORY], np.uint64)
+        self._plots = engine.plots(self.chunks)
+        self._grower = Grower(engine.kernel.bins, side, assignment.seed, keys[1])
         self.chunks_fed = 0
         self.waiting: deque[Step] = deque()
         self.sent: list[bytes] = []  # by step: what a judge needs to replay the partner
@@ -74,10 +77,18 @@ class Attempt:
         return self.waiting[0].chunk if self.waiting else self.chunks_fed
 
     def add_tape(self, tape: bytes, tape_digest: bytes) -> None:
-        chunk = self.chunks[self.chunks_fed]
-        if len(tape) != 8 * chunk.rows * self._engine.dealer_script(chunk.form).words[Region.TAPE]:
+        chunk, plot = self.chunks[self.chunks_fed], self._plots[self.chunks_fed]
+        beds_at = 0 if chunk.start else BASE_BYTES
+        rows_at = beds_at + plot.tape_bytes
+        if (
+            len(tape) - rows_at
+            != 8 * chunk.rows * self._engine.dealer_script(chunk.form).words[Region.TAPE]
+        ):
             raise DealerFault("a chunk of tape has the wrong length")
-        rows = np.frombuffer(tape, np.uint64).reshape(chunk.rows, -1)
+        if beds_at:
+            self._grower.correct(tape[:beds_at])
+        self._grower.plant(plot, tape[beds_at:rows_at])
+        rows = np.frombuffer(tape, np.uint64, offset=rows_at).reshape(chunk.rows, -1)
         for span in steps(chunk):
             own = rows[span.start - chunk.start :][: span.rows]
             self.waiting.append(Step(span, self.chunks_fed, tape_digest, own))
@@ -91,6 +102,7 @@ class Attempt:
                 self.assignment.seed, span.positions, script.words[random]
             ),
             Region.TAPE: step.tape,
+            Region.SPROUTS: self._grower.take(span.rows, script.words[Region.SPROUTS]),
             Region.MEMORY: self._memory,
         }
 

@@ -12,8 +12,9 @@ from blindpair.model.weights import Model
 from blindpair.shares import seeds
 from blindpair.shares.host_gates import RANDOM
 from blindpair.shares.job import Job, Side
-from blindpair.shares.kernel.script import Region
+from blindpair.shares.kernel.script import Region, Run
 from blindpair.shares.schedule import by_position, engine_for
+from blindpair.shares.sprouts import Plot, Sower
 
 
 class Chunk(Message):
@@ -74,15 +75,28 @@ def deal(model: Model, job: Job, master: bytes, manifest: bytes) -> Iterator[byt
     alpha = sum(map(seeds.mac_key_share, host_seeds)) % 2**64
     inputs = by_position(job, *seeds.input_masks(master, job), alpha, seeds.tree_key(manifest))
     memory = np.zeros(engine.dealer_script(chunks[0].form).words[Region.MEMORY], np.uint64)
+    sower = Sower(engine.kernel.bins, master, seeds.tree_key(manifest))
 
-    for span in chunks:
+    for span, plot in zip(chunks, engine.plots(chunks), strict=True):
         script = engine.dealer_script(span.form)
         rows = {Region.INPUT: inputs[span.start :][: span.rows], Region.MEMORY: memory}
         for region, seed in zip(RANDOM, host_seeds, strict=True):
             rows[region] = seeds.rows_randomness(seed, span.positions, script.words[region])
         run = engine.kernel.start(script, [rows])
         run.advance()
-        yield run.made[Region.TAPE].tobytes()
+        of_beds = _finish(run, sower, plot)
+        base = b"" if span.start else sower.correction.tobytes()
+        yield b"".join([base, of_beds, run.made[Region.TAPE].data])
+
+
+def _finish(run: Run, sower: Sower, plot: Plot) -> bytes:
+    """The second stage deals the trees, from the sprouts that the first one's masks chose."""
+    if not plot.trees:
+        return b""
+    tape, marked = sower.sow(plot, run.made[Region.PLACES].ravel())
+    run.made[Region.SPROUTS].ravel()[:] = marked.ravel()
+    run.advance()
+    return tape
 
 
 def dealt_wrongly(

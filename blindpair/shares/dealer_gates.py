@@ -16,6 +16,7 @@ class DealerGates:
         self._recorder, self._alpha, self._key = recorder, alpha, key
         # Times a value: that value, and its MAC.
         self._one = concatenate([recorder.cells(1)[None], alpha[None]], 0)
+        self._forests: list[tuple[Layout, tuple[Cells, ...]]] = []
 
     def open(self, *wires: Shared) -> list[Opened]:
         drift = flatten(wires)
@@ -52,12 +53,20 @@ class DealerGates:
         self.look_up(table, x)
         return self._steady(*x.shape, len(table.entries))
 
+    def finish(self) -> None:
+        """A tree can be dealt only once its mask has chosen its sprout, so they all wait."""
+        self._recorder.pause()
+        for table, operands in self._forests:
+            self._recorder.note(Operation.DEAL, *operands, layout=table)
+
     def _grow_trees(self, table: Layout, x: Masked, lanes: Cells) -> None:
         masks, take = x.planes.reshape(-1).dense(), self._recorder.take
-        roots = concatenate([take(region, masks.size, 1, 2) for region in RANDOM], 1)
+        top = masks >> table.low_bits
+        take(Region.PLACES, masks.size)[:] = top - (top >> table.sprout_bits) * 2**table.sprout_bits
+        marked = take(Region.SPROUTS, masks.size, 2, 2)
         payloads = lanes.reshape(masks.size, -1, 1) * self._one
         tape = take(Region.TAPE, masks.size * table.tape_words(lanes.shape[-1]))
-        self._recorder.note(Operation.DEAL, tape, self._key, roots, masks, payloads, layout=table)
+        self._forests.append((table, (tape, self._key, marked, masks.copy(), payloads)))
 
     def _deal(self, wanted: Cells) -> None:
         """Writes what host B must add to its random words, for the hosts to share `wanted`."""

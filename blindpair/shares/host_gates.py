@@ -1,7 +1,7 @@
 """The gates as one host runs them."""
 
 from blindpair.shares.job import Side
-from blindpair.shares.kernel.layout import Layout, Words
+from blindpair.shares.kernel.layout import SPROUT_NODES, Layout, Words
 from blindpair.shares.kernel.script import Operation, Region
 from blindpair.shares.recording import Cells, Recorder, concatenate, einsum
 from blindpair.shares.wires import Masked, Opened, Shared, flatten, unflatten
@@ -63,13 +63,18 @@ class HostGates:
     def one_hot(self, table: Layout, x: Masked) -> Shared:
         return Shared(self._climb(Operation.SPREAD, table, x, lanes=1, outputs=len(table.entries)))
 
+    def finish(self) -> None:
+        pass
+
     def _climb(self, how: Operation, table: Layout, x: Masked, lanes: int, outputs: int) -> Cells:
         """A tree for each word of `x`. Returns (2, *x.shape, outputs)."""
         opened = x.planes.reshape(-1).dense()
-        roots = self._random(opened.size, 2)
+        sprouts = self._recorder.take(Region.SPROUTS, opened.size, SPROUT_NODES, 2)
         tape = self._recorder.take(Region.TAPE, opened.size * table.tape_words(lanes))
         out = self._recorder.empty(opened.size, outputs, 2)
-        self._recorder.note(how, out, self._key, roots, tape, opened, layout=table, side=self._side)
+        self._recorder.note(
+            how, out, self._key, sprouts, tape, opened, layout=table, side=self._side
+        )
         return out.reshape(*x.shape, outputs, 2).moveaxis(-1, 0)
 
     def _dealt(self, *shape: int) -> Cells:

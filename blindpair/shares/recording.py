@@ -161,7 +161,7 @@ class Recorder:
 
     def empty(self, *shape: int) -> Cells:
         block = _Block(Region.SCRATCH, 0, math.prod(shape))
-        self._births[block] = len(self._openings)
+        self._births[block] = len(self._stages)
         return Cells(self, block, np.arange(block.size).reshape(shape))
 
     def zeros(self, *shape: int) -> Cells:
@@ -178,8 +178,12 @@ class Recorder:
         sent = self.take(Region.SENT, mine.size)
         sent[:] = mine
         self._openings.append(slice(start, start + mine.size))
-        self._stages.append([])
+        self.pause()
         return sent, self.take(Region.RECEIVED, mine.size)
+
+    def pause(self) -> None:
+        """Ends a stage."""
+        self._stages.append([])
 
     def each(self, operation: Operation, *operands: Operand) -> None:
         """An operation on operands that broadcast to one shape."""
@@ -196,7 +200,7 @@ class Recorder:
     def note(
         self, operation: Operation, *operands: Cells, layout: Layout | None = None, side: int = 0
     ) -> None:
-        stage = len(self._openings)
+        stage = len(self._stages)
         for block in (cells.block for cells in operands):
             if block and self._births.get(block, stage) != stage:
                 block.region = Region.KEPT

@@ -20,6 +20,7 @@ from blindpair.shares.kernel.native import NativeKernel
 from blindpair.shares.kernel.script import Region, Script
 from blindpair.shares.memory import Memory, most_rows, reach
 from blindpair.shares.recording import Cells, Recorder
+from blindpair.shares.sprouts import Plot, lay_out
 from blindpair.shares.wires import Masked, Party
 
 CHUNK_BYTES = 2**20
@@ -63,6 +64,10 @@ class Engine:
             ]
         return spans
 
+    def plots(self, chunks: list[Span]) -> list[Plot]:
+        trees = (span.rows * self.dealer_script(span.form).words[Region.PLACES] for span in chunks)
+        return list(lay_out(trees))
+
     def _forms(self, job: Job) -> Iterator[Form]:
         """A prompt position climbs only as far as the last one's attention can see it."""
         layers = self.circuit.shape.layers
@@ -84,6 +89,7 @@ class Engine:
         memory = Memory(recorder, self.circuit.shape, party)
         row = Row(position, Masked(token[None]), Masked(draw[None]))
         self.circuit.run(party, memory, form, row)
+        party.finish()
         return recorder.script()
 
 

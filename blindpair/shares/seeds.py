@@ -8,6 +8,7 @@ import numpy as np
 from blindpair.base.errors import ClientFault
 from blindpair.base.hashing import digest, expand
 from blindpair.shares.job import DRAW_BYTES, Job, Side, masked_input_bytes
+from blindpair.shares.kernel.bins import Octets
 from blindpair.shares.kernel.layout import Words
 
 _DRAW_PLACES = 256 ** np.arange(DRAW_BYTES, dtype=np.uint64)
@@ -22,7 +23,7 @@ def mac_key_share(seed: bytes) -> int:
 
 
 def row_randomness(seed: bytes, position: int, words: int) -> bytes:
-    """A host's masks and tree roots for one position. No position runs twice in an attempt."""
+    """A host's masks for one position. No position runs twice in an attempt."""
     return expand("row", seed, position.to_bytes(4, "little"), size=8 * words)
 
 
@@ -44,6 +45,27 @@ def check_salt(seed: bytes, blinder: bytes, step: int) -> bytes:
 def tree_key(manifest: bytes) -> bytes:
     """Public, but new for each attempt, so that no one search can attack many tapes at once."""
     return expand("tree key", manifest, size=16)
+
+
+def offset_share(seed: bytes, side: Side) -> Words:
+    """Host A's ends in 0 and host B's in 1, so exactly one of them applies each correction."""
+    low, high = np.frombuffer(expand("tree offset", seed, size=16), np.uint64).tolist()
+    return np.array([low & ~1 | side, high], np.uint64)
+
+
+def base_share(seed: bytes, nodes: int) -> Words:
+    return np.frombuffer(expand("base", seed, size=16 * nodes), np.uint64).reshape(nodes, 2)
+
+
+def base_bits(master: bytes, count: int) -> Octets:
+    """LPN's first secret. A host that knew it could read masks from the tape."""
+    return np.unpackbits(np.frombuffer(expand("base bits", master, size=count // 8), np.uint8))
+
+
+def noisy_leaves(master: bytes, first_bin: int, bins: int) -> Octets:
+    """LPN's noise. A host that knew it could solve for the secret."""
+    stream = expand("noisy leaves", master, first_bin.to_bytes(4, "little"), size=bins)
+    return np.frombuffer(stream, np.uint8)
 
 
 def input_masks(master: bytes, job: Job) -> tuple[Words, Words]:

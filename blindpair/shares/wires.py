@@ -128,6 +128,9 @@ class Party(Protocol):
     def one_hot(self, table: Layout, x: Masked) -> Shared:
         """For an `x` of one word: which of the table's entries it would read."""
 
+    def finish(self) -> None:
+        """After the row's last gate."""
+
 
 def flatten(wires: Sequence[Shared]) -> Cells:
     """The wires side by side: (planes, words)."""

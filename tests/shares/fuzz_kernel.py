@@ -7,7 +7,8 @@ import numpy as np
 
 from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel import native
-from blindpair.shares.kernel.layout import Layout, Trees, Words
+from blindpair.shares.kernel.bins import BASE_NODES, BIN_TREES, Bins, Secrets, Soil
+from blindpair.shares.kernel.layout import SPROUT_NODES, Layout, Trees, Words
 from blindpair.shares.kernel.script import Kernel, Region, Script
 from blindpair.shares.recording import Recorder, concatenate, einsum
 from blindpair.shares.schedule import engine_for
@@ -33,14 +34,27 @@ def exercise(trees: Trees, layout: Layout, seed: int) -> list[bytes]:
 
     rows, count, lanes = rng.integers(1, 4, 3).tolist()
     keys, side = rng.integers(256, size=(rows, 16), dtype=np.uint8), int(rng.integers(2))
-    seeds, opened, flat = junk(rows, count, 2), junk(rows, count), Layout(layout.entries)
+    sprouts = junk(rows, count, SPROUT_NODES, 2)
+    opened, flat = junk(rows, count), Layout(layout.entries)
     within_row = junk(rows, 1 + count * layout.tape_words(lanes))[:, 1:]
     results = [
         trees.deal(layout, keys, junk(rows, count, 2, 2), opened, junk(rows, count, lanes, 2)),
-        trees.look_up(layout, keys, side, seeds, within_row, opened),
-        trees.spread(flat, keys, side, seeds, junk(rows, count * flat.tape_words(1)), opened),
+        trees.look_up(layout, keys, side, sprouts, within_row, opened),
+        trees.spread(flat, keys, side, sprouts, junk(rows, count * flat.tape_words(1)), opened),
     ]
     return [result.tobytes() for result in results]
+
+
+def exercise_bins(bins: Bins, seed: int) -> list[bytes]:
+    rng = np.random.default_rng(seed)
+    count, first = int(rng.integers(1, 4)), int(rng.integers(2**40))
+    offset, share = rng.integers(2**64, size=(2, 2), dtype=np.uint64)
+    offset[0] |= np.uint64(1)
+    soil = Soil(rng.bytes(16), share, rng.integers(2**64, size=(BASE_NODES, 2), dtype=np.uint64))
+    secrets = Secrets(offset, rng.integers(2, size=BASE_NODES, dtype=np.uint8))
+    places = rng.integers(SPROUT_NODES, size=(count, BIN_TREES), dtype=np.uint8)
+    sown = bins.sow(soil, secrets, first, rng.integers(256, size=count, dtype=np.uint8), places)
+    return [part.tobytes() for part in (*sown, bins.grow(soil, first + 1, sown.levels, sown.flips))]
 
 
 def check_arithmetic(kernel: Kernel, seed: int) -> None:
@@ -105,6 +119,8 @@ def main(library: str, seed: str, cases: str, slack: str | None = None) -> None:
         first, *others = (exercise(ScriptedTrees(kernel), layout, case) for kernel in kernels)
         assert all(other == first for other in others)
         check_arithmetic(kernels[case % len(kernels)], case)
+    first, *others = (exercise_bins(kernel.bins, int(seed)) for kernel in kernels)
+    assert all(other == first for other in others)
     for script in scripts_of_a_token():
         first, *others = (run_on_junk(kernel, script, rows=2) for kernel in kernels)
         assert all(other == first for other in others)

@@ -20,6 +20,7 @@ from blindpair.shares.kernel.script import Region, Rows, Run, Script
 from blindpair.shares.recording import Recorder
 from blindpair.shares.sampling import Sampler
 from blindpair.shares.wires import Party, Shared, words
+from tests.support.trees import plant
 
 Gate = Callable[[Party, Shared], Shared]
 SEEDS = st.integers(0, 2**32)
@@ -39,9 +40,16 @@ def evaluate(gate: Gate, inputs: np.ndarray, seed: int = 0) -> Words:
         run.advance()
         return run
 
-    dealt = start(dealer, alphas.sum(), random).made
-    tape = {Region.TAPE: dealt[Region.TAPE]}
-    a, b = (start(hosts[s], alphas[s], tape | {RANDOM[s]: random[RANDOM[s]]}) for s in Side)
+    dealing = start(dealer, alphas.sum(), random)
+    dealt = dealing.made
+    marked, sprouts = plant(rng, dealt.get(Region.PLACES, np.empty((rows, 0), np.uint64)))
+    if marked.size:
+        dealt[Region.SPROUTS][:] = marked.reshape(rows, -1)
+    dealing.advance()
+    owns = [
+        {RANDOM[s]: random[RANDOM[s]], Region.SPROUTS: sprouts[s].reshape(rows, -1)} for s in Side
+    ]
+    a, b = (start(hosts[s], alphas[s], {Region.TAPE: dealt[Region.TAPE], **owns[s]}) for s in Side)
     for opening in hosts[Side.A].openings:
         for run, partner in ((a, b), (b, a)):
             run.made[Region.RECEIVED][:, opening] = partner.made[Region.SENT][:, opening]
@@ -57,6 +65,7 @@ def _record(gate: Gate, gates: Callable[..., Party], shape: tuple[int, ...]) -> 
     party = gates(recorder, recorder.take(Region.INPUT), recorder.take(Region.INPUT, 2))
     (opened,) = party.open(gate(party, party.constant(recorder.take(Region.INPUT, *shape))))
     recorder.take(Region.MEMORY, *opened.shape)[...] = opened.planes[0]
+    party.finish()
     return recorder.script()
 
 

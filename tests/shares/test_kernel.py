@@ -12,7 +12,7 @@ from blindpair.shares.kernel.layout import Layout
 from blindpair.shares.kernel.twin import PlainTrees
 from tests.shares import fuzz_kernel
 from tests.support.scale import AtScale
-from tests.support.trees import ScriptedTrees
+from tests.support.trees import ScriptedTrees, places_of, plant
 
 
 @pytest.mark.parametrize("path", native.supported_paths())
@@ -39,13 +39,13 @@ def test_a_lookup_is_exact_for_every_value_mask_and_layout(bits: int) -> None:
     x, masks = np.array(list(product(range(2**bits), repeat=2)), np.uint64).T[:, None]
     masks += rng.integers(2**50, size=masks.shape, dtype=np.uint64) << np.uint64(bits)
     keys = rng.integers(256, size=(1, 16), dtype=np.uint8)
-    seeds = rng.integers(2**64, size=(*x.shape, 2, 2), dtype=np.uint64)
     payloads = rng.integers(2**64, size=(*x.shape, 1, 2), dtype=np.uint64)
     for shift in range(bits + 1):
         for groups in _splits(shift):
             layout = Layout(rng.integers(-2, 3, 2 ** (bits - shift)), groups)
-            tape = trees.deal(layout, keys, seeds, masks, payloads)
-            a, b = (trees.look_up(layout, keys, s, seeds[:, :, s], tape, x + masks) for s in (0, 1))
+            marked, sprouts = plant(rng, places_of(layout, masks))
+            tape = trees.deal(layout, keys, marked, masks, payloads)
+            a, b = (trees.look_up(layout, keys, s, sprouts[s], tape, x + masks) for s in (0, 1))
             entries = layout.entries[x >> np.uint64(shift)].astype(np.uint64)
             assert (a + b == entries[..., None, None] * payloads).all()
 

@@ -56,7 +56,8 @@ def _own_masks(cohort: Cohort, side: Side) -> Words:
     views = [view for step in stage for view in step.operands if isinstance(view, Operand)]
     start = max(view.offset for view in views if view.region == region) - count
     ((attempt, step),) = cohort._members
-    return attempt.rows(script, step)[region][:, start : start + count]
+    own = seeds.rows_randomness(attempt.assignment.seed, step.span.positions, script.words[region])
+    return own[:, start : start + count]
 
 
 def observe(prompt: str, side: Side, master: bytes) -> View:

@@ -44,7 +44,7 @@ def _dense(*shape: int) -> View:
 
 
 TREE = Layout(np.arange(4), (2,))
-LOOK_UP = (_dense(3, 1, 2), _dense(2), _dense(3, 2), _dense(3 * TREE.tape_words(1)), _dense(3))
+LOOK_UP = (_dense(3, 1, 2), _dense(2), _dense(3, 8, 2), _dense(3 * TREE.tape_words(1)), _dense(3))
 
 
 def _start(instruction: Instruction) -> None:
@@ -64,7 +64,7 @@ def _start(instruction: Instruction) -> None:
         Instruction(Operation.COPY, (_line(8), np.zeros((1, 1, 1, 8), np.uint32))),
         Instruction(Operation.GATHER, (_dense(2, 4), _dense(5, 3), _dense(2))),
         Instruction(Operation.SCATTER, (_dense(5, 4), _dense(1, 4), _dense(2))),
-        Instruction(Operation.LOOK_UP, (*LOOK_UP[:3], _dense(35), LOOK_UP[4]), TREE),
+        Instruction(Operation.LOOK_UP, (*LOOK_UP[:3], _dense(23), LOOK_UP[4]), TREE),
         Instruction(Operation.LOOK_UP, (*LOOK_UP[:4], _dense(3)._replace(strides=(0,))), TREE),
         Instruction(Operation.SPREAD, LOOK_UP, TREE),
     ],

@@ -26,7 +26,7 @@ from blindpair.shares.kernel import layout, native, twin
 from blindpair.shares.replay import BadEvidence, Evidence, deviated
 from tests.support import engine
 from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, convicts, run_until
-from tests.support.trees import ScriptedTrees
+from tests.support.trees import ScriptedTrees, places_of, plant
 
 Remove = Callable[[object, str, object], None]
 MASTER = bytes(32)
@@ -101,14 +101,14 @@ def test_searching_a_commitment_for_the_mac_key(defended: bool, remove: Remove) 
 
 def test_reading_the_mask_from_the_tape(defended: bool, remove: Remove) -> None:
     """With one hash, a payload's lowest bit and the next correction's give that level's turn."""
-    remove(twin.Hasher, "payload", lambda self, node, lane: twin._halves(self.node(node)))
+    remove(twin.Hasher, "payload", lambda self, node, lane: twin.halves(self.node(node)))
     rng, shape = np.random.default_rng(1), layout.Layout(np.arange(2), (1,))
-    roots = rng.integers(2**64, size=(1, 200, 2, 2), dtype=np.uint64)
     masks = rng.integers(2**64, size=(1, 200), dtype=np.uint64)
+    marked, _ = plant(rng, places_of(shape, masks))
     trees = ScriptedTrees() if defended else twin.PlainTrees()
     payloads = np.ones((1, 200, 1, 2), np.uint64)
-    tape = trees.deal(shape, np.zeros((1, 16), np.uint8), roots, masks, payloads)
-    _, payload, correction, _ = tape.reshape(200, 4, 2)[:, :, 0].T
+    tape = trees.deal(shape, np.zeros((1, 16), np.uint8), marked, masks, payloads)
+    payload, correction, _ = tape.reshape(200, 3, 2)[:, :, 0].T
     right = np.mean((payload ^ correction ^ masks[0]) % 2 == 0)
     assert 0.35 < right < 0.65 if defended else right == 1
 
@@ -197,10 +197,11 @@ def test_a_lookup_that_reads_such_a_bit(defended: bool, remove: Remove) -> None:
             layout.Layout(np.arange(2), (8, 8, 8))
         return
     sign, trees = layout.Layout(np.arange(2), (7,) * 9), twin.PlainTrees()
-    key, roots = np.zeros((1, 16), np.uint8), np.arange(2, 6, dtype=np.uint64).reshape(1, 1, 2, 2)
+    key = np.zeros((1, 16), np.uint8)
     mask, payload = np.full((1, 1), 99, np.uint64), np.array([[[[1, 42]]]], np.uint64)
-    tape, forged = trees.deal(sign, key, roots, mask, payload), mask + np.uint64(2**63)
-    shares = [trees.look_up(sign, key, side, roots[:, :, side], tape, forged) for side in Side]
+    marked, sprouts = plant(np.random.default_rng(1), places_of(sign, mask))
+    tape, forged = trees.deal(sign, key, marked, mask, payload), mask + np.uint64(2**63)
+    shares = [trees.look_up(sign, key, side, sprouts[side], tape, forged) for side in Side]
     assert (shares[0] + shares[1]).ravel().tolist() == [1, 42]  # zero is negative, with a good MAC
 
 
@@ -299,10 +300,10 @@ def test_mending_the_mac_with_a_guessed_key(defended: bool, remove: Remove) -> N
     ("name", "path", "pinned"),
     [
         *(
-            ("tiny", path, "2 0b273fd127f1e92533c6d6fbb7c37fc1")
+            ("tiny", path, "3 a3e62d504eaf863e87dbec9d645b4eae")
             for path in native.supported_paths()
         ),
-        ("small", None, "2 43be331cbae91676a35a562d0dcca6ad"),
+        ("small", None, "3 0fe4d77fef9e304dcf09e3bf8b3fe35e"),
     ],
 )
 def test_tape_and_shares_are_the_same_on_every_processor(

@@ -1,11 +1,24 @@
-"""One operation on trees at a time, on any kernel, for tests that bring their own seeds."""
+"""One operation on trees at a time, on any kernel, for tests that bring their own sprouts."""
 
 import numpy as np
 
-from blindpair.shares.kernel.layout import Keys, Layout, Words, count_lanes
+from blindpair.shares.kernel.layout import SPROUT_NODES, Keys, Layout, Words, count_lanes
 from blindpair.shares.kernel.native import NativeKernel
 from blindpair.shares.kernel.script import Kernel, Operation, Region
 from blindpair.shares.recording import Recorder
+
+
+def plant(rng: np.random.Generator, places: Words) -> tuple[Words, list[Words]]:
+    """Sprouts from plain randomness: the marked ones for the dealer, and all of each host's."""
+    of_a = rng.integers(2**64, size=(*places.shape, SPROUT_NODES, 2), dtype=np.uint64)
+    offset = rng.integers(2**64, size=2, dtype=np.uint64) | np.array([1, 0], np.uint64)
+    is_marked = np.arange(SPROUT_NODES) == places[..., None]
+    marked = of_a[is_marked].reshape(*places.shape, 2)
+    return np.stack([marked, marked ^ offset], -2), [of_a, of_a ^ is_marked[..., None] * offset]
+
+
+def places_of(layout: Layout, masks: Words) -> Words:
+    return (masks >> np.uint64(layout.low_bits)) % np.uint64(2**layout.sprout_bits)
 
 
 class ScriptedTrees:
@@ -15,23 +28,23 @@ class ScriptedTrees:
         self._kernel = kernel or NativeKernel()
 
     def deal(
-        self, layout: Layout, keys: Keys, seeds: Words, masks: Words, payloads: Words
+        self, layout: Layout, keys: Keys, marked: Words, masks: Words, payloads: Words
     ) -> Words:
         _, trees, lanes, _ = payloads.shape
         shape = (trees * layout.tape_words(lanes),)
-        return self._run(Operation.DEAL, layout, 0, shape, keys, seeds, masks, payloads)
+        return self._run(Operation.DEAL, layout, 0, shape, keys, marked, masks, payloads)
 
     def look_up(
-        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
+        self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
     ) -> Words:
         shape = (opened.shape[1], count_lanes(layout, tape, opened.shape[1]), 2)
-        return self._run(Operation.LOOK_UP, layout, side, shape, keys, seeds, tape, opened)
+        return self._run(Operation.LOOK_UP, layout, side, shape, keys, sprouts, tape, opened)
 
     def spread(
-        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
+        self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
     ) -> Words:
         shape = (opened.shape[1], len(layout.entries), 2)
-        return self._run(Operation.SPREAD, layout, side, shape, keys, seeds, tape, opened)
+        return self._run(Operation.SPREAD, layout, side, shape, keys, sprouts, tape, opened)
 
     def _run(
         self,

@@ -16,6 +16,10 @@ Keys = NDArray[np.uint8]
 MAX_TOP_BITS = 12
 MAX_GROUP_BITS = 8
 
+SPROUT_BITS = 3
+"""A tree's first levels are not on the tape. A host starts below them, from its sprouts."""
+SPROUT_NODES = 1 << SPROUT_BITS
+
 
 @dataclass(frozen=True, eq=False)
 class Layout:
@@ -52,6 +56,10 @@ class Layout:
         return len(self.entries).bit_length() - 1
 
     @cached_property
+    def sprout_bits(self) -> int:
+        return min(self.top_bits, SPROUT_BITS)
+
+    @cached_property
     def low_bits(self) -> int:
         return sum(self.groups)
 
@@ -62,28 +70,33 @@ class Layout:
 
     def tape_words(self, lanes: int) -> int:
         """For one tree: a correction of two words for each level, and for each payload."""
-        return 2 * (self.top_bits + self.low_bits + (1 + len(self.groups)) * lanes)
+        levels = self.top_bits - self.sprout_bits + self.low_bits
+        return 2 * (levels + (1 + len(self.groups)) * lanes)
 
 
 class Trees(Protocol):
     """Arrays start with (rows, trees). A row belongs to one request, and has its own AES key.
 
-    For a mask `r` and a payload of two words in each lane, `deal` gives a tape. From it, a seed
-    each and `c = x + r`, the two hosts get additive shares of `table[x] * payload`.
+    For a mask `r` and a payload of two words in each lane, `deal` gives a tape. From it, their
+    sprouts and `c = x + r`, the two hosts get additive shares of `table[x] * payload`.
     """
 
     def deal(
-        self, layout: Layout, keys: Keys, seeds: Words, masks: Words, payloads: Words
+        self, layout: Layout, keys: Keys, marked: Words, masks: Words, payloads: Words
     ) -> Words:
-        """`seeds` ends in (2 sides, 2), `payloads` in (lanes, 2). The tape is (rows, words)."""
+        """`marked` ends in (2 sides, 2), `payloads` in (lanes, 2). The tape is (rows, words).
+
+        `marked` holds the one sprout in which the hosts differ: the one that the lowest
+        `sprout_bits` of the mask's top name.
+        """
 
     def look_up(
-        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
+        self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
     ) -> Words:
-        """`seeds` ends in (2,). The shares end in (lanes, 2)."""
+        """`sprouts` ends in (SPROUT_NODES, 2). The shares end in (lanes, 2)."""
 
     def spread(
-        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
+        self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
     ) -> Words:
         """Shares of `x`'s one-hot vector, ending in (entries, 2). No low bits, and one lane."""
 

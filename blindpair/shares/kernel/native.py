@@ -10,7 +10,8 @@ from pathlib import Path
 import numpy as np
 
 from blindpair.model.shapes import READABLE_BITS
-from blindpair.shares.kernel.layout import Layout, Words
+from blindpair.shares.kernel.layout import SPROUT_NODES, Layout, Words
+from blindpair.shares.kernel.native_bins import NativeBins
 from blindpair.shares.kernel.script import AXES, Instruction, Operation, Region, Rows, Script, View
 
 _WIDEST_BLOCKS = 4
@@ -135,7 +136,13 @@ def _dense_sizes(instruction: Instruction, shapes: list[_Shape]) -> tuple[_Shape
     tape, payloads = (trees * layout.tape_words(lanes),), (trees, outputs, 2)
     if operation == Operation.DEAL:
         return (trees, lanes), [tape, (2,), (trees, 2, 2), (trees,), payloads]
-    return (trees, lanes, instruction.side), [payloads, (2,), (trees, 2), tape, (trees,)]
+    return (trees, lanes, instruction.side), [
+        payloads,
+        (2,),
+        (trees, SPROUT_NODES, 2),
+        tape,
+        (trees,),
+    ]
 
 
 def _strides(operand: View | Words) -> tuple[int, ...]:
@@ -168,6 +175,7 @@ class NativeKernel:
             raise ValueError(f"this processor cannot run the {self.path} kernel")
         self._run = _library(file)[f"run_{self.path}"]
         self._run.restype, self._run.argtypes = None, [_Address, _Size] * 3
+        self.bins = NativeBins(_library(file), self.path)
 
     def start(self, script: Script, requests: Sequence[Rows]) -> "_Run":
         return _Run(self._run, _encode(script), requests)

@@ -114,9 +114,9 @@ INLINE block weigh(const cipher *c, const block *nodes, size_t runs, size_t run,
 }
 
 /* Leaves all nodes at depth `top_bits` in `nodes`, in order. */
-INLINE void expand_top(const cipher *c, const plan *p, block root, const block *tape, block *nodes) {
-    store(nodes, repeat(root));
-    for (size_t level = 0, count = 1; level < p->top_bits; level++, count *= 2)
+INLINE void expand_top(const cipher *c, const plan *p, const block *sprouts, const block *tape, block *nodes) {
+    memcpy(nodes, sprouts, sizeof(block) << sprout_bits(p));
+    for (size_t level = 0, count = SPROUT_NODES; level < top_levels(p); level++, count *= 2)
         split(c, nodes, count, tape[level], nodes, nodes + count);
 }
 
@@ -146,7 +146,7 @@ INLINE void descend(const cipher *c, const plan *p, size_t lanes, uint64_t opene
 }
 
 /* `sums` is (rows, trees, lanes). `scratch` is two halves of `half` blocks. */
-TARGET void ON_PATH(look_up)(const plan *p, const forest *f, uint64_t side, const block *seeds,
+TARGET void ON_PATH(look_up)(const plan *p, const forest *f, uint64_t side, const block *sprouts,
                              const uint64_t *opened, block *sums, block *scratch, size_t half) {
     size_t size = (size_t)1 << p->top_bits, lanes = f->lanes, run = (p->step_count + WIDTH - 1) / WIDTH * WIDTH;
     block *nodes = scratch, *path = scratch + half, padded[WIDTH] = {{0, 0}};
@@ -154,14 +154,14 @@ TARGET void ON_PATH(look_up)(const plan *p, const forest *f, uint64_t side, cons
     cipher c;
     for (size_t row = 0; row < f->rows; row++) {
         set_key(&c, f->keys + 16 * row);
-        for (size_t tree = 0; tree < f->trees; tree++, seeds++, opened++, sums += lanes) {
+        for (size_t tree = 0; tree < f->trees; tree++, sprouts += SPROUT_NODES, opened++, sums += lanes) {
             const block *tape = tree_tape(p, f, row, tree);
             for (size_t i = 0; i < tree_blocks(p, f); i += 4) __builtin_prefetch(tape + tree_blocks(p, f) + i);
             size_t top = *opened >> p->low_bits, borrowed = top - !is_high(*opened, p->low_bits);
             const block *weights = p->top_weights + (-borrowed & (size - 1));
             if (size < WIDTH) weights = memcpy(padded, weights, size * sizeof(block));
-            expand_top(&c, p, root_of(*seeds, side), tape, nodes);
-            tape += p->top_bits;
+            expand_top(&c, p, sprouts, tape, nodes);
+            tape += top_levels(p);
             for (size_t lane = 0; lane < lanes; lane++)
                 sums[lane] = plus(short_by, weigh(&c, nodes, 1, size, weights, lane, *tape++));
             for (size_t i = 0; i < run; i++) path[i] = nodes[(top - p->steps[i]) & (size - 1)];
@@ -172,17 +172,17 @@ TARGET void ON_PATH(look_up)(const plan *p, const forest *f, uint64_t side, cons
 }
 
 /* `units` is (rows, trees, 2^top_bits): shares of the one-hot vector of each opened value. */
-TARGET void ON_PATH(spread)(const plan *p, const forest *f, uint64_t side, const block *seeds,
+TARGET void ON_PATH(spread)(const plan *p, const forest *f, uint64_t side, const block *sprouts,
                             const uint64_t *opened, block *units, block *scratch, size_t half) {
     size_t size = (size_t)1 << p->top_bits;
     block *nodes = scratch, *spare = scratch + half;
     cipher c;
     for (size_t row = 0; row < f->rows; row++) {
         set_key(&c, f->keys + 16 * row);
-        for (size_t tree = 0; tree < f->trees; tree++, seeds++, opened++, units += size) {
+        for (size_t tree = 0; tree < f->trees; tree++, sprouts += SPROUT_NODES, opened++, units += size) {
             const block *tape = tree_tape(p, f, row, tree);
-            vector tweak = repeat(payload_tweak(0)), word = repeat(tape[p->top_bits]);
-            expand_top(&c, p, root_of(*seeds, side), tape, nodes);
+            vector tweak = repeat(payload_tweak(0)), word = repeat(tape[top_levels(p)]);
+            expand_top(&c, p, sprouts, tape, nodes);
             for (size_t i = 0; i < size; i += WIDTH)
                 store(spare + i, hash(&c, load(nodes + i), tweak, (vector){0}) + when_marked(load(nodes + i), word));
             for (size_t i = 0; i < size; i++) units[i] = negate_if(side, spare[(*opened - i) & (size - 1)]);
@@ -218,8 +218,8 @@ INLINE void deal_payloads(const cipher *c, const forest *f, const block *wanted,
     }
 }
 
-/* Writes the tape. `seeds` is (rows, trees, 2), and `wanted` (rows, trees, lanes). */
-TARGET void ON_PATH(deal)(const plan *p, const forest *f, const block *seeds, const uint64_t *masks,
+/* Writes the tape. `marked` is (rows, trees, 2), and `wanted` (rows, trees, lanes). */
+TARGET void ON_PATH(deal)(const plan *p, const forest *f, const block *marked, const uint64_t *masks,
                           const block *wanted, block *scratch, size_t half) {
     size_t trees = f->trees, stride = tree_blocks(p, f);
     block *nodes = scratch, *hashes = scratch + half;
@@ -228,8 +228,8 @@ TARGET void ON_PATH(deal)(const plan *p, const forest *f, const block *seeds, co
         block *tape = tree_tape(p, f, row, 0);
         size_t bit = p->low_bits;
         set_key(&c, f->keys + 16 * row);
-        for (size_t i = 0; i < 2 * trees; i++) nodes[i] = root_of(*seeds++, i & 1);
-        for (size_t level = 0; level < p->top_bits; level++)
+        for (size_t i = 0; i < 2 * trees; i++) nodes[i] = *marked++;
+        for (size_t level = sprout_bits(p); level < p->top_bits; level++)
             deal_level(&c, trees, masks, bit + level, nodes, hashes, tape++, stride);
         for (size_t group = 0;; group++) {
             deal_payloads(&c, f, wanted, nodes, hashes, tape, stride);
@@ -242,6 +242,7 @@ TARGET void ON_PATH(deal)(const plan *p, const forest *f, const block *seeds, co
 }
 
 #include "run.h"
+#include "sprouts.h"
 
 #undef PATH
 #undef WIDTH

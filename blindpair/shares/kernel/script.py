@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
+from blindpair.shares.kernel.bins import Bins
 from blindpair.shares.kernel.layout import Layout, Words
 
 AXES = 4
@@ -25,8 +26,10 @@ class Region(enum.IntEnum):
     SENT = 5
     RECEIVED = 6
     DIFFERENCES = 7
-    KEPT = 8  # what must outlast an exchange
-    SCRATCH = 9  # what need not, so that all rows can share it
+    SPROUTS = 8  # a host has all of each tree's, and a dealer both hosts' marked one
+    PLACES = 9  # a dealer's first stage says which that is
+    KEPT = 10  # what must outlast an exchange
+    SCRATCH = 11  # what need not, so that all rows can share it
 
 
 class Operation(enum.IntEnum):
@@ -67,7 +70,7 @@ class Instruction(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Script:
-    """Between each two `stages` the hosts exchange: one of `openings`, of the words sent."""
+    """Between each two of its `stages` a host exchanges: one of `openings`, of the words sent."""
 
     stages: tuple[tuple[Instruction, ...], ...]
     openings: tuple[slice, ...]
@@ -87,4 +90,7 @@ class Run(Protocol):
 
 
 class Kernel(Protocol):
+    @property
+    def bins(self) -> Bins: ...
+
     def start(self, script: Script, requests: Sequence[Rows]) -> Run: ...

@@ -11,7 +11,7 @@
 
 #include "aes.h"
 
-enum { MAX_GROUPS = 24 };
+enum { MAX_GROUPS = 24, SPROUT_BITS = 3, SPROUT_NODES = 1 << SPROUT_BITS };
 static const uint64_t BIT_31 = 1u << 31;
 
 typedef struct {
@@ -29,7 +29,7 @@ typedef struct {
 } forest;
 
 /* These follow `script.py` and `native.py`. */
-enum { AXES = 4, OPERANDS = 5, REGIONS = 10 };
+enum { AXES = 4, OPERANDS = 5, REGIONS = 12 };
 enum { COPY, ADD, SUBTRACT, MULTIPLY, SHIFT_RIGHT, AT_LEAST, RUNNING_SUM, SUM_OF_PRODUCTS,
        GATHER, SCATTER, LOOK_UP, SPREAD, DEAL };
 
@@ -53,8 +53,13 @@ static void move_entries(const instruction *in, uint64_t *const at[]) {
     }
 }
 
+static size_t sprout_bits(const plan *p) { return p->top_bits < SPROUT_BITS ? p->top_bits : SPROUT_BITS; }
+
+/* The levels of the top that are on the tape. */
+static size_t top_levels(const plan *p) { return p->top_bits - sprout_bits(p); }
+
 static size_t tree_blocks(const plan *p, const forest *f) {
-    return p->top_bits + p->low_bits + (1 + p->group_count) * f->lanes;
+    return top_levels(p) + p->low_bits + (1 + p->group_count) * f->lanes;
 }
 
 static block *tree_tape(const plan *p, const forest *f, size_t row, size_t tree) {
@@ -69,17 +74,44 @@ static block negate_if(uint64_t bit, block x) {
     return (block){(x.lo ^ -bit) + bit, (x.hi ^ -bit) + bit};
 }
 
-/* Host A's roots end in 0 and host B's in 1, so exactly one of them applies each correction. */
-static block root_of(block seed, uint64_t side) {
-    return (block){(seed.lo & ~(uint64_t)1) | side, seed.hi};
-}
-
 static block payload_tweak(size_t lane) { return (block){0, lane + 1}; }
 
 static block plus(block x, block y) { return (block){x.lo + y.lo, x.hi + y.hi}; }
 
 /* Whether the low `bits` of `x` are in the upper half of their range. No bits at all count as high. */
 static uint64_t is_high(uint64_t x, size_t bits) { return (x << 1 | 1) >> bits & 1; }
+
+/* These follow `bins.py`. */
+enum { BIN_BITS = 8, BIN_NODES = 1 << BIN_BITS, BASE_NODES = 1 << 15, TAPS = 10 };
+
+typedef struct {
+    uint8_t key[16];
+    block offset; /* this host's share of the trees' offset */
+    const block *base;
+    uint64_t first, count;
+} bins;
+
+typedef struct {
+    _Alignas(64) block noise[BIN_NODES];
+    uint16_t taps[BIN_NODES * TAPS];
+} bin_work;
+
+typedef uint64_t pair __attribute__((vector_size(16)));
+
+static inline pair as_pair(const block *from) {
+    pair x;
+    memcpy(&x, from, sizeof x);
+    return x;
+}
+
+static inline pair when(uint64_t bit, pair x) { return x & -bit; }
+
+static inline pair encoded(const bin_work *work, const block *base, size_t i) {
+    pair node = as_pair(&work->noise[i]);
+#pragma GCC unroll 10
+    for (size_t tap = 0; tap < TAPS; tap++) node ^= as_pair(base + work->taps[i * TAPS + tap]);
+    return node;
+}
 
 #define PASTE(name, path) name##_##path
 #define NAMED(name, path) PASTE(name, path)

@@ -24,55 +24,58 @@ class Hasher:
 
     def node(self, node: int) -> int:
         """Circular correlation robust, if AES is a random permutation (Guo et al. 2020)."""
-        low, high = _halves(node)
-        mixed = _joined((high, low ^ high))
+        low, high = halves(node)
+        mixed = joined((high, low ^ high))
         return int.from_bytes(self._aes.update(mixed.to_bytes(16, "little")), "little") ^ mixed
 
     def payload(self, node: int, lane: int) -> Pair:
         """Apart from `node`: with one hash for both, the tape would show the mask's bits."""
-        return _halves(self.node(node ^ (lane + 1) * WORD))
+        return halves(self.node(node ^ (lane + 1) * WORD))
 
     def child(self, node: int, correction: int, turn: int) -> int:
         return self.node(node) ^ correction * (node & 1) ^ node * turn
 
+    def step(self, a: int, b: int, turn: int) -> tuple[int, int, int]:
+        """A dealer's, down the path: the level's correction, and the hosts' next nodes."""
+        correction = self.node(a) ^ self.node(b) ^ (a ^ b) * (1 - turn)
+        return correction, self.child(a, correction, turn), self.child(b, correction, turn)
+
 
 class PlainTrees:
     def deal(
-        self, layout: Layout, keys: Keys, seeds: Words, masks: Words, payloads: Words
+        self, layout: Layout, keys: Keys, marked: Words, masks: Words, payloads: Words
     ) -> Words:
         tape = [
-            list(_deal(layout, Hasher(keys[at[0]].tobytes()), seeds[at], masks[at], payloads[at]))
+            list(_deal(layout, Hasher(keys[at[0]].tobytes()), marked[at], masks[at], payloads[at]))
             for at in np.ndindex(masks.shape)
         ]
         return np.array(tape, np.uint64).reshape(len(masks), -1)
 
     def look_up(
-        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
+        self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
     ) -> Words:
-        trees = _trees(layout, keys, side, seeds, tape)
+        trees = _trees(layout, keys, side, sprouts, tape)
         shares = [tree.look_up(int(c)) for tree, c in zip(trees, opened.flat, strict=True)]
         return np.array(shares).reshape(*opened.shape, -1, 2)
 
     def spread(
-        self, layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words, opened: Words
+        self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
     ) -> Words:
-        trees = _trees(layout, keys, side, seeds, tape)
+        trees = _trees(layout, keys, side, sprouts, tape)
         shares = [tree.spread(int(c)) for tree, c in zip(trees, opened.flat, strict=True)]
         return np.array(shares).reshape(*opened.shape, -1, 2)
 
 
 def _deal(
-    layout: Layout, hasher: Hasher, seeds: Words, mask: Words, payloads: Words
+    layout: Layout, hasher: Hasher, marked: Words, mask: Words, payloads: Words
 ) -> Iterator[Pair]:
-    a, b = _root(seeds[0], 0), _root(seeds[1], 1)
+    a, b = map(joined, marked.tolist())
     low_bits = iter(reversed(range(layout.low_bits)))
-    top = [layout.low_bits + level for level in range(layout.top_bits)]
+    top = [layout.low_bits + level for level in range(layout.sprout_bits, layout.top_bits)]
     for bits in [top, *(list(islice(low_bits, size)) for size in layout.groups)]:
         for bit in bits:
-            turn = int(mask) >> bit & 1
-            correction = hasher.node(a) ^ hasher.node(b) ^ (a ^ b) * (1 - turn)
-            a, b = hasher.child(a, correction, turn), hasher.child(b, correction, turn)
-            yield _halves(correction)
+            correction, a, b = hasher.step(a, b, int(mask) >> bit & 1)
+            yield halves(correction)
         for lane, wanted in enumerate(payloads.tolist()):
             terms = zip(wanted, hasher.payload(a, lane), hasher.payload(b, lane), strict=True)
             value, mac = (
@@ -85,11 +88,12 @@ class _Tree:
     """One host's half of one tree. It reads its tape once, from the top down."""
 
     def __init__(
-        self, layout: Layout, hasher: Hasher, side: int, seed: Words, tape: Words, lanes: int
+        self, layout: Layout, hasher: Hasher, side: int, sprouts: Words, tape: Words, lanes: int
     ) -> None:
         self._layout, self._hasher, self._side, self._lanes = layout, hasher, side, lanes
         self._tape: Iterator[Pair] = iter(tape.tolist())
-        self._top = self._expand([_root(seed, side)], layout.top_bits, lowest_first=True)
+        nodes = list(map(joined, sprouts[: 2**layout.sprout_bits].tolist()))
+        self._top = self._expand(nodes, layout.top_bits - layout.sprout_bits, lowest_first=True)
 
     def spread(self, opened: int) -> Words:
         units = self._payloads(self._top)
@@ -119,7 +123,7 @@ class _Tree:
 
     def _expand(self, nodes: list[int], levels: int, lowest_first: bool) -> list[int]:
         child = self._hasher.child
-        for correction in map(_joined, islice(self._tape, levels)):
+        for correction in map(joined, islice(self._tape, levels)):
             if lowest_first:
                 nodes = [child(node, correction, turn) for turn in (0, 1) for node in nodes]
             else:
@@ -135,12 +139,12 @@ class _Tree:
         return -shares if self._side else shares
 
 
-def _trees(layout: Layout, keys: Keys, side: int, seeds: Words, tape: Words) -> Iterator[_Tree]:
-    rows, trees, _ = seeds.shape
+def _trees(layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words) -> Iterator[_Tree]:
+    rows, trees = sprouts.shape[:2]
     lanes = count_lanes(layout, tape, trees)
     by_tree = tape.reshape(rows, trees, -1, 2)
     for at in np.ndindex(rows, trees):
-        yield _Tree(layout, Hasher(keys[at[0]].tobytes()), side, seeds[at], by_tree[at], lanes)
+        yield _Tree(layout, Hasher(keys[at[0]].tobytes()), side, sprouts[at], by_tree[at], lanes)
 
 
 def _weigh(weights: np.ndarray, payloads: Words) -> Words:
@@ -148,13 +152,9 @@ def _weigh(weights: np.ndarray, payloads: Words) -> Words:
     return weighted
 
 
-def _root(seed: Words, side: int) -> int:
-    return _joined(seed.tolist()) & ~1 | side
-
-
-def _halves(block: int) -> Pair:
+def halves(block: int) -> Pair:
     return block % WORD, block // WORD
 
 
-def _joined(pair: Pair) -> int:
+def joined(pair: Pair) -> int:
     return pair[0] + pair[1] * WORD

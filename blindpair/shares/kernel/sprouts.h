@@ -1,0 +1,72 @@
+/* The trees' first levels, from LPN. Included once for each PATH, from `path.h`; see `bins.py`. */
+
+#define prepare_bin ON_PATH(prepare_bin)
+#define bin_root ON_PATH(bin_root)
+#define deal_noise ON_PATH(deal_noise)
+
+/* The leaves of the bin's own tree, and its rows of the matrix. */
+INLINE void prepare_bin(const cipher *c, uint64_t number, block root, const block *levels, bin_work *work) {
+    store(work->noise, repeat(root));
+    for (size_t count = 1; count < BIN_NODES; count *= 2)
+        split(c, work->noise, count, *levels++, work->noise, work->noise + count);
+    vector counter = repeat((block){number, 1});
+    for (int i = 0; i < WIDTH; i++) counter[2 * i + 1] += i;
+    for (size_t i = 0; i < BIN_NODES * TAPS; i += 8 * WIDTH, counter += repeat((block){0, WIDTH})) {
+        vector taps = hash(c, counter, (vector){0}, (vector){0}) & (0x0001000100010001 * (BASE_NODES - 1));
+        memcpy(work->taps + i, &taps, sizeof taps);
+    }
+}
+
+INLINE block bin_root(const cipher *c, uint64_t number, block offset) {
+    vector salt = hash(c, repeat((block){number, 0}), (vector){0}, (vector){0});
+    return xor_if(offset, 1, (block){salt[0] & ~(uint64_t)1, salt[1]});
+}
+
+/* A host's part. `levels` is (count, BIN_BITS); `flips` and `nodes` are (count, BIN_NODES). */
+TARGET void ON_PATH(grow)(const bins *b, const block *levels, const uint8_t *flips, block *nodes) {
+    bin_work work;
+    cipher c;
+    set_key(&c, b->key);
+    for (size_t bin = 0; bin < b->count; bin++, levels += BIN_BITS, flips += BIN_NODES / 8) {
+        prepare_bin(&c, b->first + bin, bin_root(&c, b->first + bin, b->offset), levels, &work);
+        for (size_t i = 0; i < BIN_NODES; i++) {
+            pair node = encoded(&work, b->base, i) ^ when(flips[i / 8] >> i % 8 & 1, as_pair(&b->offset));
+            memcpy(nodes++, &node, sizeof node);
+        }
+    }
+}
+
+/* The corrections of the bin's own tree, whose path leads to `noisy`. */
+INLINE void deal_noise(const cipher *c, block root, block delta, uint64_t noisy, block *levels) {
+    block nodes[2 + WIDTH] = {root, xor_if(root, 1, delta)}, hashes[2 + WIDTH];
+    for (size_t level = 0; level < BIN_BITS; level++)
+        deal_level(c, 1, &noisy, level, nodes, hashes, levels + level, 0);
+}
+
+/* A dealer's part, given host A's `b`. `places` is (count, BIN_TREES), and `marked` two for each.
+ * It computes all of A's nodes and keeps one in SPROUT_NODES, so that no address shows which. */
+TARGET void ON_PATH(sow)(const bins *b, const block *delta, const uint8_t *secret, const uint8_t *noisy,
+                         const uint8_t *places, block *levels, uint8_t *flips, block *marked) {
+    bin_work work;
+    cipher c;
+    set_key(&c, b->key);
+    for (size_t bin = 0; bin < b->count; bin++, levels += BIN_BITS) {
+        block root = bin_root(&c, b->first + bin, b->offset);
+        deal_noise(&c, root, *delta, noisy[bin], levels);
+        prepare_bin(&c, b->first + bin, root, levels, &work);
+        for (size_t first = 0; first < BIN_NODES; first += SPROUT_NODES, places++, marked += 2) {
+            uint32_t flipped = 0;
+            pair kept = {0, 0};
+            for (size_t j = 0, i = first; j < SPROUT_NODES; j++, i++) {
+                uint32_t flip = (i == noisy[bin]) ^ (j == *places);
+                for (size_t tap = 0; tap < TAPS; tap++) flip ^= secret[work.taps[i * TAPS + tap]];
+                kept ^= when(j == *places, encoded(&work, b->base, i) ^ when(flip, as_pair(&b->offset)));
+                flipped |= flip << j;
+            }
+            memcpy(flips, &flipped, SPROUT_NODES / 8);
+            flips += SPROUT_NODES / 8;
+            marked[0] = (block){kept[0], kept[1]};
+            marked[1] = xor_if(marked[0], 1, *delta);
+        }
+    }
+}
