@@ -159,15 +159,16 @@ class Cohort:
         return [] if self._openings else self._outcomes()
 
     def _outcomes(self) -> list[Outcome]:
-        outcomes, row = [], 0
+        by_side = (self._sent, self._received)[:: 1 if self._side == Side.A else -1]
+        halves = [
+            (words[:, at].tobytes(), 8 * (at.stop - at.start))
+            for at in self._script.openings
+            for words in by_side
+        ]
+        outcomes, end = [], 0
         for attempt, step in self._members:
-            own = slice(row, row + step.span.rows)
-            sent, received = self._sent[own], self._received[own]
-            of_a, of_b = (sent, received) if self._side == Side.A else (received, sent)
-            halves = (
-                (of_a[:, at].tobytes(), of_b[:, at].tobytes()) for at in self._script.openings
-            )
-            marks = trail.mark(halves)
-            outcomes.append(attempt.record(step, sent, received, self._differences[own], marks))
-            row += step.span.rows
+            start, end = end, end + step.span.rows
+            marks = trail.mark([half[start * size : end * size] for half, size in halves])
+            own = self._sent[start:end], self._received[start:end], self._differences[start:end]
+            outcomes.append(attempt.record(step, *own, marks))
         return outcomes

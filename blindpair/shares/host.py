@@ -51,6 +51,9 @@ class _Sealed:
     signature: bytes
 
 
+_NONE_SEALED = _Sealed([], [], b"")
+
+
 class Host:
     """After `PartnerFault` a host is useless, and so are all its requests."""
 
@@ -72,7 +75,7 @@ class Host:
         self._sent: Frame | None = None
         self._running: list[Cohort] = []
         self._ran: list[Outcome] = []
-        self._sealed = _Sealed([], [], b"")
+        self._sealed = _NONE_SEALED
 
     def __len__(self) -> int:
         return len(self._attempts)
@@ -119,14 +122,12 @@ class Host:
         busy = self._running or self._ran or self._sealed.outcomes
         if self._sent or not (busy or self._offers or self._drops or self._woken):
             return None
-        statements = [outcome.statement for outcome in self._ran]
         self._sent = Frame(
-            words=b"".join(cohort.outgoing.tobytes() for cohort in self._running),
-            commitments=tuple(statement.commitment for statement in statements),
-            signature=check.sign_batch(self._signer, statements) if statements else None,
-            salts=tuple(o.salt if self._sound(o) else check.EMPTY for o in self._sealed.outcomes),
-            offered=tuple(self._offers),
-            dropped=tuple(self._drops),
+            b"".join([cohort.outgoing.tobytes() for cohort in self._running]),
+            *self._statements(),
+            self._salts(),
+            tuple(self._offers),
+            tuple(self._drops),
         )
         self._offers, self._drops = [], []
         return encode(self._sent)
@@ -139,21 +140,34 @@ class Host:
         theirs = decode_frame(data)
         if _sizes(theirs) != _sizes(mine):
             raise PartnerFault("the partner's frame does not fit this exchange")
-        sealed = self._verify_statements(theirs)
-        events = self._check(theirs.salts)
-        events += self._compare_tape(mine, theirs)
-        events += self._remove({*mine.dropped, *theirs.dropped}, sealed)
+        # Most exchanges carry only words, and a host that has slept runs every line slowly.
+        sealed = self._verify_statements(theirs) if self._ran else _NONE_SEALED
+        events = self._check(theirs.salts) if theirs.salts else []
+        if mine.offered or theirs.offered:
+            events += self._compare_tape(mine, theirs)
+        if mine.dropped or theirs.dropped or self._leaving:
+            events += self._remove({*mine.dropped, *theirs.dropped}, sealed)
         self._ran, self._sealed = self._advance(theirs.words), sealed
         self._running = self._running or self._begin_pass()
         self._sent, self._woken, self._is_broken = None, False, False
         return events
+
+    def _statements(self) -> tuple[tuple[bytes, ...], bytes | None]:
+        if not self._ran:
+            return (), None
+        batch = [outcome.statement for outcome in self._ran]
+        return tuple(own.commitment for own in batch), check.sign_batch(self._signer, batch)
+
+    def _salts(self) -> tuple[bytes, ...]:
+        due = self._sealed.outcomes
+        return tuple(o.salt if self._sound(o) else check.EMPTY for o in due) if due else ()
 
     def _verify_statements(self, frame: Frame) -> _Sealed:
         """Against our own record: a cheater might send one thing and sign another."""
         pairs = zip(self._ran, frame.commitments, strict=True)
         theirs = [outcome.statement.mirrored(commitment) for outcome, commitment in pairs]
         signature = frame.signature or b""
-        if theirs and not check.batch_is_from(self._partner_key, theirs, signature):
+        if not check.batch_is_from(self._partner_key, theirs, signature):
             raise PartnerFault("the partner did not sign the exchanges that we saw")
         return _Sealed(self._ran, theirs, signature)
 

@@ -3,8 +3,8 @@
 The cut follows from the job's public lengths alone, so every party makes the same one.
 """
 
-from collections.abc import Callable, Iterator
-from functools import cache, partial
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache, lru_cache, partial
 from itertools import groupby
 from typing import NamedTuple
 
@@ -48,10 +48,11 @@ class Engine:
     def __init__(self, model: Model) -> None:
         self.circuit = Circuit(model)
         self.kernel = NativeKernel()
+        self.chunks = lru_cache(maxsize=256)(self._cut)
         self.dealer_script = cache(partial(self._record, DealerGates))
         self.host_script = cache(lambda side, form: self._record(partial(HostGates, side), form))
 
-    def chunks(self, job: Job) -> list[Span]:
+    def _cut(self, job: Job) -> Sequence[Span]:
         check_job(job)
         spans = []
         for form, group in groupby(enumerate(self._forms(job)), key=lambda row: row[1]):
@@ -64,7 +65,7 @@ class Engine:
             ]
         return spans
 
-    def plots(self, chunks: list[Span]) -> list[Plot]:
+    def plots(self, chunks: Sequence[Span]) -> list[Plot]:
         trees = (span.rows * self.dealer_script(span.form).words[Region.PLACES] for span in chunks)
         return list(lay_out(trees))
 

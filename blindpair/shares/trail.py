@@ -30,9 +30,9 @@ def joined(trails: Sequence[Trail]) -> Trail:
     )
 
 
-def mark(exchanges: Iterable[tuple[bytes, bytes]]) -> bytes:
-    """For each exchange, the mark of what A sent, then of what B sent."""
-    return fingerprints("trail", (half for both in exchanges for half in both), size=MARK_BYTES)
+def mark(halves: Iterable[bytes]) -> bytes:
+    """`halves` has, for each exchange, what A sent and then what B sent."""
+    return fingerprints("trail", halves, size=MARK_BYTES)
 
 
 def blind(marks: bytes, blinder: bytes, manifest: bytes, index: int) -> bytes:
