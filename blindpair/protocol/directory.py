@@ -70,8 +70,8 @@ class Directory:
 
     def verdict_on(self, machine: Machine) -> Verdict | None:
         """The one that keeps it out, if any. A convicted key stays out under any operator."""
-        pardons = self.newest.listing.publication.pardons if self.rosters else ()
         for verdict in self._by_operator.get(machine.operator, ()):
+            pardons = self.newest.listing.publication.pardons if self.rosters else ()
             if verdict.conviction.bars(machine) and verdict.conviction.key not in pardons:
                 return verdict
         return self.verdicts.get(machine.key) if machine.role is Role.VOLUNTEER else None

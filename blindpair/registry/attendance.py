@@ -180,8 +180,9 @@ class Attendance:
         return not self._is_silent(presence.enrolment.machine)
 
     def _is_silent(self, machine: Machine) -> bool:
-        limits_s = {Role.VOLUNTEER: self._rules.silence_s, Role.JUDGE: JUDGE_SILENCE_S}
-        limit_s = limits_s.get(machine.role, SERVICE_SILENCE_S)
+        limit_s = self._rules.silence_s
+        if machine.role is not Role.VOLUNTEER:
+            limit_s = JUDGE_SILENCE_S if machine.role is Role.JUDGE else SERVICE_SILENCE_S
         if presence := self._presences.get(machine.key):
             return self._clock_s - presence.heard_s > limit_s and machine.key not in self._needed
         return self.has_heard_all and self._clock_s > limit_s

@@ -21,10 +21,12 @@ PROBE_TIMEOUT_S = 5.0
 FIRST_REPROBE_S = 1.0
 LAST_REPROBE_S = 1200.0
 MAX_PROBES = 256
+# To volunteers, who need a new epoch at once, but read its strikes only to show their own state.
+TIDINGS_PER_S = 500
 
 
 class News:
-    """Wakes every link when the directory changes."""
+    """Wakes every link that waits for it."""
 
     def __init__(self) -> None:
         self.count = 0
@@ -84,10 +86,11 @@ class Desk:
         directory: Directory,
         attendance: Attendance,
         news: News,
+        new_epochs: News,
         take_notice: Callable[[Notice], Awaitable[None]],
     ) -> None:
         self._links, self._directory, self._attendance = links, directory, attendance
-        self._news, self._take_notice = news, take_notice
+        self._news, self._new_epochs, self._take_notice = news, new_epochs, take_notice
         self._probes = asyncio.Semaphore(MAX_PROBES)
         self._sessions: dict[bytes, Link] = {}
 
@@ -130,16 +133,20 @@ class Desk:
                     raise PeerFault("that request may be made only once")
 
     async def _tell(self, link: Link, presence: Presence) -> None:
-        feed, clock = Feed(self._directory, presence.enrolment.machine), asyncio.get_running_loop()
-        seen, due_s = -1, clock.time() + pulse.KEEPALIVE_S
+        machine, clock = presence.enrolment.machine, asyncio.get_running_loop()
+        feed, seen, due_s = Feed(self._directory, machine), -1, clock.time() + pulse.KEEPALIVE_S
         while True:
             tidings: pulse.Tidings | None = pulse.Tidings()
             if await self._news.is_past(seen, due_s - clock.time()):
                 tidings = feed.take()
                 seen = -1 if tidings and tidings.notices else self._news.count
+            epochs = self._new_epochs.count
             if tidings or clock.time() > due_s:
                 await link.send(encode(tidings or pulse.Tidings()))
                 due_s = clock.time() + pulse.KEEPALIVE_S
+            if machine.role is Role.VOLUNTEER:
+                rest_s = min(len(self._sessions) / TIDINGS_PER_S, due_s - clock.time())
+                await self._new_epochs.is_past(epochs, rest_s)
 
     async def _probe(self, presence: Presence) -> None:
         """Only a volunteer that we have reached at its address may host."""

@@ -84,13 +84,15 @@ class Node:
         self._council = _take_seat(self._charter, self._folder)
         self._saved = self._council.memory
         self._board = Board(store, self._council.position, len(self._charter.registries))
-        self._directory, self._news = Directory(self._charter), News()
+        self._directory, self._news, self._new_epochs = Directory(self._charter), News(), News()
+        self._weighed_s = 0.0
         self._attendance = Attendance(self._directory, time.monotonic())
         self._archive = Archive(self._folder, store, self._directory, self._news.announce)
 
     async def run(self) -> None:
         links = Links(self._folder.signer())
-        desk = Desk(links, self._directory, self._attendance, self._news, self._archive.take)
+        news = self._news, self._new_epochs
+        desk = Desk(links, self._directory, self._attendance, *news, self._archive.take)
         self._write_status()
         async with (
             serve_metrics(self._settings.metrics_listen),
@@ -162,6 +164,10 @@ class Node:
         return self._attendance.has_heard_all or self._attendance.knows(self._directory.newest)
 
     def _wants_new_epoch(self) -> bool:
+        """It means going through every machine, so busy rounds ask no more often than idle ones."""
+        if time.monotonic() - self._weighed_s < IDLE_ROUND_S:
+            return False
+        self._weighed_s = time.monotonic()
         roster = self._directory.newest if self._directory.rosters else None
         return self._attendance.wants_new_epoch(roster, time.time())
 
@@ -191,6 +197,8 @@ class Node:
         with contextlib.suppress(PeerFault):  # only a majority of liars can have signed such
             self._directory.add_roster(signed)
             self._news.announce()
+            if not known:
+                self._new_epochs.announce()
             self._log_change(before)
             self._write_status()
 

@@ -20,12 +20,14 @@ from blindpair.lab.trial.references import is_valid
 from blindpair.lab.workloads.workload import Ask
 from blindpair.model import reference, tokenizer
 from blindpair.model.weights import Model
+from blindpair.net.member import STATUS_FILE
 from blindpair.protocol import directory
 from blindpair.protocol.charter import Charter
 from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.volunteer import node as volunteer
 
 _TOKENS_PER_EXCHANGE = 2  # so that an answer takes about as long as a real one at 20 ms
+_PATHS = ("dir", "charter", "credential")  # of the settings, which start at the node's folder
 
 
 @dataclass(frozen=True)
@@ -67,9 +69,8 @@ async def _live(member: StandIn) -> None:
     with patch.object(node, "_drain", lambda: asyncio.sleep(0)), contextlib.suppress(TimeoutError):
         async with asyncio.timeout(member.dies_at_unix_s - time.time()):
             await node.run()
+    (member.folder / STATUS_FILE).unlink(missing_ok=True)
 
-
-_PATHS = ("dir", "charter", "credential")
 
 
 @dataclass(frozen=True)
