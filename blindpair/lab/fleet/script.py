@@ -26,7 +26,10 @@ from blindpair.protocol.charter import Rules
 SCRIPT_FILE = "script.json"
 ASKS_FILE = "asks.msgpack"
 _COVER_LENGTHS = 100
-_GROUPS_PER_ROLE = 8  # each role has groups of its own, so that none is on both sides
+# Each role has groups of its own, so that none is on both sides. Judges need substitutes too.
+_SERVICES = ("ledger", "registry", "issuer", "relay", "gateway", "cover")
+_GROUPS_OF = {role: GROUP_NAMES[8 * at : 8 * at + 8] for at, role in enumerate(_SERVICES)}
+_GROUPS_OF["judge"] = GROUP_NAMES[8 * len(_SERVICES) :]
 
 
 class Machines(msgspec.Struct, forbid_unknown_fields=True):
@@ -184,9 +187,7 @@ class _Casting:
             raise BadInput(f"a role is one of: {', '.join(PORTS)}")
         if role == "volunteer":
             return self._volunteer_operator(self._group_of[machine])
-        services = [each for each in PORTS if each != "volunteer"]
-        first = services.index(role) * _GROUPS_PER_ROLE
-        return GROUP_NAMES[first + self._counts[role] % _GROUPS_PER_ROLE]
+        return _GROUPS_OF[role][self._counts[role] % len(_GROUPS_OF[role])]
 
     def _volunteer_operator(self, group: int) -> str:
         """A machine's volunteers are of one group. Given eight groups, no crew has two of one,

@@ -72,7 +72,6 @@ async def _live(member: StandIn) -> None:
     (member.folder / STATUS_FILE).unlink(missing_ok=True)
 
 
-
 @dataclass(frozen=True)
 class SketchCover:
     """A cover node that does all the work of a canary, and then expects the sketch's answer."""
