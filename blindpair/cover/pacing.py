@@ -20,7 +20,6 @@ CANARY_SHARE = 0.25
 """Of the floor, however many ask: canaries must go on, and a crowd may be an attacker's own."""
 
 _STANDBY_SHARE = 0.25  # of the floor, for a client that cannot reach an open gateway
-# A tick with more questions than there are pairs gives some pair two, and so a better guess.
 _PAIRS_SHARE = 2 / 3
 _HANDLING_S = 0.03  # from an ask until its first beat has reached the gateway
 
@@ -32,12 +31,17 @@ class Quota(NamedTuple):
     allowed: float = math.inf  # by the network's seats
 
 
+def useful_floor(floor: float, pairs: int) -> float:
+    """A tick with more questions than there are pairs gives some pair two, and a better guess."""
+    return min(floor, _PAIRS_SHARE * pairs)
+
+
 def quotas(roster: Roster, answering: Collection[bytes], allowed: float) -> dict[bytes, Quota]:
     """Clients pass over a silent gateway for the next in order, and so does cover."""
     gateways = [each.key for each in in_order(roster) if each.key in answering]
     count = open_count(roster)
     opened, standing_by = gateways[:count], gateways[count:]
-    floor = min(roster.charter.rules.cover_floor, _PAIRS_SHARE * len(roster.pairs))
+    floor = useful_floor(roster.charter.rules.cover_floor, len(roster.pairs))
     left = max(0.0, allowed - floor * len(opened))
     return {key: Quota(floor, allowed / len(opened)) for key in opened} | {
         key: Quota(_STANDBY_SHARE * floor, left / len(standing_by)) for key in standing_by

@@ -39,7 +39,7 @@ class Rules(Message):
     beat_response_bytes: int = 1024
     beat_boundary_s: float = 15.0  # a client's beats end at a multiple of this, in Unix time
     tick_s: float = 1.5
-    cover_floor: float = 10.0  # questions in each tick of each gateway, on average, if few ask
+    cover_floor: float = 12.0  # questions in a tick of each open gateway, on average, if few ask
     attempt_cap: int = 6
     deadline_s: float = 90.0
 

@@ -41,16 +41,19 @@ def unmended(scenario: Scenario) -> Scenario:
 
 
 STUDIES = {  # with the number of runs
-    "peak": (PEAK, 3),
+    "peak": (PEAK, 8),
     "peak-struck": (struck(PEAK), 2),
-    "quiet": (QUIET, 6),
-    "quiet-struck": (struck(QUIET), 6),
+    "peak-800": (replace(PEAK, pairs=800), 3),
+    "peak-long-tick": (replace(PEAK, tick_s=1.75), 3),
+    **{f"peak-gateways-{count}": (replace(PEAK, gateways=count), 2) for count in (2, 4)},
+    "peak-gateways-4-long-tick": (replace(PEAK, gateways=4, tick_s=1.75), 3),
+    "peak-gateways-4-long-tick-800": (replace(PEAK, gateways=4, tick_s=1.75, pairs=800), 3),
     "peak-undefended": (undefended(PEAK), 1),
     "peak-unmended": (unmended(PEAK), 1),
     "peak-no-tick": (replace(PEAK, tick=False), 1),
     "peak-no-beats-struck": (struck(replace(PEAK, equal_beats=False)), 1),
-    **{f"peak-gateways-{count}": (replace(PEAK, gateways=count), 1) for count in (4, 16)},
-    "peak-gateways-16-typed": (replace(PEAK, gateways=16, is_typed=True), 1),
+    "quiet": (QUIET, 6),
+    "quiet-struck": (struck(QUIET), 6),
     "quiet-no-cover": (replace(QUIET, cover=False), 6),
     "quiet-undefended": (undefended(QUIET), 6),
 }

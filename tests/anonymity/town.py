@@ -204,7 +204,9 @@ class Town:
     def _beat(self, caller: _Caller, seen_at_s: float) -> None:
         line, asking = caller.line, caller.asking
         line.answered(line.depart(self._world.roster, line.next_at_s))
-        if not self._may_skip(caller) and (beat := asking.beat(line.gateway, self._now_s)):
+        if self._may_skip(caller):
+            self._note(caller, seen_at_s, None, None)
+        elif beat := asking.beat(line.gateway, self._now_s):
             self._note(caller, seen_at_s, beat, self._exchange(caller, beat))
         if asking.stage is not Stage.OVER:
             self._schedule_beat(caller)
@@ -214,8 +216,10 @@ class Town:
             self.unanswered += asking.error is not None
 
     def _may_skip(self, caller: _Caller) -> bool:
-        """To save time. Not where retries are many: theirs would start late, and so stand out."""
-        is_unseen = not (caller.visit or self.scenario.strike_every_s)
+        """A beat only idles, to save time. Not if that shows, nor where retries are many: they
+        would start late."""
+        is_hidden = self.scenario.equal_beats or not caller.visit
+        is_unseen = is_hidden and not self.scenario.strike_every_s
         is_quiet = is_unseen and self._crews.is_working(caller.asking._holder.public)
         return is_quiet and int(caller.line.next_at_s) % _SKIPPED_BEATS != 0
 

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from blindpair.base.errors import BadInput
+from blindpair.cover.pacing import useful_floor
 from blindpair.lab.workloads.workload import GROUPS
 from blindpair.protocol.charter import Rules
 from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS
@@ -82,7 +83,9 @@ class Plan:
         )
 
     def cover_nodes(self) -> int:
-        return math.ceil(self.cover_floor / _COVER_FLOOR_PER_NODE)
+        return math.ceil(
+            useful_floor(self.cover_floor, self.volunteers // 2) / _COVER_FLOOR_PER_NODE
+        )
 
     def volunteer_seats(self) -> int:
         """Volunteers share this machine's cores, so each may promise only its part of them."""

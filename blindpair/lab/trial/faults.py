@@ -92,7 +92,10 @@ class Faults:
                 return []
             await asyncio.sleep(_LOOK_EVERY_S)
         count = min(len(units), fault.victims(len(units)))
-        return [node for unit in self._rng.sample(units, count) for node in unit]
+        chosen = self._rng.sample(units, count)
+        if fault.role == "gateway":  # Clients use the first in service; the others may stand idle.
+            chosen = sorted(units, key=lambda unit: _state(unit[0]) is not State.SERVING)[:count]
+        return [node for unit in chosen for node in unit]
 
     async def _candidates(self, fault: Fault) -> list[list[Node]]:
         """Each is the machines that fail together."""
