@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
@@ -13,8 +13,9 @@ from typing import Any
 import pytest
 from scipy.stats import wilcoxon
 
-from blindpair.base.errors import BlindpairError
+from blindpair.base.errors import BlindpairError, PeerFault
 from blindpair.client import settings as client_settings
+from blindpair.client.attempt import Attempt
 from blindpair.client.beater import Beater
 from blindpair.client.client import Client
 from blindpair.client.events import Attempting, Event
@@ -22,7 +23,6 @@ from blindpair.client.mirror import Mirror, follow
 from blindpair.client.wallet import Wallet
 from blindpair.lab.local.capture import Flow, read_flows
 from blindpair.lab.local.network import Network, launch
-from blindpair.lab.local.notes import Notes
 from blindpair.lab.local.plan import Plan
 from blindpair.lab.trial.people import address_of
 from blindpair.net.calls import Caller
@@ -32,9 +32,10 @@ from blindpair.protocol.charter import decode_charter
 from tests.support.scale import AtScale
 from tests.support.waiting import eventually
 
-IDLERS, ASKERS = 12, 12
+IDLERS, ASKERS = 12, 16
+TOKENS = 16
 KINDS = {"idles", "asks", "submits", "streams", "retries", "is refused"}
-LEAST_OF_EACH = 25  # but for retries, of which a lost host brings only one or two
+LEAST_OF_EACH = 25
 NOTICEABLE_S = 0.001
 
 
@@ -83,23 +84,15 @@ class Audience:
         charter = decode_charter(read_file(self._settings.charter))
         async with Caller() as caller, follow(charter, self._settings.mirrors, caller) as mirror:
             people = [asyncio.create_task(self._be(n, mirror)) for n in range(IDLERS + ASKERS)]
-            await self._until(
-                lambda: all(self.count(k) >= self._least for k in KINDS - {"retries"})
-            )
-            await self._lose_a_host()
+            await eventually(lambda: min(map(self.count, KINDS)) >= self._least, within_s=600)
             for person in people:
                 person.cancel()
             await asyncio.wait(people)
 
-    async def _lose_a_host(self) -> None:
-        before = self.count("submits")
-        await self._until(lambda: self.count("submits") > before)
-        address = next(each.address for each in reversed(self.told) if each.kind == "submits")
-        host = self._attempts[address].crew.hosts[0].hex()
-        for node in self.network.of_role("volunteer"):
-            if host in Notes(self.network.layout, node.name).known_keys():
-                await node.power_off()
-        await self._until(lambda: self.count("retries") > 0)
+    def is_first(self, attempt: Attempt) -> bool:
+        return any(
+            e.manifest == attempt.manifest and e.number == 1 for e in self._attempts.values()
+        )
 
     async def _be(self, number: int, mirror: Mirror) -> None:
         address = address_of(number)
@@ -118,12 +111,9 @@ class Audience:
                     with contextlib.suppress(BlindpairError):
                         if number >= IDLERS:
                             async for _ in client.ask(
-                                "Why?", seed=1, max_tokens=16, on_progress=hear
+                                "Why?", seed=1, max_tokens=TOKENS, on_progress=hear
                             ):
                                 pass
-
-    async def _until(self, holds: Callable[[], bool]) -> None:
-        await eventually(holds, within_s=300)
 
 
 def exchanges(flow: Flow) -> Iterator[Seen]:
@@ -157,19 +147,26 @@ def is_telling(differences_s: list[float]) -> bool:
 async def test_beats_of_every_kind_look_alike(
     fronts: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, at_scale: AtScale
 ) -> None:
-    post = Beater._post
+    post, open_token = Beater._post, Attempt._open
 
     async def noted(beater: Beater, route: Any, beat: beats.Beat | None, at_s: float) -> object:
         audience.tell(beater, at_s, beat, reply := await post(beater, route, beat, at_s))
         return reply
 
+    def garbled(attempt: Attempt, stream: beats.Stream, index: int) -> str:
+        """Every first attempt goes wrong halfway, so that there are as many retries as askers."""
+        if index == TOKENS // 2 and audience.is_first(attempt):
+            raise PeerFault("the hosts sealed different tokens")
+        return open_token(attempt, stream, index)
+
     monkeypatch.setattr(Beater, "_post", noted)
-    async with launch(tmp_path, Plan(8, seats=1, fronts=fronts, audited=True)) as network:
+    monkeypatch.setattr(Attempt, "_open", garbled)
+    async with launch(tmp_path, Plan(8, seats=2, fronts=fronts, audited=True)) as network:
         audience = Audience(network, at_scale(LEAST_OF_EACH, 150))
         await audience.play()
         await network.wiring.capture(None)
     by_kind = label(network, audience.told)
-    assert by_kind.keys() == KINDS
+    assert min(len(by_kind[kind]) for kind in KINDS) >= 0.9 * LEAST_OF_EACH
     assert len({seen.sizes for beats_seen in by_kind.values() for seen, _ in beats_seen}) == 1
     for kind in sorted(KINDS - {"idles"}):
         # Against the idle beat nearest in time, since the machine's load comes and goes.
