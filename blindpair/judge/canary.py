@@ -14,7 +14,7 @@ from blindpair.protocol.canary import Deposition, Secrets
 from blindpair.protocol.question import Manifest
 from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES, reply_key, seal_tokens
 from blindpair.shares import seeds
-from blindpair.shares.dealer import deal, tape_digest
+from blindpair.shares.dealer import due_digests
 from blindpair.shares.job import Side
 from blindpair.shares.rerun import Due, rerun
 from blindpair.shares.trail import first_astray
@@ -30,7 +30,7 @@ def rule_on_canary(
     answer = _masked_answer(model, manifest, secrets)
     if all(word.agrees_with(answer) for word in words):
         return []
-    digests = list(map(tape_digest, deal(model, terms.job, secrets.master, name)))
+    digests = list(due_digests(model, terms.job, secrets.master, name))
     runs = tee(
         rerun(model, terms.job, name, secrets.master, secrets.masked_input, secrets.input_key)
     )

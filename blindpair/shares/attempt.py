@@ -11,7 +11,7 @@ from blindpair.base.errors import DealerFault
 from blindpair.base.hashing import digest
 from blindpair.shares import check, seeds, trail
 from blindpair.shares.circuit import Form, Source
-from blindpair.shares.dealer import Voucher
+from blindpair.shares.dealer import Voucher, chunk_digest
 from blindpair.shares.host_gates import RANDOM
 from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel.layout import Words
@@ -37,6 +37,7 @@ class Step(NamedTuple):
     chunk: int
     chunk_digest: bytes
     tape: Words  # (rows, words)
+    corrections: Words
 
 
 @dataclass(frozen=True, repr=False)
@@ -76,23 +77,36 @@ class Attempt:
     def chunks_spent(self) -> int:
         return self.waiting[0].chunk if self.waiting else self.chunks_fed
 
-    def add_tape(self, tape: bytes, tape_digest: bytes) -> None:
+    def add_tape(self, tape: bytes, corrections: bytes, of_chunk: bytes) -> None:
         chunk, plot = self.chunks[self.chunks_fed], self._plots[self.chunks_fed]
-        beds_at = 0 if chunk.start else BASE_BYTES
-        rows_at = beds_at + plot.tape_bytes
-        if (
-            len(tape) - rows_at
-            != 8 * chunk.rows * self._engine.dealer_script(chunk.form).words[Region.TAPE]
-        ):
+        applied = memoryview(corrections if self._side == Side.B else b"")
+        if (len(tape), len(applied)) != self._due_bytes():
             raise DealerFault("a chunk of tape has the wrong length")
-        if beds_at:
-            self._grower.correct(tape[:beds_at])
-        self._grower.plant(plot, tape[beds_at:rows_at])
-        rows = np.frombuffer(tape, np.uint64, offset=rows_at).reshape(chunk.rows, -1)
+        if base := applied[: 0 if chunk.start else BASE_BYTES]:
+            self._grower.correct(base)
+        self._grower.plant(plot, tape[: plot.tape_bytes])
+        parts = memoryview(tape)[plot.tape_bytes :], applied[len(base) :]
+        arrays = [np.frombuffer(part, np.uint64).reshape(chunk.rows, -1) for part in parts]
         for span in steps(chunk):
-            own = rows[span.start - chunk.start :][: span.rows]
-            self.waiting.append(Step(span, self.chunks_fed, tape_digest, own))
+            own = (rows[span.start - chunk.start :][: span.rows] for rows in arrays)
+            self.waiting.append(Step(span, self.chunks_fed, of_chunk, *own))
         self.chunks_fed += 1
+
+    def add_dealt(self, dealt: bytes) -> None:
+        """A chunk as `dealer.deal` gives it."""
+        cut, _ = self._due_bytes()
+        tape, corrections = dealt[:cut], dealt[cut:]
+        self.add_tape(tape, corrections, chunk_digest(tape, corrections))
+
+    def _due_bytes(self) -> tuple[int, int]:
+        """Of the next chunk's tape, and of the corrections that this host applies."""
+        chunk, plot = self.chunks[self.chunks_fed], self._plots[self.chunks_fed]
+        words, row_bytes = self._engine.host_script(self._side, chunk.form).words, 8 * chunk.rows
+        base_bytes = BASE_BYTES if self._side == Side.B and not chunk.start else 0
+        return (
+            plot.tape_bytes + row_bytes * words[Region.TAPE],
+            base_bytes + row_bytes * words[Region.CORRECTIONS],
+        )
 
     def rows(self, script: Script, step: Step) -> Rows:
         span, random = step.span, RANDOM[self._side]
@@ -102,6 +116,7 @@ class Attempt:
                 self.assignment.seed, span.positions, script.words[random]
             ),
             Region.TAPE: step.tape,
+            Region.CORRECTIONS: step.corrections,
             Region.SPROUTS: self._grower.take(span.rows, script.words[Region.SPROUTS]),
             Region.MEMORY: self._memory,
         }

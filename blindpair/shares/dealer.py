@@ -1,7 +1,7 @@
 """A dealer: from the master seed to the tape, in signed chunks. Both dealers write the same one."""
 
 from collections.abc import Iterator
-from itertools import islice
+from itertools import islice, starmap
 
 import numpy as np
 
@@ -18,9 +18,17 @@ from blindpair.shares.sprouts import Plot, Sower
 
 
 class Chunk(Message):
+    """Only host B applies the `corrections`, so host A is sent them abridged. A chunk has one
+    digest either way, and the hosts still compare all that either will use.
+    """
+
     index: Count
     tape: bytes
     signature: Bytes64
+    corrections: bytes = b""
+
+    def digest(self) -> bytes:
+        return chunk_digest(self.tape, self.corrections)
 
 
 class Voucher(Message):
@@ -33,7 +41,7 @@ class Voucher(Message):
 
     @classmethod
     def of(cls, manifest: bytes, chunk: Chunk) -> "Voucher":
-        return cls(manifest, chunk.index, tape_digest(chunk.tape), chunk.signature)
+        return cls(manifest, chunk.index, chunk.digest(), chunk.signature)
 
     def is_from(self, dealer_key: bytes) -> bool:
         return is_signed(
@@ -41,34 +49,55 @@ class Voucher(Message):
         )
 
 
-def tape_digest(tape: bytes) -> bytes:
-    return digest("tape", tape)
+def chunk_digest(tape: bytes, corrections: bytes) -> bytes:
+    return digest("tape", tape, _abridged(corrections))
 
 
-def sign_chunk(signer: Signer, manifest: bytes, index: int, tape: bytes) -> Chunk:
-    return Chunk(index, tape, signer.sign(*_claim(manifest, index, tape_digest(tape))))
+def _abridged(corrections: bytes) -> bytes:
+    """Their hash, unless that is no shorter. So abridging twice changes nothing."""
+    return corrections if len(corrections) <= 32 else digest("corrections", corrections)
 
 
-def _claim(manifest: bytes, index: int, chunk_digest: bytes) -> tuple[str, bytes, bytes, bytes]:
-    return "chunk", manifest, index.to_bytes(4, "little"), chunk_digest
+def sign_chunk(
+    signer: Signer, manifest: bytes, index: int, tape: bytes, corrections: bytes = b""
+) -> Chunk:
+    claim = _claim(manifest, index, chunk_digest(tape, corrections))
+    return Chunk(index, tape, signer.sign(*claim), corrections)
+
+
+def _claim(manifest: bytes, index: int, of_chunk: bytes) -> tuple[str, bytes, bytes, bytes]:
+    return "chunk", manifest, index.to_bytes(4, "little"), of_chunk
 
 
 class Dealer:
     def __init__(
         self, model: Model, job: Job, master: bytes, manifest: bytes, signer: Signer
     ) -> None:
-        self._tape = deal(model, job, master, manifest)
+        self._dealt = deal_in_parts(model, job, master, manifest)
         self._manifest, self._signer = manifest, signer
         self.chunk_count = len(engine_for(model).chunks(job))
 
-    def chunks(self) -> Iterator[Chunk]:
-        """Each is computed only when asked for."""
-        for index, tape in enumerate(self._tape):
-            yield sign_chunk(self._signer, self._manifest, index, tape)
+    def chunks(self, side: Side) -> Iterator[Chunk]:
+        """For that side's host. Each is computed only when asked for."""
+        for index, (tape, corrections) in enumerate(self._dealt):
+            due = corrections if side == Side.B else _abridged(corrections)
+            yield sign_chunk(self._signer, self._manifest, index, tape, due)
 
 
 def deal(model: Model, job: Job, master: bytes, manifest: bytes) -> Iterator[bytes]:
-    """The tape, by chunk. No mask depends on a token, so a chunk's rows are dealt all at once."""
+    """Each chunk's tape and corrections, end to end: enough to replay either host."""
+    return map(b"".join, deal_in_parts(model, job, master, manifest))
+
+
+def due_digests(model: Model, job: Job, master: bytes, manifest: bytes) -> Iterator[bytes]:
+    """What an honest dealer vouches for, by chunk."""
+    return starmap(chunk_digest, deal_in_parts(model, job, master, manifest))
+
+
+def deal_in_parts(
+    model: Model, job: Job, master: bytes, manifest: bytes
+) -> Iterator[tuple[bytes, bytes]]:
+    """No mask depends on a token, so a chunk's rows are dealt all at once."""
     engine = engine_for(model)
     chunks = engine.chunks(job)
     host_seeds = [seeds.host_seed(master, side) for side in Side]
@@ -84,19 +113,18 @@ def deal(model: Model, job: Job, master: bytes, manifest: bytes) -> Iterator[byt
             rows[region] = seeds.rows_randomness(seed, span.positions, script.words[region])
         run = engine.kernel.start(script, [rows])
         run.advance()
-        of_beds = _finish(run, sower, plot)
         base = b"" if span.start else sower.correction.tobytes()
-        yield b"".join([base, of_beds, run.made[Region.TAPE].data])
+        yield _trees(run, sower, plot), base + run.made[Region.CORRECTIONS].tobytes()
 
 
-def _finish(run: Run, sower: Sower, plot: Plot) -> bytes:
+def _trees(run: Run, sower: Sower, plot: Plot) -> bytes:
     """The second stage deals the trees, from the sprouts that the first one's masks chose."""
     if not plot.trees:
         return b""
     tape, marked = sower.sow(plot, run.made[Region.PLACES].ravel())
     run.made[Region.SPROUTS].ravel()[:] = marked.ravel()
     run.advance()
-    return tape
+    return tape + run.made[Region.TAPE].data
 
 
 def dealt_wrongly(
@@ -107,5 +135,5 @@ def dealt_wrongly(
     """
     if not voucher.is_from(dealer_key):
         return False
-    tape = next(islice(deal(model, job, master, voucher.manifest), voucher.index, None), None)
-    return tape is None or tape_digest(tape) != voucher.digest
+    due = due_digests(model, job, master, voucher.manifest)
+    return next(islice(due, voucher.index, None), None) != voucher.digest

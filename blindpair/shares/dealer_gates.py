@@ -70,9 +70,8 @@ class DealerGates:
 
     def _deal(self, wanted: Cells) -> None:
         """Writes what host B must add to its random words, for the hosts to share `wanted`."""
-        self._recorder.take(Region.TAPE, *wanted.shape)[:] = wanted - self._random_sum(
-            *wanted.shape
-        )
+        correction = wanted - self._random_sum(*wanted.shape)
+        self._recorder.take(Region.CORRECTIONS, *wanted.shape)[:] = correction
 
     def _random_sum(self, *shape: int) -> Cells:
         of_a, of_b = (self._recorder.take(region, *shape) for region in RANDOM)

@@ -104,7 +104,7 @@ class Host:
         voucher = Voucher.of(manifest, chunk)
         if not voucher.is_from(attempt.assignment.dealer_keys[self._side]):
             raise DealerFault("a chunk of tape is not signed by its dealer")
-        attempt.add_tape(chunk.tape, voucher.digest)
+        attempt.add_tape(chunk.tape, chunk.corrections, voucher.digest)
         attempt.vouchers.append(voucher)
         self._offers.append(voucher)
 

@@ -79,8 +79,9 @@ class HostGates:
 
     def _dealt(self, *shape: int) -> Cells:
         """Shares of words that the dealer chose."""
-        random, correction = self._random(*shape), self._recorder.take(Region.TAPE, *shape)
-        return random + correction if self._side == Side.B else random
+        if self._side == Side.A:
+            return self._random(*shape)
+        return self._random(*shape) + self._recorder.take(Region.CORRECTIONS, *shape)
 
     def _random(self, *shape: int) -> Cells:
         return self._recorder.take(RANDOM[self._side], *shape)

@@ -15,7 +15,6 @@ from blindpair.base.errors import DealerFault, PeerFault
 from blindpair.model.weights import Model
 from blindpair.shares.attempt import Assignment, Attempt, Cohort, Outcome
 from blindpair.shares.check import SignedStatement, Statement
-from blindpair.shares.dealer import tape_digest
 from blindpair.shares.job import MAX_POSITIONS
 from blindpair.shares.schedule import Engine, engine_for
 
@@ -90,7 +89,7 @@ def _refill(attempt: Attempt, chunks: Iterator[bytes]) -> None:
     if attempt.chunks_fed == len(attempt.chunks) or (chunk := next(chunks, None)) is None:
         raise BadEvidence("the transcript is longer than the tape")
     try:
-        attempt.add_tape(chunk, tape_digest(chunk))
+        attempt.add_dealt(chunk)
     except DealerFault:
         raise BadEvidence("the tape does not fit the job") from None
 

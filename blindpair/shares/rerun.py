@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from blindpair.model.weights import Model
 from blindpair.shares.attempt import Assignment, Attempt, Cohort, Outcome
-from blindpair.shares.dealer import deal, tape_digest
+from blindpair.shares.dealer import deal
 from blindpair.shares.job import Job, Side
 from blindpair.shares.schedule import Engine, engine_for
 from blindpair.shares.seeds import host_seed
@@ -28,7 +28,7 @@ def rerun(
         hosts.append(Attempt(engine, side, view))
     for chunk, tape in enumerate(deal(model, job, master, manifest)):
         for attempt in hosts:
-            attempt.add_tape(tape, tape_digest(tape))
+            attempt.add_dealt(tape)
         while hosts[Side.A].waiting:
             if (outcome := _run_step(engine, hosts)).token:
                 yield Due(outcome.token[1], outcome.marks, chunk)

@@ -57,7 +57,8 @@ class Engine:
         spans = []
         for form, group in groupby(enumerate(self._forms(job)), key=lambda row: row[1]):
             positions = [position for position, _ in group]
-            fitting = CHUNK_BYTES // (8 * self.dealer_script(form).words[Region.TAPE])
+            words = self.dealer_script(form).words
+            fitting = CHUNK_BYTES // (8 * (words[Region.TAPE] + words[Region.CORRECTIONS]))
             size = min(max(fitting, 1), most_rows(form.depth))
             spans += [
                 Span(form, start, min(size, positions[-1] + 1 - start))

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from blindpair.base.hashing import Buffer
 from blindpair.shares import seeds
 from blindpair.shares.job import Side
 from blindpair.shares.kernel.bins import (
@@ -68,17 +69,16 @@ class Grower:
     """A host's. A chunk's sprouts are grown all at once, but only when its first row needs them."""
 
     def __init__(self, bins: Bins, side: Side, seed: bytes, key: bytes) -> None:
-        self._bins, self._side, self._soil = bins, side, _soil(side, seed, key)
-        self._planted: deque[tuple[Plot, bytes]] = deque()
+        self._bins, self._soil = bins, _soil(side, seed, key)
+        self._planted: deque[tuple[Plot, Buffer]] = deque()
         self._grown: Words = np.empty(0, np.uint64)
 
-    def correct(self, correction: bytes) -> None:
+    def correct(self, correction: Buffer) -> None:
         """Before anything is planted: what host B must add to its first base."""
-        if self._side == Side.B:
-            words = np.frombuffer(correction, np.uint64).reshape(-1, 2)
-            self._soil = replace(self._soil, base=self._soil.base ^ words)
+        words = np.frombuffer(correction, np.uint64).reshape(-1, 2)
+        self._soil = replace(self._soil, base=self._soil.base ^ words)
 
-    def plant(self, plot: Plot, tape: bytes) -> None:
+    def plant(self, plot: Plot, tape: Buffer) -> None:
         if plot.trees:
             self._planted.append((plot, tape))
 
@@ -90,7 +90,7 @@ class Grower:
         taken, self._grown = self._grown[: rows * words], self._grown[rows * words :]
         return taken.reshape(rows, words)
 
-    def _grow(self, beds: Sequence[Bed], tape: bytes) -> Words:
+    def _grow(self, beds: Sequence[Bed], tape: Buffer) -> Words:
         reader, grown = io.BytesIO(tape), []
         for bed in beds:
             levels = np.frombuffer(reader.read(bed.bins * _LEVEL_BYTES), np.uint64)

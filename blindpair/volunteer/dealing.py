@@ -59,7 +59,8 @@ class Dealing:
         context, host = self._context, request.channel(request.host_seat)
         job = request.manifest.terms.job
         dealer = context.engine.make_dealer(context.model, job, master, request.id, context.signer)
-        self._deals[request.id] = Deal(request, Secret(request, master), host, dealer.chunks())
+        chunks = dealer.chunks(request.seat.side)
+        self._deals[request.id] = Deal(request, Secret(request, master), host, chunks)
         self._served_at_s[host] = context.clock.now_s()
         context.outbox.send(host, Ready(request.id))
 

@@ -106,7 +106,7 @@ def run_on_junk(kernel: Kernel, script: Script, rows: int) -> list[bytes]:
     run = kernel.start(script, [given])
     for _ in script.stages:
         run.advance()
-    return [given[region].tobytes() for region in (*outputs, Region.MEMORY)]
+    return [given[region].tobytes() for region in (*outputs, Region.CORRECTIONS, Region.MEMORY)]
 
 
 def main(library: str, seed: str, cases: str, slack: str | None = None) -> None:

@@ -97,5 +97,10 @@ def test_a_slow_dealer_stalls_only_its_own_request(side: Side) -> None:
 def test_the_benchmark_keeps_its_budgets() -> None:
     report = engine_bench.measure(TINY, batch=1)
     assert report["exact"] is True
-    for name, most in (("exchanges_per_token", 16), ("tape_mb", 45), ("online_mb", 6)):
+    for name, most in (
+        ("exchanges_per_token", 16),
+        ("tape_mb", 45),
+        ("all_mb", 62),
+        ("online_mb", 6),
+    ):
         assert 0 < float(str(report[name])) <= most

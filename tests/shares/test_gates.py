@@ -49,7 +49,9 @@ def evaluate(gate: Gate, inputs: np.ndarray, seed: int = 0) -> Words:
     owns = [
         {RANDOM[s]: random[RANDOM[s]], Region.SPROUTS: sprouts[s].reshape(rows, -1)} for s in Side
     ]
-    a, b = (start(hosts[s], alphas[s], {Region.TAPE: dealt[Region.TAPE], **owns[s]}) for s in Side)
+    owns[Side.B][Region.CORRECTIONS] = dealt[Region.CORRECTIONS]
+    common = {Region.TAPE: dealt[Region.TAPE]} if marked.size else {}
+    a, b = (start(hosts[s], alphas[s], common | owns[s]) for s in Side)
     for opening in hosts[Side.A].openings:
         for run, partner in ((a, b), (b, a)):
             run.made[Region.RECEIVED][:, opening] = partner.made[Region.SENT][:, opening]

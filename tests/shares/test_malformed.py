@@ -66,9 +66,9 @@ def test_bad_tape_blames_the_dealer() -> None:
     for bad in (
         chunks[1],
         next(request.tapes[1]),
-        sign_chunk(signer, request.manifest, 0, chunks[0].tape[:-1]),
+        sign_chunk(signer, request.manifest, 0, chunks[0].tape[:-1], chunks[0].corrections),
         sign_chunk(signer, request.manifest, 0, b""),
-        sign_chunk(signer, bytes(32), 0, chunks[0].tape),
+        sign_chunk(signer, bytes(32), 0, chunks[0].tape, chunks[0].corrections),
     ):
         with pytest.raises(DealerFault):
             host.feed(request.manifest, bad)
@@ -77,6 +77,17 @@ def test_bad_tape_blames_the_dealer() -> None:
     for surplus in (chunks[-1], sign_chunk(signer, request.manifest, len(chunks), b"")):
         with pytest.raises(DealerFault):
             host.feed(request.manifest, surplus)
+
+
+def test_host_b_refuses_abridged_corrections() -> None:
+    """The chunk has the right digest and signature."""
+    crew = Crew(TINY, 1)
+    request = crew.ask("help", 1, 1)
+    for_a, for_b = map(next, request.tapes)
+    abridged = msgspec.structs.replace(for_b, corrections=for_a.corrections)
+    assert abridged.digest() == for_b.digest()
+    with pytest.raises(DealerFault, match="length"):
+        crew.hosts[Side.B].feed(request.manifest, abridged)
 
 
 @pytest.mark.parametrize("job", [Job(0, 1), Job(64, 0), Job(1152, 1), Job(2**32 - 1, 1)])

@@ -69,7 +69,7 @@ def observe(prompt: str, side: Side, master: bytes) -> View:
     )
 
     def on_chunk(to: Side, request: Request, chunk: Chunk) -> Chunk:
-        view.tape += chunk.tape if to == side else b""
+        view.tape += chunk.tape + chunk.corrections if to == side else b""
         return chunk
 
     def on_frame(sender: Side, data: bytes) -> bytes:

@@ -19,7 +19,7 @@ from blindpair.protocol import question
 from blindpair.shares import agreement, check, dealer, sampling, schedule, seeds
 from blindpair.shares.asker import Asker
 from blindpair.shares.attempt import Assignment
-from blindpair.shares.events import Disputed, Dropped
+from blindpair.shares.events import Disputed, Dropped, TapeDisputed
 from blindpair.shares.host import Frame, Host
 from blindpair.shares.job import ENGINE_VERSION, Job, Side
 from blindpair.shares.kernel import layout, native, twin
@@ -146,6 +146,16 @@ def test_learning_from_which_check_fails(defended: bool, remove: Remove) -> None
     assert len(endings) == (1 if defended else 2)
 
 
+def test_spoiling_the_words_that_only_one_host_gets(defended: bool, remove: Remove) -> None:
+    """Host A never sees them. Unless its digest covers them, B's dealer has a free hand."""
+    remove(dealer, "_abridged", lambda corrections: b"")
+    crew = Crew(TINY, 1)
+    request = crew.ask("help", 1, 2)
+    engine.spoil_tape(crew, Side.B, index=2, word=0, error=1)
+    crew.run()
+    assert isinstance(request.endings[Side.A], TapeDisputed if defended else Disputed)
+
+
 def test_framing_a_host_with_a_second_manifest(defended: bool, remove: Remove) -> None:
     remove(check, "_leaf", lambda stated: digest("leaf", encode(replace(stated, manifest=b""))))
     crew, request = _at_the_last_opening()
@@ -171,7 +181,7 @@ def test_framing_a_host_with_a_second_manifest(defended: bool, remove: Remove) -
 def test_framing_a_dealer_with_a_second_manifest(defended: bool, remove: Remove) -> None:
     remove(dealer, "_claim", lambda manifest, index, chunk_digest: ("chunk", chunk_digest))
     signer, job = Signer.generate(), Job(64, 1)
-    chunk = next(dealer.Dealer(TINY, job, MASTER, bytes(32), signer).chunks())
+    chunk = next(dealer.Dealer(TINY, job, MASTER, bytes(32), signer).chunks(Side.A))
     moved = dealer.Voucher.of(os.urandom(32), chunk)
     assert dealer.dealt_wrongly(TINY, job, MASTER, moved, signer.public) != defended
 
@@ -300,10 +310,10 @@ def test_mending_the_mac_with_a_guessed_key(defended: bool, remove: Remove) -> N
     ("name", "path", "pinned"),
     [
         *(
-            ("tiny", path, "3 a3e62d504eaf863e87dbec9d645b4eae")
+            ("tiny", path, "4 83d4467a895c2db56605b5ff647a966b")
             for path in native.supported_paths()
         ),
-        ("small", None, "3 0fe4d77fef9e304dcf09e3bf8b3fe35e"),
+        ("small", None, "4 ba4e2a4207999fe70f733aaea48fd6f0"),
     ],
 )
 def test_tape_and_shares_are_the_same_on_every_processor(

@@ -58,10 +58,11 @@ def spoil_tape(
     def on_chunk(to: Side, request: Request, chunk: Chunk) -> Chunk:
         if (to, chunk.index) != (side, index):
             return chunk
-        tape = add_to_word(chunk.tape, word, error)
+        both, cut = add_to_word(chunk.corrections + chunk.tape, word, error), len(chunk.corrections)
+        tape, corrections = both[cut:], both[:cut]
         if sign:
-            return sign_chunk(crew.dealer_signers[side], request.manifest, index, tape)
-        return Chunk(index, tape, chunk.signature)
+            return sign_chunk(crew.dealer_signers[side], request.manifest, index, tape, corrections)
+        return Chunk(index, tape, chunk.signature, corrections)
 
     crew.on_chunk = on_chunk
 

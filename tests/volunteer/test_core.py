@@ -20,6 +20,7 @@ from blindpair.protocol.question import Seat
 from blindpair.protocol.teamwork import SILENCE_S, Stop, Tape, Want
 from blindpair.shares.agreement import CHUNKS_AHEAD
 from blindpair.shares.dealer import Chunk, Dealer
+from blindpair.shares.job import Side
 from blindpair.volunteer.capacity import seats_for
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.context import Engine
@@ -197,10 +198,10 @@ def test_our_own_bug_costs_one_request_and_blames_nobody(rig: Rig) -> None:
     doomed: set[bytes] = set()
 
     class Buggy(Dealer):
-        def chunks(self) -> Iterator[Chunk]:
+        def chunks(self, side: Side) -> Iterator[Chunk]:
             if self._manifest in doomed:
                 raise ZeroDivisionError
-            yield from super().chunks()
+            yield from super().chunks(side)
 
     rig.restart(rig.crew().dealers[0], Engine(make_dealer=Buggy))
     good, bad = rig.ask(), rig.ask()

@@ -12,7 +12,7 @@ from blindpair.lab.audit.spool import Attempted, LedgerCall, Sealed, Sent
 from blindpair.lab.local.capture import read_flows
 from blindpair.lab.local.layout import Layout
 from blindpair.model import catalogue
-from blindpair.shares.dealer import deal, tape_digest
+from blindpair.shares.dealer import chunk_digest, deal_in_parts
 
 _PIECE_BYTES = 2**24
 _OVERLAP_BYTES = 2**16
@@ -105,10 +105,12 @@ class Tape:
 
     def __iter__(self) -> Iterator[Exhibit]:
         attempt = self.attempt
-        chunks = deal(catalogue.load(self.model), attempt.job, attempt.master, attempt.manifest)
-        for _, chunk in zip(self.holders_by_digest, chunks, strict=False):
-            if holders := self.holders_by_digest.get(tape_digest(chunk)):
-                yield Exhibit(tuple(sorted(holders)), Place.TAPE, chunk)
+        chunks = deal_in_parts(
+            catalogue.load(self.model), attempt.job, attempt.master, attempt.manifest
+        )
+        for _, parts in zip(self.holders_by_digest, chunks, strict=False):
+            if holders := self.holders_by_digest.get(chunk_digest(*parts)):
+                yield Exhibit(tuple(sorted(holders)), Place.TAPE, b"".join(parts))
 
 
 Source = Copy | Tapped | Wires | Tape

@@ -21,7 +21,6 @@ from blindpair.net.links import Link
 from blindpair.protocol import hpke, question, teamwork
 from blindpair.shares.asker import Asker
 from blindpair.shares.attempt import Attempt
-from blindpair.shares.dealer import tape_digest
 
 CLIENTS = "clients"
 ASK: ContextVar[int] = ContextVar("ask")  # whose task this is, in a process of many clients
@@ -81,8 +80,8 @@ class NodeTaps(_Taps):
         tape = teamwork.decode_from_dealer(frame)
         assert isinstance(tape, teamwork.Tape)
         if self._is_askers(tape.manifest):
-            self._truth.write(Dealt(link.peer, tape.manifest, tape_digest(tape.chunk.tape)))
-        return encode(replace(tape, chunk=replace(tape.chunk, tape=b"")))
+            self._truth.write(Dealt(link.peer, tape.manifest, tape.chunk.digest()))
+        return encode(replace(tape, chunk=replace(tape.chunk, tape=b"", corrections=b"")))
 
     def _called_ledger(self, _: object, request: Any, reply: Any) -> None:
         self._traffic.write(LedgerCall(request.SerializeToString() + reply.SerializeToString()))

@@ -88,7 +88,7 @@ class Crew:
                 self.hosts[side].admit(assignment)
             with self._clock("dealer", side):
                 dealer = Dealer(self.model, asker.job, master, manifest, self.dealer_signers[side])
-            request.tapes.append(dealer.chunks())
+            request.tapes.append(dealer.chunks(side))
         self._requests[manifest] = request
         return request
 
@@ -121,7 +121,9 @@ class Crew:
                 if chunk is None:
                     break
                 chunk = self.on_chunk(side, request, chunk)
-                self.tape_bytes[side] += len(chunk.tape) + len(chunk.signature)
+                self.tape_bytes[side] += sum(
+                    map(len, (chunk.tape, chunk.corrections, chunk.signature))
+                )
                 request.fed[side] += 1
                 with self._clock("host", side):
                     self.hosts[side].feed(manifest, chunk)

@@ -36,6 +36,7 @@ def measure(model: Model, batch: int) -> dict[str, object]:
         "exchanges_per_token": round(crew.exchanges / ANSWER_TOKENS, 3),
         "tape_mb": round(max(crew.tape_bytes) / 1e6 / batch, 3),
         "online_mb": round(crew.online_bytes / 1e6 / batch, 3),
+        "all_mb": round((sum(crew.tape_bytes) + crew.online_bytes) / 1e6 / batch, 3),
         "host_core_s": core_s("host"),
         "dealer_core_s": core_s("dealer"),
     }

@@ -142,14 +142,15 @@ class _CheatingDealer(Dealer):
         super().__init__(model, job, master, manifest, signer)
         self._cheater = cheater
 
-    def chunks(self) -> Iterator[Chunk]:
+    def chunks(self, side: Side) -> Iterator[Chunk]:
         random, trick = self._cheater.random, self._cheater.pick(as_dealer=True)
         moment = random.randrange(self.chunk_count)
-        for chunk in super().chunks():
+        for chunk in super().chunks(side):
             if trick and chunk.index == moment:
                 self._cheater.on_lie(self._manifest)
-                tape = flipped(chunk.tape, random.randrange(len(chunk.tape)))
-                yield sign_chunk(self._signer, self._manifest, chunk.index, tape)
+                both, cut = chunk.tape + chunk.corrections, len(chunk.tape)
+                both = flipped(both, random.randrange(len(both)))
+                yield sign_chunk(self._signer, self._manifest, chunk.index, both[:cut], both[cut:])
             else:
                 yield chunk
 

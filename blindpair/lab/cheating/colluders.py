@@ -157,8 +157,8 @@ class _ForgingDealer(Dealer):
                 colluder.ring.share(manifest, side, seeds.host_seed(master, side))
         self._forges = coalition is Coalition.DEALERS
 
-    def chunks(self) -> Iterator[Chunk]:
-        chunks = super().chunks()
+    def chunks(self, side: Side) -> Iterator[Chunk]:
+        chunks = super().chunks(side)
         if not self._forges:
             return chunks
         self._colluder.on_lie(self._manifest)

@@ -18,7 +18,7 @@ from blindpair.shares.attempt import Assignment
 from blindpair.shares.dealer import Chunk, Dealer
 from blindpair.shares.events import Dropped, Event, Finished, Released
 from blindpair.shares.host import Host
-from blindpair.shares.job import Job
+from blindpair.shares.job import Job, Side
 from blindpair.shares.replay import Record
 from blindpair.shares.trail import Trail
 from blindpair.volunteer.context import Engine
@@ -73,7 +73,7 @@ class _Dealer(Dealer):
     def __init__(self, _: object, job: Job, master: bytes, *__: object) -> None:
         self._master, self.chunk_count = master, _chunk_count(job)
 
-    def chunks(self) -> Iterator[Chunk]:
+    def chunks(self, side: Side) -> Iterator[Chunk]:
         return (Chunk(i, self._master, bytes(SIGNATURE_BYTES)) for i in range(self.chunk_count))
 
 

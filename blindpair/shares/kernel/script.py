@@ -28,8 +28,9 @@ class Region(enum.IntEnum):
     DIFFERENCES = 7
     SPROUTS = 8  # a host has all of each tree's, and a dealer both hosts' marked one
     PLACES = 9  # a dealer's first stage says which that is
-    KEPT = 10  # what must outlast an exchange
-    SCRATCH = 11  # what need not, so that all rows can share it
+    CORRECTIONS = 10  # the tape that only host B needs
+    KEPT = 11  # what must outlast an exchange
+    SCRATCH = 12  # what need not, so that all rows can share it
 
 
 class Operation(enum.IntEnum):

@@ -29,7 +29,7 @@ typedef struct {
 } forest;
 
 /* These follow `script.py` and `native.py`. */
-enum { AXES = 4, OPERANDS = 5, REGIONS = 12 };
+enum { AXES = 4, OPERANDS = 5, REGIONS = 13 };
 enum { COPY, ADD, SUBTRACT, MULTIPLY, SHIFT_RIGHT, AT_LEAST, RUNNING_SUM, SUM_OF_PRODUCTS,
        GATHER, SCATTER, LOOK_UP, SPREAD, DEAL };
 
