@@ -1,5 +1,6 @@
 """One crew's go at a request: its slots, its question, and the tokens that it has sent."""
 
+import math
 from collections.abc import Iterator
 
 from blindpair.base.errors import PeerFault
@@ -26,6 +27,7 @@ from blindpair.shares.job import Side
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
 _NEXT_TOKEN_WITHIN_S = 8.0
+_REVIEW_PACE_S = 1.25  # out of step with the tick, so that reviews do not bunch up
 _MEASURABLE_TOKENS = 16
 _MEASURABLE_S = 3.0
 _CONDEMNABLE_S = 5.0  # by when the pairs that began with it have been measured too
@@ -42,20 +44,30 @@ class Booking:
         self.crew, self.tenancies = option.crew, option.tenancies
         a, b, c, d = (tenancy.lease.stamp for tenancy in self.tenancies)
         self.offer = Offer(number, option.place, (a, b, c, d))
+        self.seats = dict(zip(self.crew.members, Seat, strict=True))
         self.offered_at_s = now_s
         self.working, self._tokens = set(Seat), tokens
         for seat in Seat:
-            self.tenancies[seat].seats.append(seat)
-            self.tenancies[seat].tokens += tokens * seat.is_host
+            self.tenancies[seat].book(seat, tokens, +1)
 
     def vacate(self, *seats: Seat) -> None:
         for seat in self.working.intersection(seats):
             self.working.remove(seat)
-            self.tenancies[seat].seats.remove(seat)
-            self.tenancies[seat].tokens -= self._tokens * seat.is_host
+            self.tenancies[seat].book(seat, self._tokens, -1)
 
     def has_lost_a_member(self, now_s: float) -> bool:
-        return any(not self.tenancies[seat].is_heard(now_s, LOST_AFTER_S) for seat in self.working)
+        return now_s >= self.lapses_at_s()
+
+    def lapses_at_s(self) -> float:
+        """Unless every member that is still at work is heard again by then."""
+        heard_at_s = math.inf
+        for seat in self.working:
+            tenancy = self.tenancies[seat]
+            if not tenancy.is_linked:
+                return -math.inf
+            if tenancy.heard_at_s < heard_at_s:
+                heard_at_s = tenancy.heard_at_s
+        return heard_at_s + LOST_AFTER_S
 
 
 class Attempt:
@@ -64,6 +76,7 @@ class Attempt:
         self.manifest = question.manifest.id()
         self.length = question.manifest.terms.job.answer_length
         self.receipts: dict[Seat, Receipt] = {}
+        self.count = 0  # the tokens that both hosts have sent
         self.advanced_at_s = 0.0
         self.desertion: Complaint | None = None  # counts only if nobody says why
         self._loads = 0  # the pair's, summed over the tokens
@@ -76,20 +89,15 @@ class Attempt:
         self._lag_s = 0.0  # the hosts send at their own moments, so `count` is this old at first
         self._first: tuple[int, float] | None = None  # the count when tokens first came, and when
 
-    @property
-    def count(self) -> int:
-        """The tokens that both hosts have sent."""
-        return min(map(len, self._sealed)) // SEALED_TOKEN_BYTES
-
     def add(self, seat: Seat, tokens: Delivery, now_s: float) -> None:
-        before = self.count
         self._check(seat, tokens)
-        self._follow_trail(Side(seat), tokens)
+        self._follow_trail(seat, tokens)
         self._sealed[seat].extend(tokens.sealed)
         self._evidence[seat].append(tokens.encoded)
         self._sent_at_s[seat] = now_s
+        behind = int(len(self._sealed[1]) < len(self._sealed[0]))
+        before, self.count = self.count, len(self._sealed[behind]) // SEALED_TOKEN_BYTES
         if self.count > before:
-            behind = min(Side, key=lambda side: len(self._sealed[side]))
             self._lag_s = min(now_s - self._sent_at_s[behind], LEASE_INTERVAL_S)
             self._first = self._first or (self.count, now_s - self._lag_s)
             self.advanced_at_s = now_s
@@ -99,8 +107,8 @@ class Attempt:
         """What comes next for a client that lacks `missing` tokens, and so has those before."""
         index = max(0, self.length - missing)
         span = slice(index * SEALED_TOKEN_BYTES, min(index + most, self.count) * SEALED_TOKEN_BYTES)
-        from_a, from_b = (bytes(sealed[span]) for sealed in self._sealed)
-        return Stream(self.manifest, index, (from_a, from_b))
+        from_a, from_b = self._sealed
+        return Stream(self.manifest, index, (bytes(from_a[span]), bytes(from_b[span])))
 
     def challenges(self, index: int) -> Iterator[Send]:
         """Show each host the signed message in which its partner sent the token at `index`."""
@@ -161,9 +169,12 @@ class Attempt:
         if self._first:
             self._first = (self._first[0], self._first[1] + pause_s)
 
-    def is_stalled(self, now_s: float) -> bool:
-        limit_s = _NEXT_TOKEN_WITHIN_S if self._first else _FIRST_TOKEN_WITHIN_S
-        return now_s - self.advanced_at_s > limit_s
+    def stalls_at_s(self) -> float:
+        return self.advanced_at_s + (_NEXT_TOKEN_WITHIN_S if self._first else _FIRST_TOKEN_WITHIN_S)
+
+    def calm_until_s(self, now_s: float) -> float:
+        """Only a dropped link, or a member's own word, can end the attempt before then."""
+        return min(now_s + _REVIEW_PACE_S, self.stalls_at_s(), self.booking.lapses_at_s())
 
     def pace_s(self) -> float | None:
         """Seconds a token, once there is enough to go by."""
@@ -203,14 +214,14 @@ class Attempt:
         if not tokens.is_signed:
             raise Unsigned("the tokens are not signed")
 
-    def _follow_trail(self, side: Side, tokens: Delivery) -> None:
+    def _follow_trail(self, host: Seat, tokens: Delivery) -> None:
         """The hosts must swear to the same exchanges, or two colluders could blame each other."""
-        self._trail_bytes[side] += len(tokens.encoded)
-        if self._trail_bytes[side] > MAX_TRAIL_BYTES:
+        self._trail_bytes[host] += len(tokens.encoded)
+        if self._trail_bytes[host] > MAX_TRAIL_BYTES:
             raise PeerFault("the trail is too long")
         if (marks := tokens.marks) is None:
             raise PeerFault("the tokens' trail has been left out")
         start = tokens.index * FINGERPRINT_BYTES
-        if not marks.startswith(self._marks[side.other][start : start + len(marks)]):
+        if not marks.startswith(self._marks[1 - host][start : start + len(marks)]):
             raise PeerFault("the hosts swear to different exchanges")
-        self._marks[side].extend(marks)
+        self._marks[host].extend(marks)

@@ -5,10 +5,9 @@ and `take_effects` after any call.
 """
 
 from collections import Counter, OrderedDict
-from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
 from random import Random
+
+import msgspec
 
 from blindpair.base.errors import ClientFault
 from blindpair.gateway.effects import Effect, RequestName, Send
@@ -35,8 +34,7 @@ MAX_REMEMBERED = 100_000
 _OWN_PAUSE_S = 1.0
 
 
-@dataclass(slots=True)
-class _Memory:
+class _Memory(msgspec.Struct, gc=False):
     """What stays of a request: enough to know a replay, and to repeat a last word that was lost."""
 
     sequence: int
@@ -54,6 +52,7 @@ class Desk:
         # One hold at a time, or the answer to a closed request's would be taken for the next one's.
         self._awaiting_hold: set[bytes] = set()
         self._memories: OrderedDict[RequestName, _Memory] = OrderedDict()
+        self._lost: set[bytes] = set()  # volunteers, since the last `advance`
         self._superseded_at_s: dict[int, float] = {}
         self._awake_at_s = now_s
         self.headcount = Headcount()
@@ -80,9 +79,10 @@ class Desk:
         memory = self._memories.get(name)
         if memory and word.sequence <= memory.sequence:
             return End(Ending.REPLAYED)
-        with self._until_the_tick():
-            reply = self._answer(name, word, memory.end if memory else None, now_s)
-        if memory := self._memories.get(name):
+        start = len(self._shared.effects)
+        reply = self._answer(name, word, memory.end if memory else None, now_s)
+        self._keep_for_the_tick(start)
+        if memory := memory or self._memories.get(name):
             memory.sequence = word.sequence
             self._memories.move_to_end(name)
         return reply
@@ -100,6 +100,7 @@ class Desk:
 
     def lose(self, volunteer: bytes) -> None:
         self.slots.lose(volunteer)
+        self._lost.add(volunteer)
 
     def held(self, name: RequestName, earlier_attempts: int, now_s: float) -> None:
         self._awaiting_hold.discard(name[0])
@@ -129,19 +130,22 @@ class Desk:
         self.slots.forget(now_s)
         past = list(self._directory.rosters)[:-1]
         self._superseded_at_s = {epoch: self._superseded_at_s.get(epoch, now_s) for epoch in past}
-        with self._until_the_tick():
-            for name, request in list(self._requests.items()):
-                request.advance(now_s)
-                self._retire_if_closed(name, request)
+        for request in self._requests.values() if self._lost else ():
+            request.rouse_if_served_by(self._lost)
+        self._lost.clear()
+        start = len(self._shared.effects)
+        due = [each for each in self._requests.items() if each[1].calm_until_s <= now_s]
+        for name, request in due:
+            request.advance(now_s)
+            self._retire_if_closed(name, request)
+        self._keep_for_the_tick(start)
 
-    @contextmanager
-    def _until_the_tick(self) -> Iterator[None]:
-        """Keep back what this would tell volunteers. Sent at a beat, or at a deadline that counts
-        from one, it would let whoever troubles a crew see which client's link beats just then."""
-        effects, start = self._shared.effects, len(self._shared.effects)
-        yield
-        self._unsent += [effect for effect in effects[start:] if isinstance(effect, Send)]
-        effects[start:] = [effect for effect in effects[start:] if not isinstance(effect, Send)]
+    def _keep_for_the_tick(self, start: int) -> None:
+        """What the effects from `start` on would tell volunteers. Sent at a beat, or at a deadline
+        that counts from one, it would show whoever troubles a crew whose link beats just then."""
+        if latest := self._shared.effects[start:]:
+            self._unsent += [effect for effect in latest if isinstance(effect, Send)]
+            self._shared.effects[start:] = [each for each in latest if not isinstance(each, Send)]
 
     def _answer(self, name: RequestName, word: Word, end: End | None, now_s: float) -> Reply:
         if request := self._requests.get(name):

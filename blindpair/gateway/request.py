@@ -4,6 +4,7 @@ A client's silence never stops a running crew. If it did, cutting one client's l
 which pair was working for that client.
 """
 
+import math
 from collections.abc import Iterator
 from functools import partial
 from itertools import tee
@@ -47,7 +48,7 @@ class Request:
     def __init__(self, shared: Shared, holder: bytes, token: TokenId, ask: Ask, now_s: float):
         self._shared, self._rules = shared, shared.directory.charter.rules
         self.holder, self.token, self._ask = holder, token, ask
-        self.stage = Stage.WAITING
+        self.stage, self.calm_until_s = Stage.WAITING, -math.inf
         self.end: End | None = None
         self.opened_at_s = self._heard_at_s = self._offer_from_s = self.ready_at_s = now_s
         self._deadline_s = now_s + self._rules.deadline_s - self._beats_s(_LAST_WORD_BEATS)
@@ -277,9 +278,8 @@ class Request:
     def hear_member(self, member: bytes, message: Receipt | Delivery | Ended, now_s: float) -> None:
         attempt = self._attempt
         assert attempt
-        if member not in attempt.booking.crew.members:
+        if (seat := attempt.booking.seats.get(member)) is None:
             return
-        seat = Seat(attempt.booking.crew.members.index(member))
         if isinstance(message, Receipt):
             attempt.receipts[seat] = message
         elif isinstance(message, Delivery):
@@ -329,6 +329,17 @@ class Request:
     # Time
 
     def advance(self, now_s: float) -> None:
+        """Thousands may be running, so each says when it will next have anything to look at."""
+        if now_s >= self.calm_until_s:
+            self._review(now_s)
+            if self._attempt and self.stage is Stage.RUNNING:
+                self.calm_until_s = min(self._deadline_s, self._attempt.calm_until_s(now_s))
+
+    def rouse_if_served_by(self, lost: set[bytes]) -> None:
+        if self._booking and not lost.isdisjoint(self._booking.seats):
+            self.calm_until_s = -math.inf
+
+    def _review(self, now_s: float) -> None:
         silent_s = now_s - self._heard_at_s
         if self.stage is Stage.CLOSED:
             return
@@ -361,7 +372,7 @@ class Request:
         return Mishap.UNANSWERED if is_late and self.stage is Stage.OFFERED else None
 
     def _mishap_at_work(self, attempt: Attempt, now_s: float) -> Mishap | None:
-        if attempt.is_stalled(now_s):
+        if now_s > attempt.stalls_at_s():
             return Mishap.STALLED
         self._measure(now_s)  # or a pair that is too slow to finish anything would seem fast
         if attempt.will_miss(self._deadline_s):
@@ -383,7 +394,7 @@ class Request:
 
     def _move(self, stage: Stage) -> None:
         assert stage in NEXT_STAGES[self.stage]
-        self.stage = stage
+        self.stage, self.calm_until_s = stage, -math.inf
 
     def _beats_s(self, count: int) -> float:
         return count * self._rules.beat_period_s

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from blindpair.protocol.crews import Crew
@@ -35,7 +35,7 @@ class Strain(NamedTuple):
     token_s: float  # 0 unless it was measured lately
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class Tenancy:
     """One link's worth of a volunteer. When the link drops, so does all that ran on it."""
 
@@ -43,17 +43,22 @@ class Tenancy:
     heard_at_s: float
     is_linked: bool = True
     said_full: bool = False  # since its last lease
-    seats: list[Seat] = field(default_factory=list)
+    hosted: int = 0  # how many of our requests
+    dealt: int = 0
     tokens: int = 0  # in the answers that it hosts for us
 
-    @property
-    def hosted(self) -> int:
-        return sum(seat.is_host for seat in self.seats)
+    def book(self, seat: Seat, tokens: int, count: int) -> None:
+        """A negative `count` gives the seat back."""
+        if seat.is_host:
+            self.hosted += count
+            self.tokens += count * tokens
+        else:
+            self.dealt += count
 
     def free(self, seat: Seat) -> int:
         """Tokens take up the seats in proportion, if they are leased too."""
         leased = self.lease.hosting if seat.is_host else self.lease.dealing
-        taken = sum(each.is_host == seat.is_host for each in self.seats)
+        taken = self.hosted if seat.is_host else self.dealt
         if seat.is_host and (tokens := self.lease.tokens) is not None:
             taken = max(taken, leased * self.tokens // tokens if tokens else leased)
         return leased - taken
@@ -79,8 +84,10 @@ class Slots:
         return len(self._tenancies)
 
     def renew(self, volunteer: bytes, lease: Lease, now_s: float) -> None:
-        tenancy = self._tenancies.setdefault(volunteer, Tenancy(lease, now_s))
-        tenancy.lease, tenancy.heard_at_s, tenancy.said_full = lease, now_s, False
+        if tenancy := self._tenancies.get(volunteer):
+            tenancy.lease, tenancy.heard_at_s, tenancy.said_full = lease, now_s, False
+        else:
+            self._tenancies[volunteer] = Tenancy(lease, now_s)
 
     def lose(self, volunteer: bytes) -> None:
         if tenancy := self._tenancies.pop(volunteer, None):
@@ -143,8 +150,8 @@ class Slots:
         return count >= _LETDOWNS_TO_REST and now_s - at_s < _REST_S
 
     def measure(self, crew: Crew, latest: Pace) -> None:
-        before = self._paces.get(frozenset(crew.hosts), latest)
-        self._paces[frozenset(crew.hosts)] = Pace(
+        before = self._paces.get(couple := frozenset(crew.hosts), latest)
+        self._paces[couple] = Pace(
             before.token_s + _PACE_WEIGHT * (latest.token_s - before.token_s),
             before.load + _PACE_WEIGHT * (latest.load - before.load),
             latest.at_s,

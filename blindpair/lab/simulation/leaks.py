@@ -30,7 +30,7 @@ def _at_gateway(gateway: Gateway) -> dict[str, int]:
         "requests": desk.open_requests,
         "holders": len(desk._holders),
         "attempts": len(desk._shared.running),
-        "slots": sum(len(tenancy.seats) for tenancy in desk.slots._tenancies.values()),
+        "slots": sum(each.hosted + each.dealt for each in desk.slots._tenancies.values()),
     }
 
 
