@@ -22,6 +22,7 @@ from blindpair.protocol.charter import decode_charter
 from blindpair.protocol.ohttp import GatewayKey
 
 GATHER_S = 0.01
+_OBJECTS_PER_COLLECTION = 20_000
 
 
 class Kit(msgspec.Struct, frozen=True):
@@ -45,13 +46,19 @@ def main() -> None:
         sys.exit(1)
 
 
+def collect_seldom() -> None:
+    """A full collection stops a busy desk for as long as a reply can wait, and finds little."""
+    gc.freeze()
+    gc.set_threshold(_OBJECTS_PER_COLLECTION)
+
+
 async def _serve(kit: Kit) -> None:
     folder, rules = Folder(kit.dir), decode_charter(read_file(kit.charter)).rules
     signer, key = folder.signer(), GatewayKey(folder.secret("ohttp"))
     end = socket.socket(fileno=sys.stdin.fileno()).dup()  # the loop will close no standard stream
     pipe = await Pipe.over(end, slips.decode_for_front, GATHER_S)
     front = Front(rules, signer.public, key, pipe.post)
-    gc.freeze()
+    collect_seldom()
     async with (
         Links(signer).serve(socket.socket(fileno=kit.links), front.serve_volunteer),
         http.serve_on(socket.socket(fileno=kit.beats), front.routes(), http.server_tls(kit.tls)),

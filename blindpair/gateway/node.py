@@ -16,7 +16,7 @@ from blindpair.gateway.courier import Courier
 from blindpair.gateway.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.effects import Confirm, Prosecute, RequestName, Send
 from blindpair.gateway.front import Front
-from blindpair.gateway.front_process import Kit
+from blindpair.gateway.front_process import Kit, collect_seldom
 from blindpair.gateway.fronts import Keeper
 from blindpair.gateway.last_hour import LastHour
 from blindpair.gateway.metrics import DeskCollector
@@ -38,6 +38,7 @@ from blindpair.protocol.notices import Stall
 
 MAX_FRONTS = 32
 _FRONTS_START_S = 90.0
+_LEDGER_GATHER_S = 0.02  # halves what the ledger costs a busy desk
 
 
 class Settings(MemberSettings, kw_only=True):
@@ -60,7 +61,8 @@ async def run(settings: Settings) -> None:
 async def _serve(settings: Settings) -> None:
     key = ohttp.GatewayKey(Folder(settings.dir).secret("ohttp"))
     member = make_member(settings, Role.GATEWAY, url=settings.url, ohttp_config=key.config.encode())
-    async with Store(settings.store) as store, asyncio.TaskGroup() as tasks:
+    gather_s = _LEDGER_GATHER_S if settings.fronts else 0.0
+    async with Store(settings.store, gather_s) as store, asyncio.TaskGroup() as tasks:
         till = Till(store)
         gateway = Gateway(member, till, tasks)
         REGISTRY.register(DeskCollector(gateway.desk))
@@ -103,6 +105,7 @@ async def _many_fronts(settings: Settings, reception: Reception) -> AsyncIterato
         ]
         async with background(*(keeper.run() for keeper in keepers)):
             await _until_started(keepers)
+            collect_seldom()
             yield
 
 

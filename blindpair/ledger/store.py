@@ -56,11 +56,11 @@ class _Overtaken(Unavailable):
 class Store:
     """Create it inside the event loop, and use it as `async with`."""
 
-    def __init__(self, settings: StoreSettings) -> None:
+    def __init__(self, settings: StoreSettings, gather_s: float = 0.0) -> None:
         credentials = Credentials(Path(settings.credentials))
         self._replicas = [Replica(address, credentials) for address in settings.replicas]
         self._rotation = Rotation(self._replicas, secrets.randbelow(len(self._replicas)))
-        self._batcher = Batcher(self._rotation)
+        self._batcher = Batcher(self._rotation, gather_s)
 
     async def __aenter__(self) -> Self:
         return self
