@@ -28,7 +28,7 @@ class Sampler:
             raise ValueError("one unit could span several tokens if some had no weight")
         most = int(exponential.entries.max())
         self._draw_bits = draw_bits
-        self._exponential = Layout.of(exponential)
+        self._exponential = Layout.of(exponential, stub=False)
         self._fraction = Layout(np.arange(2**draw_bits))
         self._group_reached = _not_negative(len(ALPHABET) * most)
         self._place_reached = _not_negative(len(ALPHABET) // GROUPS * most)
@@ -61,7 +61,7 @@ class Sampler:
 
 def _not_negative(magnitude: int) -> Layout:
     """These trees carry many payloads, so they have as few groups as they can."""
-    return Layout.of(Table(magnitude.bit_length(), np.array([1, 0])), top_bits=6, group_bits=8)
+    return Layout.of(Table(magnitude.bit_length(), np.array([1, 0])), group_bits=8, stub=False)
 
 
 def _edge(reached: Cells) -> Cells:

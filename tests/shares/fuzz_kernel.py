@@ -19,10 +19,11 @@ from tests.support.trees import ScriptedTrees
 def random_layout(rng: np.random.Generator, most_top_bits: int, most_group_bits: int) -> Layout:
     top_bits = int(rng.integers(most_top_bits + 1))
     groups = rng.integers(1, most_group_bits + 1, rng.integers(6)).tolist()
-    while top_bits + sum(groups) > 24:
+    stub = bool(rng.integers(2))
+    while top_bits + sum(groups) + stub > 24:
         groups.pop()
     steps = rng.integers(-999, 1000, 2**top_bits) * (rng.random(2**top_bits) < rng.random() ** 2)
-    return Layout(steps.cumsum(), tuple(groups))
+    return Layout(steps.cumsum(), tuple(groups), stub)
 
 
 def exercise(trees: Trees, layout: Layout, seed: int) -> list[bytes]:

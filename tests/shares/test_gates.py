@@ -127,7 +127,9 @@ def test_lookups_are_exact(bits: int, shift: int, top: int, group: int, seed: in
 
     def gate(party: Party, x: Shared) -> Shared:
         (opened,) = party.open(x)
-        return party.look_up(Layout.of(table, top, group), party.offset(opened.masked, words(1)))
+        return party.look_up(
+            Layout.of(table, group, seed % 2 == 0, top), party.offset(opened.masked, words(1))
+        )
 
     assert np.array_equal(evaluate(gate, inputs, seed), words(table(inputs + 1)))
 
@@ -137,7 +139,9 @@ def test_a_lookup_times_a_wire_is_exact_for_every_five_bit_pair() -> None:
 
     def gate(party: Party, pair: Shared) -> Shared:
         (opened,) = party.open(pair)
-        entry, times = party.look_up_times(Layout.of(table, 2, 2), opened.masked[0], opened.masked)
+        entry, times = party.look_up_times(
+            Layout.of(table, 2, top_bits=2), opened.masked[0], opened.masked
+        )
         return Shared.join([entry[None], times])
 
     expected = table(pairs[:, :1]) * np.insert(pairs, 0, 1, axis=1)

@@ -41,8 +41,9 @@ def test_a_lookup_is_exact_for_every_value_mask_and_layout(bits: int) -> None:
     keys = rng.integers(256, size=(1, 16), dtype=np.uint8)
     payloads = rng.integers(2**64, size=(*x.shape, 1, 2), dtype=np.uint64)
     for shift in range(bits + 1):
-        for groups in _splits(shift):
-            layout = Layout(rng.integers(-2, 3, 2 ** (bits - shift)), groups)
+        cuts = [(groups, False) for groups in _splits(shift)]
+        for groups, stub in cuts + [(groups, True) for groups in _splits(shift - 1) if shift]:
+            layout = Layout(rng.integers(-2, 3, 2 ** (bits - shift)), groups, stub)
             marked, sprouts = plant(rng, places_of(layout, masks))
             tape = trees.deal(layout, keys, marked, masks, payloads)
             a, b = (trees.look_up(layout, keys, s, sprouts[s], tape, x + masks) for s in (0, 1))

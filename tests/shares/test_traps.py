@@ -113,6 +113,21 @@ def test_reading_the_mask_from_the_tape(defended: bool, remove: Remove) -> None:
     assert 0.35 < right < 0.65 if defended else right == 1
 
 
+def test_reading_the_masks_lowest_bit_from_a_stub(defended: bool, remove: Remove) -> None:
+    """With one hash for a node's payload and its stub, their corrections are equal if it is 1."""
+    payload = twin.Hasher.payload
+    remove(twin.Hasher, "payload", lambda self, node, lane: payload(self, node, 0))
+    rng, shape = np.random.default_rng(1), layout.Layout(np.arange(2), stub=True)
+    masks = rng.integers(2**64, size=(1, 200), dtype=np.uint64)
+    marked, _ = plant(rng, places_of(shape, masks))
+    trees = ScriptedTrees() if defended else twin.PlainTrees()
+    payloads = np.ones((1, 200, 1, 2), np.uint64)
+    tape = trees.deal(shape, np.zeros((1, 16), np.uint8), marked, masks, payloads)
+    whole, stub = tape.reshape(200, 2, 2)[:, :, 0].T
+    right = np.mean((whole ^ stub ^ masks[0]) % 2 == 1)
+    assert 0.35 < right < 0.65 if defended else right == 1
+
+
 def test_sending_a_bad_frame_and_signing_the_good_one(defended: bool, remove: Remove) -> None:
     """Unchecked, the honest host reveals its salt, and then has nothing to convict with."""
     remove(check, "batch_is_from", lambda *arguments: True)
@@ -310,10 +325,10 @@ def test_mending_the_mac_with_a_guessed_key(defended: bool, remove: Remove) -> N
     ("name", "path", "pinned"),
     [
         *(
-            ("tiny", path, "4 83d4467a895c2db56605b5ff647a966b")
+            ("tiny", path, "5 a7434d12126bf42f52b41c0f7132a7ca")
             for path in native.supported_paths()
         ),
-        ("small", None, "4 ba4e2a4207999fe70f733aaea48fd6f0"),
+        ("small", None, "5 b14917bdafa2af95c5f4235c1c27869b"),
     ],
 )
 def test_tape_and_shares_are_the_same_on_every_processor(

@@ -27,10 +27,14 @@ class Layout:
 
     The top levels are expanded whole, lowest bit first. The low levels, highest bit first, come
     in `groups`. The top and each group end in a payload, so wider groups trade tape for hashing.
+
+    With a `stub`, the very lowest bit gets no level, but only a second payload on the last node:
+    zero unless the mask has that bit. For one lane that is the same tape, and much less hashing.
     """
 
     entries: Integers
     groups: tuple[int, ...] = ()
+    stub: bool = False
 
     def __post_init__(self) -> None:
         if len(self.entries) != 2**self.top_bits or self.top_bits > MAX_TOP_BITS:
@@ -43,13 +47,16 @@ class Layout:
             raise ValueError("the MAC does not protect the bits that this lookup would read")
 
     @classmethod
-    def of(cls, table: Table, top_bits: int = 7, group_bits: int = 4) -> "Layout":
+    def of(
+        cls, table: Table, group_bits: int = 3, stub: bool = True, top_bits: int = 6
+    ) -> "Layout":
         """Expands at least `top_bits`, and splits the rest evenly into groups of `group_bits`."""
         raised = min(max(top_bits - table.bits, 0), table.shift)
-        low_bits = table.shift - raised
-        count = -(-low_bits // group_bits)
-        groups = tuple((low_bits + group) // count for group in range(count))
-        return cls(np.repeat(table.entries, 2**raised), groups)
+        stub = stub and table.shift > raised
+        grouped_bits = table.shift - raised - stub
+        count = -(-grouped_bits // group_bits)
+        groups = tuple((grouped_bits + group) // count for group in range(count))
+        return cls(np.repeat(table.entries, 2**raised), groups, stub)
 
     @cached_property
     def top_bits(self) -> int:
@@ -61,7 +68,7 @@ class Layout:
 
     @cached_property
     def low_bits(self) -> int:
-        return sum(self.groups)
+        return sum(self.groups) + self.stub
 
     @cached_property
     def borrows(self) -> Integers:
@@ -70,8 +77,8 @@ class Layout:
 
     def tape_words(self, lanes: int) -> int:
         """For one tree: a correction of two words for each level, and for each payload."""
-        levels = self.top_bits - self.sprout_bits + self.low_bits
-        return 2 * (levels + (1 + len(self.groups)) * lanes)
+        levels = self.top_bits - self.sprout_bits + sum(self.groups)
+        return 2 * (levels + (1 + len(self.groups) + self.stub) * lanes)
 
 
 class Trees(Protocol):

@@ -23,7 +23,8 @@ _Size, _Address = ctypes.c_uint64, ctypes.c_void_p
 class _Plan(ctypes.Structure):
     _fields_ = (
         ("top_bits", _Size),
-        ("low_bits", _Size),
+        ("grouped_bits", _Size),
+        ("stub", _Size),
         ("group_count", _Size),
         ("group_bits", _Size * READABLE_BITS),
         ("step_count", _Size),
@@ -60,7 +61,8 @@ class _Prepared:
         self.most_nodes = max(len(layout.entries), len(steps) * 2 ** max(layout.groups, default=0))
         self.plan = _Plan(
             layout.top_bits,
-            layout.low_bits,
+            sum(layout.groups),
+            layout.stub,
             len(layout.groups),
             (_Size * READABLE_BITS)(*layout.groups),
             step_count,

@@ -126,23 +126,26 @@ INLINE void expand_top(const cipher *c, const plan *p, const block *sprouts, con
  * group before, so it is counted there, where it often cancels. */
 INLINE void descend(const cipher *c, const plan *p, size_t lanes, uint64_t opened,
                     const block *tape, block *path, size_t run, block *sums) {
-    size_t bit = p->low_bits;
-    for (size_t group = 0; group < p->group_count; group++) {
-        uint64_t above = is_high(opened, bit);
+    uint64_t digits = opened >> p->stub;
+    for (size_t group = 0, bit = p->grouped_bits; group < p->group_count; group++) {
+        uint64_t above = is_high(digits, bit);
         size_t near = 0;
         for (size_t level = 0; level < p->group_bits[group]; level++, tape++) {
-            uint64_t turn = opened >> --bit & 1;
+            uint64_t turn = digits >> --bit & 1;
             block *others = path + run, *sibling = others + 2 * near * run;
             split(c, others, near * run, *tape, others, others + near * run);
             split(c, path, run, *tape, turn ? sibling : path, turn ? path : sibling);
             near = 2 * near + (turn != above);
         }
-        size_t with_path = above != is_high(opened, bit);
+        size_t with_path = above != is_high(digits, bit);
         for (size_t lane = 0; lane < lanes; lane++, tape++) {
             block sum = weigh(c, path + run * !with_path, near + with_path, run, p->step_weights, lane, *tape);
             sums[lane] = plus(sums[lane], negate_if(!above, sum));
         }
     }
+    if (!p->stub || opened & 1) return;
+    for (size_t lane = 0; lane < lanes; lane++)
+        sums[lane] = plus(sums[lane], weigh(c, path, 1, run, p->step_weights, lanes + lane, *tape++));
 }
 
 /* `sums` is (rows, trees, lanes). `scratch` is two halves of `half` blocks. */
@@ -157,7 +160,8 @@ TARGET void ON_PATH(look_up)(const plan *p, const forest *f, uint64_t side, cons
         for (size_t tree = 0; tree < f->trees; tree++, sprouts += SPROUT_NODES, opened++, sums += lanes) {
             const block *tape = tree_tape(p, f, row, tree);
             for (size_t i = 0; i < tree_blocks(p, f); i += 4) __builtin_prefetch(tape + tree_blocks(p, f) + i);
-            size_t top = *opened >> p->low_bits, borrowed = top - !is_high(*opened, p->low_bits);
+            uint64_t digits = *opened >> p->stub;
+            size_t top = digits >> p->grouped_bits, borrowed = top - !is_high(digits, p->grouped_bits);
             const block *weights = p->top_weights + (-borrowed & (size - 1));
             if (size < WIDTH) weights = memcpy(padded, weights, size * sizeof(block));
             expand_top(&c, p, sprouts, tape, nodes);
@@ -206,12 +210,14 @@ INLINE void deal_level(const cipher *c, size_t trees, const uint64_t *masks, siz
     }
 }
 
-INLINE void deal_payloads(const cipher *c, const forest *f, const block *wanted, const block *nodes,
-                          block *hashes, block *tape, size_t stride) {
+/* With `masks` these are the stubs: further lanes, which are zero where the mask is even. */
+INLINE void deal_payloads(const cipher *c, const forest *f, const block *wanted, const uint64_t *masks,
+                          const block *nodes, block *hashes, block *tape, size_t stride) {
     for (size_t lane = 0; lane < f->lanes; lane++) {
-        hash_all(c, nodes, 2 * f->trees, payload_tweak(lane), hashes);
+        hash_all(c, nodes, 2 * f->trees, payload_tweak(masks ? f->lanes + lane : lane), hashes);
         for (size_t tree = 0; tree < f->trees; tree++) {
-            block goal = wanted[tree * f->lanes + lane], a = hashes[2 * tree], b = hashes[2 * tree + 1];
+            block goal = xor_if((block){0, 0}, masks ? masks[tree] & 1 : 1, wanted[tree * f->lanes + lane]);
+            block a = hashes[2 * tree], b = hashes[2 * tree + 1];
             block gap = {goal.lo - a.lo + b.lo, goal.hi - a.hi + b.hi};
             tape[tree * stride + lane] = negate_if(nodes[2 * tree + 1].lo & 1, gap);
         }
@@ -226,18 +232,19 @@ TARGET void ON_PATH(deal)(const plan *p, const forest *f, const block *marked, c
     cipher c;
     for (size_t row = 0; row < f->rows; row++, masks += trees, wanted += trees * f->lanes) {
         block *tape = tree_tape(p, f, row, 0);
-        size_t bit = p->low_bits;
+        size_t bit = p->grouped_bits + p->stub;
         set_key(&c, f->keys + 16 * row);
         for (size_t i = 0; i < 2 * trees; i++) nodes[i] = *marked++;
         for (size_t level = sprout_bits(p); level < p->top_bits; level++)
             deal_level(&c, trees, masks, bit + level, nodes, hashes, tape++, stride);
         for (size_t group = 0;; group++) {
-            deal_payloads(&c, f, wanted, nodes, hashes, tape, stride);
+            deal_payloads(&c, f, wanted, NULL, nodes, hashes, tape, stride);
             tape += f->lanes;
             if (group == p->group_count) break;
             for (size_t level = 0; level < p->group_bits[group]; level++)
                 deal_level(&c, trees, masks, --bit, nodes, hashes, tape++, stride);
         }
+        if (p->stub) deal_payloads(&c, f, wanted, masks, nodes, hashes, tape, stride);
     }
 }
 

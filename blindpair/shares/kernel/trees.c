@@ -15,7 +15,7 @@ enum { MAX_GROUPS = 24, SPROUT_BITS = 3, SPROUT_NODES = 1 << SPROUT_BITS };
 static const uint64_t BIT_31 = 1u << 31;
 
 typedef struct {
-    uint64_t top_bits, low_bits, group_count, group_bits[MAX_GROUPS], step_count, top_total;
+    uint64_t top_bits, grouped_bits, stub, group_count, group_bits[MAX_GROUPS], step_count, top_total;
     const uint64_t *steps;      /* the table's indices at which it steps */
     const block *step_weights;  /* what a borrow adds there. Both are padded to whole vectors */
     const block *top_weights;   /* the table, reversed and repeated once */
@@ -59,7 +59,7 @@ static size_t sprout_bits(const plan *p) { return p->top_bits < SPROUT_BITS ? p-
 static size_t top_levels(const plan *p) { return p->top_bits - sprout_bits(p); }
 
 static size_t tree_blocks(const plan *p, const forest *f) {
-    return top_levels(p) + p->low_bits + (1 + p->group_count) * f->lanes;
+    return top_levels(p) + p->grouped_bits + (1 + p->group_count + p->stub) * f->lanes;
 }
 
 static block *tree_tape(const plan *p, const forest *f, size_t row, size_t tree) {

@@ -76,12 +76,18 @@ def _deal(
         for bit in bits:
             correction, a, b = hasher.step(a, b, int(mask) >> bit & 1)
             yield halves(correction)
-        for lane, wanted in enumerate(payloads.tolist()):
-            terms = zip(wanted, hasher.payload(a, lane), hasher.payload(b, lane), strict=True)
-            value, mac = (
-                (goal - of_a + of_b) * (-1) ** (b & 1) % WORD for goal, of_a, of_b in terms
-            )
-            yield value, mac
+        yield from _deal_payloads(hasher, a, b, payloads, first_lane=0)
+    if layout.stub:
+        yield from _deal_payloads(hasher, a, b, payloads * (mask & 1), first_lane=len(payloads))
+
+
+def _deal_payloads(
+    hasher: Hasher, a: int, b: int, payloads: Words, first_lane: int
+) -> Iterator[Pair]:
+    for lane, wanted in enumerate(payloads.tolist(), first_lane):
+        terms = zip(wanted, hasher.payload(a, lane), hasher.payload(b, lane), strict=True)
+        value, mac = ((goal - of_a + of_b) * (-1) ** (b & 1) % WORD for goal, of_a, of_b in terms)
+        yield value, mac
 
 
 class _Tree:
@@ -119,6 +125,8 @@ class _Tree:
                 exceeds = on_path - payloads[:, : digit + 1].sum(1)
             total += _weigh(layout.borrows[index[steps]], exceeds)
             path, on_path = below[digit :: 2**size], payloads[:, digit]
+        if layout.stub and not opened & 1:
+            total += _weigh(layout.borrows[index[steps]], self._payloads(path, self._lanes))
         return total
 
     def _expand(self, nodes: list[int], levels: int, lowest_first: bool) -> list[int]:
@@ -130,10 +138,11 @@ class _Tree:
                 nodes = [child(node, correction, turn) for node in nodes for turn in (0, 1)]
         return nodes
 
-    def _payloads(self, nodes: list[int]) -> Words:
+    def _payloads(self, nodes: list[int], first_lane: int = 0) -> Words:
         """(nodes, lanes, 2)"""
         corrections = np.array(list(islice(self._tape, self._lanes)), np.uint64)
-        hashes = [self._hasher.payload(node, lane) for node in nodes for lane in range(self._lanes)]
+        lanes = range(first_lane, first_lane + self._lanes)
+        hashes = [self._hasher.payload(node, lane) for node in nodes for lane in lanes]
         marks = np.array([node & 1 for node in nodes], np.uint64)[:, None, None]
         shares = np.array(hashes, np.uint64).reshape(-1, self._lanes, 2) + marks * corrections
         return -shares if self._side else shares
