@@ -15,7 +15,7 @@ from blindpair.shares.dealer import Voucher, chunk_digest
 from blindpair.shares.host_gates import RANDOM
 from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel.layout import Words
-from blindpair.shares.kernel.script import Region, Rows, Script
+from blindpair.shares.kernel.script import Region, Rows
 from blindpair.shares.schedule import Engine, Span, by_position, steps
 from blindpair.shares.sprouts import BASE_BYTES, Grower
 
@@ -68,6 +68,7 @@ class Attempt:
         self.waiting: deque[Step] = deque()
         self.sent: list[bytes] = []  # by step: what a judge needs to replay the partner
         self.vouchers: list[Voucher] = []  # that have not yet gone into the trail
+        self._prepared: Rows | None = None
         self._marks = b""  # of the steps since the last token
         self._engine, self._side = engine, side
         # A dealer knows every mask, so it could test guesses at the prompt against a bare hash.
@@ -108,16 +109,24 @@ class Attempt:
             base_bytes + row_bytes * words[Region.CORRECTIONS],
         )
 
-    def rows(self, script: Script, step: Step) -> Rows:
-        span, random = step.span, RANDOM[self._side]
+    def prepare(self) -> Rows:
+        """What the next step's script reads. It is made once, as early as it is asked for."""
+        self._prepared = self._prepared or self._rows(self.waiting[0])
+        return self._prepared
+
+    def begin_step(self) -> tuple[Step, Rows]:
+        rows, self._prepared = self.prepare(), None
+        return self.waiting.popleft(), rows
+
+    def _rows(self, step: Step) -> Rows:
+        span, random, seed = step.span, RANDOM[self._side], self.assignment.seed
+        words = self._engine.host_script(self._side, span.form).words
         return {
             Region.INPUT: self._inputs[span.start : span.start + span.rows],
-            random: seeds.rows_randomness(
-                self.assignment.seed, span.positions, script.words[random]
-            ),
+            random: seeds.rows_randomness(seed, span.positions, words[random]),
             Region.TAPE: step.tape,
             Region.CORRECTIONS: step.corrections,
-            Region.SPROUTS: self._grower.take(span.rows, script.words[Region.SPROUTS]),
+            Region.SPROUTS: self._grower.take(span.rows, words[Region.SPROUTS]),
             Region.MEMORY: self._memory,
         }
 
@@ -154,8 +163,8 @@ class Cohort:
 
     def __init__(self, engine: Engine, side: Side, form: Form, attempts: Sequence[Attempt]) -> None:
         self._side, self._script = side, engine.host_script(side, form)
-        self._members = [(attempt, attempt.waiting.popleft()) for attempt in attempts]
-        rows = [attempt.rows(self._script, step) for attempt, step in self._members]
+        begun, rows = zip(*(attempt.begin_step() for attempt in attempts), strict=True)
+        self._members: list[tuple[Attempt, Step]] = list(zip(attempts, begun, strict=True))
         self._run = engine.kernel.start(self._script, rows)
         self._sent, self._received = self._run.made[Region.SENT], self._run.made[Region.RECEIVED]
         self._differences = self._run.made[Region.DIFFERENCES]

@@ -10,6 +10,7 @@ partner has heard of it.
 """
 
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -28,6 +29,8 @@ from blindpair.shares.job import Side
 from blindpair.shares.replay import Evidence, Record
 from blindpair.shares.schedule import engine_for
 from blindpair.shares.trail import Trail
+
+_IDLES_A_PASS = 8  # fewer than a token has exchanges
 
 
 class Frame(Message):
@@ -74,6 +77,8 @@ class Host:
         self._woken = self._is_broken = False
         self._sent: Frame | None = None
         self._running: list[Cohort] = []
+        self._unprepared: list[Attempt] = []
+        self.begun: Sequence[bytes] = ()  # by the last exchange: only these can want more tape
         self._ran: list[Outcome] = []
         self._sealed = _NONE_SEALED
 
@@ -132,6 +137,12 @@ class Host:
         self._offers, self._drops = [], []
         return encode(self._sent)
 
+    def idle(self) -> None:
+        """Get a little ahead on the next pass. It is best called while a frame is in flight."""
+        for _ in range(min(len(self._unprepared), len(self) // _IDLES_A_PASS + 1)):
+            if self._is_ready(attempt := self._unprepared.pop()):
+                attempt.prepare()
+
     def receive(self, data: bytes) -> list[Event]:
         """Complete the exchange that `send` began."""
         if (mine := self._sent) is None or self._is_broken:
@@ -148,7 +159,7 @@ class Host:
         if mine.dropped or theirs.dropped or self._leaving:
             events += self._remove({*mine.dropped, *theirs.dropped}, sealed)
         self._ran, self._sealed = self._advance(theirs.words), sealed
-        self._running = self._running or self._begin_pass()
+        self.begun = () if self._running else self._begin_pass()
         self._sent, self._woken, self._is_broken = None, False, False
         return events
 
@@ -234,12 +245,19 @@ class Host:
         self._running = running
         return [outcome for outcome in outcomes if self._live(outcome.attempt.manifest)]
 
-    def _begin_pass(self) -> list[Cohort]:
-        ready: defaultdict[Form, list[Attempt]] = defaultdict(list)
-        for manifest, attempt in sorted(self._attempts.items()):
-            if attempt.chunks_spent < self._agreement.chunks_agreed(manifest):
-                ready[attempt.waiting[0].span.form].append(attempt)
-        return [Cohort(self._engine, self._side, *alike) for alike in ready.items()]
+    def _begin_pass(self) -> list[bytes]:
+        ready = [
+            attempt for _, attempt in sorted(self._attempts.items()) if self._is_ready(attempt)
+        ]
+        by_form: defaultdict[Form, list[Attempt]] = defaultdict(list)
+        for attempt in ready:
+            by_form[attempt.waiting[0].span.form].append(attempt)
+        self._running = [Cohort(self._engine, self._side, *alike) for alike in by_form.items()]
+        self._unprepared = ready
+        return [attempt.manifest for attempt in ready]
+
+    def _is_ready(self, attempt: Attempt) -> bool:
+        return attempt.chunks_spent < self._agreement.chunks_agreed(attempt.manifest)
 
     def _live(self, manifest: bytes) -> Attempt | None:
         return None if manifest in self._leaving else self._attempts.get(manifest)

@@ -53,8 +53,10 @@ class Pair:
         self.send()
         events = self._host.receive(frame)
         self.send()
-        for manifest, hosted in self.running.items():
-            hosted.want(self._host.wanted(manifest))
+        self._host.idle()
+        for manifest in self._host.begun:
+            if hosted := self.running.get(manifest):
+                hosted.want(self._host.wanted(manifest))
         return events
 
     def send(self) -> None:

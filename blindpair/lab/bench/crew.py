@@ -57,6 +57,7 @@ class Crew:
         ]
         self.on_frame: Callable[[Side, bytes], bytes] = lambda sender, frame: frame
         self.on_chunk: Callable[[Side, Request, Chunk], Chunk] = lambda side, request, chunk: chunk
+        self.while_waiting: Callable[[], None] = lambda: None  # each host, for each frame
         self.exchanges = 0
         self.online_bytes = 0
         self.tape_bytes = [0, 0]
@@ -107,6 +108,9 @@ class Crew:
         self.online_bytes += sum(map(len, frames))
         delivered = [self.on_frame(side, frames[side]) for side in Side]
         for side in Side:
+            with self._clock("host", side):
+                self.hosts[side].idle()
+            self.while_waiting()
             with self._clock("host", side):
                 events = self.hosts[side].receive(delivered[side.other])
             for event in events:

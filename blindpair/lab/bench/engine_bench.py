@@ -2,6 +2,10 @@
 
 import os
 import random
+import time
+from functools import partial
+
+import numpy as np
 
 from blindpair.lab.bench.crew import Crew
 from blindpair.model import reference, tokenizer
@@ -11,9 +15,10 @@ from blindpair.shares.schedule import engine_for
 
 PROMPT_BYTES = 600
 ANSWER_TOKENS = 300
+_COOLING_BYTES = 2**23  # several times a core's own caches
 
 
-def measure(model: Model, batch: int) -> dict[str, object]:
+def measure(model: Model, batch: int, cold: bool = False) -> dict[str, object]:
     """`batch` new prompts at once. Each cost is for one answer, at the dearer of the two sides."""
     rng = random.Random(os.urandom(16))
     asks = [
@@ -21,6 +26,8 @@ def measure(model: Model, batch: int) -> dict[str, object]:
         for _ in range(batch)
     ]
     crew = Crew(model, batch)
+    if cold:
+        crew.while_waiting = partial(_cool, np.ones(_COOLING_BYTES, np.uint8))
     requests = [crew.ask(prompt, seed, ANSWER_TOKENS) for prompt, seed in asks]
     crew.run()
     expected = [reference.answer(model, prompt, seed, ANSWER_TOKENS) for prompt, seed in asks]
@@ -31,6 +38,7 @@ def measure(model: Model, batch: int) -> dict[str, object]:
     return {
         "model": model.name,
         "batch": batch,
+        "cold": cold,
         "kernel": engine_for(model).kernel.path,
         "exact": [request.answer() for request in requests] == expected,
         "exchanges_per_token": round(crew.exchanges / ANSWER_TOKENS, 3),
@@ -40,3 +48,9 @@ def measure(model: Model, batch: int) -> dict[str, object]:
         "host_core_s": core_s("host"),
         "dealer_core_s": core_s("dealer"),
     }
+
+
+def _cool(junk: np.ndarray) -> None:
+    """A real host sleeps for each frame, and other processes take its caches meanwhile."""
+    junk.max()
+    time.sleep(0.001)

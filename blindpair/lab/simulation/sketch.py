@@ -119,13 +119,17 @@ class _Host(Host):
         self._mine, self._drops = _Frame(fed, self._drops), []
         return encode(self._mine)
 
+    def idle(self) -> None:
+        pass
+
     def receive(self, data: bytes) -> list[Event]:
         mine, theirs = self._mine, _decode_frame(data)
         assert mine
         self._mine, self._due_at_s = None, time.monotonic() + EXCHANGE_S
         dropped = (each for each in mine.dropped + theirs.dropped if self._runs.pop(each, None))
         events: list[Event] = [Dropped(manifest) for manifest in dropped]
-        for manifest in list(self._runs):
+        self.begun = list(self._runs)
+        for manifest in self.begun:
             chunks = min(frame.chunks_fed.get(manifest, 0) for frame in (mine, theirs))
             events += self._release(manifest, chunks * _TOKENS_PER_CHUNK)
         return events
