@@ -25,6 +25,7 @@ from blindpair.registry.board import Board, Table
 from blindpair.registry.council import Council, Memory, decode_memory
 from blindpair.registry.desk import Desk, News
 from blindpair.registry.rolls import open_roll, roll_digest
+from blindpair.registry.shelf import Shelf
 
 TICK_S = 0.25
 # We look at the ledger often while something is being decided, and seldom otherwise.
@@ -88,6 +89,7 @@ class Node:
         self._weighed_s = 0.0
         self._attendance = Attendance(self._directory, time.monotonic())
         self._archive = Archive(self._folder, store, self._directory, self._news.announce)
+        self._shelf = Shelf(self._folder, self._directory)
 
     async def run(self) -> None:
         links = Links(self._folder.signer())
@@ -135,6 +137,7 @@ class Node:
         council.read(table.agenda, table.statements, time.time())
         await self._load_rolls()
         self._publish()
+        await self._shelf.keep()
         council.speak(self._attendance.strikes)
         if self._may_call() and council.should_call(self._wants_new_epoch()):
             await self._call()
@@ -195,7 +198,10 @@ class Node:
             return
         before = dict(known.strikes) if known else None
         with contextlib.suppress(PeerFault):  # only a majority of liars can have signed such
+            is_first = not self._directory.rosters
             self._directory.add_roster(signed)
+            if is_first:
+                self._shelf.restore()
             self._news.announce()
             if not known:
                 self._new_epochs.announce()

@@ -1,0 +1,44 @@
+"""Keeps the rosters of past epochs on our disk, since the ledger has only the newest.
+
+Without them, no question from such an epoch could go on after every registry had restarted.
+"""
+
+import asyncio
+import contextlib
+import time
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import PeerFault
+from blindpair.net.folder import Folder, write_atomically
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.roster import decode_signed_roster
+
+
+class Shelf:
+    def __init__(self, folder: Folder, directory: Directory) -> None:
+        self._path, self._directory = Folder(folder.path / "rosters").path, directory
+        self._epochs: list[int] = []
+
+    def restore(self) -> None:
+        """Once the newest is known, so that an old disk is never taken for the present."""
+        for path in self._path.glob("*.roster"):
+            with contextlib.suppress(PeerFault, OSError):
+                signed = decode_signed_roster(path.read_bytes())
+                if signed.certificate.edition.epoch < self._directory.newest.epoch:
+                    self._directory.add_roster(signed)
+        self._directory.forget(time.time())
+
+    async def keep(self) -> None:
+        rosters = self._directory.rosters
+        if (past := list(rosters)[:-1]) != self._epochs:
+            files = {f"{epoch}.roster": encode(rosters[epoch].signed) for epoch in past}
+            self._epochs = past
+            with contextlib.suppress(OSError):  # a full disk must not stop the registry
+                await asyncio.to_thread(self._write, files)
+
+    def _write(self, files: dict[str, bytes]) -> None:
+        present = {path.name for path in self._path.iterdir()}
+        for name in present - files.keys():
+            (self._path / name).unlink()
+        for name in files.keys() - present:
+            write_atomically(self._path / name, files[name])
