@@ -55,7 +55,7 @@ class Attempted(_Entry):
     manifest: bytes
     job: Job
     master: bytes
-    machines: tuple[bytes, ...]  # the crew and its judges
+    machines: tuple[bytes, ...]  # the crew, its judges and their substitutes
 
 
 class Known(_Entry):

@@ -19,6 +19,8 @@ from blindpair.ledger import connection
 from blindpair.net.folder import Folder
 from blindpair.net.links import Link
 from blindpair.protocol import hpke, question, teamwork
+from blindpair.protocol.benches import bench
+from blindpair.protocol.evidence import View
 from blindpair.shares.asker import Asker
 from blindpair.shares.attempt import Attempt
 
@@ -104,20 +106,25 @@ class ClientTaps(_Taps):
         self._manifests: dict[bytes, bytes] = {}  # by master seed
         after(hpke, "seal", self._sealed)
         after(client_attempt, "seal_question", self._attempted)
+        after(client_attempt.Attempt, "__init__", self._entrusted)
         after(question, "reply_key", self._keyed)
         after(Asker, "unmask", self._unmasked)
 
     def _sealed(self, recipient: bytes, _: bytes, data: bytes, __: object) -> None:
         self._traffic.write(spool.Sealed(recipient, data.rstrip(b"\0")))
 
-    def _attempted(self, terms: question.Terms, holder: Any, _: object, *rest: Any) -> None:
+    def _attempted(self, _: object, holder: Any, __: object, *rest: Any) -> None:
         master, masked_input, sealed = rest
         manifest = self._manifests[master] = sealed.question.manifest.id()
         (self._askers / manifest.hex()).touch()
-        machines = (*terms.crew.members, *terms.crew.judges)
-        self._truth.write(Attempted(ASK.get(), manifest, terms.job, master, machines))
         self._truth.write(Known(manifest, Secret.MASKED_INPUT, masked_input))
         self._truth.write(Known(manifest, Secret.TOKEN, holder.public))
+
+    def _entrusted(self, attempt: client_attempt.Attempt, *parts: Any) -> None:
+        _, _, roster, crew, _, _, master, _ = parts
+        machines = (*crew.members, *(key for view in View for key in bench(roster, crew, view)))
+        job = attempt.submit.question.manifest.terms.job
+        self._truth.write(Attempted(ASK.get(), attempt.manifest, job, master, machines))
 
     def _keyed(self, manifest: bytes, _: bytes, input_key: bytes, reply_key: bytes) -> None:
         self._truth.write(Known(manifest, Secret.INPUT_KEY, input_key))
