@@ -34,9 +34,10 @@ class Books:
         tasks: asyncio.TaskGroup,
         on_held: Callable[[RequestName, int], None],
         on_not_held: Callable[[RequestName, Ending], None],
+        on_recorded: Callable[[RequestName, Ending | None], None],
     ) -> None:
         self._till, self._tasks = till, tasks
-        self._on_held, self._on_not_held = on_held, on_not_held
+        self._on_held, self._on_not_held, self._on_recorded = on_held, on_not_held, on_recorded
         self._latest: dict[TokenId, asyncio.Task[None]] = {}
 
     def enter(self, entry: Entry) -> None:
@@ -68,11 +69,21 @@ class Books:
         """Until a later entry replaces it: if we die, a hold that names no crew is freed."""
         while True:
             with contextlib.suppress(Unavailable):
-                await self._till.attempt(record.token, record.crew)
+                self._on_recorded(record.request, await self._name_crew(record))
                 return
             if self._latest[record.token] is not asyncio.current_task():
                 return
             await asyncio.sleep(_RECORD_AGAIN_S)
+
+    async def _name_crew(self, record: Record) -> Ending | None:
+        """What stands in the way, if the token is no longer ours."""
+        try:
+            await self._till.attempt(record.token, record.crew)
+        except AttemptsUsed:
+            pass  # an earlier crew is named
+        except (HeldElsewhere, TokenSpent, TokenExpired) as error:
+            return _ENDINGS[type(error)]
+        return None
 
     async def _hold(self, hold: Hold) -> None:
         attempts = 0

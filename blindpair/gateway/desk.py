@@ -112,6 +112,10 @@ class Desk:
         if request := self._open_request(name):
             request.not_held(ending)
 
+    def recorded(self, name: RequestName, obstacle: Ending | None = None) -> None:
+        if request := self._open_request(name):
+            request.recorded(obstacle)
+
     def tick(self, now_s: float) -> None:
         """Release every question that is ready, in an order that says nothing of their arrival."""
         self.advance(now_s)
@@ -164,14 +168,14 @@ class Desk:
         if refusal := self._refusal(holder, ask, now_s):
             self._remember(name, refusal)
             return refusal
-        request = Request(self._shared, holder, token, ask, now_s)
+        request = Request(self._shared, name, token, ask, now_s)
         reply = request.hear(word, now_s)
         self._remember(name, request.end)
         if not request.end:
             self._requests[name] = request
             self._holders.add(holder)
             self._awaiting_hold.add(holder)
-            request.ask_for_hold(name)
+            request.ask_for_hold()
         return reply
 
     def _verify(self, holder: bytes, ask: Ask) -> TokenId | End:

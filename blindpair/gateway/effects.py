@@ -27,10 +27,14 @@ class Hold:
 
 @dataclass(frozen=True, repr=False)
 class Record:
-    """Name the crew at work, so that it is paid even if this gateway dies."""
+    """Name the crew at work, so that it is paid even if this gateway dies.
+
+    Answered with `Desk.recorded`. No token goes to the client before the first such answer.
+    """
 
     token: TokenId
     crew: Crew
+    request: RequestName
 
 
 @dataclass(frozen=True, repr=False)

@@ -124,7 +124,7 @@ class Gateway:
         self._rules = member.charter.rules
         self.desk = Desk(member.follower.directory, random.SystemRandom(), time.monotonic())
         self.reception = Reception(self.desk, member.follower, tasks, self._carry_out)
-        self._books = Books(till, tasks, self._held, self._not_held)
+        self._books = Books(till, tasks, self._held, self._not_held, self._recorded)
         self._courier = Courier(member)
 
     async def keep_ticking(self) -> None:
@@ -154,6 +154,10 @@ class Gateway:
 
     def _not_held(self, name: RequestName, ending: Ending) -> None:
         self.desk.not_held(name, ending)
+        self._carry_out()
+
+    def _recorded(self, name: RequestName, obstacle: Ending | None) -> None:
+        self.desk.recorded(name, obstacle)
         self._carry_out()
 
     def _carry_out(self) -> None:

@@ -16,13 +16,8 @@ from blindpair.gateway import placement
 from blindpair.gateway.attempt import Attempt, Booking, Unsigned
 from blindpair.gateway.effects import Charge, Confirm, Free, Hold, Record, RequestName, Send
 from blindpair.gateway.shared import Shared
-from blindpair.gateway.stages import (
-    MARKS_AGAINST_CLIENT,
-    MARKS_TO_FORFEIT,
-    NEXT_STAGES,
-    Mishap,
-    Stage,
-)
+from blindpair.gateway.stages import NEXT_STAGES, Mishap, Stage
+from blindpair.gateway.tab import Tab
 from blindpair.gateway.vetting import Delivery, decode_tokens
 from blindpair.ledger.records import TokenId
 from blindpair.protocol import beats
@@ -45,9 +40,9 @@ _STALLS = (Outcome.SILENT, Outcome.MISBEHAVED, Outcome.DISPUTED)
 
 
 class Request:
-    def __init__(self, shared: Shared, holder: bytes, token: TokenId, ask: Ask, now_s: float):
+    def __init__(self, shared: Shared, name: RequestName, token: TokenId, ask: Ask, now_s: float):
         self._shared, self._rules = shared, shared.directory.charter.rules
-        self.holder, self.token, self._ask = holder, token, ask
+        self._name, self.holder, self.token, self._ask = name, name[0], token, ask
         self.stage, self.calm_until_s = Stage.WAITING, -math.inf
         self.end: End | None = None
         self.opened_at_s = self._heard_at_s = self._offer_from_s = self.ready_at_s = now_s
@@ -59,7 +54,10 @@ class Request:
         self._is_held = self._is_accepted = self._owes_settlement = self._has_sent_all = False
         self._booking: Booking | None = None
         self._attempt: Attempt | None = None  # the last; it outlives its booking, to be fetched
-        self._marks = self._earlier_attempts = 0
+        self._tab, self._earlier_attempts = Tab(), 0
+        self._is_recorded = False  # the ledger names a crew, which is paid even if we die
+        self._word_due_at_s = now_s
+        self._was_moved = False  # from a crew that was too slow
         self._declined: frozenset[int] = frozenset()
         self._tried: list[Crew] = []
 
@@ -67,11 +65,15 @@ class Request:
 
     def hear(self, word: Word, now_s: float) -> Reply:
         self._heard_at_s, self._missing = now_s, min(self._missing, word.missing)
+        self._tab.has_taken |= self._missing < self._ask.job.answer_length
+        if self.stage in (Stage.WAITING, Stage.OFFERED):
+            self._tab.note_delay(now_s - self._word_due_at_s)
+        self._word_due_at_s = now_s + (self.stage is not Stage.OFFERED) * self._beats_s(1)
         self.advance(now_s)
         try:
             self._take_step(word.step, now_s)
         except ClientFault:
-            self._marks += MARKS_TO_FORFEIT
+            self._tab.forfeit()
             self._give_up(End(Ending.MALFORMED))
         if word.missing == 0 and self._owes_for_work:
             self._close(End(Ending.DONE), pays=True)
@@ -117,8 +119,10 @@ class Request:
         # The next crew will make these again, so the last one's are not to be had as well.
         missing = max(missing, self._most_wanted) if offer else missing
         is_late = now_s > self._deadline_s - self._beats_s(_QUIET_BEATS)
-        most = 0 if is_late and not self._is_answered else self._tokens_per_reply
+        may_stream = self._is_answered or (self._is_recorded and not is_late)
+        most = self._tokens_per_reply if may_stream else 0
         stream = self._attempt.stream(missing, most) if self._attempt else None
+        self._tab.has_been_sent |= bool(stream and stream.sealed[0])
         self._has_sent_all |= self._is_answered and missing <= most
         return Progress(self._is_accepted, offer, stream)
 
@@ -176,7 +180,11 @@ class Request:
 
     def _recrew(self, mishap: Mishap, now_s: float) -> None:
         self._shared.mishaps[mishap] += 1
-        self._marks += MARKS_AGAINST_CLIENT.get(mishap, 0) if self._is_accepted else 0
+        self._was_moved |= mishap is Mishap.SLOW
+        if self._is_accepted:
+            self._tab.note(mishap)
+        if self.stage in (Stage.QUEUED, Stage.RUNNING):
+            self._word_due_at_s = now_s + self._beats_s(1)
         if self.stage is Stage.RUNNING:
             self._measure(now_s)
             self._offer_from_s = self._shared.spread.retry_from_s(now_s)
@@ -203,37 +211,57 @@ class Request:
 
     @property
     def _is_answered(self) -> bool:
-        return self.stage in (Stage.ANSWERED, Stage.PAID)
+        return self._is_recorded and self.stage in (Stage.ANSWERED, Stage.PAID)
+
+    @property
+    def _awaits_thanks(self) -> bool:
+        return self._is_recorded and self.stage is Stage.ANSWERED
 
     @property
     def _awaits_takeover(self) -> bool:
         return self._ask.resumed and not self._is_held
 
-    def ask_for_hold(self, name: RequestName) -> None:
+    def ask_for_hold(self) -> None:
         self._owes_settlement = True
-        self._shared.effects.append(Hold(self.token, name, wait=self._ask.resumed))
+        self._shared.effects.append(Hold(self.token, self._name, wait=self._ask.resumed))
 
     def held(self, earlier_attempts: int, now_s: float) -> None:
         self._is_held, self.ready_at_s = True, now_s
         is_taken_over = self._ask.resumed and earlier_attempts > 0
         self._is_accepted = is_taken_over or self.stage is Stage.QUEUED
         self._earlier_attempts = earlier_attempts if is_taken_over else 0
+        self._is_recorded = self._tab.has_been_sent = is_taken_over
+        self._tab.note_delay(0 if is_taken_over else self._ask.waited_s)
         if self._ask.waited_s > _NEWCOMERS_WAIT_S and not is_taken_over:
             self._close(self._shared.refusal(Ending.BUSY), pays=False)
 
+    def recorded(self, obstacle: Ending | None) -> None:
+        """Once tokens may have gone out, it goes on: its client may have come back to finish."""
+        if obstacle and not self._is_recorded:
+            self._refuse(obstacle)
+        self._is_recorded = True
+
     def not_held(self, ending: Ending) -> None:
         self._owes_settlement = False
+        self._refuse(ending)
+
+    def _refuse(self, ending: Ending) -> None:
         self._close(self._shared.refusal(ending) if ending.is_refusal else End(ending), pays=False)
 
     def _fail(self, now_s: float) -> None:
-        """That is free, except for a client that had taken what it wanted and left."""
-        has_taken = self._missing < self._ask.job.answer_length
-        if has_taken and now_s - self._heard_at_s > self._beats_s(_ACKNOWLEDGE_BEATS):
-            self._marks += MARKS_TO_FORFEIT
+        """That is free, unless the client took what it wanted and left, or used up the time."""
+        if self._tab.has_taken and now_s - self._heard_at_s > self._beats_s(_ACKNOWLEDGE_BEATS):
+            self._tab.note_hang_up()
+        if (
+            (attempt := self._attempt)
+            and self.stage is Stage.RUNNING
+            and (pace := attempt.pace_s())
+        ):
+            self._tab.note_shortfall((attempt.length - attempt.count) * pace)
         self._give_up(End(Ending.FAILED))
 
     def _give_up(self, end: End) -> None:
-        if self._is_answered or self._marks >= MARKS_TO_FORFEIT:
+        if self._is_answered or self._tab.is_forfeit:
             pays = self._owes_for_work
             self._close(End(Ending.FORFEITED) if pays else end, pays=pays)
         else:
@@ -272,7 +300,7 @@ class Request:
         shared.effects.extend(
             Send(members[seat], Run(attempt.question.part(seat))) for seat in Seat
         )
-        shared.effects.append(Record(self.token, members))
+        shared.effects.append(Record(self.token, members, self._name))
         return True
 
     def hear_member(self, member: bytes, message: Receipt | Delivery | Ended, now_s: float) -> None:
@@ -348,9 +376,9 @@ class Request:
         elif not self._is_accepted and now_s - self.opened_at_s > self._beats_s(_ADMISSION_BEATS):
             self._close(self._shared.refusal(Ending.BUSY), pays=False)
         elif self.stage is Stage.WAITING and silent_s > self._beats_s(_HANG_UP_BEATS):
-            self._marks += MARKS_TO_FORFEIT
+            self._tab.note_hang_up()
             self._give_up(End(Ending.FAILED))
-        elif self.stage is Stage.ANSWERED and silent_s > self._beats_s(_ACKNOWLEDGE_BEATS):
+        elif self._awaits_thanks and silent_s > self._beats_s(_ACKNOWLEDGE_BEATS):
             self._move(Stage.PAID)
             self._settle(pays=True)
         elif self._booking and (mishap := self._mishap(self._booking, now_s)):
@@ -375,16 +403,20 @@ class Request:
         if now_s > attempt.stalls_at_s():
             return Mishap.STALLED
         self._measure(now_s)  # or a pair that is too slow to finish anything would seem fast
-        if attempt.will_miss(self._deadline_s):
-            # When all are slow, another attempt would only add to the load.
-            pace_s = (attempt.pace_s() or 0) / _MUCH_FASTER
-            others = (o for o in self._options(now_s) if o.crew != attempt.booking.crew)
-            return Mishap.SLOW if any(other.pace_s < pace_s for other in others) else None
-        return None
+        is_doomed = attempt.will_miss(self._deadline_s)
+        return Mishap.SLOW if is_doomed and self._has_faster_crew(attempt, now_s) else None
+
+    def _has_faster_crew(self, attempt: Attempt, now_s: float) -> bool:
+        """When all are slow, a move only adds to the load. So we trust a guess only once."""
+        pace_s, is_measured = (attempt.pace_s() or 0) / _MUCH_FASTER, self._shared.slots.is_measured
+        others = (o for o in self._options(now_s) if o.crew != attempt.booking.crew)
+        faster = (other for other in others if other.pace_s < pace_s)
+        return any(not self._was_moved or is_measured(other.crew) for other in faster)
 
     def excuse(self, pause_s: float) -> None:
         """The deadline stays, since the client's does."""
         self._heard_at_s += pause_s
+        self._word_due_at_s += pause_s
         self.opened_at_s += pause_s
         self.ready_at_s += pause_s
         if self._booking:

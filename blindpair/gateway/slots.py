@@ -178,6 +178,9 @@ class Slots:
             return measured.token_s
         return self._wire_pace_s(crew)
 
+    def is_measured(self, crew: Crew) -> bool:
+        return frozenset(crew.hosts) in self._paces
+
     def _wire_pace_s(self, crew: Crew) -> float:
         hosts = (self._tenancies.get(key) for key in crew.hosts)
         # The lower claim, so that one host cannot have questions turned away as too long.

@@ -37,14 +37,3 @@ class Mishap(enum.Enum):
     SLOW = enum.auto()
     DOUBTED = enum.auto()
     EXPOSED = enum.auto()
-
-
-# One mark may be a lying volunteer or a lost relay. A doubt has nobody's word but the client's.
-MARKS_AGAINST_CLIENT = {
-    Mishap.UNANSWERED: 1,
-    Mishap.DECLINED: 1,
-    Mishap.BAD_ENVELOPE: 1,
-    Mishap.DOUBTED: 2,
-    Mishap.EXPOSED: 2,
-}
-MARKS_TO_FORFEIT = 2

@@ -8,12 +8,13 @@ from blindpair.ledger.records import TokenId
 from blindpair.ledger.till import Till
 
 TOKEN = TokenId(0, bytes(32))
+NAME = (bytes(32), bytes(16))
 CREW = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
 
 
 async def _enter(till: Till, *entries: Entry) -> None:
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
-        books = Books(till, tasks, mock.Mock(), mock.Mock())
+        books = Books(till, tasks, mock.Mock(), mock.Mock(), mock.Mock())
         for entry in entries:
             books.enter(entry)
 
@@ -22,12 +23,12 @@ async def test_the_crew_is_recorded_once_the_ledger_is_back() -> None:
     """Or a gateway that died just after the answer would leave its crew unpaid."""
     till = mock.create_autospec(Till, instance=True)
     till.attempt.side_effect = [Unavailable(), Unavailable(), None]
-    await _enter(till, Record(TOKEN, CREW))
+    await _enter(till, Record(TOKEN, CREW, NAME))
     assert till.attempt.await_count == 3
 
 
 async def test_a_lost_record_does_not_hold_up_the_settlement() -> None:
     till = mock.create_autospec(Till, instance=True)
     till.attempt.side_effect = Unavailable()
-    await _enter(till, Record(TOKEN, CREW), Free(TOKEN))
+    await _enter(till, Record(TOKEN, CREW, NAME), Free(TOKEN))
     till.free.assert_awaited_once_with(TOKEN)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from blindpair.client.events import Accepted
 from blindpair.gateway.effects import Send
 from blindpair.protocol.charter import Role
 from blindpair.protocol.dispatch import (
@@ -126,6 +127,18 @@ def test_a_host_that_drops_a_request_and_gives_no_reason_has_stalled(is_explaine
     world.finish()
     assert person.is_answered
     assert world.complaints == ([] if is_explained else [complaint])
+
+
+def test_a_wrong_token_is_judged_even_if_it_is_read_after_the_charge() -> None:
+    world = Rehearsal()
+    person = world.ask()
+    world.run_until(lambda: Accepted() in person.events)
+    person.is_present, world.crew_of(person)[0].garbles = False, True
+    world.run_until(lambda: world.ledger.charges)
+    person.is_present = True
+    world.finish()
+    world.run(world.rules.tick_s)
+    assert sum(isinstance(send.message, Summons) for _, send in world.sent) == 2
 
 
 def test_a_dealer_that_hails_is_answered_at_once() -> None:

@@ -167,3 +167,12 @@ def test_a_crew_that_has_all_its_judges_is_preferred() -> None:
         crews = candidates(world.roster, person.asking.credit.token.id)
         has_choice = any(lost.key not in crew.judges for crew in crews)
         assert (lost.key not in person.attempts[0].crew.judges) == has_choice
+
+
+def test_a_doomed_answer_is_not_moved_from_one_unmeasured_pair_to_the_next() -> None:
+    world = Rehearsal()
+    for volunteer in world.volunteers.values():
+        volunteer.pace_s = 0.4
+    person = world.ask()
+    world.finish()
+    assert len(person.attempts) == 2

@@ -1,9 +1,11 @@
 """Which endings are charged, and what a dishonest client can get for one token."""
 
+import pytest
 from msgspec.structs import replace
 
 from blindpair.client.events import Accepted, Failed
-from blindpair.protocol.beats import Beat, Doubt, Progress, Reply, Stream, Submit
+from blindpair.gateway.stages import Mishap
+from blindpair.protocol.beats import Ask, Beat, Doubt, Progress, Reply, Stream, Submit
 from blindpair.protocol.dispatch import (
     Outcome,
     Run,
@@ -147,3 +149,50 @@ def test_tokens_that_the_next_crew_is_to_make_cannot_be_fetched_from_the_last() 
         assert reply.stream
         streams.append(reply.stream)
     assert streams[0] == streams[1]
+
+
+@pytest.mark.parametrize("has_tokens", [False, True])
+def test_a_client_that_misses_its_offers_pays_only_if_it_has_had_tokens(has_tokens: bool) -> None:
+    world = Rehearsal()
+    person = midway(world) if has_tokens else world.ask()
+    world.run_until(lambda: Accepted() in person.events)
+    assert bool(person.asking.text) == has_tokens
+    person.alter_reply = lambda reply: None if isinstance(reply, Progress) else reply
+    world.kill(world.crew_of(person)[0])
+    world.finish()
+    assert world.desk.mishaps[Mishap.UNANSWERED] >= 2
+    assert isinstance(person.asking.error, Failed)
+    assert person.asking.is_unspent != has_tokens
+    assert len(world.ledger.charges) == has_tokens
+
+
+def test_a_client_that_is_cut_off_with_no_crew_and_no_token_pays_nothing() -> None:
+    world = Rehearsal()
+    person = world.ask()
+    world.run_until(lambda: Accepted() in person.events)
+    person.is_present = False
+    world.kill(world.crew_of(person)[0])
+    world.finish()
+    assert not world.ledger.charges
+
+
+@pytest.mark.parametrize(("claimed_s", "pace_s", "pays"), [(24, 0.22, 1), (5, 0.4, 0), (0, 0.3, 0)])
+def test_a_client_pays_if_the_time_that_ran_out_was_time_that_it_wasted(
+    claimed_s: int, pace_s: float, pays: int
+) -> None:
+    world = Rehearsal()
+    for volunteer in world.volunteers.values():
+        volunteer.pace_s = pace_s
+    person = world.ask()
+
+    def claim_to_have_waited(gateway: bytes, beat: Beat) -> Beat:
+        word = beat.open(gateway)
+        if isinstance(word.step, Ask):
+            word = replace(word, step=replace(word.step, waited_s=claimed_s))
+        return Beat.signed(person.asking.credit.holder, gateway, word)
+
+    person.alter_beat = claim_to_have_waited
+    world.finish()
+    assert isinstance(person.asking.error, Failed)
+    assert 150 < len(person.asking.text) < 300
+    assert len(world.ledger.charges) == pays

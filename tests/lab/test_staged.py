@@ -34,3 +34,13 @@ def test_a_cheater_is_out_in_time(
     count = at_scale(16, 200)
     tally = play(stage, count)
     assert tally["evictions"] == tally["corruptions"] > count / 2
+
+
+def test_no_answer_is_free_for_want_of_a_ledger() -> None:
+    """The answer waits for the ledger, so it fails only if its gateway dies meanwhile."""
+    tally = play(staged.the_ledger_goes_before_a_crew_is_named, 4)
+    assert (tally["finished"], tally["failed"]) == (2, 2)
+
+
+def test_answers_go_on_after_everything_has_lost_power() -> None:
+    assert play(staged.everything_loses_power, 4)["finished"] == 4

@@ -243,6 +243,7 @@ class Rehearsal:
                 desk.held(entry.request, len(ledger.crews[entry.token]), self.now_s)
         elif isinstance(entry, Record):
             ledger.crews[entry.token].append(entry.crew)
+            desk.recorded(entry.request)
         else:
             assert ledger.owners.pop(entry.token) is desk
             if isinstance(entry, Charge):

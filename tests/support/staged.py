@@ -61,10 +61,35 @@ def a_gateway_is_lost_as_it_hears_of_a_dispute(schedule: Schedule) -> Schedule:
     return _with_a_liar(schedule, (Trick.OPENING, Trick.CHECK))
 
 
+def the_ledger_goes_before_a_crew_is_named(schedule: Schedule) -> Schedule:
+    """For odd seeds, both gateways restart after the crew is done and before it is back."""
+    strike, held = _striker(schedule, "ledger"), Desk.held
+
+    def falter(desk: Desk, *parts: Any) -> None:
+        held(desk, *parts)
+        strike()
+
+    substitute(Desk, held=falter)
+    return _with_one_ask(
+        schedule, *[Trouble(20, Harm.RESTART, "gateway", 1)] * (schedule.seed % 2 * 2)
+    )
+
+
+def everything_loses_power(schedule: Schedule) -> Schedule:
+    """In mid-answer, and after the epoch in which it was asked."""
+    at_s = Random(schedule.seed).uniform(18, 22)
+    counts = {"registry": schedule.registries, "gateway": 2, "relay": 2, "issuer": 1, "judge": 5}
+    roles = [role for role, count in (counts | {"crew": 6}).items() for _ in range(count)]
+    cuts = (Trouble(at_s, Harm.POWER_CUT, role, 8) for role in roles)
+    plain = _with_one_ask(schedule, Trouble(at_s, Harm.NO_MAJORITY, "ledger", 10), *cuts)
+    return dataclasses.replace(plain, epoch_s=15.0, asks=[(1.0, Ask("question", 120, 0, 0))])
+
+
 def _striker(schedule: Schedule, role: str) -> Callable[[], None]:
-    """Its first call has the running machine killed, frozen or cut off."""
+    """Its first call has the running machine killed, frozen or cut off; or stops the ledger."""
     worlds: list[World] = []
-    trouble = Trouble(0, Random(schedule.seed).choice(_LOSSES), role, _LONG_S)
+    losses = (Harm.NO_MAJORITY,) if role == "ledger" else _LOSSES
+    trouble = Trouble(0, Random(schedule.seed).choice(losses), role, _LONG_S)
     boot = World.boot
 
     def strike() -> None:
@@ -90,13 +115,20 @@ def _with_a_liar(schedule: Schedule, tricks: tuple[Trick, ...], *troubles: Troub
         return lies.pop() if lies and as_dealer == (trick is Trick.TAPE) else None
 
     substitute(Cheater, pick=pick)
+    plain = _with_one_ask(schedule, *troubles)
+    asks = [(1.0, Ask("question", 16, schedule.seed, 0))]
+    return dataclasses.replace(plain, is_engine_real=True, asks=asks)
+
+
+def _with_one_ask(schedule: Schedule, *troubles: Trouble) -> Schedule:
     return dataclasses.replace(
         schedule,
-        is_engine_real=True,
+        is_engine_real=False,
+        tokens_per_exchange=2,
         volunteers=6,
         seats=2,
         epoch_s=300.0,
         delay_s=0.01,
-        asks=[(1.0, Ask("question", 16, schedule.seed, 0))],
+        asks=[(1.0, Ask("question", 32, schedule.seed, 0))],
         troubles=list(troubles),
     )

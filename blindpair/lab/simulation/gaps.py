@@ -74,9 +74,8 @@ def _for_ask(world: World, record: Record, kind: Kind) -> str | None:
     token = record.token or ""
     if not (entries := world.etcd.entries[token]) or not (last := entries[-1].token):
         return None
-    is_misbooked = kind is Kind.LOST_CHARGE or (kind, record.outcome) == _CHARGED_FAILURE
-    if is_misbooked and world.unwritten.get(token) == last.attempts:
-        return "a gateway died with an entry unwritten"
+    if (kind, record.outcome) == _CHARGED_FAILURE and world.unwritten.get(token) == last.attempts:
+        return "a gateway died before it could free a failure's token"
     is_near = abs(entries[-1].at_s - (record.ended_at or 0)) < _NOTICED_WITHIN_S
     if kind is Kind.LOST_CHARGE and record.outcome == "hung_up" and is_near:
         return "a request failed just as its client hung up"

@@ -163,11 +163,11 @@ class World:
         await machine.node.run()
 
     def _note_unwritten(self, gateway: Gateway) -> None:
-        """Its holds that name no crew yet, and those that it had decided to charge or to free."""
+        """The holds that it had decided to free."""
         till = gateway._books._till
         for token, record in self.etcd.audit().tokens.items():
             is_its_hold = record.state is State.HELD and record.owner == till._lease
-            if is_its_hold and (record.crew is None or token not in till._held):
+            if is_its_hold and token not in till._held and token not in till._owed:
                 self.unwritten[token.digest.hex()] = record.attempts
 
     def _take_over(self) -> None:
