@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
+from weakref import WeakValueDictionary
 
 from prometheus_client import Counter
 
@@ -65,6 +66,7 @@ class Node:
         self._seen, self._witnesses = Seen(), Witnesses()
         # Apart, or two judges with full dockets would each wait for the other to second it.
         self._charges, self._referrals = Turns(), Turns()
+        self._referring = WeakValueDictionary[bytes, asyncio.Lock]()  # by manifest
         self._replayer = ThreadPoolExecutor(max_workers=1)
         self._inquest = Inquest(self.member, self._model, self._replayer)
 
@@ -182,7 +184,9 @@ class Node:
     ) -> Attestation | None:
         """None once the machine is convicted anyway, as when both dealers bring one charge."""
         referral = Referral(case.charge, conviction.spared)
-        async with limited_to(evidence.PLEA_S):
+        # One at a time, or the second would be turned away, and show the view to a stand-in too.
+        turn = self._referring.setdefault(case.manifest_id, asyncio.Lock())
+        async with limited_to(evidence.PLEA_S), turn:
             while conviction.key not in self._follower.directory.verdicts:
                 for key in self._seconders(case):
                     with contextlib.suppress(Unavailable):

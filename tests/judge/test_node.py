@@ -85,6 +85,16 @@ async def test_another_judge_seconds_in_place_of_a_dead_one(tmp_path: Path) -> N
         assert signers == [first, stand_in]
 
 
+async def test_a_tape_goes_to_one_seconder_though_both_dealers_bring_it(tmp_path: Path) -> None:
+    async with LiveCrew(tmp_path, courts=(0, 1, 2, 0)).running() as live:
+        crew, (_, _, first, stand_in) = live.crew(), live.judges.values()
+        live.orders[crew.dealers[0]] = Orders(1, (Trick.TAPE,))
+        live.ask(length=20)
+        await eventually(lambda: first.member.follower.directory.verdicts)
+        await asyncio.sleep(2)
+        assert not stand_in._seen._by_epoch
+
+
 async def test_a_caller_without_a_case_gets_nothing(live: LiveCrew) -> None:
     judge, links = live.roster[live.crew().judges[0]], live.nodes[live.crew().hosts[0]].member.links
 
