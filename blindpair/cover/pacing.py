@@ -21,6 +21,7 @@ CANARY_SHARE = 0.25
 
 _STANDBY_SHARE = 0.25  # of the floor, for a client that cannot reach an open gateway
 _PAIRS_SHARE = 2 / 3
+_LOOSE_SHARE = 0.25
 _HANDLING_S = 0.03  # from an ask until its first beat has reached the gateway
 
 
@@ -68,8 +69,10 @@ class Pacer:
     def _draw(self, mean: float) -> int:
         """All but one for certain. The last is geometric, so that a tick with a real question in it
         is at most twice as likely to look as it does as one without.
+
+        Thin cover has less that is loose, or many of its ticks would hold none at all.
         """
-        loose = min(1.0, mean) / self._nodes
+        loose = min(1.0, _LOOSE_SHARE * mean) / self._nodes
         count = math.floor(mean / self._nodes - loose + self._random.random())
         while self._random.random() < loose / (1 + loose):
             count += 1

@@ -41,6 +41,12 @@ def test_a_small_floor_is_kept_on_average() -> None:
     assert fmean(cover_beside([0] * 20_000, floor=0.05)) == pytest.approx(0.05, rel=0.1)
 
 
+def test_thin_cover_leaves_no_tick_empty() -> None:
+    counts = cover_beside([0] * 5000, floor=1.5)
+    assert min(counts) == 1
+    assert fmean(1 / (1 + count) for count in counts) < 0.45
+
+
 def test_scattered_arrivals_do_not_move_the_cover() -> None:
     assert cover_beside([int(tick % 7 == 0) for tick in range(2000)]) == cover_beside([0] * 2000)
 
