@@ -79,6 +79,8 @@ class Stream:
         if not self._is_closing:
             self._end()
             self._alarm = self._loop.call_later(_LINGER_S, self.abort)
+            # After a reset uvloop keeps a dead watcher, and raises if it is given another reader.
+            self._loop.remove_reader(self._descriptor)
             # To close a socket with bytes unread would reset it, and lose those still on their way.
             self._loop.add_reader(self._descriptor, self._discard)
             self._write()

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import os
 import random
+import socket
 import ssl
+import struct
 from collections.abc import AsyncIterator
 
 import pytest
@@ -166,6 +168,23 @@ async def test_one_address_that_floods_the_door_shuts_out_no_other(
 def test_links_work_on_the_loop_that_nodes_use() -> None:
     uvloop.run(test_each_end_learns_the_others_key_and_frames_arrive_whole())
     uvloop.run(test_frames_keep_their_order_past_a_slow_reader_and_a_cancelled_receive())
+
+
+def test_a_link_that_was_reset_just_after_a_frame_can_still_be_closed() -> None:
+    async def speak_and_crash(link: Link) -> None:
+        await link.receive()
+        link.post(b"last words")
+        connection = link._stream.connection
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        link._stream.abort()
+
+    async def listen() -> None:
+        async with serving(speak_and_crash) as address:
+            with await dial(address) as link:
+                link.post(b"speak")
+                assert await link.receive() == b"last words"
+
+    uvloop.run(listen())
 
 
 async def test_a_bug_in_a_handler_is_logged_without_its_message(
