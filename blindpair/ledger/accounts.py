@@ -1,6 +1,7 @@
 """The groups' credit: what the federation grants, and what issuers draw as tokens."""
 
 import asyncio
+import random
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -16,7 +17,9 @@ from blindpair.ledger.store import ABSENT, Store, Transaction
 
 _MAX_COUNT = 2**40
 _LOCKS = 256
-_DRAWS_AT_ONCE = 100
+_DRAWS_AT_ONCE = 400
+_REST_TRIES = (3, 7)  # after a write, as long as so many tries take
+_LONGEST_TRY_S = 0.2
 
 
 @dataclass(eq=False)
@@ -35,6 +38,7 @@ class Accounts:
         self._store = store
         # Draws on one group would only spoil each other's compare-and-set, so they take turns.
         self._turns = [asyncio.Lock() for _ in range(_LOCKS)]
+        self._rests_until_s = [0.0] * _LOCKS
         self._waiting: defaultdict[str, list[_Draw]] = defaultdict(list)
 
     async def balance(self, group: str) -> int:
@@ -72,9 +76,22 @@ class Accounts:
 
     async def _draw_waiting(self, group: str) -> None:
         """A group's balance is one key, so its draws share a write: singly, a distant ledger
-        takes about ten a second, and a meeting that lets out asks for many more."""
+        takes about ten a second, and a meeting that lets out asks for many more.
+
+        Then we rest. An issuer that went straight on would spoil the others' every try.
+        """
+        clock, lock = asyncio.get_running_loop(), hash(group) % _LOCKS
+        await asyncio.sleep(self._rests_until_s[lock] - clock.time())
         draws = [draw for draw in self._waiting[group] if not draw.is_decided][:_DRAWS_AT_ONCE]
-        refusals = await self._store.transact(partial(_draw_all, draws))
+        tries_at_s = []
+
+        async def body(transaction: Transaction) -> list[BlindpairError | None]:
+            tries_at_s.append(clock.time())
+            return await _draw_all(draws, transaction)
+
+        refusals = await self._store.transact(body)
+        try_s = min(_LONGEST_TRY_S, clock.time() - tries_at_s[-1])
+        self._rests_until_s[lock] = clock.time() + try_s * random.uniform(*_REST_TRIES)
         for draw, refusal in zip(draws, refusals, strict=True):
             draw.is_decided, draw.refusal = True, refusal
 

@@ -25,6 +25,7 @@ from blindpair.ledger.records import Crew, NoCredit, State, TokenExpired, TokenI
 from blindpair.ledger.store import ABSENT, Change, Store, Transaction
 from blindpair.ledger.till import Till
 from blindpair.net.links import split_address
+from blindpair.net.member import background
 from tests.support.ledger import PATIENCE_S, LocalLedger
 
 CREW: Crew = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
@@ -309,6 +310,29 @@ async def test_a_burst_of_one_groups_draws_shares_its_writes(store: Store) -> No
     assert all(isinstance(outcome, records.NoCredit) for outcome in outcomes[500:])
     assert await accounts.balance("burst") == 0
     assert await store.revision() - before < 50
+
+
+class DistantStore(Store):
+    delay_s = 0.02
+
+    async def commit(self, change: Change) -> bool:
+        await asyncio.sleep(self.delay_s)
+        return await super().commit(change)
+
+
+async def test_a_busy_issuer_near_the_ledger_does_not_starve_a_distant_one(
+    store: Store, ledger: LocalLedger
+) -> None:
+    async def keep_drawing(accounts: Accounts) -> None:
+        while True:
+            await accounts.draw("busy", 1, os.urandom(8), 0)
+
+    await Accounts(store).grant("busy", 10**6, b"credit")
+    async with DistantStore(ledger.settings) as near, DistantStore(ledger.settings) as far:
+        far.delay_s *= 3
+        async with background(keep_drawing(Accounts(near))):
+            for number in range(5):
+                await Accounts(far).draw("busy", 1, b"%d" % number, 0)
 
 
 async def test_a_gateway_that_was_presumed_dead_charges_for_answers_only(store: Store) -> None:
