@@ -121,7 +121,6 @@ class _Player:
 
     def _testify(self) -> None:
         witness, faults = self._witness, self._faults
-        scripted = [blow.fault for blow in self._script.blows if blow.victims]
         seen = testimony.OfNodes(
             self._address,
             self._now(),
@@ -129,7 +128,7 @@ class _Player:
             self._meter.looks,
             witness.conduct(faults.stopped_at),
             witness.evictions(),
-            [blow for blow in faults.blows if not any(blow.fault is each for each in scripted)],
+            faults.blows,
             mishaps(self._machine, faults, witness),
             witness.batch_wait_max_s,
             witness.tamperings(),

@@ -25,7 +25,7 @@ class OfNodes(msgspec.Struct):
     looks: list[Look]
     volunteers: list[Conduct]
     evictions: list[tuple[float, str]]
-    blows: list[Blow]  # those whose victims the script could not know
+    blows: list[Blow]
     mishaps: list[Violation]
     batch_wait_max_s: float
     tamperings: int

@@ -18,7 +18,7 @@ from blindpair.lab.local.plan import Plan
 from blindpair.lab.trial import checker, report
 from blindpair.lab.trial import references as real
 from blindpair.lab.trial.checker import Kind, Violation
-from blindpair.lab.trial.history import History
+from blindpair.lab.trial.history import Blow, History
 from blindpair.lab.trial.run import write_results
 from blindpair.lab.trial.witness import first_eviction
 
@@ -93,7 +93,6 @@ def _history(
     records = [packed.unpack() for of in askers.values() for packed in of.records]
     digests = {ask: digest for of in nodes for ask, digest in of.reference_digests.items()}
     evictions = [eviction for of in nodes for eviction in of.evictions]
-    blows = [blow for blow in script.blows if blow.victims]
     reader = askers.get(script.crowds[0])
     return History(
         asks=asks,
@@ -107,8 +106,15 @@ def _history(
             for volunteer in of.volunteers
         ],
         ended_at=min(of.at for of in nodes),
-        blows=sorted(blows + [blow for of in nodes for blow in of.blows], key=lambda b: b.at),
+        blows=_blows(script, [blow for of in nodes for blow in of.blows]),
         tamperings=sum(of.tamperings for of in nodes),
         cover_tokens=frozenset(token for of in nodes for token in of.cover_tokens),
         cover_attempts=[attempt for of in nodes for attempt in of.cover_attempts],
     )
+
+
+def _blows(script: Script, played: list[Blow]) -> list[Blow]:
+    """As played, or else as scripted: a machine that has rebooted does not remember."""
+    seen = {(blow.fault.do, name) for blow in played for name in blow.victims}
+    rest = [b for b in script.blows if any((b.fault.do, n) not in seen for n in b.victims)]
+    return sorted(played + rest, key=lambda blow: blow.at)
