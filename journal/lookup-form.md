@@ -57,6 +57,8 @@ tables at secret addresses, so it should not share a machine with a stranger.
 
 ## Set aside, on paper
 
+The last of these was [built later](far-fewer-bytes.md), and the first three levels have left the tape.
+
 | Option | Why not |
 |---|---|
 | Boolean trees that stop 7 levels early | Their outputs are unauthenticated bits, and turning those into ring shares takes an exchange and more tape than it saved |

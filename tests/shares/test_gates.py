@@ -156,6 +156,11 @@ def test_every_byte_has_its_one_hot_vector() -> None:
     assert np.array_equal(evaluate(gate, np.arange(256)), np.eye(256))
 
 
+def test_the_sampler_refuses_tokens_that_could_have_no_weight() -> None:
+    with pytest.raises(ValueError, match="no weight"):
+        Sampler(Table(0, np.arange(4)), draw_bits=4)
+
+
 @pytest.mark.parametrize("name", ["tiny", "small"])
 @pytest.mark.parametrize("weights", ["random", "all least", "all most"])
 def test_sampling_equals_the_reference_for_every_draw(name: str, weights: str) -> None:
