@@ -22,7 +22,7 @@ from blindpair.protocol.charter import Rules
 from blindpair.protocol.crowd import Crowd
 from blindpair.protocol.dispatch import MAX_TRAIL_BYTES, decode_from_volunteer
 
-REPLY_AFTER_S = 0.1
+REPLY_AFTER_S = 0.15
 """Every reply leaves this long after its beat came. If the desk is later, it leaves empty."""
 
 _MALFORMED = encode(End(Ending.MALFORMED))

@@ -14,6 +14,7 @@ from blindpair.gateway import slips
 from blindpair.gateway.front import Front
 from blindpair.gateway.pipe import Pipe
 from blindpair.net import http
+from blindpair.net.bursts import work_in_bursts
 from blindpair.net.folder import Folder, read_file
 from blindpair.net.links import Links
 from blindpair.net.logs import log_bug
@@ -21,7 +22,7 @@ from blindpair.net.member import background
 from blindpair.protocol.charter import decode_charter
 from blindpair.protocol.ohttp import GatewayKey
 
-GATHER_S = 0.01
+_GATHER_S = 0.005
 _OBJECTS_PER_COLLECTION = 20_000
 
 
@@ -56,13 +57,13 @@ async def _serve(kit: Kit) -> None:
     folder, rules = Folder(kit.dir), decode_charter(read_file(kit.charter)).rules
     signer, key = folder.signer(), GatewayKey(folder.secret("ohttp"))
     end = socket.socket(fileno=sys.stdin.fileno()).dup()  # the loop will close no standard stream
-    pipe = await Pipe.over(end, slips.decode_for_front, GATHER_S)
+    pipe = await Pipe.over(end, slips.decode_for_front, _GATHER_S)
     front = Front(rules, signer.public, key, pipe.post)
     collect_seldom()
     async with (
         Links(signer).serve(socket.socket(fileno=kit.links), front.serve_volunteer),
         http.serve_on(socket.socket(fileno=kit.beats), front.routes(), http.server_tls(kit.tls)),
-        background(front.keep_pulsing()),
+        background(front.keep_pulsing(), work_in_bursts()),
     ):
         while True:
             _, batch = await pipe.receive()

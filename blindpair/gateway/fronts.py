@@ -13,16 +13,17 @@ import msgspec
 from blindpair.base.errors import Unavailable
 from blindpair.gateway import slips
 from blindpair.gateway.front import REPLY_AFTER_S
-from blindpair.gateway.front_process import GATHER_S, Kit
+from blindpair.gateway.front_process import Kit
 from blindpair.gateway.pipe import Pipe
 from blindpair.gateway.reception import Hatch, Reception
+from blindpair.net.bursts import BURST_EVERY_S
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 
 # A fresh interpreter, since a fork would copy the ledger's threads and all that the desk knows.
 COMMAND = (sys.executable, "-P", "-c", "from blindpair.gateway.front_process import main; main()")
 
-_STALE_S = REPLY_AFTER_S - 2 * GATHER_S
+_STALE_S = REPLY_AFTER_S - 4 * BURST_EVERY_S  # the rest is spent at the front, and coming back
 _START_S = 60.0
 _SILENCE_S = 5.0
 _REPLACE_AFTER_S = 0.25

@@ -4,13 +4,14 @@ One suite for all, because a choice of suites would sort clients into smaller cr
 encapsulation hides content but not length (see `bhttp.pad`), and does not stop replays.
 """
 
-import hmac
 import os
 import struct
 from collections.abc import Iterable
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF, HKDFExpand
 
 from blindpair.base.codec import Bytes32, Message
 from blindpair.base.errors import ClientFault, PeerFault
@@ -23,6 +24,7 @@ KEYS_TYPE = "application/ohttp-keys"
 GATEWAY_PATH = "/.well-known/ohttp-gateway"  # RFC 9540
 RELAY_PREFIX = "/gateways/"
 
+_HASH = SHA256()
 _CONFIG_BYTES = 41
 _HEADER_BYTES = 7
 _RESPONSE_NONCE_BYTES = max(hpke.KEY_BYTES, hpke.NONCE_BYTES)
@@ -90,11 +92,9 @@ class Exchange:
             raise PeerFault("the response was not sealed for this request") from None
 
     def _cipher(self, response_nonce: bytes) -> tuple[AESGCM, bytes]:
-        # HKDF, whose expansion is a single HMAC for outputs this short.
-        extracted = hmac.digest(self.enc + response_nonce, self._secret, "sha256")
-        key = hmac.digest(extracted, b"key\x01", "sha256")[: hpke.KEY_BYTES]
-        nonce = hmac.digest(extracted, b"nonce\x01", "sha256")[: hpke.NONCE_BYTES]
-        return AESGCM(key), nonce
+        extracted = HKDF.extract(_HASH, self.enc + response_nonce, self._secret)
+        key = HKDFExpand(_HASH, hpke.KEY_BYTES, b"key").derive(extracted)
+        return AESGCM(key), HKDFExpand(_HASH, hpke.NONCE_BYTES, b"nonce").derive(extracted)
 
 
 def seal_request(config: KeyConfig, plaintext: bytes) -> tuple[bytes, Exchange]:

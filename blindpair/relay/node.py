@@ -1,7 +1,6 @@
 """A relay's process."""
 
-import asyncio
-
+from blindpair.net.bursts import work_in_bursts
 from blindpair.net.calls import Caller
 from blindpair.net.http import serve, server_tls
 from blindpair.net.links import split_address
@@ -25,4 +24,4 @@ async def run(settings: Settings) -> None:
             serve(*split_address(settings.listen), relay.routes(), server_tls(settings.tls)),
             belong(member, settings.metrics_listen),
         ):
-            await asyncio.Event().wait()
+            await work_in_bursts()
