@@ -105,7 +105,7 @@ def _history(
             for of in nodes
             for volunteer in of.volunteers
         ],
-        ended_at=min(of.at for of in nodes),
+        ended_at=max(of.at for of in nodes),
         blows=_blows(script, [blow for of in nodes for blow in of.blows]),
         tamperings=sum(of.tamperings for of in nodes),
         cover_tokens=frozenset(token for of in nodes for token in of.cover_tokens),

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import uvloop
 
+from blindpair.base.errors import Unavailable
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror, follow
 from blindpair.federation.roles import allow_many_files
@@ -23,6 +24,8 @@ from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol.charter import decode_charter
+
+_ROSTER_TRIES = 120
 
 
 @dataclass(frozen=True)
@@ -74,8 +77,14 @@ class _Crowd:
         charter = decode_charter(read_file(settings.charter))
         catalogue.load(charter.rules.model_name)
         caller = await self._stack.enter_async_context(Caller())
-        following = follow(charter, settings.mirrors, caller)
-        self._mirror = await self._stack.enter_async_context(following)
+        # On a fleet, the clock does not wait for the first roster.
+        for _ in range(_ROSTER_TRIES):
+            with contextlib.suppress(Unavailable):
+                following = follow(charter, settings.mirrors, caller)
+                self._mirror = await self._stack.enter_async_context(following)
+                return
+            await asyncio.sleep(1)
+        raise Unavailable("the federation signed no roster")
 
     async def _play(self, play: Play) -> list[Record]:
         askers = []
