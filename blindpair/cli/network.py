@@ -42,7 +42,7 @@ def make_plan(
         usual_volunteers,
     )
 
-    count = usual_volunteers() if volunteers is None else volunteers
+    count = usual_volunteers(round_trip_ms) if volunteers is None else volunteers
     if cover_floor is None:
         cover_floor = FULL_COVER_FLOOR if full_cover else usual_cover_floor(count)
     fronts = usual_fronts() if fronts is None else fronts

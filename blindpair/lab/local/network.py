@@ -41,7 +41,7 @@ HOLD_GRACE_S = 30.0  # A trial waits this out before it can close the books on a
 NOT_STARTED = Process(pid=0, started_ticks=0)
 _READY_WITHIN_S = 120.0
 _LOOK_EVERY_S = 0.1
-_CORES_PER_WIRE = 6
+_CORES_PER_WIRE = 3
 
 
 @dataclass(eq=False)

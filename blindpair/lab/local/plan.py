@@ -21,10 +21,15 @@ ROUND_TRIP_MAX_MS = 10_000
 FULL_COVER_FLOOR = Rules("", bytes(32)).cover_floor
 COVER_FLOOR_MAX = 30
 
-_VOLUNTEERS_SHARE = 0.75  # of the cores; the rest is for the federation and the clients
+# The runs behind these are in journal/a-volunteers-overhead.md.
+_VOLUNTEERS_PER_CORE = 0.75  # with no delay; the rest is for the federation and the clients
+_VOLUNTEERS_PER_CORE_AND_MS = 0.1  # a host that waits for its frames leaves its core to others
+_VOLUNTEERS_PER_CORE_MAX = 2.75
+_ANSWERS_PER_CORE = 38  # usual ones, at once
+_IDLE_CORES = 0.5  # what the federation's own nodes take
+_ANSWER_BYTES = 32 * 2**20  # in its four volunteers, with a margin
 _COVER_FLOOR_PER_CORE = 0.01  # which keeps cover to a few percent of the machine
 _COVER_FLOOR_PER_NODE = 3
-_SEATS_PER_CORE = 32  # journal/local-network.md has the runs behind this
 _SEATS_MIN, _SEATS_MAX = 2, 48
 _SHORT_ANSWERS_PER_SEAT = 4
 _LINES_PER_FRONT = 1200
@@ -36,8 +41,16 @@ def cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def usual_volunteers() -> int:
-    return max(USUAL_VOLUNTEERS_MIN, int(cores() * _VOLUNTEERS_SHARE) // 2 * 2)
+def answers_at_once() -> float:
+    """How many this machine can hold, and finish well within their deadline."""
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return min((cores() - _IDLE_CORES) * _ANSWERS_PER_CORE, memory_bytes / _ANSWER_BYTES)
+
+
+def usual_volunteers(round_trip_ms: float) -> int:
+    per_core = _VOLUNTEERS_PER_CORE + round_trip_ms * _VOLUNTEERS_PER_CORE_AND_MS
+    count = int(cores() * min(_VOLUNTEERS_PER_CORE_MAX, per_core)) // 2 * 2
+    return min(VOLUNTEERS_MAX, max(USUAL_VOLUNTEERS_MIN, count))
 
 
 def usual_cover_floor(volunteers: int) -> float:
@@ -88,9 +101,9 @@ class Plan:
         )
 
     def volunteer_seats(self) -> int:
-        """Volunteers share this machine's cores, so each may promise only its part of them."""
-        share = cores() * _VOLUNTEERS_SHARE / self.volunteers
-        return self.seats or min(_SEATS_MAX, max(_SEATS_MIN, int(share * _SEATS_PER_CORE)))
+        """Volunteers share this machine, so each pair may promise only its part of it."""
+        share = int(answers_at_once() / (self.volunteers // 2))
+        return self.seats or min(_SEATS_MAX, max(_SEATS_MIN, share))
 
     def volunteer_limits(self) -> dict[str, object]:
         """Unless the seats were chosen, several short answers may share one."""
