@@ -1,7 +1,8 @@
 """A dealer: from the master seed to the tape, in signed chunks. Both dealers write the same one."""
 
 from collections.abc import Iterator
-from itertools import islice, starmap
+from functools import partial
+from itertools import count, islice, starmap
 
 import numpy as np
 
@@ -13,7 +14,7 @@ from blindpair.shares import seeds
 from blindpair.shares.host_gates import RANDOM
 from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel.script import Region, Run
-from blindpair.shares.schedule import by_position, engine_for
+from blindpair.shares.schedule import Span, by_position, engine_for
 from blindpair.shares.sprouts import Plot, Sower
 
 
@@ -79,9 +80,12 @@ class Dealer:
 
     def chunks(self, side: Side) -> Iterator[Chunk]:
         """For that side's host. Each is computed only when asked for."""
-        for index, (tape, corrections) in enumerate(self._dealt):
-            due = corrections if side == Side.B else _abridged(corrections)
-            yield sign_chunk(self._signer, self._manifest, index, tape, due)
+        return map(partial(self._sign, side), count(), self._dealt)
+
+    def _sign(self, side: Side, index: int, parts: tuple[bytes, bytes]) -> Chunk:
+        tape, corrections = parts
+        due = corrections if side == Side.B else _abridged(corrections)
+        return sign_chunk(self._signer, self._manifest, index, tape, due)
 
 
 def deal(model: Model, job: Job, master: bytes, manifest: bytes) -> Iterator[bytes]:
@@ -106,7 +110,8 @@ def deal_in_parts(
     memory = np.zeros(engine.dealer_script(chunks[0].form).words[Region.MEMORY], np.uint64)
     sower = Sower(engine.kernel.bins, master, seeds.tree_key(manifest))
 
-    for span, plot in zip(chunks, engine.plots(chunks), strict=True):
+    def deal_chunk(span: Span, plot: Plot) -> tuple[bytes, bytes]:
+        """A function, so that a request that waits for its turn keeps none of this in memory."""
         script = engine.dealer_script(span.form)
         rows = {Region.INPUT: inputs[span.start :][: span.rows], Region.MEMORY: memory}
         for region, seed in zip(RANDOM, host_seeds, strict=True):
@@ -114,7 +119,9 @@ def deal_in_parts(
         run = engine.kernel.start(script, [rows])
         run.advance()
         base = b"" if span.start else sower.correction.tobytes()
-        yield _trees(run, sower, plot), base + run.made[Region.CORRECTIONS].tobytes()
+        return _trees(run, sower, plot), base + run.made[Region.CORRECTIONS].tobytes()
+
+    yield from map(deal_chunk, chunks, engine.plots(chunks))
 
 
 def _trees(run: Run, sower: Sower, plot: Plot) -> bytes:

@@ -159,15 +159,19 @@ class Switchboard:
             if self._links.get(channel) is not link:
                 return
             received.inc(len(data))
-            self.core.receive(channel, data)
-            if channel.peer is Peer.GATEWAY:
-                self._announce()
-            elif channel.peer is Peer.FED_HOST:
-                self._demand[channel].set()
+            self._hand_over(channel, data)
             rest_s = self._throttle.rest_after_reading(channel.peer, len(data))
+            del data  # or every dealer's link would keep its last megabyte
             # Buffered messages are read without yielding, so a flood would starve other links.
             if rest_s or count % _MESSAGES_A_TURN == 0:
                 await asyncio.sleep(rest_s)
+
+    def _hand_over(self, channel: Channel, data: bytes) -> None:
+        self.core.receive(channel, data)
+        if channel.peer is Peer.GATEWAY:
+            self._announce()
+        elif channel.peer is Peer.FED_HOST:
+            self._demand[channel].set()
 
     async def _feed(self, host: Channel, link: Link) -> None:
         """One chunk at a time, so that a slow host fills no more than its own link's buffer."""
@@ -176,10 +180,13 @@ class Switchboard:
                 await self._demand[host].wait()
                 self._demand[host].clear()
                 while self.core.owes_tape(host):
-                    if tape := await self._deal(partial(self.core.deal, host)):
-                        await self._send_in_bulk(link, encode(tape))
+                    await self._feed_chunk(host, link)
         finally:
             self._demand.pop(host, None)
+
+    async def _feed_chunk(self, host: Channel, link: Link) -> None:
+        if tape := await self._deal(partial(self.core.deal, host)):
+            await self._send_in_bulk(link, encode(tape))
 
     async def _send_in_bulk(self, link: Link, data: bytes) -> None:
         self._throttle.note_sent(len(data))

@@ -145,14 +145,16 @@ class _CheatingDealer(Dealer):
     def chunks(self, side: Side) -> Iterator[Chunk]:
         random, trick = self._cheater.random, self._cheater.pick(as_dealer=True)
         moment = random.randrange(self.chunk_count)
-        for chunk in super().chunks(side):
-            if trick and chunk.index == moment:
-                self._cheater.on_lie(self._manifest)
-                both, cut = chunk.tape + chunk.corrections, len(chunk.tape)
-                both = flipped(both, random.randrange(len(both)))
-                yield sign_chunk(self._signer, self._manifest, chunk.index, both[:cut], both[cut:])
-            else:
-                yield chunk
+
+        def spoil(chunk: Chunk) -> Chunk:
+            if not trick or chunk.index != moment:
+                return chunk
+            self._cheater.on_lie(self._manifest)
+            both, cut = chunk.tape + chunk.corrections, len(chunk.tape)
+            both = flipped(both, random.randrange(len(both)))
+            return sign_chunk(self._signer, self._manifest, chunk.index, both[:cut], both[cut:])
+
+        yield from map(spoil, super().chunks(side))
 
 
 @contextlib.contextmanager
