@@ -27,12 +27,14 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 
 - [Agreeing on the roster](agreeing-on-the-roster.md), and why there are four registries.
 - [Candidate crews](candidate-crews.md): why 16. [Stranded asks](stranded-asks.md): when 16 are too few.
-- [Judging](judging.md), and [charges that wait](charges-that-wait.md).
+- [Judging](judging.md), [charges that wait](charges-that-wait.md), and [substitutes](substitutes.md) for a lost judge or gateway.
 - [Canaries](canaries.md): evidence against two colluders.
 
 ## Load
 
 - [Admission and settlement](admission-and-settlement.md): whom to take, and who pays.
+- [Who pays](who-pays.md) when something fails, and a second answer that we could not prevent.
+- [After a total power loss](after-a-power-loss.md): the rosters that everyone forgot.
 - [Slow pairs](slow-pairs.md): refusing in time.
 - [A volunteer under load](a-volunteers-load.md), and [keeping its owner's limits](keeping-a-volunteers-limits.md).
 - [Links](links.md): pinned TLS, and the cost of receiving.

@@ -1,0 +1,46 @@
+# Who pays when something fails
+
+## An answer that nobody paid for
+
+A hold that names no crew is freed when its gateway dies. The crew is named just after release, so a ledger that failed in
+between, and a gateway that died later, made the answer free. Staged in the simulation, that happened 5 times in 5.
+
+| Option | Why not |
+|---|---|
+| The gateway writes its debts to its disk | helps only if it comes back, and costs a sync for each answer |
+| Name the crew in the first hold | a client that is then refused, or never submits, is charged if the gateway dies |
+| Accept only once the crew is named | a lost reply and a dead gateway would charge a refusal; and the tick would wait for the ledger |
+| **Release as before, but send no token until the crew is named** | chosen. No further write, and the first token comes a beat or more after it anyway |
+
+Only those admitted in the last two seconds before an outage wait for it to end, while their crews work on. In the staged
+schedules all 5 finished whose gateway lived, and the other 5 failed for free.
+
+## A second answer, which stays
+
+A gateway takes a token over once its holder's lease has lapsed, and must believe the client about how much is missing. So
+a client that spends its token again just then gets two answers. We set out to close this, and did not.
+
+| Option | Why not |
+|---|---|
+| A gateway stops sending when its lease is in doubt | it cannot tell being cut off from an outage, in which running answers must finish |
+| It stops unless every other gateway promises not to take over | one dead gateway in an outage then stops all answers; and a crash is not covered |
+| Tie the token to the first ask's id | a cheat would reuse the id. It would fool only our own test |
+| Write progress to the ledger before sending it | sound, even for a crash. But no answer streams through an outage |
+| Hold back only the last tokens | they are padding |
+
+Seed 1385 was the crash: the gateway died 30 ms after the last token, with the ledger well. No fence helps there. Every
+sound cure fails people who are asking, to deny a cheat one answer in a fault that it cannot cause. The token is still
+charged at most once. A gateway that finds the token gone before it has sent anything does now stop.
+
+## A bad connection, and a dawdler
+
+Two missed offers made a client pay for its failure, though it might have had nothing. Missed offers now count only once it
+has acknowledged tokens, and silence only once it has been sent some. Putting crews to work for free is still bounded by the
+token's 8 attempts.
+
+The other way round, a client could claim to have waited 24 s, read nearly all of an answer that then ran out of time, and
+pay nothing. Charging every failure past some share of the answer would charge people for slow pairs. So the gateway adds up
+the time that the client wasted, and charges only if the crew lacked no more than that.
+
+Writing that test showed the gateway moving a doomed answer from one unmeasured pair to the next, since each looked fast. On
+pairs that all take 0.4 s a token the client got 82 tokens. It now makes one such guess for each request.
