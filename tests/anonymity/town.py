@@ -22,7 +22,7 @@ from blindpair.client.line import Line
 from blindpair.cover.pacing import Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer
 from blindpair.gateway.desk import ADVANCE_EVERY_S, Desk
-from blindpair.gateway.effects import Hold, Send
+from blindpair.gateway.effects import Hold, Record, Send
 from blindpair.gateway.front import REPLY_AFTER_S
 from blindpair.gateway.spread import LONGEST_WAIT_S, Spread
 from blindpair.gateway.vetting import vet_beat
@@ -275,6 +275,8 @@ class Town:
             elif isinstance(effect, Hold):
                 held_at_s = self._now_s + _HOLD_S
                 self._at(held_at_s, partial(desk.held, effect.request, 0, held_at_s))
+            elif isinstance(effect, Record):
+                self._at(self._now_s + _HOLD_S, partial(desk.recorded, effect.request))
 
     def _jitter_s(self) -> float:
         return self._random.expovariate(1 / _JITTER_S)
