@@ -35,7 +35,7 @@ class Stream:
         self._arrival: asyncio.Future[None] | None = None
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at_s = self._deadline_s = math.inf
-        self._is_reading = self._is_writing = self._is_closing = False
+        self._is_writing = self._is_closing = False
         self.can_write = True
         self.writable = asyncio.Event()  # also set at the end, so that nobody waits in vain
         self.writable.set()
@@ -48,9 +48,7 @@ class Stream:
         if self._held_bytes < size and not self._is_closing:
             self._wanted_bytes, self._arrival = size, self._loop.create_future()
             self._wake_by(deadline_s)
-            if not self._is_reading:
-                self._is_reading = True
-                self._loop.add_reader(self._descriptor, self._read)
+            self._when_readable(self._read)
             await self._arrival
         return self._held_bytes >= size
 
@@ -79,10 +77,8 @@ class Stream:
         if not self._is_closing:
             self._end()
             self._alarm = self._loop.call_later(_LINGER_S, self.abort)
-            # After a reset uvloop keeps a dead watcher, and raises if it is given another reader.
-            self._loop.remove_reader(self._descriptor)
             # To close a socket with bytes unread would reset it, and lose those still on their way.
-            self._loop.add_reader(self._descriptor, self._discard)
+            self._when_readable(self._discard)
             self._write()
 
     def abort(self) -> None:
@@ -100,9 +96,16 @@ class Stream:
         if self._alarm:
             self._alarm.cancel()
 
+    def _when_readable(self, read: Callable[[], None]) -> None:
+        """After a reset uvloop calls a reader once more, and then keeps its watcher, dead."""
+        try:
+            self._loop.add_reader(self._descriptor, read)
+        except RuntimeError:
+            self._loop.remove_reader(self._descriptor)
+            self._loop.add_reader(self._descriptor, read)
+
     def _read(self) -> None:
         if self._arrival is None or self._arrival.done():
-            self._is_reading = False
             self._loop.remove_reader(self._descriptor)
             return
         try:

@@ -170,19 +170,25 @@ def test_links_work_on_the_loop_that_nodes_use() -> None:
     uvloop.run(test_frames_keep_their_order_past_a_slow_reader_and_a_cancelled_receive())
 
 
-def test_a_link_that_was_reset_just_after_a_frame_can_still_be_closed() -> None:
+@pytest.mark.parametrize("reads_on", [False, True])
+def test_a_link_that_was_reset_just_after_a_frame_ends_cleanly_and_at_once(reads_on: bool) -> None:
     async def speak_and_crash(link: Link) -> None:
         await link.receive()
-        link.post(b"last words")
+        link.post(b"last")
+        link.post(b"words")
         connection = link._stream.connection
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         link._stream.abort()
 
     async def listen() -> None:
-        async with serving(speak_and_crash) as address:
+        async with serving(speak_and_crash) as address, asyncio.timeout(30):
             with await dial(address) as link:
                 link.post(b"speak")
-                assert await link.receive() == b"last words"
+                assert await link.receive() == b"last"
+                if reads_on:
+                    assert await link.receive(timeout_s=3600) == b"words"
+                    with pytest.raises(Unavailable):
+                        await link.receive(timeout_s=3600)
 
     uvloop.run(listen())
 
