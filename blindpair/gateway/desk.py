@@ -69,7 +69,8 @@ class Desk:
         return self._shared.mishaps
 
     def take_effects(self) -> list[Effect]:
-        effects, self._shared.effects = self._shared.effects, []
+        effects = self._shared.effects.copy()
+        self._shared.effects.clear()
         return effects
 
     def beat(self, said: Said, now_s: float) -> Reply:
@@ -93,10 +94,12 @@ class Desk:
             self.slots.renew(volunteer, message, now_s)
         elif isinstance(message, Hail):
             self._shared.effects.append(Send(volunteer, Cancel(message.manifest)))
-        elif request := self._shared.running.get(message.manifest):
-            request.hear_member(volunteer, message, now_s)
+        elif name := self._shared.running.get(message.manifest):
+            self._requests[name].hear_member(volunteer, message, now_s)
         elif isinstance(message, Ended) and message.complaint:
-            self._shared.hear_late_complaint(volunteer, message.manifest, message.complaint)
+            self._shared.oversight.hear_late_complaint(
+                volunteer, message.manifest, message.complaint
+            )
 
     def lose(self, volunteer: bytes) -> None:
         self.slots.lose(volunteer)

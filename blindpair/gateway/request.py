@@ -11,20 +11,20 @@ from itertools import tee
 
 from msgspec.structs import replace
 
-from blindpair.base.errors import ClientFault, PeerFault
+from blindpair.base.errors import ClientFault
 from blindpair.gateway import placement
-from blindpair.gateway.attempt import Attempt, Booking, Unsigned
-from blindpair.gateway.effects import Charge, Confirm, Free, Hold, Record, RequestName, Send
+from blindpair.gateway.attempt import Attempt, Booking
+from blindpair.gateway.effects import Charge, Free, Hold, Record, RequestName, Send
 from blindpair.gateway.shared import Shared
 from blindpair.gateway.stages import NEXT_STAGES, Mishap, Stage
 from blindpair.gateway.tab import Tab
-from blindpair.gateway.vetting import Delivery, decode_tokens
+from blindpair.gateway.vetting import Delivery
 from blindpair.ledger.records import TokenId
 from blindpair.protocol import beats
 from blindpair.protocol.beats import Ask, Decline, Doubt, End, Ending, Progress, Reply, Submit, Word
 from blindpair.protocol.canary import Expose
 from blindpair.protocol.crews import Crew
-from blindpair.protocol.dispatch import Cancel, Ended, Outcome, Receipt, Run
+from blindpair.protocol.dispatch import Cancel, Ended, Receipt, Run
 from blindpair.protocol.question import Question, Seat, Terms
 
 _LAST_WORD_BEATS = 3  # before the client's deadline, so that it hears how its request ended
@@ -36,7 +36,6 @@ _HANG_UP_BEATS = 20
 _NEWCOMERS_WAIT_S = 25  # or a client could cut its own answer short, and not pay for it
 _TOKENS_AFTER_DOUBT = 16  # in a reply. What it has been sent and then doubts, it gets for nothing
 _MUCH_FASTER = 1.5
-_STALLS = (Outcome.SILENT, Outcome.MISBEHAVED, Outcome.DISPUTED)
 
 
 class Request:
@@ -185,8 +184,8 @@ class Request:
             self._tab.note(mishap)
         if self.stage in (Stage.QUEUED, Stage.RUNNING):
             self._word_due_at_s = now_s + self._beats_s(1)
-        if self.stage is Stage.RUNNING:
-            self._measure(now_s)
+        if self._attempt and self.stage is Stage.RUNNING:
+            self._shared.oversight.note_pace(self._attempt, now_s)
             self._offer_from_s = self._shared.spread.retry_from_s(now_s)
         self._dismiss_crew()
         self._move(Stage.WAITING)
@@ -202,10 +201,6 @@ class Request:
                 self._shared.effects.append(Send(booking.crew.members[seat], cancel))
         if booking:
             booking.vacate(*Seat)
-
-    def _measure(self, now_s: float) -> None:
-        if self._attempt and (pace := self._attempt.measure(now_s)):
-            self._shared.slots.measure(self._attempt.booking.crew, pace)
 
     # The ledger
 
@@ -295,7 +290,7 @@ class Request:
             return False
         self._move(Stage.RUNNING)
         attempt.advanced_at_s = now_s
-        shared.running[attempt.manifest] = self
+        shared.running[attempt.manifest] = self._name
         members = attempt.booking.crew.members
         shared.effects.extend(
             Send(members[seat], Run(attempt.question.part(seat))) for seat in Seat
@@ -308,51 +303,12 @@ class Request:
         assert attempt
         if (seat := attempt.booking.seats.get(member)) is None:
             return
-        if isinstance(message, Receipt):
-            attempt.receipts[seat] = message
-        elif isinstance(message, Delivery):
-            self._take_tokens(attempt, seat, message, now_s)
-        elif message.outcome is Outcome.FINISHED:
-            attempt.booking.vacate(seat)
-        elif message.outcome is not Outcome.ABANDONED:
-            self._take_trouble(attempt, seat, message, now_s)
-        elif message.complaint and attempt.bears_out(seat, message.complaint.accusation):
-            attempt.desertion = message.complaint
-
-    def _take_tokens(self, attempt: Attempt, seat: Seat, tokens: Delivery, now_s: float) -> None:
-        try:
-            attempt.add(seat, tokens, now_s)
-        except PeerFault as fault:
-            if isinstance(fault, Unsigned):
-                self._shared.effects.append(
-                    attempt.challenge(seat.side, decode_tokens(tokens.encoded))
-                )
-                self._shared.unsigned.append(attempt)
-            self._shared.slots.shun(attempt.couple(seat), now_s)
-            self._recrew(Mishap.MEMBER_QUIT, now_s)
-            return
-        if attempt.count == attempt.length:
-            self._measure(now_s)
-            self._shared.slots.commend(attempt.booking.crew.members)
+        if mishap := self._shared.oversight.hear(attempt, seat, message, now_s):
+            self._recrew(mishap, now_s)
+        elif attempt.count == attempt.length:
             del self._shared.running[attempt.manifest]
             self._move(Stage.ANSWERED)
             self._dismiss_crew()
-
-    def _take_trouble(self, attempt: Attempt, seat: Seat, ended: Ended, now_s: float) -> None:
-        attempt.booking.vacate(seat)
-        if ended.outcome is Outcome.FULL:
-            attempt.booking.tenancies[seat].said_full = True
-        if ended.outcome is Outcome.DISPUTED and seat.is_host:
-            self._shared.effects.extend(attempt.summonses())
-        if ended.outcome in _STALLS and attempt.is_stall(ended.suspect, now_s):
-            self._shared.slots.shun(attempt.couple(seat, ended.suspect), now_s)
-            if ended.complaint and attempt.bears_out(seat, ended.complaint.accusation):
-                self._shared.effects.append(Confirm(ended.complaint))
-        suspect = ended.suspect if ended.outcome in _STALLS else None
-        if quitter := attempt.quitter(seat, suspect, now_s):
-            self._shared.slots.reproach(quitter, now_s)
-        is_clients = ended.outcome is Outcome.BAD_ENVELOPE
-        self._recrew(Mishap.BAD_ENVELOPE if is_clients else Mishap.MEMBER_QUIT, now_s)
 
     # Time
 
@@ -382,11 +338,6 @@ class Request:
             self._move(Stage.PAID)
             self._settle(pays=True)
         elif self._booking and (mishap := self._mishap(self._booking, now_s)):
-            if mishap is Mishap.STALLED:
-                self._shared.slots.shun(self._booking.crew.hosts, now_s)
-                self._shared.slots.suspect(self._booking.crew.hosts, now_s)
-                if self._attempt and self._attempt.desertion:
-                    self._shared.effects.append(Confirm(self._attempt.desertion))
             self._recrew(mishap, now_s)
 
     def _mishap(self, booking: Booking, now_s: float) -> Mishap | None:
@@ -401,8 +352,10 @@ class Request:
 
     def _mishap_at_work(self, attempt: Attempt, now_s: float) -> Mishap | None:
         if now_s > attempt.stalls_at_s():
+            self._shared.oversight.note_stall(attempt, now_s)
             return Mishap.STALLED
-        self._measure(now_s)  # or a pair that is too slow to finish anything would seem fast
+        # Now, or a pair that is too slow to finish anything would seem fast.
+        self._shared.oversight.note_pace(attempt, now_s)
         is_doomed = attempt.will_miss(self._deadline_s)
         return Mishap.SLOW if is_doomed and self._has_faster_crew(attempt, now_s) else None
 
