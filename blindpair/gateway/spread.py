@@ -17,7 +17,7 @@ LONGEST_WAIT_S = 1.9
 """For a tick. The rest of the 2 s that are promised is for a timer that rings late."""
 
 _EARLY_S = 0.25  # a first beat waits for its connection, so the second may follow this much sooner
-_LATE_S = 0.03  # a question that comes this much later than a period after its offer is in time
+_LATE_SHARE = 0.2  # of that, which is kept for a second beat that comes late
 _TICKS_REMEMBERED = 4
 _PAIRS_PER_NEWCOMER = 3  # with fewer at work, a tick's last askers would often find none unused
 _SLOW = 1.1  # times the median pace
@@ -26,6 +26,7 @@ _SLOW = 1.1  # times the median pace
 class Spread:
     def __init__(self, rules: Rules, now_s: float) -> None:
         self._rules = rules
+        self._leeway_s = max(0.0, min(_EARLY_S, LONGEST_WAIT_S - rules.tick_s))
         self._ticks_at_s: deque[float] = deque(maxlen=_TICKS_REMEMBERED)
         self._phase_s = self._due_s = now_s
         self._offers: Counter[Hosts] = Counter()
@@ -51,7 +52,7 @@ class Spread:
     def is_early(self, offered_at_s: float, ready_at_s: float, now_s: float) -> bool:
         """On a tick: whether a newcomer was counted in the next one, and can wait for it."""
         tick_s = self._rules.tick_s
-        can_wait = self._phase_s + tick_s - ready_at_s <= min(tick_s + _EARLY_S, LONGEST_WAIT_S)
+        can_wait = self._phase_s - ready_at_s <= self._leeway_s
         return can_wait and self._due_for(offered_at_s) > now_s + tick_s / 2
 
     def retry_from_s(self, lost_at_s: float) -> float:
@@ -71,7 +72,8 @@ class Spread:
             self._offers.clear()
 
     def _due_for(self, offered_at_s: float) -> float:
-        return self._tick_at_s(offered_at_s + self._rules.beat_period_s + _LATE_S)
+        late_s = _LATE_SHARE * self._leeway_s
+        return self._tick_at_s(offered_at_s + self._rules.beat_period_s + late_s)
 
     def _tick_at_s(self, earliest_s: float) -> float:
         ticks = math.ceil((earliest_s - self._phase_s) / self._rules.tick_s)
