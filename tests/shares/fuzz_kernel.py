@@ -8,8 +8,9 @@ import numpy as np
 from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel import native
 from blindpair.shares.kernel.bins import BASE_NODES, BIN_TREES, Bins, Secrets, Soil
-from blindpair.shares.kernel.layout import SPROUT_NODES, Layout, Trees, Words
+from blindpair.shares.kernel.layout import SPROUT_NODES, Layout, Words
 from blindpair.shares.kernel.script import Kernel, Region, Script
+from blindpair.shares.kernel.twin import PlainTrees
 from blindpair.shares.recording import Recorder, concatenate, einsum
 from blindpair.shares.schedule import engine_for
 from tests.support.engine import TINY
@@ -26,7 +27,7 @@ def random_layout(rng: np.random.Generator, most_top_bits: int, most_group_bits:
     return Layout(steps.cumsum(), tuple(groups), stub)
 
 
-def exercise(trees: Trees, layout: Layout, seed: int) -> list[bytes]:
+def exercise(trees: PlainTrees | ScriptedTrees, layout: Layout, seed: int) -> list[bytes]:
     """Every entry point. The hosts' tape is junk, as a cheating dealer's may be."""
     rng = np.random.default_rng(seed)
 

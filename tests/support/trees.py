@@ -22,7 +22,7 @@ def places_of(layout: Layout, masks: Words) -> Words:
 
 
 class ScriptedTrees:
-    """`Trees`, as scripts of one instruction."""
+    """What `PlainTrees` does, as scripts of one instruction."""
 
     def __init__(self, kernel: Kernel | None = None) -> None:
         self._kernel = kernel or NativeKernel()

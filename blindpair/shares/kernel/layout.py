@@ -1,8 +1,7 @@
-"""The shape of a lookup's tree, and what both implementations of the trees must offer."""
+"""The shape of a lookup's tree."""
 
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -79,33 +78,6 @@ class Layout:
         """For one tree: a correction of two words for each level, and for each payload."""
         levels = self.top_bits - self.sprout_bits + sum(self.groups)
         return 2 * (levels + (1 + len(self.groups) + self.stub) * lanes)
-
-
-class Trees(Protocol):
-    """Arrays start with (rows, trees). A row belongs to one request, and has its own AES key.
-
-    For a mask `r` and a payload of two words in each lane, `deal` gives a tape. From it, their
-    sprouts and `c = x + r`, the two hosts get additive shares of `table[x] * payload`.
-    """
-
-    def deal(
-        self, layout: Layout, keys: Keys, marked: Words, masks: Words, payloads: Words
-    ) -> Words:
-        """`marked` ends in (2 sides, 2), `payloads` in (lanes, 2). The tape is (rows, words).
-
-        `marked` holds the one sprout in which the hosts differ: the one that the lowest
-        `sprout_bits` of the mask's top name.
-        """
-
-    def look_up(
-        self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
-    ) -> Words:
-        """`sprouts` ends in (SPROUT_NODES, 2). The shares end in (lanes, 2)."""
-
-    def spread(
-        self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
-    ) -> Words:
-        """Shares of `x`'s one-hot vector, ending in (entries, 2). No low bits, and one lane."""
 
 
 def count_lanes(layout: Layout, tape: Words, trees: int) -> int:

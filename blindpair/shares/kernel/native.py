@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import cache, lru_cache
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -84,7 +85,8 @@ class _Encoded:
 
     def _encode(self, instruction: Instruction) -> _Instruction:
         sizes, plan = _sizes(instruction), None
-        if instruction.layout:
+        if instruction.operation >= Operation.LOOK_UP:
+            assert instruction.layout
             self._plans.append(prepared := _prepare(instruction.layout))
             self.most_nodes = max(self.most_nodes, prepared.most_nodes, 2 * sizes[0])
             plan = ctypes.addressof(prepared.plan)
@@ -176,7 +178,8 @@ class NativeKernel:
         if self.path not in supported_paths():
             raise ValueError(f"this processor cannot run the {self.path} kernel")
         self._run = _library(file)[f"run_{self.path}"]
-        self._run.restype, self._run.argtypes = None, [_Address, _Size] * 3
+        self._run.restype = None
+        self._run.argtypes = [_Address, _Size, _Address, _Size, _Address, _Address]
         self.bins = NativeBins(_library(file), self.path)
 
     def start(self, script: Script, requests: Sequence[Rows]) -> "_Run":
@@ -190,12 +193,12 @@ class _Run:
         words, counts = encoded.script.words, [len(given[Region.INPUT]) for given in requests]
         self._run, self._stages, rows = run, iter(encoded.stages), sum(counts)
         self.made: dict[Region, Words] = {}
-        half = -(-encoded.most_nodes // 4) * 4 + _SLACK_BLOCKS
-        scratch, nodes = _aligned(words[Region.SCRATCH]), _aligned(4 * half)
+        node_words = 2 * (encoded.most_nodes + _SLACK_BLOCKS)
+        scratch, nodes, spare = map(_aligned, (words[Region.SCRATCH], node_words, node_words))
         starts: list[int] = []
         for region, count in words.items():
             if region == Region.SCRATCH or not count:
-                starts += [scratch[1]] * rows
+                starts += [scratch.address] * rows
             elif region in requests[0]:
                 for given, own_rows in zip(requests, counts, strict=True):
                     starts += _row_starts(given[region], own_rows, count)
@@ -203,8 +206,8 @@ class _Run:
                 self.made[region] = np.empty((rows, count), np.uint64)
                 starts += _row_starts(self.made[region], rows, count)
         table = np.array(starts, np.uint64)
-        self._arguments = (table.ctypes.data, rows, nodes[1], half)
-        self._alive = (encoded, requests, scratch, nodes, table)
+        self._arguments = (table.ctypes.data, rows, nodes.address, spare.address)
+        self._alive = (encoded, requests, scratch, nodes, spare, table)
 
     def advance(self) -> None:
         stage = next(self._stages)
@@ -221,7 +224,11 @@ def _row_starts(array: Words, rows: int, count: int) -> Iterable[int]:
     return [start] * rows if is_shared else range(start, start + 8 * count * rows, 8 * count)
 
 
-def _aligned(count: int) -> tuple[Words, int]:
-    """Words, and the first address in them that starts a cache line."""
+class _Aligned(NamedTuple):
+    words: Words
+    address: int  # the first in them that starts a cache line
+
+
+def _aligned(count: int) -> _Aligned:
     words = np.empty(count + 7, np.uint64)
-    return words, -(-words.ctypes.data // 64) * 64
+    return _Aligned(words, -(-words.ctypes.data // 64) * 64)

@@ -5,14 +5,16 @@
 #define deal_noise ON_PATH(deal_noise)
 
 /* The leaves of the bin's own tree, and its rows of the matrix. */
-INLINE void prepare_bin(const cipher *c, uint64_t number, block root, const block *levels, bin_work *work) {
+INLINE void prepare_bin(const cipher *c, uint64_t number, block root, const block *levels,
+                        bin_work *work) {
     store(work->noise, repeat(root));
     for (size_t count = 1; count < BIN_NODES; count *= 2)
         split(c, work->noise, count, *levels++, work->noise, work->noise + count);
     vector counter = repeat((block){number, 1});
     for (int i = 0; i < WIDTH; i++) counter[2 * i + 1] += i;
     for (size_t i = 0; i < BIN_NODES * TAPS; i += 8 * WIDTH, counter += repeat((block){0, WIDTH})) {
-        vector taps = hash(c, counter, (vector){0}, (vector){0}) & (0x0001000100010001 * (BASE_NODES - 1));
+        vector taps =
+            hash(c, counter, (vector){0}, (vector){0}) & (0x0001000100010001 * (BASE_NODES - 1));
         memcpy(work->taps + i, &taps, sizeof taps);
     }
 }
@@ -30,7 +32,8 @@ TARGET void ON_PATH(grow)(const bins *b, const block *levels, const uint8_t *fli
     for (size_t bin = 0; bin < b->count; bin++, levels += BIN_BITS, flips += BIN_NODES / 8) {
         prepare_bin(&c, b->first + bin, bin_root(&c, b->first + bin, b->offset), levels, &work);
         for (size_t i = 0; i < BIN_NODES; i++) {
-            pair node = encoded(&work, b->base, i) ^ when(flips[i / 8] >> i % 8 & 1, as_pair(&b->offset));
+            pair node =
+                encoded(&work, b->base, i) ^ when(flips[i / 8] >> i % 8 & 1, as_pair(&b->offset));
             memcpy(nodes++, &node, sizeof node);
         }
     }
@@ -45,8 +48,9 @@ INLINE void deal_noise(const cipher *c, block root, block delta, uint64_t noisy,
 
 /* A dealer's part, given host A's `b`. `places` is (count, BIN_TREES), and `marked` two for each.
  * It computes all of A's nodes and keeps one in SPROUT_NODES, so that no address shows which. */
-TARGET void ON_PATH(sow)(const bins *b, const block *delta, const uint8_t *secret, const uint8_t *noisy,
-                         const uint8_t *places, block *levels, uint8_t *flips, block *marked) {
+TARGET void ON_PATH(sow)(const bins *b, const block *delta, const uint8_t *secret,
+                         const uint8_t *noisy, const uint8_t *places, block *levels, uint8_t *flips,
+                         block *marked) {
     bin_work work;
     cipher c;
     set_key(&c, b->key);
@@ -60,7 +64,8 @@ TARGET void ON_PATH(sow)(const bins *b, const block *delta, const uint8_t *secre
             for (size_t j = 0, i = first; j < SPROUT_NODES; j++, i++) {
                 uint32_t flip = (i == noisy[bin]) ^ (j == *places);
                 for (size_t tap = 0; tap < TAPS; tap++) flip ^= secret[work.taps[i * TAPS + tap]];
-                kept ^= when(j == *places, encoded(&work, b->base, i) ^ when(flip, as_pair(&b->offset)));
+                kept ^= when(j == *places,
+                             encoded(&work, b->base, i) ^ when(flip, as_pair(&b->offset)));
                 flipped |= flip << j;
             }
             memcpy(flips, &flipped, SPROUT_NODES / 8);

@@ -42,9 +42,20 @@ class Hasher:
 
 
 class PlainTrees:
+    """Arrays start with (rows, trees). A row belongs to one request, and has its own AES key.
+
+    For a mask `r` and a payload of two words in each lane, `deal` gives a tape. From it, their
+    sprouts and `c = x + r`, the two hosts get additive shares of `table[x] * payload`.
+    """
+
     def deal(
         self, layout: Layout, keys: Keys, marked: Words, masks: Words, payloads: Words
     ) -> Words:
+        """`marked` ends in (2 sides, 2), `payloads` in (lanes, 2). The tape is (rows, words).
+
+        `marked` holds the one sprout in which the hosts differ: the one that the lowest
+        `sprout_bits` of the mask's top name.
+        """
         tape = [
             list(_deal(layout, Hasher(keys[at[0]].tobytes()), marked[at], masks[at], payloads[at]))
             for at in np.ndindex(masks.shape)
@@ -54,6 +65,7 @@ class PlainTrees:
     def look_up(
         self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
     ) -> Words:
+        """`sprouts` ends in (SPROUT_NODES, 2). The shares end in (lanes, 2)."""
         trees = _trees(layout, keys, side, sprouts, tape)
         shares = [tree.look_up(int(c)) for tree, c in zip(trees, opened.flat, strict=True)]
         return np.array(shares).reshape(*opened.shape, -1, 2)
@@ -61,6 +73,7 @@ class PlainTrees:
     def spread(
         self, layout: Layout, keys: Keys, side: int, sprouts: Words, tape: Words, opened: Words
     ) -> Words:
+        """Shares of `x`'s one-hot vector, ending in (entries, 2). No low bits, and one lane."""
         trees = _trees(layout, keys, side, sprouts, tape)
         shares = [tree.spread(int(c)) for tree, c in zip(trees, opened.flat, strict=True)]
         return np.array(shares).reshape(*opened.shape, -1, 2)

@@ -1,9 +1,10 @@
-/* Point-function trees: the engine's hottest spot. `twin.py` is the readable statement of what
- * this computes, and tests hold every path here to it bit for bit.
+/* The engine's hot spots: point-function trees, their sprouts, and the loop that runs a script.
+ * `twin.py`, `plain_bins.py` and `plain.py` are the readable statement of what this computes, and
+ * tests hold every path here to them bit for bit.
  *
- * `path.h` holds the algorithm, once. It is compiled for each vector width, and the caller picks
- * one that the processor has. No branch or address depends on a secret, except the table reads
- * of the portable AES. Callers check all sizes; see `native.py`.
+ * The headers hold the algorithms, once. They are compiled for each vector width, and the caller
+ * picks one that the processor has. No branch or address depends on a secret, except the table
+ * reads of the portable AES. Callers check all sizes; see `native.py`.
  */
 #include <stddef.h>
 #include <stdint.h>
@@ -15,23 +16,37 @@ enum { MAX_GROUPS = 24, SPROUT_BITS = 3, SPROUT_NODES = 1 << SPROUT_BITS };
 static const uint64_t BIT_31 = 1u << 31;
 
 typedef struct {
-    uint64_t top_bits, grouped_bits, stub, group_count, group_bits[MAX_GROUPS], step_count, top_total;
-    const uint64_t *steps;      /* the table's indices at which it steps */
-    const block *step_weights;  /* what a borrow adds there. Both are padded to whole vectors */
-    const block *top_weights;   /* the table, reversed and repeated once */
+    uint64_t top_bits, grouped_bits, stub, group_count, group_bits[MAX_GROUPS];
+    uint64_t step_count, top_total;
+    const uint64_t *steps;     /* the table's indices at which it steps */
+    const block *step_weights; /* what a borrow adds there. Both are padded to whole vectors */
+    const block *top_weights;  /* the table, reversed and repeated once */
 } plan;
 
+/* One row's trees of one plan, and their AES key. */
 typedef struct {
-    uint64_t rows, trees, lanes; /* `trees` in each row, and `lanes` payloads in each tree */
-    const uint8_t *keys;         /* an AES key for each row */
-    uint8_t *tape;
-    uint64_t tape_row_bytes;
+    size_t trees, lanes; /* `lanes` payloads in each tree */
+    const uint8_t *key;
+    block *tape;
 } forest;
 
 /* These follow `script.py` and `native.py`. */
 enum { AXES = 4, OPERANDS = 5, REGIONS = 13 };
-enum { COPY, ADD, SUBTRACT, MULTIPLY, SHIFT_RIGHT, AT_LEAST, RUNNING_SUM, SUM_OF_PRODUCTS,
-       GATHER, SCATTER, LOOK_UP, SPREAD, DEAL };
+enum {
+    COPY,
+    ADD,
+    SUBTRACT,
+    MULTIPLY,
+    SHIFT_RIGHT,
+    AT_LEAST,
+    RUNNING_SUM,
+    SUM_OF_PRODUCTS,
+    GATHER,
+    SCATTER,
+    LOOK_UP,
+    SPREAD,
+    DEAL
+};
 
 typedef struct {
     uint64_t offset, region; /* a region past the last starts at address zero */
@@ -45,25 +60,33 @@ typedef struct {
     operand operands[OPERANDS];
 } instruction;
 
-static void move_entries(const instruction *in, uint64_t *const at[]) {
-    size_t count = in->sizes[0], ring = in->sizes[1], words = in->sizes[2];
-    for (size_t i = 0; i < count; i++) {
-        size_t place = at[2][i] % ring, is_gather = in->operation == GATHER;
-        memmove(at[0] + words * (is_gather ? i : place), at[1] + words * (is_gather ? place : i), 8 * words);
-    }
+static void prefetch(const void *start, size_t bytes) {
+    for (size_t at = 0; at < bytes; at += 64) __builtin_prefetch((const char *)start + at);
 }
 
-static size_t sprout_bits(const plan *p) { return p->top_bits < SPROUT_BITS ? p->top_bits : SPROUT_BITS; }
+static void gather(const instruction *in, uint64_t *out, const uint64_t *table,
+                   const uint64_t *places) {
+    size_t count = in->sizes[0], ring = in->sizes[1], words = in->sizes[2];
+    for (size_t i = 0; i < count; i++)
+        memmove(out + i * words, table + places[i] % ring * words, 8 * words);
+}
+
+static void scatter(const instruction *in, uint64_t *table, const uint64_t *entries,
+                    const uint64_t *places) {
+    size_t count = in->sizes[0], ring = in->sizes[1], words = in->sizes[2];
+    for (size_t i = 0; i < count; i++)
+        memmove(table + places[i] % ring * words, entries + i * words, 8 * words);
+}
+
+static size_t sprout_bits(const plan *p) {
+    return p->top_bits < SPROUT_BITS ? p->top_bits : SPROUT_BITS;
+}
 
 /* The levels of the top that are on the tape. */
 static size_t top_levels(const plan *p) { return p->top_bits - sprout_bits(p); }
 
 static size_t tree_blocks(const plan *p, const forest *f) {
     return top_levels(p) + p->grouped_bits + (1 + p->group_count + p->stub) * f->lanes;
-}
-
-static block *tree_tape(const plan *p, const forest *f, size_t row, size_t tree) {
-    return (block *)(f->tape + row * f->tape_row_bytes) + tree * tree_blocks(p, f);
 }
 
 static block xor_if(block x, uint64_t bit, block y) {
@@ -78,7 +101,8 @@ static block payload_tweak(size_t lane) { return (block){0, lane + 1}; }
 
 static block plus(block x, block y) { return (block){x.lo + y.lo, x.hi + y.hi}; }
 
-/* Whether the low `bits` of `x` are in the upper half of their range. No bits at all count as high. */
+/* Whether the low `bits` of `x` are in the upper half of their range. No bits at all count as high.
+ */
 static uint64_t is_high(uint64_t x, size_t bits) { return (x << 1 | 1) >> bits & 1; }
 
 /* These follow `bins.py`. */
