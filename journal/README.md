@@ -8,6 +8,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [The model's shape](model-shape.md): how few bits still make a transformer.
 - [The form of a lookup](lookup-form.md): ten layouts of the tree, tape against processor time.
 - [Far fewer bytes](far-fewer-bytes.md): LPN under the trees takes 76 MB to 61, and why 20 is out of reach.
+- [The cost of an exchange](cost-of-an-exchange.md): recording the circuit, and halving the trees' time.
 - [Exchanges against bytes](exchanges-against-bytes.md): four samplers, and why a token takes 13 exchanges.
 - [One batch or several](few-batches-or-many.md): three lanes to a pair, built and taken out again.
 - [A review of the engine](what-a-review-of-the-engine-found.md): three beliefs that were false.
