@@ -163,8 +163,9 @@ class Request:
         else:
             in_tick = partial(shared.spread.drawbacks, now_s=now_s)
             option = placement.for_newcomer(options, self._missing, time_s, in_tick)
+            if option:  # A retry is not counted: its length shows that it is no newcomer's.
+                shared.spread.add(option.crew, now_s)
         if option:
-            shared.spread.add(option.crew, now_s)
             self._move(Stage.OFFERED)
             self._booking = Booking(option, self._missing, shared.random.getrandbits(32), now_s)
             self._most_wanted = self._missing

@@ -74,7 +74,12 @@ class _Unrounded(Query):
         return self.max_tokens
 
 
-class _Unspread(Spread):
+class _Unbatched(Spread):
+    def is_early(self, offered_at_s: float, ready_at_s: float, now_s: float) -> bool:
+        return False
+
+
+class _Unspread(_Unbatched):
     def add(self, crew: Crew, now_s: float) -> None:
         pass
 
@@ -147,6 +152,8 @@ class Town:
         self._every(ADVANCE_EVERY_S, self._now_s, partial(self._call, key, desk.advance))
         if self.scenario.tick:
             self._every(self._rules.tick_s, ticks_at_s, partial(self._call, key, desk.tick))
+        else:
+            desk._shared.spread = _Unbatched(self._rules, self._now_s)
         if not self.scenario.spread:
             desk._shared.spread = _Unspread(self._rules, self._now_s)
         if self.scenario.cover:
