@@ -4,6 +4,7 @@ An asker hides among the questions of one gateway's tick, so a network uses as f
 """
 
 import math
+from collections import Counter
 
 from blindpair.protocol.charter import Role
 from blindpair.protocol.roster import Machine, Roster
@@ -15,12 +16,15 @@ SEATS_PER_GATEWAY = 1000
 def in_order(roster: Roster) -> list[Machine]:
     """Those in service, as the charter lists their groups, which no gateway can choose.
 
+    Each group's first comes before any group's second, or one could take every open place.
     Epochs leave the order alone: a line that carries a question could not follow a change.
     """
     ranks = {group.name: rank for rank, group in enumerate(roster.charter.groups)}
-    return sorted(
-        roster.serving(Role.GATEWAY), key=lambda m: (ranks.get(m.group, len(ranks)), m.key)
-    )
+    counts, places = Counter[str](), {}
+    for each in sorted(roster.serving(Role.GATEWAY), key=lambda m: m.key):
+        counts[each.group] += 1
+        places[each.key] = counts[each.group], ranks.get(each.group, len(ranks)), each.key
+    return [roster[key] for key in sorted(places, key=places.__getitem__)]
 
 
 def open_count(roster: Roster) -> int:

@@ -6,6 +6,7 @@ An epoch's `Listing` is large and never changes. Its `Edition`s are small, and o
 from collections import defaultdict
 from collections.abc import Iterable
 from enum import Enum
+from statistics import median_low
 from typing import Annotated
 
 import msgspec
@@ -19,6 +20,7 @@ from blindpair.protocol.charter import Address, Charter, Name, Role, is_on_both_
 MAX_ROSTER_BYTES = 4 * 2**20
 # With fewer groups than this, keeping each group's machines apart would leave many idle.
 MANY_GROUPS = 8
+_MOST_MEDIANS = 4
 MIRROR_PATH = "/roster"  # on every issuer
 CERTIFICATE_PATH = "/certificate"  # of the same roster, without its listing
 
@@ -117,7 +119,7 @@ class Roster:
         keys = [machine.key for machine in self.listing.machines]
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
-        self.seats = sum(min(self[a].capacity, self[b].capacity) for a, b in self.pairs)
+        self.seats = _believed([min(self[a].capacity, self[b].capacity) for a, b in self.pairs])
         workers = (*self.dealers, *(host for pair in self.pairs for host in pair))
         # Whoever can keep honest machines from the registries would be left with its friends.
         self.is_thin = len({self[key].operator for key in workers}) < charter.rules.min_operators
@@ -215,6 +217,12 @@ def check_listing(listing: Listing) -> None:
         raise PeerFault("the roster pairs two machines of one operator")
     if not all(machines[position].address for position in hosts):
         raise PeerFault("the roster has a host that cannot be reached")
+
+
+def _believed(seats_by_pair: list[int]) -> int:
+    """Seats are a pair's own word, and one boastful pair must not open every gateway."""
+    most = _MOST_MEDIANS * median_low(seats_by_pair or [0])
+    return sum(min(seats, most) for seats in seats_by_pair)
 
 
 def _check_sides(machines: Iterable[Machine]) -> None:

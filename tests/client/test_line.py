@@ -1,10 +1,11 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.client.line import Line
 from blindpair.protocol.charter import Role
-from blindpair.protocol.gateways import SEATS_PER_GATEWAY, in_order
+from blindpair.protocol.gateways import SEATS_PER_GATEWAY, in_order, open_count
 from blindpair.protocol.roster import Roster, Strike
 from tests.support.federation import Federation
 
@@ -77,6 +78,23 @@ def test_clients_share_as_few_gateways_as_the_seats_need(seats: int, used: int) 
     assert starts(federation.roster()) == set([first, second, last][:used])
     struck = federation.sign(federation.listing(), {first: Strike.GONE})
     assert starts(Roster(federation.charter, struck)) == set([second, last][:used])
+
+
+def test_two_hosts_cannot_split_the_crowd_by_boasting_of_seats() -> None:
+    federation = Federation()
+    for number, seats in enumerate([2**32 - 1] * 2 + [20] * 4):
+        federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=seats)
+    listing = replace(federation.listing(), pairs=((0, 1), (2, 3), (4, 5)))
+    assert [machine.capacity for machine in listing.machines[:2]] == [2**32 - 1] * 2
+    assert open_count(Roster(federation.charter, federation.sign(listing))) == 1
+
+
+def test_the_first_group_cannot_take_every_open_place() -> None:
+    federation = Federation()
+    for group in ("gate", "gate", "gate", "court0", "court1"):
+        federation.add(Role.GATEWAY, group)
+    groups = [gateway.group for gateway in in_order(federation.roster())]
+    assert groups == ["gate", "court0", "court1", "gate", "gate"]
 
 
 def test_all_who_lose_a_gateway_meet_at_the_next(roster: Roster) -> None:

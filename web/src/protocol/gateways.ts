@@ -15,10 +15,15 @@ export function placesInLine(roster: Roster): Map<Id, number> {
   return new Map(inOrder(roster).map(({ key }, at) => [key, Math.max(0, at + 1 - open)]));
 }
 
-/** Those in service, as the charter lists their groups, which no gateway can choose. */
+/** Each group's first, as the charter lists the groups; then each group's second, and so on. */
 function inOrder(roster: Roster): Machine[] {
   const { groups } = roster.charter;
   const ranks = new Map(groups.map(({ name }, rank) => [name, rank]));
-  const rank = ({ operator }: Machine) => ranks.get(operator.split("/")[0] ?? "") ?? groups.length;
-  return roster.serving("gateway").sort((a, b) => rank(a) - rank(b) || (a.key < b.key ? -1 : 1));
+  const group = ({ operator }: Machine) => operator.split("/")[0] ?? "";
+  const rank = (each: Machine) => ranks.get(group(each)) ?? groups.length;
+  const all = roster.serving("gateway");
+  const turn = (of: Machine) => all.filter((m) => group(m) === group(of) && m.key < of.key).length;
+  return [...all].sort(
+    (a, b) => turn(a) - turn(b) || rank(a) - rank(b) || (a.key < b.key ? -1 : 1),
+  );
 }

@@ -58,6 +58,14 @@ type Certificate = Of<typeof Certificate>;
 
 export const SignedRoster = message({ listing: bytes(), certificate: Certificate });
 
+const MOST_MEDIANS = 4;
+
+/** Seats are a pair's own word, and one boastful pair must not open every gateway. */
+function believed(seatsByPair: number[]): number {
+  const median = [...seatsByPair].sort((a, b) => a - b)[(seatsByPair.length - 1) >> 1] ?? 0;
+  return seatsByPair.reduce((sum, seats) => sum + Math.min(seats, MOST_MEDIANS * median), 0);
+}
+
 /** A verified roster. Making one throws `PeerFault` unless it is signed and well formed. */
 export class Roster {
   readonly charter: Charter;
@@ -79,7 +87,7 @@ export class Roster {
     this.listing = listing;
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     this.dealers = listing.dealers.map(at);
-    this.seats = this.pairs.reduce((sum, [a, b]) => sum + Math.min(a.capacity, b.capacity), 0);
+    this.seats = believed(this.pairs.map(([a, b]) => Math.min(a.capacity, b.capacity)));
     this.#listingDigest = toHex(digest("listing", signed.listing));
     this.#byKey = new Map(listing.machines.map((machine) => [machine.key, machine]));
     this.#certificate = signed.certificate;
