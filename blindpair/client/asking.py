@@ -18,7 +18,6 @@ from blindpair.client.attempt import Attempt, Query
 from blindpair.client.events import Accepted, Attempting, Event, Failed, Reconnecting, error_for
 from blindpair.protocol import beats
 from blindpair.protocol.beats import Beat, End, Ending, Offer, Progress, Word
-from blindpair.protocol.canary import Expose
 from blindpair.protocol.crews import Crew, candidates, check_crew, may_move_on
 from blindpair.protocol.question import SECRET_BYTES
 from blindpair.protocol.roster import Roster
@@ -220,14 +219,14 @@ class Asking:
             self._home = self._gateway
         if not self.missing:
             self._move(Stage.ANSWERED)
-        elif attempt and isinstance(attempt.objection, Expose):
+        elif attempt and attempt.objection:
             self._step = attempt.objection  # a new question would make the gateway forget it
         elif progress.offer and self._is_whole:
             self._forgo_padding()
         elif progress.offer:
             self._take_offer(progress.offer)
         else:
-            self._step = attempt.objection if attempt else None
+            self._step = None
 
     def _take_offer(self, offer: Offer) -> None:
         if (self._gateway, offer) == self._offer:

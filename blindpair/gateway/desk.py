@@ -96,10 +96,8 @@ class Desk:
             self._shared.effects.append(Send(volunteer, Cancel(message.manifest)))
         elif name := self._shared.running.get(message.manifest):
             self._requests[name].hear_member(volunteer, message, now_s)
-        elif isinstance(message, Ended) and message.complaint:
-            self._shared.oversight.hear_late_complaint(
-                volunteer, message.manifest, message.complaint
-            )
+        elif isinstance(message, Ended):
+            self._shared.oversight.hear_late(volunteer, message)
 
     def lose(self, volunteer: bytes) -> None:
         self.slots.lose(volunteer)

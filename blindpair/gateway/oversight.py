@@ -4,15 +4,17 @@ from collections import deque
 
 from blindpair.base.errors import PeerFault
 from blindpair.gateway.attempt import Attempt, Unsigned
-from blindpair.gateway.effects import Confirm, Effect
+from blindpair.gateway.effects import Confirm, Effect, Send
 from blindpair.gateway.slots import Slots
 from blindpair.gateway.stages import Mishap
 from blindpair.gateway.vetting import Delivery, decode_tokens
-from blindpair.protocol.dispatch import Complaint, Ended, Outcome, Receipt
+from blindpair.protocol.crews import Crew
+from blindpair.protocol.dispatch import Complaint, Ended, Outcome, Receipt, Summons
 from blindpair.protocol.question import Seat
 
 _STALLS = (Outcome.SILENT, Outcome.MISBEHAVED, Outcome.DISPUTED)
 _UNSIGNED_KEPT = 64
+_FAILED_KEPT = 4096
 
 
 class Oversight:
@@ -22,6 +24,7 @@ class Oversight:
         self._slots, self._effects = slots, effects
         # Attempts that ended on tokens which a host had not signed for. Its partner will complain.
         self._unsigned: deque[Attempt] = deque(maxlen=_UNSIGNED_KEPT)
+        self._failed: dict[bytes, Crew] = {}  # by manifest, oldest first
 
     def hear(
         self, attempt: Attempt, seat: Seat, message: Receipt | Delivery | Ended, now_s: float
@@ -38,7 +41,21 @@ class Oversight:
             attempt.desertion = message.complaint
         return None
 
-    def hear_late_complaint(self, host: bytes, manifest: bytes, complaint: Complaint) -> None:
+    def note_failure(self, attempt: Attempt) -> None:
+        self._failed[attempt.manifest] = attempt.booking.crew
+        if len(self._failed) > _FAILED_KEPT:
+            del self._failed[next(iter(self._failed))]
+
+    def hear_late(self, member: bytes, ended: Ended) -> None:
+        """A liar can quit before its partner has checked the lie. It is judged all the same."""
+        crew = self._failed.get(ended.manifest)
+        if crew and member in crew.hosts and ended.outcome is Outcome.DISPUTED:
+            del self._failed[ended.manifest]
+            self._effects.extend(Send(dealer, Summons(ended.manifest)) for dealer in crew.dealers)
+        if ended.complaint:
+            self._hear_late_complaint(member, ended.manifest, ended.complaint)
+
+    def _hear_late_complaint(self, host: bytes, manifest: bytes, complaint: Complaint) -> None:
         attempt = next((each for each in self._unsigned if each.manifest == manifest), None)
         if attempt is None or host not in (hosts := attempt.booking.crew.hosts):
             return

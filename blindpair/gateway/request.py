@@ -140,17 +140,17 @@ class Request:
 
     def _doubt(self, attempt: Attempt, step: Doubt | Expose, now_s: float) -> None:
         is_current = self.stage in (Stage.RUNNING, Stage.ANSWERED)
+        # Even if the crew has quit since, which a liar might do to lose the evidence.
         if isinstance(step, Expose) and attempt.count:
-            # Even if the crew has quit since, which colluders might do to lose the evidence.
             self._shared.effects.append(attempt.prosecution(step))
-            self._attempt = attempt if is_current else None
-        elif isinstance(step, Doubt) and (is_current or self.stage is Stage.PAID):
+        elif isinstance(step, Doubt) and (is_current or attempt.count):
             self._shared.effects.extend([*attempt.challenges(step.index), *attempt.summonses()])
         if self.stage is Stage.PAID:
             self._close(End(Ending.FORFEITED), pays=True)
         elif is_current:
             self._tokens_per_reply = min(self._tokens_per_reply, _TOKENS_AFTER_DOUBT)
             self._recrew(Mishap.DOUBTED if isinstance(step, Doubt) else Mishap.EXPOSED, now_s)
+        if is_current or attempt.count:
             self._attempt = None
 
     # Finding a crew
@@ -187,6 +187,7 @@ class Request:
             self._word_due_at_s = now_s + self._beats_s(1)
         if self._attempt and self.stage is Stage.RUNNING:
             self._shared.oversight.note_pace(self._attempt, now_s)
+            self._shared.oversight.note_failure(self._attempt)
             self._offer_from_s = self._shared.spread.retry_from_s(now_s)
         self._dismiss_crew()
         self._move(Stage.WAITING)

@@ -135,7 +135,7 @@ class Complaint(Message):
 
 
 class Ended(Message, tag="ended"):
-    """A member's last word on a request that the gateway has not cancelled."""
+    """A member's last word on a request. Once that is cancelled, only a dispute is reported."""
 
     manifest: Bytes32
     outcome: Outcome

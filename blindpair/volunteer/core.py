@@ -241,6 +241,8 @@ class Volunteer:
         if request.id in self._requests:
             self._release(request)
             self._report(request, outcome, suspect)
+        elif outcome is Outcome.DISPUTED:
+            self._report(request, outcome, suspect)  # or the gateway would summon no witness
 
     def _complain(self, request: Request, suspect: Seat) -> None:
         self._report(request, Outcome.MISBEHAVED, suspect)

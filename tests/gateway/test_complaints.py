@@ -87,6 +87,43 @@ def challenged(world: Rehearsal) -> set[bytes]:
     return {sent.volunteer for _, sent in world.sent if isinstance(sent.message, Challenge)}
 
 
+@pytest.mark.parametrize("who", ["its partner", "a dealer", "a host of a finished request"])
+def test_a_liar_cannot_keep_the_witnesses_away_by_quitting_first(who: str) -> None:
+    """But a late word opens no view of a request that never failed."""
+    world = Rehearsal()
+    person = midway(world)
+    crew, manifest = world.crew_of(person), person.attempts[0].manifest
+    if who == "a host of a finished request":
+        world.finish()
+    world.desk.hear(crew[0].key, Ended(manifest, Outcome.BROKEN), world.now_s)
+    speaker = crew[2 if who == "a dealer" else 1].key
+    world.desk.hear(speaker, Ended(manifest, Outcome.DISPUTED, Seat.HOST_A), world.now_s)
+    world.run(world.rules.tick_s)
+    assert summoned(world) == ({crew[2].key, crew[3].key} if who == "its partner" else set())
+
+
+@pytest.mark.parametrize("unread_s", [0, 1, 2, 3])
+def test_a_host_that_signs_a_wrong_token_and_quits_is_still_judged(unread_s: int) -> None:
+    """The token may reach the client in the same reply as the offer of another crew."""
+    world = Rehearsal()
+    person = world.ask()
+    world.run_until(lambda: person.attempts)
+    crew, manifest = world.crew_of(person), person.attempts[0].manifest
+    crew[0].garbles = True
+    world.run_until(lambda: len(person.asking.text) > 90)
+    person.is_present = False
+    world.run(1.5)
+    crew[0].garbles = False
+    world.desk.hear(crew[0].key, Ended(manifest, Outcome.BROKEN), world.now_s)
+    world.run(unread_s)
+    person.is_present = True
+    world.finish()
+    assert person.asking._attempts[manifest].objection
+    assert crew[1].key in challenged(world)
+    assert summoned(world) == {crew[2].key, crew[3].key}
+    assert person.is_answered
+
+
 def complaint_of(world: Rehearsal, person: Person) -> Complaint:
     """Host A's, of host B."""
     accuser, accused = person.attempts[0].crew.hosts

@@ -252,6 +252,21 @@ def test_a_host_can_do_without_the_summons_only_if_the_gateway_is_gone(
     assert [plea.view for plea in dealer.pleas] == [View.HOST_B] * speaks
 
 
+def test_a_lie_is_reported_though_the_request_was_cancelled_before_its_check() -> None:
+    """Else a liar could quit as it signs, and the gateway would summon no witness."""
+    rig, liar, honest = Rig(), Seat.HOST_A, Seat.HOST_B
+    cheater = Cheater(
+        lambda: Orders(1, (Trick.CHECK,)),
+        lambda manifest: rig.tell(rig.member(honest).key, Cancel(manifest)),
+        Random(1),
+    )
+    rig.restart(rig.member(liar).key, cheater.engine)
+    asking = rig.ask()
+    rig.until(lambda: rig.member(honest).pleas)
+    rig.wait(0.25)
+    assert asking.ended[honest].outcome is Outcome.DISPUTED
+
+
 def test_a_witness_can_give_the_whole_tape_again() -> None:
     rig, asking = play()
     rig.tell(asking.crew.dealers[0], Summons(asking.id))

@@ -26,6 +26,7 @@ def play(stage: Callable[[Schedule], Schedule], count: int) -> Counter[str]:
         staged.a_judge_is_away,
         staged.a_judge_is_lost_as_it_convicts,
         staged.a_gateway_is_lost_as_it_hears_of_a_dispute,
+        staged.a_liar_quits_before_it_is_reported,
     ],
 )
 def test_a_cheater_is_out_in_time(

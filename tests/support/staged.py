@@ -61,6 +61,21 @@ def a_gateway_is_lost_as_it_hears_of_a_dispute(schedule: Schedule) -> Schedule:
     return _with_a_liar(schedule, (Trick.OPENING, Trick.CHECK))
 
 
+def a_liar_quits_before_it_is_reported(schedule: Schedule) -> Schedule:
+    """Each report of a failed check finds that the other host has just pleaded a bug of its own."""
+    hear = Desk.hear
+
+    def forestall(desk: Desk, volunteer: bytes, message: Any, now_s: float) -> None:
+        is_report = isinstance(message, Ended) and message.outcome is Outcome.DISPUTED
+        if is_report and message.complaint:
+            excuse = Ended(message.manifest, Outcome.BROKEN)
+            hear(desk, message.complaint.accusation.accused, excuse, now_s)
+        hear(desk, volunteer, message, now_s)
+
+    substitute(Desk, hear=forestall)
+    return _with_a_liar(schedule, (Trick.OPENING, Trick.CHECK))
+
+
 def the_ledger_goes_before_a_crew_is_named(schedule: Schedule) -> Schedule:
     """For odd seeds, both gateways restart after the crew is done and before it is back."""
     strike, held = _striker(schedule, "ledger"), Desk.held

@@ -205,11 +205,12 @@ export class Asking {
     this.#tokens += text;
     if (accepted) this.#home = this.#gateway;
     if (!this.missing) this.#move("answered");
-    else if (offer && this.#isWhole) this.#forgoPadding();
-    else if (offer) this.#takeOffer(offer);
     else if (attempt && attempt.doubtedIndex !== null) {
+      // Before any offer: a new question would make the gateway forget the tokens.
       this.#step = { tag: "doubt", manifest: attempt.manifest, index: attempt.doubtedIndex };
-    } else this.#step = null;
+    } else if (offer && this.#isWhole) this.#forgoPadding();
+    else if (offer) this.#takeOffer(offer);
+    else this.#step = null;
   }
 
   #takeOffer(offer: Offer): void {
