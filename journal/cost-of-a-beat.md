@@ -24,7 +24,7 @@ because each half pushes the other out of the cache. That was not confirmed.
 
 - `pyhpke` stays. A key schedule written by hand for our one suite could save at most the 48 above the
   floor, under a quarter of a beat, and would be cryptography of our own to audit. It was not built. Fewer
-  beats, or more gateway processes, gain more.
+  beats, or more gateway processes, gain more. ([Later it was](a-gateway-of-many-cores.md#a-cheaper-beat).)
 - aiohttp's low-level server, without its router and middleware. A handler gets a path, a body and a
   credential, so no role can log or forward an address by mistake.
 - aiohttp bounds neither a slow body nor a slow reader. Rather than a timer for each step of each request,

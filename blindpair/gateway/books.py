@@ -13,6 +13,7 @@ from blindpair.protocol.beats import Ending
 
 _TAKEOVER_WAIT_S = 8.0  # a dead gateway's lease lapses sooner than this
 _TAKEOVER_POLL_S = 0.25
+_TAKEOVER_POLLS_PER_S = 2000
 
 _RECORD_AGAIN_S = 0.5
 
@@ -39,6 +40,7 @@ class Books:
         self._till, self._tasks = till, tasks
         self._on_held, self._on_not_held, self._on_recorded = on_held, on_not_held, on_recorded
         self._latest: dict[TokenId, asyncio.Task[None]] = {}
+        self._pausing = 0
 
     def enter(self, entry: Entry) -> None:
         earlier = self._latest.get(entry.token)
@@ -98,11 +100,21 @@ class Books:
             self._on_held(hold.request, attempts)
 
     async def _outwait(self, token: TokenId) -> int:
-        for _ in range(int(_TAKEOVER_WAIT_S / _TAKEOVER_POLL_S)):
+        waited_s = 0.0
+        while waited_s < _TAKEOVER_WAIT_S:
             with contextlib.suppress(HeldElsewhere):
                 return await self._take(token)
-            await asyncio.sleep(_TAKEOVER_POLL_S)
+            waited_s += await self._pause()
         return await self._take(token)
+
+    async def _pause(self) -> float:
+        """A busy gateway that dies sends us thousands at once, whose polls would fill our core."""
+        self._pausing += 1
+        try:
+            pause_s = max(_TAKEOVER_POLL_S, self._pausing / _TAKEOVER_POLLS_PER_S)
+            return await asyncio.sleep(pause_s, pause_s)
+        finally:
+            self._pausing -= 1
 
     async def _take(self, token: TokenId) -> int:
         hold = await self._till.hold(token)

@@ -3,7 +3,8 @@ from unittest import mock
 
 from blindpair.base.errors import Unavailable
 from blindpair.gateway.books import Books
-from blindpair.gateway.effects import Entry, Free, Record
+from blindpair.gateway.effects import Entry, Free, Hold, Record
+from blindpair.ledger.holds import HeldElsewhere
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.till import Till
 
@@ -32,3 +33,19 @@ async def test_a_lost_record_does_not_hold_up_the_settlement() -> None:
     till.attempt.side_effect = Unavailable()
     await _enter(till, Record(TOKEN, CREW, NAME), Free(TOKEN))
     till.free.assert_awaited_once_with(TOKEN)
+
+
+async def test_thousands_that_wait_for_a_dead_gateways_lease_poll_less_often() -> None:
+    loop, count, polls = asyncio.get_running_loop(), 3000, 0
+    lapses_at_s = loop.time() + 2
+
+    async def hold(_: TokenId) -> mock.Mock:
+        nonlocal polls
+        if loop.time() < lapses_at_s:
+            polls += 1
+            raise HeldElsewhere
+        return taken
+
+    taken, tokens = mock.Mock(), (TokenId(0, number.to_bytes(32)) for number in range(count))
+    await _enter(mock.Mock(hold=hold), *(Hold(token, NAME, wait=True) for token in tokens))
+    assert polls < 3 * count  # at the usual pace, each would ask eight times
