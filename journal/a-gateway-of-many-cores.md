@@ -49,7 +49,7 @@ until placement stopped at the first faultless candidate.
   link wakes those that it served. The scan that remains compares one number each, so a heap of timers was not built.
 - The hosts' trails stay encoded, and their marks are compared by fingerprints that the fronts make. They are most of the
   desk's 800 MB. They are bounded for each attempt, and not in total: a total would let a flood push colluders' evidence out.
-- A full garbage collection took over 100 ms, about twice a minute. With a higher threshold none ran.
+- A full garbage collection took over 100 ms, every 6 to 40 s. With a higher threshold none ran.
 - With a quick ledger, nearly every call went alone. On real etcd, 100 tokens a second took 28 to 29% of a core. Pausing 20 ms
   between batches left 12 to 14%, and a hold takes 40 ms, not 5. Pausing 50 ms left 11 to 12%, which was not worth the delay.
 
