@@ -93,3 +93,11 @@ def test_without_a_majority_newcomers_are_refused_and_answers_finish(tmp_path: P
     outcomes = [record["outcome"] for record in trial.history]
     assert outcomes == ["finished", "finished", "refused", "finished"]
     assert all(record["ended_at"] > 4 for record in trial.history)
+
+
+def test_every_cheater_is_evicted_with_a_judge_dead(tmp_path: Path) -> None:
+    faults = [fault(0, "kill", "judge"), fault(1, "cheat", "volunteer", count=3, one_in=2)]
+    lines = asks(16, gap_s=0.5, max_tokens=16) + faults
+    trial = play(tmp_path, lines, "--volunteers=12", "--cover-floor=0")
+    assert_promises_held(trial)
+    assert trial.report["cheaters_evicted"] > 0
