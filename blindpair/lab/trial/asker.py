@@ -15,6 +15,7 @@ from blindpair.lab.trial.people import Person
 from blindpair.lab.workloads.workload import Ask
 from blindpair.net.calls import Caller
 from blindpair.net.logs import log_bug
+from blindpair.protocol.charter import Role
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.tokens import Credit
 
@@ -51,10 +52,16 @@ class Asker:
             async with Client(mirror, wallet, caller) as client:
                 try:
                     await self._draw_ahead(wallet, mirror.roster)
-                    await self._converse(client, Client(mirror, wallet, caller))
+                    twin = Client(mirror, wallet, caller, self._any_gateway(mirror.roster))
+                    await self._converse(client, twin)
                 finally:
                     self.record.token = wallet.credit.token.id.hex() if wallet.credit else None
                     self.done.set()
+
+    def _any_gateway(self, roster: Roster) -> bytes:
+        """One who spends a token twice would try those that stand by, too."""
+        gateways = roster.serving(Role.GATEWAY)
+        return gateways[self._ask.seed % len(gateways)].key if gateways else b""
 
     async def _draw_ahead(self, wallet: Wallet, roster: Roster) -> None:
         """A slow issuer does not move the ask: the draw is left pending, for the ask to finish."""
