@@ -22,3 +22,11 @@ def test_one_operator_or_group_never_reads_or_alters(giant: Coalition) -> None:
     seat, *powers = measure(giant, 3, Random(0))
     assert 0 < seat <= 4 * 0.05
     assert not any(powers)
+
+
+def test_flooding_lets_substitutes_stand_for_either_hosts_judge() -> None:
+    """Two judges are a crew's for its hosts in 2 of 12 x 11 ways, and on their benches in 8."""
+    *_, quiet, _ = measure(Coalition("", judges=2), 20, Random(0))
+    *_, flooding, _ = measure(Coalition("", judges=2, floods=True), 20, Random(0))
+    assert quiet == pytest.approx(1 - (1 - 2 / 132) ** 16, rel=0.25)
+    assert flooding == pytest.approx(1 - (1 - 8 / 132) ** 16, rel=0.25)

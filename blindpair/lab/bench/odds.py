@@ -5,12 +5,16 @@ from dataclasses import dataclass
 from random import Random
 from statistics import fmean
 
+from msgspec.structs import replace
+
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.lab.local.plan import GROUP_NAMES, volunteer_operator
+from blindpair.protocol.benches import bench
 from blindpair.protocol.charter import Charter, Registry, Role, Rules
 from blindpair.protocol.crews import Crew, candidates
 from blindpair.protocol.draw import draw
+from blindpair.protocol.evidence import View
 from blindpair.protocol.roster import (
     Certificate,
     Edition,
@@ -37,6 +41,7 @@ class Coalition:
     giant: Callable[[int], str] | None = None  # the operator of each of a further 23%
     judges: int = 0  # of the federation's
     judges_in_all: int = 12
+    floods: bool = False  # an honest judge, so that its substitute hears the case
 
 
 def _one_operator(_: int) -> str:
@@ -62,6 +67,8 @@ COALITIONS = (
     Coalition("3% and 1 judge of 3", share=0.03, judges=1, judges_in_all=3),
     Coalition("2 judges of 12", judges=2),
     Coalition("2 judges of 3", judges=2, judges_in_all=3),
+    Coalition("3% and 1 judge of 12, flooding the others", share=0.03, judges=1, floods=True),
+    Coalition("2 judges of 12, flooding the others", judges=2, floods=True),
 )
 COLUMNS = ("Has a seat", "Reads", "Alters", "Reads, with the gateway", "Alters, with the gateway")
 
@@ -97,7 +104,9 @@ def measure(coalition: Coalition, epochs: int, random: Random) -> list[float]:
     for _ in range(epochs):
         roster, ring = _epoch(coalition, random)
         tokens = (random.randbytes(32) for _ in range(QUESTIONS_PER_EPOCH))
-        rows += [_chances(list(candidates(roster, token)), ring) for token in tokens]
+        for crews in (list(candidates(roster, token)) for token in tokens):
+            heard = [_flooded(roster, crew, ring) for crew in crews] if coalition.floods else crews
+            rows.append(_chances(heard, ring))
     return [fmean(column) for column in zip(*rows, strict=True)]
 
 
@@ -110,6 +119,12 @@ def table(epochs: int) -> Iterator[str]:
             f"{100 * each:.3g}%" if each else "0" for each in measure(coalition, epochs, Random(0))
         )
         yield f"| {coalition.name} | {' | '.join(odds)} |"
+
+
+def _flooded(roster: Roster, crew: Crew, ring: Ring) -> Crew:
+    """With a friend for each view that has one on its bench."""
+    benches = (bench(roster, crew, view) for view in (View.HOST_A, View.HOST_B))
+    return replace(crew, judges=tuple(max(keys, key=ring.__contains__) for keys in benches))
 
 
 def _seats(crew: Crew, ring: Ring) -> Iterator[list[bool]]:
