@@ -8,11 +8,12 @@ import msgspec
 import pytest
 
 from blindpair.base.errors import DealerFault, PartnerFault
+from blindpair.base.signing import Signer
 from blindpair.lab.bench.crew import Crew, Request
 from blindpair.model import reference
 from blindpair.model.shapes import READABLE_BITS
 from blindpair.protocol.sealed_tokens import TokensDiffer, open_tokens, seal_tokens
-from blindpair.shares.dealer import dealt_wrongly
+from blindpair.shares.dealer import Dealer, dealt_wrongly
 from blindpair.shares.events import Disputed, TapeDisputed
 from blindpair.shares.host import Frame
 from blindpair.shares.job import Side
@@ -70,13 +71,17 @@ def a_signed_tape_word(case: Case) -> None:
     index, word = case.rng.randrange(CHUNKS), case.rng.getrandbits(32)
     engine.spoil_tape(crew, case.cheater, index, word, case.error)
     crew.run()
-    ending = request.endings[case.cheater.other]
+    assert_the_dealer_is_convicted(crew, request, case.cheater)
+
+
+def assert_the_dealer_is_convicted(crew: Crew, request: Request, cheater: Side) -> None:
+    ending = request.endings[cheater.other]
     assert isinstance(ending, TapeDisputed)
     guilty = [
         dealt_wrongly(TINY, request.asker.job, request.master, voucher, signer.public)
         for voucher, signer in zip(ending.vouchers, crew.dealer_signers, strict=True)
     ]
-    assert guilty == [side == case.cheater for side in Side]
+    assert guilty == [side == cheater for side in Side]
 
 
 def an_unsigned_tape_word(case: Case) -> None:
@@ -153,3 +158,25 @@ def test_no_wrong_token_is_released(
         released = request.released[case.cheater.other]
         shown = "".join(request.asker.unmask(*token) for token in enumerate(released))
         assert reference.answer(TINY, *ask).startswith(shown)
+
+
+@pytest.mark.parametrize("is_signed", [True, False])
+@pytest.mark.parametrize("index", [0, 2])
+@pytest.mark.parametrize("part", ["first correction", "last correction", "a bin", "a tree"])
+@pytest.mark.parametrize("side", Side)
+def test_each_part_of_a_chunk_is_covered_alone(
+    side: Side, part: str, index: int, is_signed: bool
+) -> None:
+    """A random word seldom falls among the corrections, of which host A has only a hash."""
+    crew = Crew(TINY, 1)
+    request = crew.ask("help", 1, TOKENS)
+    dealer = Dealer(TINY, request.asker.job, request.master, request.manifest, Signer.generate())
+    cut = len(list(dealer.chunks(side))[index].corrections) // 8
+    word = {"first correction": 0, "last correction": cut - 1, "a bin": cut, "a tree": -1}[part]
+    engine.spoil_tape(crew, side, index, word, 1, sign=is_signed)
+    if is_signed:
+        crew.run()
+        assert_the_dealer_is_convicted(crew, request, side)
+    else:
+        with pytest.raises(DealerFault):
+            crew.run()
