@@ -58,12 +58,14 @@ class Attempt:
         self.assignment, self.manifest = assignment, assignment.manifest
         self.chunks = engine.chunks(assignment.job)
         masked = seeds.unpack_input(assignment.masked_input, assignment.job)
-        keys = seeds.mac_key_share(assignment.seed), seeds.tree_key(self.manifest)
+        keys = seeds.mac_key_share(assignment.seed), seeds.tree_keys(self.manifest, assignment.job)
         self._inputs = by_position(assignment.job, *masked, *keys)
         script = engine.host_script(side, self.chunks[0].form)
         self._memory = np.zeros(script.words[Region.MEMORY], np.uint64)
         self._plots = engine.plots(self.chunks)
-        self._grower = Grower(engine.kernel.bins, side, assignment.seed, keys[1])
+        self._grower = Grower(
+            engine.kernel.bins, side, assignment.seed, seeds.bin_key(self.manifest)
+        )
         self.chunks_fed = 0
         self.waiting: deque[Step] = deque()
         self.sent: list[bytes] = []  # by step: what a judge needs to replay the partner

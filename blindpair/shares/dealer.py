@@ -106,9 +106,11 @@ def deal_in_parts(
     chunks = engine.chunks(job)
     host_seeds = [seeds.host_seed(master, side) for side in Side]
     alpha = sum(map(seeds.mac_key_share, host_seeds)) % 2**64
-    inputs = by_position(job, *seeds.input_masks(master, job), alpha, seeds.tree_key(manifest))
+    inputs = by_position(
+        job, *seeds.input_masks(master, job), alpha, seeds.tree_keys(manifest, job)
+    )
     memory = np.zeros(engine.dealer_script(chunks[0].form).words[Region.MEMORY], np.uint64)
-    sower = Sower(engine.kernel.bins, master, seeds.tree_key(manifest))
+    sower = Sower(engine.kernel.bins, master, seeds.bin_key(manifest))
 
     def deal_chunk(span: Span, plot: Plot) -> tuple[bytes, bytes]:
         """A function, so that a request that waits for its turn keeps none of this in memory."""

@@ -105,12 +105,12 @@ def steps(chunk: Span) -> list[Span]:
     return [Span(chunk.form, position, 1) for position in chunk.positions]
 
 
-def by_position(job: Job, tokens: Words, draws: Words, alpha: int, tree_key: bytes) -> Words:
+def by_position(job: Job, tokens: Words, draws: Words, alpha: int, tree_keys: Words) -> Words:
     """The input of each position's script. Where the client has no token or draw, it is zero."""
     inputs = np.zeros((job.input_length + job.answer_length, 6), np.uint64)
     inputs[:, 0] = np.arange(len(inputs))
     inputs[: job.input_length, 1] = tokens
     inputs[job.input_length - 1 : -1, 2] = draws
     inputs[:, 3] = alpha
-    inputs[:, 4:] = np.frombuffer(tree_key, np.uint64)
+    inputs[:, 4:] = tree_keys
     return inputs

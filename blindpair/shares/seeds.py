@@ -42,9 +42,15 @@ def check_salt(seed: bytes, blinder: bytes, step: int) -> bytes:
     return digest("check salt", seed, blinder, step.to_bytes(4, "little"))
 
 
-def tree_key(manifest: bytes) -> bytes:
+def bin_key(manifest: bytes) -> bytes:
     """Public, but new for each attempt, so that no one search can attack many tapes at once."""
-    return expand("tree key", manifest, size=16)
+    return expand("bin key", manifest, size=16)
+
+
+def tree_keys(manifest: bytes, job: Job) -> Words:
+    """One for each position. A guess at the offset is tested against all the tape of its key."""
+    stream = expand("tree keys", manifest, size=16 * (job.input_length + job.answer_length))
+    return np.frombuffer(stream, np.uint64).reshape(-1, 2)
 
 
 def offset_share(seed: bytes, side: Side) -> Words:

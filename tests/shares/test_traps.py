@@ -3,7 +3,9 @@
 import contextlib
 import dataclasses
 import os
+from collections import Counter
 from collections.abc import Callable
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -15,14 +17,17 @@ from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer
 from blindpair.lab.bench.crew import Crew, Request
 from blindpair.model import catalogue, reference
+from blindpair.model.shapes import READABLE_BITS
 from blindpair.protocol import question
 from blindpair.shares import agreement, check, dealer, sampling, schedule, seeds
 from blindpair.shares.asker import Asker
-from blindpair.shares.attempt import Assignment
+from blindpair.shares.attempt import Assignment, Attempt
 from blindpair.shares.events import Disputed, Dropped, TapeDisputed
 from blindpair.shares.host import Frame, Host
-from blindpair.shares.job import ENGINE_VERSION, Job, Side
+from blindpair.shares.job import ENGINE_VERSION, Job, Side, masked_input_bytes
 from blindpair.shares.kernel import layout, native, twin
+from blindpair.shares.kernel.bins import BIN_BITS
+from blindpair.shares.kernel.script import Region
 from blindpair.shares.replay import BadEvidence, Evidence, deviated
 from tests.support import engine
 from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, convicts, run_until
@@ -213,6 +218,38 @@ def test_a_forged_top_bit_can_pass_the_check_and_changes_nothing() -> None:
     assert set(answers) == {"", reference.answer(TINY, "help", 1, 2)}
 
 
+@pytest.mark.parametrize("lowest_bit", [READABLE_BITS, READABLE_BITS - 2])
+def test_forging_the_high_bits_of_every_opening(lowest_bit: int) -> None:
+    """The forger is given the MAC key, so every check passes. Only low bits may tell."""
+    crew, rng = Crew(TINY, 1), np.random.default_rng(1)
+    request = crew.ask("help", 1, 6, master=MASTER)
+    alpha = sum(seeds.mac_key_share(seeds.host_seed(MASTER, side)) for side in Side) % 2**64
+    while crew.exchange():
+        for cohort in crew.hosts[Side.B]._running:
+            errors = rng.integers(2**64, size=cohort.outgoing.shape, dtype=np.uint64) << lowest_bit
+            cohort.outgoing[:] += errors
+            cohort._differences[:, cohort._openings[0]] += errors * np.uint64(alpha)
+    honest = Crew(TINY, 1)
+    due = honest.ask("help", 1, 6, master=MASTER)
+    honest.run()
+    assert len(request.released[Side.A]) == 6
+    assert (request.released == due.released) == (lowest_bit == READABLE_BITS)
+
+
+def test_trying_one_guess_at_the_offset_on_the_whole_tape(defended: bool, remove: Remove) -> None:
+    """One hash tests it against every block of that key, and a hit opens all of the trees."""
+    keys = seeds.tree_keys
+    remove(seeds, "tree_keys", lambda *attempt: keys(*attempt)[:1].repeat(940, 0))
+    job, tiny = Job(640, 300), schedule.engine_for(TINY)
+    view = Assignment(MASTER, job, MASTER, bytes(masked_input_bytes(job)), MASTER, (b"", b""))
+    attempt, blocks = Attempt(tiny, Side.A, view), Counter[bytes]()
+    for chunk, plot in zip(attempt.chunks, attempt._plots, strict=True):
+        blocks[seeds.bin_key(MASTER)] += sum(bed.bins for bed in plot.beds) * BIN_BITS
+        for row in attempt._inputs[chunk.positions]:
+            blocks[row[4:].tobytes()] += tiny.dealer_script(chunk.form).words[Region.TAPE] // 2
+    assert max(blocks.values()) < 2**15.5 if defended else max(blocks.values()) > 2**20
+
+
 def test_a_lookup_that_reads_such_a_bit(defended: bool, remove: Remove) -> None:
     """With an even key, adding 2^63 passes the check. Shifting the whole word moves it down."""
     remove(layout, "READABLE_BITS", 64)
@@ -321,14 +358,21 @@ def test_mending_the_mac_with_a_guessed_key(defended: bool, remove: Remove) -> N
     assert len(request.released[Side.A]) == (0 if defended else 1)
 
 
+def _used_memory(*form: Any, **options: Any) -> np.ndarray:
+    """As another request might leave it. No word of that may reach a tape or a frame."""
+    array: np.ndarray = np.zeros(*form, **options)
+    array.reshape(-1).view(np.uint8)[:] = np.frombuffer(os.urandom(array.nbytes), np.uint8)
+    return array
+
+
 @pytest.mark.parametrize(
     ("name", "path", "pinned"),
     [
         *(
-            ("tiny", path, "5 a7434d12126bf42f52b41c0f7132a7ca")
+            ("tiny", path, "6 f9cc2058c23f190bd3b8491f26339a17")
             for path in native.supported_paths()
         ),
-        ("small", None, "5 b14917bdafa2af95c5f4235c1c27869b"),
+        ("small", None, "6 347bba4bf0d48a8343c1bd3a26199baa"),
     ],
 )
 def test_tape_and_shares_are_the_same_on_every_processor(
@@ -337,6 +381,7 @@ def test_tape_and_shares_are_the_same_on_every_processor(
     """If these change, raise `ENGINE_VERSION`: a judge would convict honest older machines."""
     model = catalogue.load(name)
     monkeypatch.setattr(schedule.engine_for(model), "kernel", native.NativeKernel(path))
+    monkeypatch.setattr(np, "empty", _used_memory)
     crew = Crew(model, 1)
     request = crew.ask("help", 1, 2, master=MASTER, blinder=MASTER)
     records = [host._records[request.manifest] for host in crew.hosts]
