@@ -1,6 +1,7 @@
 """What one machine and its nodes use, from moment to moment."""
 
 import contextlib
+import operator
 import socket
 import time
 from collections.abc import Iterable, Mapping
@@ -26,6 +27,7 @@ class Look(msgspec.Struct, array_like=True):
     sent_bytes: int  # to other machines, with headers
     serving: int  # volunteers here whom the roster lists, and has not struck off
     use: dict[str, Use]  # by node
+    stolen_core_s: float  # for which a virtual machine was ready to run, and was not let
 
 
 class Meter:
@@ -37,10 +39,9 @@ class Meter:
 
     def look(self, at: float, nodes: Mapping[str, Process], serving: int) -> None:
         before, self._totals = self._totals, self._read_totals()
-        span_s, busy_s, sent = (now - then for then, now in zip(before, self._totals, strict=True))
-        families = _families(nodes)
-        use = {name: self._use(family) for name, family in families.items()}
-        self.looks.append(Look(at, span_s, busy_s, int(sent), serving, use))
+        span_s, busy_s, stolen_s, sent = map(operator.sub, self._totals, before)
+        use = {name: self._use(family) for name, family in _families(nodes).items()}
+        self.looks.append(Look(at, span_s, busy_s, int(sent), serving, use, stolen_s))
 
     def _use(self, family: Iterable[psutil.Process]) -> Use:
         spent_s, resident_bytes = [0.0], 0
@@ -52,10 +53,11 @@ class Meter:
                 resident_bytes += process.memory_info().rss
         return Use(round(sum(spent_s), 2), round(max(spent_s), 2), round(resident_bytes / 1e6))
 
-    def _read_totals(self) -> tuple[float, float, float]:
+    def _read_totals(self) -> tuple[float, float, float, float]:
         times, counters = psutil.cpu_times(), psutil.net_io_counters(pernic=True)
         busy_s = times.user + times.nice + times.system + times.irq + times.softirq
-        return time.monotonic(), busy_s, sum(counters[n].bytes_sent for n in self._interfaces)
+        sent_bytes = sum(counters[name].bytes_sent for name in self._interfaces)
+        return time.monotonic(), busy_s, times.steal, sent_bytes
 
 
 def _families(nodes: Mapping[str, Process]) -> dict[str, list[psutil.Process]]:

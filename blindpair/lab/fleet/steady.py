@@ -35,6 +35,7 @@ class OfMachines(msgspec.Struct):
     other_core_s_per_answer: float  # what was not in any node or crowd: tunnels, and the lab
     busiest: float  # the share of its cores, over the whole window
     busiest_peak: float
+    most_stolen: float  # the share of its cores that a virtual machine was kept waiting for
 
 
 class Steady(msgspec.Struct, kw_only=True):
@@ -180,6 +181,7 @@ def _alike(window: Window, machines: list[Metered], answers: int) -> OfMachines:
     busy_s = sum(look.busy_core_s * weight for look, weight in looks)
     nodes_s = sum(use.core_s * weight for look, weight in looks for use in look.use.values())
     means = (sum(look.busy_core_s * weight for look, weight in own) / n for n, own in seen)
+    stolen = (sum(look.stolen_core_s * weight for look, weight in own) / n for n, own in seen)
     peaks = (look.busy_core_s / look.span_s / n for n, own in seen for look, _ in own)
     return OfMachines(
         len(machines),
@@ -188,4 +190,5 @@ def _alike(window: Window, machines: list[Metered], answers: int) -> OfMachines:
         round((busy_s - nodes_s) / answers, 4),
         round(max(means) / window.span_s, 2),
         round(max(peaks, default=0), 2),
+        round(max(stolen) / window.span_s, 2),
     )
