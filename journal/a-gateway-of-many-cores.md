@@ -82,6 +82,23 @@ aiohttp stays. uvicorn's gain is within the noise, and the floor would be a web 
 Granian, embedded, answered nothing in the one try that it got. Bursts of 20 ms would make more questions miss the tick
 for which their pair was chosen.
 
+## At full size
+
+2,500 stand-in volunteers, 300 questions a second, and three gateways of seven fronts, each alone on a virtual machine with
+8 EPYC cores. One run each, of a few minutes. Stand-ins send no trails, so real volunteers will cost a gateway somewhat more.
+
+| | Refused | Linked | The desk | A front | The machine, with its tunnel |
+|---|---|---|---|---|---|
+| Before the cheap desk and the bursts | 11% | 1.36% | 90 to 95% | 65%, at fewer beats | 88 to 92% |
+| After | none of 42,000 | 0.77% (0.69 to 0.85) | 76 to 80% | 63 to 78% | 81 to 92% |
+
+So three gateways carry the peak, and the goal for linking is met. **The goal of 60% is missed**, for the machine and for each
+process. A question cost the gateway 55 ms there, the relay 29 and the client 70, each with all else that it does, which is about
+twice the figures above. Two such machines would not carry the peak if the third died. That takes a fourth gateway, or faster cores.
+
+What is left to gain, by the profiles: aiohttp's server, about a third of a front; one signature for a host's whole bundle, in
+place of one for each request in it; and fewer beats.
+
 ## Wrong guesses
 
 - That the cryptography was the cost. It is under a third of a front. The rest is flat, and twice as dear as in a tight loop,
@@ -89,3 +106,4 @@ for which their pair was chosen.
 - That a nap could be one blocking sleep between turns of the loop. The loop accepts one connection in each turn, so new callers
   queued, timed out, and called again: a sixth of the beats failed. A burst is now twelve turns.
 - That fronts would leave the desk idle. In the first run at full size, before the work above, it took 90 to 95% of its core.
+- That the parts, measured alone, would add up: they gave 45% for the desk, and it took nearly 80% on a machine whose every core was busy.
