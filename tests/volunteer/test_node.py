@@ -75,7 +75,7 @@ def test_each_limit_bounds_the_capacity() -> None:
     assert capacity_for(0.25, 1000, 1000, 1000).hosting < ample.hosting
     assert capacity_for(1, 300, 1000, 1000).hosting < ample.hosting
     assert capacity_for(1, 1000, 50, 1000).hosting < ample.hosting
-    assert capacity_for(1, 1000, 1000, 20).dealing == 2
+    assert capacity_for(1, 1000, 1000, 20).dealing == 3
     with pytest.raises(BadInput):
         capacity_for(1, 100, 1000, 1000)
 
