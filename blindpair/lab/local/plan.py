@@ -27,6 +27,7 @@ _VOLUNTEERS_PER_CORE_AND_MS = 0.1  # a host that waits for its frames leaves its
 _VOLUNTEERS_PER_CORE_MAX = 2.75
 _ANSWERS_PER_CORE = 38  # usual ones, at once
 _IDLE_CORES = 0.6  # what the federation's own nodes take
+_IDLE_CORES_WITH_DELAY = 1.0  # the wire takes half the deadline, so a small machine needs a margin
 _ANSWER_BYTES = 32 * 2**20  # in its four volunteers, with a margin
 _COVER_FLOOR_PER_CORE = 0.01  # which keeps cover to a few percent of the machine
 _COVER_FLOOR_PER_NODE = 3
@@ -41,10 +42,11 @@ def cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def answers_at_once() -> float:
+def answers_at_once(round_trip_ms: float) -> float:
     """How many this machine can hold, and finish well within their deadline."""
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return min((cores() - _IDLE_CORES) * _ANSWERS_PER_CORE, memory_bytes / _ANSWER_BYTES)
+    idle_cores = _IDLE_CORES_WITH_DELAY if round_trip_ms else _IDLE_CORES
+    return min((cores() - idle_cores) * _ANSWERS_PER_CORE, memory_bytes / _ANSWER_BYTES)
 
 
 def usual_volunteers(round_trip_ms: float) -> int:
@@ -102,7 +104,7 @@ class Plan:
 
     def volunteer_seats(self) -> int:
         """Volunteers share this machine, so each pair may promise only its part of it."""
-        share = int(answers_at_once() / (self.volunteers // 2))
+        share = int(answers_at_once(self.round_trip_ms) / (self.volunteers // 2))
         return self.seats or min(_SEATS_MAX, max(_SEATS_MIN, share))
 
     def volunteer_limits(self) -> dict[str, object]:
