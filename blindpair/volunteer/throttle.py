@@ -3,6 +3,7 @@
 Seats alone would not: one request runs as fast as its partner and its dealers let it.
 """
 
+import math
 from collections.abc import Callable
 
 from blindpair.volunteer.channels import PARTNERS, Peer
@@ -11,6 +12,8 @@ _BYTES_PER_MBIT = 125_000 * 0.93  # the rest goes on headers, acknowledgements a
 _BURST_S = 0.25
 # Frames are small and urgent, so they wait only for a debt that tape alone cannot run up.
 _FRAMES_SLACK_S = 1.0
+# Asking for the processor's time is a system call, at which the kernel may give our core away.
+_METER_EVERY_S = 0.05
 
 
 class Budget:
@@ -38,6 +41,8 @@ class Throttle:
         upload_mbit_s: float,
     ) -> None:
         self._processor_s, self._used_s = processor_s, processor_s()
+        self._monotonic = monotonic
+        self._meter_at_s = 0.0 if cores < 1 else math.inf  # one process uses one core at most
         self._processor = Budget(cores, monotonic)
         self._download = Budget(download_mbit_s * _BYTES_PER_MBIT, monotonic)
         self._upload = Budget(upload_mbit_s * _BYTES_PER_MBIT, monotonic)
@@ -59,6 +64,8 @@ class Throttle:
         return 0.0
 
     def _processor_debt_s(self) -> float:
-        before_s, self._used_s = self._used_s, self._processor_s()
-        self._processor.spend(self._used_s - before_s)
+        if (now_s := self._monotonic()) >= self._meter_at_s:
+            self._meter_at_s = now_s + _METER_EVERY_S
+            before_s, self._used_s = self._used_s, self._processor_s()
+            self._processor.spend(self._used_s - before_s)
         return self._processor.debt_s()
