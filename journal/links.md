@@ -18,7 +18,8 @@ of one end. The machine was shared with other work.
 
 With streams, receiving the tape would have added 90 ms to a host's 280 ms an answer. We had guessed that the
 small frames would be the cost, and they were not. Raising the streams' limit to 1 MB only reached 1,760 µs.
-The buffer costs 90 lines (`net/stream.py`), and also makes a receive safe to cancel.
+The buffer costs 90 lines (`net/stream.py`), and also makes a receive safe to cancel. It has since been
+[replaced](a-volunteers-overhead.md), because it kept 3 MB for each link.
 
 A handshake costs the caller 3.4 to 3.7 ms, a hundred times an exchange. That figure brought the registries down: see
 [the registries at scale](registries-at-scale.md).

@@ -46,6 +46,8 @@ node's processor time, and its etcd's, to the parent's.
 
 ## Seats: 32 for each core that a volunteer has
 
+This was the first rule. [Today's](a-volunteers-overhead.md) came with a faster engine.
+
 Volunteers get three quarters of the cores between them. On two cores, with 8 volunteers, offered two
 asks a second for 40 s:
 

@@ -13,7 +13,7 @@ from blindpair.volunteer.context import ARRIVAL_S, Context, Request
 from blindpair.volunteer.testimony import MEMORY_S, Recent, accuse_dealer, bear_witness
 
 LINGER_S = 5.0
-"""A link outlives its last request by this long: a dial costs 3.5 ms, and an open link 2 MB."""
+"""A link outlives its last request by this long: a dial costs 4 ms at each end."""
 
 _ENDED_KEPT = 1024
 _HAIL_S = 5.0  # a gateway that does not answer for this long is frozen or cut off
