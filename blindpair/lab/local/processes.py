@@ -12,7 +12,7 @@ _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 # Positions in /proc/PID/stat, counted from the field after the command's name.
-_STATE, _PARENT, _USER_TICKS, _STARTED = 0, 1, 11, 19
+_STATE, _PARENT, _USER_TICKS, _STARTED, _RESIDENT_PAGES = 0, 1, 11, 19, 21
 
 
 class Process(msgspec.Struct, frozen=True):
@@ -67,6 +67,10 @@ class Process(msgspec.Struct, frozen=True):
         """Processor time so far, with that of the children it has reaped."""
         ticks = _stat(self.pid)[_USER_TICKS : _USER_TICKS + 4]
         return sum(map(int, ticks)) / _TICKS_PER_S
+
+    def resident_bytes(self) -> int:
+        fields = _stat(self.pid)
+        return int(fields[_RESIDENT_PAGES]) * os.sysconf("SC_PAGE_SIZE") if fields else 0
 
 
 def _stat(pid: int) -> list[str]:
