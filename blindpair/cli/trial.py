@@ -43,6 +43,7 @@ def trial(
     volunteers: Volunteers = None,
     round_trip_ms: RoundTrip = 0.0,
     seats: Annotated[int | None, typer.Option(min=1, help="Each volunteer's capacity.")] = None,
+    uplink_mbit_s: Annotated[float, typer.Option(min=0, help="Each volunteer's; 0 for any.")] = 0.0,
     cover_floor: CoverFloor = None,
     full_cover: FullCover = False,
     fronts: Fronts = None,
@@ -61,7 +62,7 @@ def trial(
     events = load(file)
     fronts = fronts_for(most_lines(events)) if fronts is None else fronts
     plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover or audit, fronts)
-    plan = dataclasses.replace(plan, seats=seats, audited=audit)
+    plan = dataclasses.replace(plan, seats=seats, uplink_mbit_s=uplink_mbit_s, audited=audit)
     report = asyncio.run(run_trial(events, out, plan, lambda news: typer.echo(news, err=True)))
     conclude(report, out)
 

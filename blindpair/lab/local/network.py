@@ -102,6 +102,8 @@ class Network:
         self._write_census()
         if self.plan.audited:
             await self.wiring.capture(self.layout)
+        if self.plan.uplink_mbit_s:
+            await self.wiring.cap_uplinks(self.layout, self.plan.uplink_mbit_s)
         for role, operator in self.plan.machines():
             await self._place(role, operator)
         model = catalogue.load(MODEL)
@@ -222,7 +224,7 @@ async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
         stack.enter_context(_claim(layout))
         stack.callback(stop_detached, layout.wallet)
         ports = stack.enter_context(contextlib.closing(Ports()))
-        network = Network(layout, plan, await _start_helpers(stack), ports)
+        network = Network(layout, plan, await _start_helpers(stack, plan), ports)
         await network.found()
         for node in network.nodes:
             await network.start(node)
@@ -230,9 +232,10 @@ async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
         yield network
 
 
-async def _start_helpers(stack: contextlib.AsyncExitStack) -> list[Helper]:
+async def _start_helpers(stack: contextlib.AsyncExitStack, plan: Plan) -> list[Helper]:
     """The nursery, then the wires. It is stopped first, so no node sees the wires go."""
-    modules = ["blindpair.lab.local.wire"] * math.ceil(cores() / _CORES_PER_WIRE)
+    wires = 1 if plan.uplink_mbit_s else math.ceil(cores() / _CORES_PER_WIRE)
+    modules = ["blindpair.lab.local.wire"] * wires
     helpers: list[Helper] = []
     for module in [*modules, "blindpair.lab.local.nursery"]:
         helpers.insert(0, await Helper.start(module))

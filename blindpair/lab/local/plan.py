@@ -4,12 +4,13 @@ import math
 import os
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import Any
 
 from blindpair.base.errors import BadInput
 from blindpair.cover.pacing import useful_floor
 from blindpair.lab.workloads.workload import GROUPS
 from blindpair.protocol.charter import Rules
-from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS
+from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS, capacity_for
 
 GROUP_NAMES = [f"group-{number:02}" for number in range(GROUPS)]
 FEDERATION = {"ledger": 3, "registry": 4, "gateway": 2, "issuer": 2, "relay": 2, "judge": 5}
@@ -33,6 +34,8 @@ _COVER_FLOOR_PER_CORE = 0.01  # which keeps cover to a few percent of the machin
 _COVER_FLOOR_PER_NODE = 3
 _SEATS_MIN, _SEATS_MAX = 2, 48
 _SHORT_ANSWERS_PER_SEAT = 4
+_LENT_SHARE = 0.9  # of a home's uplink, since the guide says to lend less than there is
+_HOME = {"cores": 1, "memory_mb": 1000, "download_mbit_s": 100}
 _LINES_PER_FRONT = 1200
 _LINES_PER_CORE = 50  # when the volunteers are as busy as they can be
 _CORES_PER_FRONT = 4
@@ -74,6 +77,7 @@ class Plan:
     volunteers: int
     round_trip_ms: float = 0.0
     seats: int | None = None  # for each volunteer; usually scaled to the machine
+    uplink_mbit_s: float = 0.0  # of each volunteer, who then takes the seats that suit it
     fronts: int = 0  # for each gateway
     tapped: bool = False  # whether to note what each node sees
     audited: bool = False  # whether to gather all that each node could know
@@ -104,6 +108,8 @@ class Plan:
 
     def volunteer_seats(self) -> int:
         """Volunteers share this machine, so each pair may promise only its part of it."""
+        if self.uplink_mbit_s and not self.seats:
+            return capacity_for(**self._home_limits()).hosting
         share = int(answers_at_once(self.round_trip_ms) / (self.volunteers // 2))
         return self.seats or min(_SEATS_MAX, max(_SEATS_MIN, share))
 
@@ -111,9 +117,14 @@ class Plan:
         """Unless the seats were chosen, several short answers may share one."""
         if self.seats:
             return {"seats": self.seats}
+        if self.uplink_mbit_s:
+            return self._home_limits()
         seats = self.volunteer_seats()
         most = min(_SEATS_MAX, seats * _SHORT_ANSWERS_PER_SEAT)
         return {"seats": most, "tokens": seats * USUAL_ANSWER_TOKENS}
+
+    def _home_limits(self) -> dict[str, Any]:
+        return {**_HOME, "upload_mbit_s": _LENT_SHARE * self.uplink_mbit_s}
 
     def machines(self) -> Iterator[tuple[str, str]]:
         """Each one's role and operator. No group runs two of the federation's machines."""

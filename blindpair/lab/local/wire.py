@@ -22,6 +22,7 @@ from blindpair.lab.local.capture import Capture, Ends
 from blindpair.lab.local.layout import Layout
 from blindpair.lab.local.ports import LOOPBACK
 from blindpair.lab.local.processes import Process
+from blindpair.lab.local.uplink import Flow, Uplink
 
 IN_FLIGHT_BYTES = 4 << 20
 _BACKLOG = 4096
@@ -57,6 +58,14 @@ class Watch:
     layout: Layout | None
 
 
+@dataclass(frozen=True)
+class CapUplinks:
+    """Of that network's volunteers. Only a wire that carries all of its ports can do so."""
+
+    layout: Layout
+    mbit_s: float
+
+
 class _End(asyncio.Protocol):
     """One socket of a connection. What it reads comes out of the `other`, after the delay."""
 
@@ -68,6 +77,10 @@ class _End(asyncio.Protocol):
         self._in_flight_bytes = 0
         self._blocked = False
         self._due: deque[bytes] = deque()
+        self._flow: Flow | None = None
+
+    def send_through(self, uplink: Uplink | None) -> None:
+        self._flow = uplink and Flow(uplink, self._connection.forward.one_way_s, self._arrive)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = transport
@@ -83,7 +96,10 @@ class _End(asyncio.Protocol):
         self._send_on(_CLOSED)
 
     def _send_on(self, data: bytes) -> None:
-        if delay_s := self._connection.forward.one_way_s:
+        if self._flow:
+            self._flow.send(data)
+            self.regulate()
+        elif delay_s := self._connection.forward.one_way_s:
             asyncio.get_running_loop().call_later(delay_s, self._arrive, data)
             self.regulate()
         else:
@@ -139,6 +155,7 @@ class _Connection:
         if end is self.caller:
             self._dialling = asyncio.create_task(self._dial())
             self._start_capture()
+            self._cap_uplinks()
         self._regulate()
 
     def note(self, end: _End, data: bytes) -> None:
@@ -150,6 +167,11 @@ class _Connection:
             caller = _calling_node(self, capture.layout) if self._address == LOOPBACK else ""
             ends = Ends(caller, self._address, self.forward.node, self.forward.port)
             self._flow = capture.open(ends)
+
+    def _cap_uplinks(self) -> None:
+        if cap := self.wire.cap:
+            self.caller.send_through(self.wire.uplink(cap, _calling_node(self, cap.layout)))
+            self._callee.send_through(self.wire.uplink(cap, self.forward.node))
 
     @property
     def _address(self) -> str:
@@ -187,13 +209,15 @@ class Wire:
     def __init__(self) -> None:
         self.carried_bytes = 0
         self.capture: Capture | None = None
+        self.cap: CapUplinks | None = None
+        self._uplinks: dict[str, Uplink] = {}
         self.connections: set[_Connection] = set()
         self._cut_off: dict[str, Process] = {}
         self._unjudged: set[_Connection] = set()
         self._turn = asyncio.Lock()
         self._servers: list[asyncio.Server] = []
 
-    async def obey(self, request: Forward | Partition | Watch | CountBytes) -> int:
+    async def obey(self, request: Forward | Partition | Watch | CapUplinks | CountBytes) -> int:
         if isinstance(request, Forward):
             await self._forward(request)
         elif isinstance(request, Partition):
@@ -203,7 +227,13 @@ class Wire:
             if self.capture:
                 self.capture.close()
             self.capture = Capture(request.layout) if request.layout else None
+        elif isinstance(request, CapUplinks):
+            self.cap = request
         return self.carried_bytes
+
+    def uplink(self, cap: CapUplinks, node: str) -> Uplink | None:
+        is_home = node.startswith("volunteer")
+        return self._uplinks.setdefault(node, Uplink(cap.mbit_s)) if is_home else None
 
     async def _forward(self, forward: Forward) -> None:
         server = await asyncio.get_running_loop().create_server(

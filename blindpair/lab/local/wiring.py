@@ -9,7 +9,7 @@ from blindpair.lab.local.helper import Helper
 from blindpair.lab.local.layout import Layout
 from blindpair.lab.local.ports import LOOPBACK, Ports
 from blindpair.lab.local.processes import Process
-from blindpair.lab.local.wire import CountBytes, Forward, Partition, Watch
+from blindpair.lab.local.wire import CapUplinks, CountBytes, Forward, Partition, Watch
 
 
 class Wiring:
@@ -33,6 +33,10 @@ class Wiring:
     async def capture(self, layout: Layout | None) -> None:
         """Start a capture in that network's folder, or with None, end it."""
         await asyncio.gather(*(wire.call(Watch(layout)) for wire in self._wires))
+
+    async def cap_uplinks(self, layout: Layout, mbit_s: float) -> None:
+        (wire,) = self._wires
+        await wire.call(CapUplinks(layout, mbit_s))
 
     async def carried_bytes(self) -> int:
         return sum(await asyncio.gather(*(wire.call(CountBytes()) for wire in self._wires)))
