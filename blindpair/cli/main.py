@@ -20,6 +20,7 @@ from blindpair.cli import (
     registry,
     roles,
     simulation,
+    sizing,
     trial,
 )
 
@@ -39,6 +40,10 @@ engine.bench.command("collusion")(collusion.bench_collusion)
 engine.bench.command("federation")(fleet.bench_federation)
 engine.bench.command("ledger")(ledger.bench_ledger)
 engine.bench.command("registry")(registry.bench_registry)
+engine.bench.command("days")(sizing.bench_days)
+engine.bench.command("growth")(sizing.bench_growth)
+engine.bench.command("homes")(sizing.bench_homes)
+engine.bench.command("soak")(sizing.bench_soak)
 app.add_typer(engine.bench, name="bench")
 app.add_typer(fleet.app, name="fleet")
 app.command(rich_help_panel="A real federation")(ledger.write_off)

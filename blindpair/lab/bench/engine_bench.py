@@ -18,19 +18,25 @@ ANSWER_TOKENS = 300
 _COOLING_BYTES = 2**23  # several times a core's own caches
 
 
-def measure(model: Model, batch: int, cold: bool = False) -> dict[str, object]:
+def measure(
+    model: Model,
+    batch: int,
+    cold: bool = False,
+    lengths: tuple[int, int] = (PROMPT_BYTES, ANSWER_TOKENS),
+) -> dict[str, object]:
     """`batch` new prompts at once. Each cost is for one answer, at the dearer of the two sides."""
+    prompt_bytes, answer_tokens = lengths
     rng = random.Random(os.urandom(16))
     asks = [
-        (bytes(rng.choices(tokenizer.ALPHABET, k=PROMPT_BYTES)).decode(), rng.getrandbits(64))
+        (bytes(rng.choices(tokenizer.ALPHABET, k=prompt_bytes)).decode(), rng.getrandbits(64))
         for _ in range(batch)
     ]
     crew = Crew(model, batch)
     if cold:
         crew.while_waiting = partial(_cool, np.ones(_COOLING_BYTES, np.uint8))
-    requests = [crew.ask(prompt, seed, ANSWER_TOKENS) for prompt, seed in asks]
+    requests = [crew.ask(prompt, seed, answer_tokens) for prompt, seed in asks]
     crew.run()
-    expected = [reference.answer(model, prompt, seed, ANSWER_TOKENS) for prompt, seed in asks]
+    expected = [reference.answer(model, prompt, seed, answer_tokens) for prompt, seed in asks]
 
     def core_s(role: str) -> float:
         return round(max(crew.core_ns[role, side] for side in Side) / 1e9 / batch, 4)
@@ -41,7 +47,7 @@ def measure(model: Model, batch: int, cold: bool = False) -> dict[str, object]:
         "cold": cold,
         "kernel": engine_for(model).kernel.path,
         "exact": [request.answer() for request in requests] == expected,
-        "exchanges_per_token": round(crew.exchanges / ANSWER_TOKENS, 3),
+        "exchanges_per_token": round(crew.exchanges / answer_tokens, 3),
         "tape_mb": round(max(crew.tape_bytes) / 1e6 / batch, 3),
         "online_mb": round(crew.online_bytes / 1e6 / batch, 3),
         "all_mb": round((sum(crew.tape_bytes) + crew.online_bytes) / 1e6 / batch, 3),

@@ -1,4 +1,4 @@
-"""A trial, with every node's memory and processor time read from outside as it runs."""
+"""A trial, with every node's memory read from outside as it runs."""
 
 import asyncio
 import contextlib
@@ -20,6 +20,8 @@ from blindpair.net.member import background
 
 _SAMPLE_EVERY_S = 5.0
 
+Row = dict[str, object]
+
 
 class Sample(msgspec.Struct):
     """One node with its children, such as etcd."""
@@ -28,7 +30,6 @@ class Sample(msgspec.Struct):
     node: str
     role: str
     resident_mb: float
-    core_s: float
     hosting: int
 
 
@@ -81,6 +82,5 @@ def _sample(layout: Layout, node: NodeEntry, at_s: float) -> Sample:
         node.name,
         node.role,
         round(sum(each.resident_bytes() for each in family) / 1e6, 1),
-        round(sum(each.core_s() for each in family), 2),
-        Notes(layout, node.name).hosting or 0,
+        Notes(layout, node.name).hosting,
     )

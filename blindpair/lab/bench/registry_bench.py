@@ -7,11 +7,14 @@ import multiprocessing
 import os
 import resource
 import signal
+import subprocess
+import sys
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import psutil
 import uvloop
 
@@ -23,6 +26,7 @@ from blindpair.lab.local.processes import die_with
 from blindpair.ledger import node as ledger
 from blindpair.ledger.founding import found_ledger
 from blindpair.ledger.store import StoreSettings
+from blindpair.model import catalogue
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, belong, make_member
 from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
@@ -46,6 +50,7 @@ async def measure(folder: Path, machines: int, operators: int) -> Report:
             await bench.pass_epoch()
             await bench.restart_registry()
             await bench.lose_crowd()
+            bench.weigh_volunteer()
     return {name: round(value, 2) for name, value in bench.report.items()}
 
 
@@ -63,10 +68,11 @@ class _Bench:
         paths = {name: str(folder / name) for name in ("dir", "charter", "credential")}
         self.watcher = make_member(MemberSettings(**paths), Role.GATEWAY)
         self._directory = self.watcher.follower.directory
+        self._volunteer = self._start_volunteer()
 
     async def gather(self, machines: int, operators: int) -> None:
         invited = [invite(self._group, f"group/v{index}", machines) for index in range(operators)]
-        credentials = [invited[index % operators] for index in range(machines)]
+        credentials = [invited[index % operators] for index in range(machines - 1)]
         await self._time(lambda: self._directory.rosters)
         for crowd in range(CROWDS):
             self._crowds.append(self._start(_crowd, self._charter, credentials[crowd::CROWDS]))
@@ -103,6 +109,10 @@ class _Bench:
         self.report["fifth_struck_off_s"] = await self._time(lambda: self._serving() <= survivors)
         self.report["struck_as_gone"] = list(roster.strikes.values()).count(Strike.GONE)
 
+    def weigh_volunteer(self) -> None:
+        """It has had no work, and has read every roster since the start."""
+        self.report["idle_volunteer_mb"] = self._volunteer.memory_info().rss / 1e6
+
     def _serving(self) -> int:
         return len(self._directory.newest.serving(Role.VOLUNTEER))
 
@@ -130,7 +140,7 @@ class _Bench:
             "bench",
             tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
             (Group("group", self._group.public, (Role.GATEWAY,)),),
-            Rules("tiny", bytes(32), epoch_s=2.25 * STEADY_S),
+            Rules("tiny", catalogue.load("tiny").digest, epoch_s=2.25 * STEADY_S),
         )
         (self._folder / "charter").write_bytes(encode(charter))
         (self._folder / "publication").write_bytes(encode(Publication()))
@@ -160,6 +170,16 @@ class _Bench:
             )
             for index, entry in enumerate(self._charter.registries)
         ]
+
+    def _start_volunteer(self) -> psutil.Process:
+        """A real one, by its own command, so that it holds nothing of this benchmark's."""
+        (self._folder / "invited").write_bytes(encode(invite(self._group, "group/real", 1)))
+        settings = {"dir": "real", "charter": "charter", "credential": "invited"}
+        (file := self._folder / "real.toml").write_bytes(msgspec.toml.encode(settings))
+        command = [sys.executable, "-m", "blindpair", "volunteer", str(file)]
+        child = self._stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        self._stack.callback(child.kill)
+        return psutil.Process(child.pid)
 
     def _start(self, job: Callable[..., Coroutine[Any, Any, None]], *args: Any) -> psutil.Process:
         return self._stack.enter_context(_process(self._folder / "log", job, args))

@@ -1,28 +1,45 @@
 """Whether memory grows: one network kept busy, beside one that works once and then idles."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from blindpair.lab.bench.metered import Metered, run_metered
-from blindpair.lab.local.plan import CREW_SIZE, Plan
+from blindpair.lab.bench.metered import Row, Sample, run_metered
+from blindpair.lab.local.plan import CREW_SIZE, FEDERATION, Plan
 from blindpair.lab.workloads.traffic import CHEATS_ONE_IN, Traffic, generate
 from blindpair.lab.workloads.workload import Event, Fault, Workload
 
+_ROLES = ("volunteer", *FEDERATION, "cover")
 _SEATS = 48  # the most that a volunteer takes by default
 _ROUND_TRIP_MS = 20.0
+_VOLUNTEERS, _ASKS_PER_S = 6, 1.2  # which makes batches of about 25
 _RUSH = Traffic(rate=10, seconds=12)  # more than the quiet network has seats for
 _RUSH_OVER_S = 75.0
 
 
-async def soak(folder: Path, seconds: float, rate: float, volunteers: int) -> dict[str, Metered]:
-    busy = Plan(volunteers, _ROUND_TRIP_MS, _SEATS, cover_floor=0.05)
+async def measure(folder: Path, seconds: float) -> list[Row]:
+    busy = Plan(_VOLUNTEERS, _ROUND_TRIP_MS, _SEATS, cover_floor=0.05)
     quiet = Plan(CREW_SIZE, _ROUND_TRIP_MS, _SEATS)
     async with asyncio.TaskGroup() as tasks:
         resting = tasks.create_task(run_metered(_one_rush(seconds), folder / "quiet", quiet))
         await asyncio.sleep(_RUSH_OVER_S)
-        worked = await run_metered(_steady(seconds, rate), folder / "busy", busy)
-    return {"busy": worked, "quiet": resting.result()}
+        worked = await run_metered(_steady(seconds), folder / "busy", busy)
+    return [*by_minute("busy", worked.samples), *by_minute("quiet", resting.result().samples)]
+
+
+def by_minute(network: str, samples: list[Sample]) -> Iterator[Row]:
+    """The most that any one node of each role held. Cover is not counted in `hosting`."""
+    minutes: dict[int, list[Sample]] = defaultdict(list)
+    for sample in samples:
+        minutes[int(sample.at_s // 60)].append(sample)
+    for minute, own in minutes.items():
+        most_mb = {
+            f"{role}_mb": max((each.resident_mb for each in own if each.role == role), default=None)
+            for role in _ROLES
+        }
+        hosting = max(each.hosting for each in own)
+        yield {"network": network, "minute": minute, "hosting": hosting, **most_mb}
 
 
 def _one_rush(seconds: float) -> Workload:
@@ -31,8 +48,8 @@ def _one_rush(seconds: float) -> Workload:
     return Workload([*rush, Event(_RUSH_OVER_S + seconds, ask=rush[0].ask)])
 
 
-def _steady(seconds: float, rate: float) -> Workload:
-    events = [*generate(Traffic(rate, seconds), seed=0).events, *_losses(seconds)]
+def _steady(seconds: float) -> Workload:
+    events = [*generate(Traffic(_ASKS_PER_S, seconds), seed=0).events, *_losses(seconds)]
     return Workload(sorted(events, key=lambda event: event.at))
 
 

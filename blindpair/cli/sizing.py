@@ -1,0 +1,55 @@
+"""The benchmarks of docs/performance.md. Each prints its figures as CSV."""
+
+import csv
+import sys
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+Out = Annotated[Path, typer.Option(help="For the networks' reports, samples and logs.")]
+Seconds = Annotated[float, typer.Option(min=10, help="How long asks keep coming.")]
+
+
+def bench_soak(out: Out, seconds: Seconds = 1800) -> None:
+    """Follow every role's memory, on a busy network and on an idle one. Needs four cores."""
+    import asyncio
+
+    from blindpair.lab.bench import soak
+
+    _print(asyncio.run(soak.measure(out, seconds)))
+
+
+def bench_homes(out: Out, seconds: Seconds = 180) -> None:
+    """Overload volunteers that are 50 ms apart and have 20 Mbit/s up, at several lengths."""
+    import asyncio
+
+    from blindpair.lab.bench import homes
+
+    _print(asyncio.run(homes.measure(out, seconds)))
+
+
+def bench_days(out: Out, seconds: Seconds = 120) -> None:
+    """Ask 0.3 times a second, under the whole cover floor. Needs about 16 cores."""
+    import asyncio
+
+    from blindpair.lab.bench import days
+
+    _print([asyncio.run(days.measure(out, seconds))])
+
+
+def bench_growth() -> None:
+    """Count the engine's cost for prompts, answers, batches and models of many sizes."""
+    from blindpair.lab.bench import growth
+
+    _print(growth.measure())
+
+
+def _print(rows: Iterable[Mapping[str, object]]) -> None:
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    for number, row in enumerate(rows):
+        if number == 0:
+            writer.writerow(row)
+        writer.writerow(round(v, 4) if isinstance(v, float) else v for v in row.values())
+        sys.stdout.flush()

@@ -1,0 +1,65 @@
+"""The parts of the sizing benchmarks that are quick: the capped uplink, the samples, the sweep."""
+
+import asyncio
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from blindpair.lab.bench import growth, soak
+from blindpair.lab.bench.metered import Sample, run_metered
+from blindpair.lab.local.plan import Plan
+from blindpair.lab.local.uplink import QUEUE_S, Flow, Uplink
+from blindpair.lab.workloads.workload import Ask, Event, Workload
+
+
+async def test_flows_share_an_uplink_and_a_small_one_waits_only_for_the_queue() -> None:
+    uplink, bulk = Uplink(mbit_s=8), os.urandom(300_000)
+    arrivals = asyncio.Queue[tuple[str, bytes]]()
+
+    def send(name: str, *parts: bytes) -> None:
+        flow = Flow(uplink, 0.01, lambda data: arrivals.put_nowait((name, data)))
+        for part in parts:
+            flow.send(part)
+
+    started_s = time.monotonic()
+    send("first", bulk, b"")
+    send("second", bulk, b"")
+    send("small", b"frame")
+    seen: list[tuple[str, bytes]] = []
+    while sum(not data for _, data in seen) < 2:
+        seen.append(await arrivals.get())
+    assert time.monotonic() - started_s > 0.6
+    for flow in ("first", "second"):
+        assert b"".join(data for name, data in seen if name == flow) == bulk
+    ahead_bytes = sum(len(data) for _, data in seen[: seen.index(("small", b"frame"))])
+    assert 0.9 * QUEUE_S * 1e6 < ahead_bytes < len(bulk) / 2
+
+
+async def test_a_network_of_homes_is_held_to_its_uplinks_and_metered(tmp_path: Path) -> None:
+    plan = Plan(volunteers=4, seats=2, uplink_mbit_s=10)  # with seats, they do not hold back
+    workload = Workload([Event(0, ask=Ask("May my landlord change the locks?", 100, 1, 0))])
+    run = await run_metered(workload, tmp_path, plan)
+    assert run.report.finished == 1
+    assert run.report.finish_p50_s and run.report.mb_per_answer
+    dealt_mbit = 8 * 0.4 * run.report.mb_per_answer  # by the dealer that sends more
+    assert run.report.finish_p50_s > dealt_mbit / plan.uplink_mbit_s
+    assert {each.node for each in run.samples if each.hosting} < {each.node for each in run.samples}
+    assert all(20 < each.resident_mb < 1000 for each in run.samples)
+
+
+def test_a_soak_reports_the_largest_node_of_each_role_and_minute() -> None:
+    seen = [(5, "volunteer", 90, 2), (50, "volunteer", 300, 1), (55, "relay", 70, 0)]
+    samples = [Sample(at, role, role, mb, hosting) for at, role, mb, hosting in seen]
+    first, second = soak.by_minute("busy", [*samples, Sample(61, "v", "volunteer", 95, 0)])
+    assert (first["volunteer_mb"], first["relay_mb"], first["hosting"]) == (300, 70, 2)
+    assert (second["minute"], second["volunteer_mb"], second["relay_mb"]) == (1, 95, None)
+
+
+def test_the_sweep_runs_the_lengths_that_it_names() -> None:
+    cases = [(64, 4), (960, 4), (64, 40)]
+    rows = list(growth.measure(tuple(growth.Case("", "tiny", *each, 1) for each in cases)))
+    short, *longer = (float(str(row["all_mb"])) for row in rows)
+    assert all(mb > short for mb in longer)
+    assert rows[2]["exchanges_per_token"] == pytest.approx(13.3, abs=0.3)
