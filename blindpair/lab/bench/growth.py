@@ -1,4 +1,4 @@
-"""How the engine's cost for one answer grows with the prompt, the answer, the model and the batch."""
+"""How the engine's cost grows with the prompt, the answer, the model and the batch."""
 
 from collections.abc import Iterator
 from typing import NamedTuple

@@ -4,8 +4,9 @@ import asyncio
 from collections import deque
 from collections.abc import Callable
 
+SEGMENT_BYTES = 1460
 QUEUE_S = 0.05
-"""How full a bulk sender keeps the router's buffer. One round trip is the usual rule for its size."""
+"""How full a bulk sender keeps the router's buffer. By the usual rule, one round trip."""
 
 _PAYLOAD_SHARE = 1448 / 1514  # of a full packet
 _PIECE_BYTES = 4 * 1448

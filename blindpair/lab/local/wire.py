@@ -22,7 +22,7 @@ from blindpair.lab.local.capture import Capture, Ends
 from blindpair.lab.local.layout import Layout
 from blindpair.lab.local.ports import LOOPBACK
 from blindpair.lab.local.processes import Process
-from blindpair.lab.local.uplink import Flow, Uplink
+from blindpair.lab.local.uplink import SEGMENT_BYTES, Flow, Uplink
 
 IN_FLIGHT_BYTES = 4 << 20
 _BACKLOG = 4096
@@ -242,6 +242,8 @@ class Wire:
             forward.public_port,
             backlog=_BACKLOG,
         )
+        if self.cap:  # or a paced sender would still send 64 kB at a time
+            server.sockets[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, SEGMENT_BYTES)
         self._servers.append(server)
 
     async def judge(self, connections: Iterable[_Connection]) -> None:
