@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import socket
 import ssl
+import sys
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import Self, TypeVar
@@ -31,6 +32,7 @@ MAX_LINKS = 8192
 HANDSHAKES_PER_S = 100
 HANDSHAKE_BURST = 100
 
+_SO_MAX_PACING_RATE, _MOST_PACED = 47, 2**31  # Python has no name for it; it takes a C int
 _HEADER_BYTES = 4
 _HEAD_BYTES = RECORD_BYTES - _HEADER_BYTES  # of a frame, in the same record as its header
 
@@ -57,6 +59,12 @@ class Link:
         if hasattr(socket, "TCP_USER_TIMEOUT") and self._stream.can_write:
             connection = self._stream.connection
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * after_s))
+
+    def pace(self, bytes_per_s: float) -> None:
+        """Have the kernel space our packets out. Unpaced, TCP fills the router's queue."""
+        if sys.platform == "linux" and bytes_per_s < _MOST_PACED and self._stream.can_write:
+            connection = self._stream.connection
+            connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(bytes_per_s))
 
     def post(self, frame: Buffer, backlog_bytes: int = 2 * MAX_FRAME_BYTES) -> None:
         """Send without waiting. A peer that has fallen `backlog_bytes` behind loses the link."""

@@ -190,6 +190,7 @@ class Switchboard:
 
     async def _send_in_bulk(self, link: Link, data: bytes) -> None:
         self._throttle.note_sent(len(data))
+        link.pace(self._throttle.upload_bytes_per_s)  # or our frames would queue behind it
         await link.send(data)
 
     async def _deal(self, compute: Callable[[], T]) -> T:

@@ -10,6 +10,7 @@ from blindpair.volunteer.channels import PARTNERS, Peer
 
 _BYTES_PER_MBIT = 125_000 * 0.93  # the rest goes on headers, acknowledgements and rosters
 _BURST_S = 0.25
+_UPLOAD_BURST_S = 0.01  # for so long two chunks may leave together, at twice the rate
 # Frames are small and urgent, so they wait only for a debt that tape alone cannot run up.
 _FRAMES_SLACK_S = 1.0
 # Asking for the processor's time is a system call, at which the kernel may give our core away.
@@ -19,12 +20,14 @@ _METER_EVERY_S = 0.05
 class Budget:
     """So much a second. It may be overdrawn, and then says for how long."""
 
-    def __init__(self, rate: float, monotonic: Callable[[], float]) -> None:
-        self._rate, self._monotonic = rate, monotonic
+    def __init__(
+        self, rate: float, monotonic: Callable[[], float], burst_s: float = _BURST_S
+    ) -> None:
+        self._rate, self._monotonic, self._burst_s = rate, monotonic, burst_s
         self._paid_at_s = monotonic()
 
     def spend(self, amount: float) -> None:
-        earliest_s = self._monotonic() - _BURST_S
+        earliest_s = self._monotonic() - self._burst_s
         self._paid_at_s = max(self._paid_at_s, earliest_s) + amount / self._rate
 
     def debt_s(self) -> float:
@@ -45,7 +48,8 @@ class Throttle:
         self._meter_at_s = 0.0 if cores < 1 else math.inf  # one process uses one core at most
         self._processor = Budget(cores, monotonic)
         self._download = Budget(download_mbit_s * _BYTES_PER_MBIT, monotonic)
-        self._upload = Budget(upload_mbit_s * _BYTES_PER_MBIT, monotonic)
+        self.upload_bytes_per_s = upload_mbit_s * _BYTES_PER_MBIT
+        self._upload = Budget(self.upload_bytes_per_s, monotonic, _UPLOAD_BURST_S)
 
     def note_sent(self, size_bytes: int) -> None:
         self._upload.spend(size_bytes)

@@ -7,6 +7,7 @@ import random
 import socket
 import ssl
 import struct
+import time
 from collections.abc import AsyncIterator
 
 import pytest
@@ -68,6 +69,18 @@ async def test_frames_keep_their_order_past_a_slow_reader_and_a_cancelled_receiv
                 if hasty.cancel():
                     await asyncio.wait([hasty])
                 assert (await link.receive() if hasty.cancelled() else hasty.result()) == frame
+
+
+async def test_a_paced_link_is_no_faster_than_it_was_told() -> None:
+    async with serving(echo) as address:
+        with await dial(address) as link:
+            await link.receive()
+            link.pace(float("inf"))
+            link.pace(2**21)
+            started_s = time.monotonic()
+            await link.send(frame := os.urandom(2**21))
+            assert await link.receive() == frame
+            assert time.monotonic() - started_s > 0.5  # the first few packets are not paced
 
 
 async def test_an_impostor_at_the_address_is_refused() -> None:

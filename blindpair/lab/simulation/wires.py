@@ -211,6 +211,9 @@ class Link(links.Link):
             self._transmit(None)
             self._take(None)
 
+    def pace(self, bytes_per_s: float) -> None:
+        """These wires have no routers to queue in."""
+
     def break_if_unacknowledged(self, limit_s: float) -> None:
         self._patience_s = limit_s
 
