@@ -80,7 +80,8 @@ class _End(asyncio.Protocol):
         self._flow: Flow | None = None
 
     def send_through(self, uplink: Uplink | None) -> None:
-        self._flow = uplink and Flow(uplink, self._connection.forward.one_way_s, self._arrive)
+        if uplink:
+            self._flow = Flow(uplink, self._connection.forward.one_way_s, self._arrive)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = transport
