@@ -21,7 +21,7 @@ Between the two came [a cheaper desk](a-gateway-of-many-cores.md) and the first 
 
 ## Issuers starved each other
 
-In the first 40 s, before any gateway was busy, 37% of the largest group's asks waited over 3 s to set out, against 0.5% of the small groups'.
+In the first 40 s, before the gateways fell behind, 37% of the largest group's asks waited over 3 s to set out, against 0.5% of the small groups'.
 We had [already made](first-runs-on-many-machines.md) one issuer's draws share a write. But four issuers write the same balance, and one that has just
 won reads again at once, so it spoils the others' every try. Now it rests for as long as three to seven tries take, and its draws gather meanwhile.
 With a delay of 40 to 80 ms added to each call to a real ledger, for 10 s:
@@ -45,7 +45,7 @@ closes its watcher but keeps it, and our `close` then raised. No test had met it
 We expected the draw to be their limit. It was telling everyone: each strike and each notice woke all 2,500 links. A registry took 21% of a core at rest,
 and 45% with 0.9 kills a second, 59% at worst. A volunteer needs a new epoch at once, but reads strikes only to show its own state, so it is now told of them at a
 pace of 500 tidings a second. Gateways and judges still hear at once. With that and fewer passes over the machines, a registry took
-23 to 28% at 0.7 kills a second. When four troupes of stand-ins crashed it peaked at 55%. All were listed 36 s after they started, with the registries near 100%.
+23 to 28% at 0.7 kills a second, in one look. In the run where four processes of stand-ins crashed, the busiest averaged 45% and peaked at 55%. All were listed 36 s after they started, with the registries near 100%.
 
 ## The roster
 
@@ -59,6 +59,29 @@ Two fears were wrong. A volunteer parses a listing in 14 ms, once an epoch, whic
 
 A canary's answer takes 83 ms to compute, and a cover question about 0.15 core-seconds with its beats. The floor at three gateways is 24 a second when nobody
 asks, so **one cover node cannot fill it**. The busiest of six took 86% of a core before the asks began, and 37% at the peak.
+
+## A tenth, with real volunteers
+
+250 volunteers, 30 asks a second of 600 + 300 tokens, 3% of cheaters replaced, on machines of 8 cores. No answer that we checked was wrong.
+The runs differ in more than one thing, and were made once each, so the table shows no cause.
+
+| | e1afde7 | 6ccce75 | 89d9a7e |
+|---|---|---|---|
+| Volunteers' machines, pairs, gateways | 14, 100, 1 | 17, 115, 3 | 16, 85, 3 |
+| Finished | 3,600 of 3,600 | 3,900 of 3,900 | 1,379 of a sample of 1,380 |
+| Finish, median and p99, of asks sent after 60 s | 55 s, 67 s | 50 s, 57 s | 56 s, 68 s |
+| The p99 of all asks | 73 s | 67 s | 75 s |
+| Core-seconds an answer, in nodes | 1.79 | 1.62 | about 1.44 |
+| And in the volunteers' tunnels and the lab | 0.57 | 0.61 | about 0.58 |
+| Megabytes an answer | 73, with cover's 12% | 65 | about 65 |
+| The most time stolen from one machine, over the window | not metered | 13% | 27% |
+
+The last run lost four fifths of its askers' records, which we failed to copy, so its costs are scaled from the rest. A gateway was killed at its end.
+In the first two, a new epoch came early in the run, and most asks of their short windows ended under a falling load.
+
+We expected large batches to make the slowest answers. In the second run a pair's batch, from 4 to 17, explained none of an answer's time. Its machines did: answers
+took 50 s on average on the best, and 61 s on one that had 11% of its time stolen. Stolen time came and went, up to 47%, and a probe of eight seconds just after a run found none. In the third run a new
+epoch raised the volunteers' work by a tenth while old and new pairs overlapped, and the answers' times did not rise.
 
 ## The trial's own limits
 
