@@ -73,7 +73,7 @@ The runs differ in more than one thing, and were made once each, so the table sh
 | The p99 of all asks | 73 s | 67 s | 75 s |
 | Core-seconds an answer, in nodes | 1.79 | 1.62 | about 1.44 |
 | And in the volunteers' tunnels and the lab | 0.57 | 0.61 | about 0.58 |
-| Megabytes an answer | 73, with cover's 12% | 65 | about 65 |
+| Megabytes an answer | 73 | 65 | about 65 |
 | The most time stolen from one machine, over the window | not metered | 13% | 27% |
 
 The last run lost four fifths of its askers' records, which we failed to copy, so its costs are scaled from the rest. A gateway was killed at its end.

@@ -10,6 +10,7 @@ from blindpair.lab.fleet import player, testimony, verdict
 from blindpair.lab.fleet.script import Machines, Map, write_script
 from blindpair.lab.fleet.steady import Steady
 from blindpair.lab.local.layout import Layout
+from blindpair.lab.local.plan import FULL_COVER_FLOOR
 from blindpair.lab.trial.report import Report
 from blindpair.lab.workloads.traffic import Traffic, generate
 from blindpair.net.links import HANDSHAKES_PER_S
@@ -18,8 +19,8 @@ from blindpair.net.member import background
 _OPERATORS_PER_VOLUNTEER = 900 / 2500
 _STAND_INS_PER_PROCESS = 125
 # Questions a second that one of each carries, with the beats that follow their answers.
-_RATE_PER = {"gateway": 100, "relay": 15, "crowd": 8}
-_FIXED = {"ledger": 3, "registry": 4, "issuer": 2, "judge": 5, "cover": 2}
+_RATE_PER = {"gateway": 100, "cover": 50, "relay": 15, "crowd": 8}
+_FIXED = {"ledger": 3, "registry": 4, "issuer": 2, "judge": 5}
 _START_S = 25.0  # besides the handshakes: first with the registries, and then with the gateways
 
 
@@ -39,11 +40,12 @@ async def measure(folder: Path, traffic: Traffic, fronts: int) -> tuple[Report, 
 def _map(address: str, traffic: Traffic, fronts: int) -> Map:
     counts = {role: math.ceil(traffic.rate / rate) for role, rate in _RATE_PER.items()}
     crowds = counts.pop("crowd")
+    floor = FULL_COVER_FLOOR * min(1, traffic.rate / _RATE_PER["gateway"])
     return Map(
         [Machines([address], _FIXED | counts | {"volunteer": traffic.volunteers}, crowds)],
         operators=math.ceil(_OPERATORS_PER_VOLUNTEER * traffic.volunteers),
         seats=48,
-        rules={"max_pairs": traffic.volunteers // 3},
+        rules={"max_pairs": traffic.volunteers // 3, "cover_floor": floor},
         options={"gateway": {"fronts": fronts}} if fronts else {},
         stand_ins=_STAND_INS_PER_PROCESS,
     )
