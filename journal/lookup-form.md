@@ -49,7 +49,7 @@ only AES-NI missed the budget of 0.6 core-seconds.
 | 256-bit VAES | 5.1 | 3.6 | 0.49 | 0.36 |
 | AES-NI | 9.1 | 6.4 | 0.78 | 0.53 |
 | portable C (its rounds were also inlined) | 432 | 121 | | |
-| the Python twin | 9,200 | 8,700 | | |
+| plain Python | 9,200 | 8,700 | | |
 
 These are single runs on a shared machine. The last two rows are why there is a kernel at all, and
 why a machine without AES instructions is right but too slow to host. The portable path also reads

@@ -16,7 +16,7 @@ from blindpair.shares.dealer_gates import DealerGates
 from blindpair.shares.host_gates import HostGates
 from blindpair.shares.job import Job, check_job
 from blindpair.shares.kernel.layout import Words
-from blindpair.shares.kernel.native import NativeKernel
+from blindpair.shares.kernel.native.run import NativeKernel
 from blindpair.shares.kernel.script import Region, Script
 from blindpair.shares.memory import Memory, most_rows, reach
 from blindpair.shares.recording import Cells, Recorder

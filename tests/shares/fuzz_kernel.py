@@ -6,11 +6,11 @@ from pathlib import Path
 import numpy as np
 
 from blindpair.shares.job import Job, Side
-from blindpair.shares.kernel import native
 from blindpair.shares.kernel.bins import BASE_NODES, BIN_TREES, Bins, Secrets, Soil
 from blindpair.shares.kernel.layout import SPROUT_NODES, Layout, Words
+from blindpair.shares.kernel.native import run as native
+from blindpair.shares.kernel.plain.trees import PlainTrees
 from blindpair.shares.kernel.script import Kernel, Region, Script
-from blindpair.shares.kernel.twin import PlainTrees
 from blindpair.shares.recording import Recorder, concatenate, einsum
 from blindpair.shares.schedule import engine_for
 from tests.support.engine import TINY

@@ -15,7 +15,7 @@ from blindpair.shares.dealer_gates import DealerGates
 from blindpair.shares.host_gates import RANDOM, HostGates
 from blindpair.shares.job import Side
 from blindpair.shares.kernel.layout import Layout, Words
-from blindpair.shares.kernel.native import NativeKernel
+from blindpair.shares.kernel.native.run import NativeKernel
 from blindpair.shares.kernel.script import Region, Rows, Run, Script
 from blindpair.shares.recording import Recorder
 from blindpair.shares.sampling import Sampler

@@ -7,17 +7,17 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from blindpair.shares.kernel import native
 from blindpair.shares.kernel.layout import Layout
-from blindpair.shares.kernel.twin import PlainTrees
+from blindpair.shares.kernel.native import run as native
+from blindpair.shares.kernel.plain.trees import PlainTrees
 from tests.shares import fuzz_kernel
 from tests.support.scale import AtScale
 from tests.support.trees import ScriptedTrees, places_of, plant
 
 
 @pytest.mark.parametrize("path", native.supported_paths())
-def test_every_path_equals_the_plain_twin(path: str) -> None:
-    """The twin's AES is OpenSSL's, so this holds the kernel's AES to it as well."""
+def test_every_path_equals_the_plain_trees(path: str) -> None:
+    """Their AES is OpenSSL's, so this holds the kernel's AES to it as well."""
     rng = np.random.default_rng(1)
     for case in range(40):
         layout = fuzz_kernel.random_layout(rng, most_top_bits=5, most_group_bits=4)
@@ -53,7 +53,7 @@ def test_a_lookup_is_exact_for_every_value_mask_and_layout(bits: int) -> None:
 
 @pytest.fixture(scope="module")
 def sanitised(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    library = tmp_path_factory.mktemp("kernel") / "trees.so"
+    library = tmp_path_factory.mktemp("kernel") / "kernel.so"
     flags = ["-O1", "-fPIC", "-shared", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
     sources = Path(native.__file__).parent.glob("*.c")
     subprocess.run(

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from blindpair.shares.kernel.layout import Layout
-from blindpair.shares.kernel.native import NativeKernel, supported_paths
-from blindpair.shares.kernel.plain import PlainKernel
+from blindpair.shares.kernel.native.run import NativeKernel, supported_paths
+from blindpair.shares.kernel.plain.run import PlainKernel
 from blindpair.shares.kernel.script import Instruction, Operation, Region, Script, View
 from blindpair.shares.recording import Recorder
 from tests.shares import fuzz_kernel
@@ -17,7 +17,7 @@ def test_random_arithmetic_equals_numpy(path: str | None) -> None:
         fuzz_kernel.check_arithmetic(NativeKernel(path) if path else PlainKernel(), case)
 
 
-def test_the_circuits_scripts_equal_the_plain_twin() -> None:
+def test_the_circuits_scripts_equal_the_plain_kernel() -> None:
     for script in fuzz_kernel.scripts_of_a_token():
         expected = fuzz_kernel.run_on_junk(PlainKernel(), script, rows=1)
         assert fuzz_kernel.run_on_junk(NativeKernel(), script, rows=1) == expected

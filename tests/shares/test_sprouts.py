@@ -9,7 +9,6 @@ from hypothesis import strategies as st
 
 from blindpair.shares import seeds, sprouts
 from blindpair.shares.job import Side
-from blindpair.shares.kernel import native, plain_bins
 from blindpair.shares.kernel.bins import (
     BASE_NODES,
     BIN_BITS,
@@ -20,8 +19,10 @@ from blindpair.shares.kernel.bins import (
     Octets,
 )
 from blindpair.shares.kernel.layout import SPROUT_NODES, Words
-from blindpair.shares.kernel.plain_bins import PlainBins
-from blindpair.shares.kernel.twin import Hasher, joined
+from blindpair.shares.kernel.native import run as native
+from blindpair.shares.kernel.plain import bins as plain_bins
+from blindpair.shares.kernel.plain.bins import PlainBins
+from blindpair.shares.kernel.plain.trees import Hasher, joined
 from blindpair.shares.sprouts import BASE_BINS, ROUND_BINS, Grower, Sower, lay_out
 from tests.shares import fuzz_kernel
 

@@ -25,8 +25,10 @@ from blindpair.shares.attempt import Assignment, Attempt
 from blindpair.shares.events import Disputed, Dropped, TapeDisputed
 from blindpair.shares.host import Frame, Host
 from blindpair.shares.job import ENGINE_VERSION, Job, Side, masked_input_bytes
-from blindpair.shares.kernel import layout, native, twin
+from blindpair.shares.kernel import layout
 from blindpair.shares.kernel.bins import BIN_BITS
+from blindpair.shares.kernel.native import run as native
+from blindpair.shares.kernel.plain import trees as plain_trees
 from blindpair.shares.kernel.script import Region
 from blindpair.shares.replay import BadEvidence, Evidence, deviated
 from tests.support import engine
@@ -106,11 +108,13 @@ def test_searching_a_commitment_for_the_mac_key(defended: bool, remove: Remove) 
 
 def test_reading_the_mask_from_the_tape(defended: bool, remove: Remove) -> None:
     """With one hash, a payload's lowest bit and the next correction's give that level's turn."""
-    remove(twin.Hasher, "payload", lambda self, node, lane: twin.halves(self.node(node)))
+    remove(
+        plain_trees.Hasher, "payload", lambda self, node, lane: plain_trees.halves(self.node(node))
+    )
     rng, shape = np.random.default_rng(1), layout.Layout(np.arange(2), (1,))
     masks = rng.integers(2**64, size=(1, 200), dtype=np.uint64)
     marked, _ = plant(rng, places_of(shape, masks))
-    trees = ScriptedTrees() if defended else twin.PlainTrees()
+    trees = ScriptedTrees() if defended else plain_trees.PlainTrees()
     payloads = np.ones((1, 200, 1, 2), np.uint64)
     tape = trees.deal(shape, np.zeros((1, 16), np.uint8), marked, masks, payloads)
     payload, correction, _ = tape.reshape(200, 3, 2)[:, :, 0].T
@@ -120,12 +124,12 @@ def test_reading_the_mask_from_the_tape(defended: bool, remove: Remove) -> None:
 
 def test_reading_the_masks_lowest_bit_from_a_stub(defended: bool, remove: Remove) -> None:
     """With one hash for a node's payload and its stub, their corrections are equal if it is 1."""
-    payload = twin.Hasher.payload
-    remove(twin.Hasher, "payload", lambda self, node, lane: payload(self, node, 0))
+    payload = plain_trees.Hasher.payload
+    remove(plain_trees.Hasher, "payload", lambda self, node, lane: payload(self, node, 0))
     rng, shape = np.random.default_rng(1), layout.Layout(np.arange(2), stub=True)
     masks = rng.integers(2**64, size=(1, 200), dtype=np.uint64)
     marked, _ = plant(rng, places_of(shape, masks))
-    trees = ScriptedTrees() if defended else twin.PlainTrees()
+    trees = ScriptedTrees() if defended else plain_trees.PlainTrees()
     payloads = np.ones((1, 200, 1, 2), np.uint64)
     tape = trees.deal(shape, np.zeros((1, 16), np.uint8), marked, masks, payloads)
     whole, stub = tape.reshape(200, 2, 2)[:, :, 0].T
@@ -258,7 +262,7 @@ def test_a_lookup_that_reads_such_a_bit(defended: bool, remove: Remove) -> None:
         with pytest.raises(ValueError, match="MAC"):
             layout.Layout(np.arange(2), (8, 8, 8))
         return
-    sign, trees = layout.Layout(np.arange(2), (7,) * 9), twin.PlainTrees()
+    sign, trees = layout.Layout(np.arange(2), (7,) * 9), plain_trees.PlainTrees()
     key = np.zeros((1, 16), np.uint8)
     mask, payload = np.full((1, 1), 99, np.uint64), np.array([[[[1, 42]]]], np.uint64)
     marked, sprouts = plant(np.random.default_rng(1), places_of(sign, mask))

@@ -3,7 +3,7 @@
 import numpy as np
 
 from blindpair.shares.kernel.layout import SPROUT_NODES, Keys, Layout, Words, count_lanes
-from blindpair.shares.kernel.native import NativeKernel
+from blindpair.shares.kernel.native.run import NativeKernel
 from blindpair.shares.kernel.script import Kernel, Operation, Region
 from blindpair.shares.recording import Recorder
 

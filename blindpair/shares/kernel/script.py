@@ -34,7 +34,7 @@ class Region(enum.IntEnum):
 
 
 class Operation(enum.IntEnum):
-    """Each writes its first operand, and reads the others. `plain.py` says exactly how."""
+    """Each writes its first operand, and reads the others. `plain/run.py` says exactly how."""
 
     # On operands of one shape, with `AXES` axes.
     COPY = 0

@@ -78,7 +78,7 @@ INLINE vector hash(const cipher *c, vector x, vector tweak, vector pad) {
 #include "trees.h"
 
 #include "run.h"
-#include "sprouts.h"
+#include "bins.h"
 
 #undef PATH
 #undef WIDTH

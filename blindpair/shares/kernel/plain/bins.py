@@ -15,7 +15,7 @@ from blindpair.shares.kernel.bins import (
     Sown,
 )
 from blindpair.shares.kernel.layout import SPROUT_NODES, Words
-from blindpair.shares.kernel.twin import Hasher, halves, joined
+from blindpair.shares.kernel.plain.trees import Hasher, halves, joined
 
 
 class PlainBins:

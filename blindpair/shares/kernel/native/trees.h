@@ -1,4 +1,4 @@
-/* Point-function trees. Included once for each PATH, from `path.h`; see `twin.py`. */
+/* Point-function trees. Included once for each PATH, from `path.h`; see `plain/trees.py`. */
 
 #define hash_all ON_PATH(hash_all)
 #define when_marked ON_PATH(when_marked)

@@ -1,4 +1,5 @@
-/* The trees' first levels, from LPN. Included once for each PATH, from `path.h`; see `bins.py`. */
+/* The trees' first levels, from LPN. Included once for each PATH, from `path.h`; see
+ * `plain/bins.py`. */
 
 #define prepare_bin ON_PATH(prepare_bin)
 #define bin_root ON_PATH(bin_root)

@@ -1,4 +1,4 @@
-/* Runs a stage of a script. Included once for each PATH, from `path.h`; see `plain.py`. */
+/* Runs a stage of a script. Included once for each PATH, from `path.h`; see `plain/run.py`. */
 
 #define run_trees ON_PATH(run_trees)
 #define sum_products ON_PATH(sum_products)

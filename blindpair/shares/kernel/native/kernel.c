@@ -1,10 +1,10 @@
 /* The engine's hot spots: point-function trees, their sprouts, and the loop that runs a script.
- * `twin.py`, `plain_bins.py` and `plain.py` are the readable statement of what this computes, and
- * tests hold every path here to them bit for bit.
+ * `plain/` is the readable statement of what this computes, and tests hold every *path* here to it
+ * bit for bit. A path is one instruction set's build of the algorithms.
  *
  * The headers hold the algorithms, once. They are compiled for each vector width, and the caller
  * picks one that the processor has. No branch or address depends on a secret, except the table
- * reads of the portable AES. Callers check all sizes; see `native.py`.
+ * reads of the portable AES. Callers check all sizes; see `native/run.py`.
  */
 #include <stddef.h>
 #include <stdint.h>
@@ -30,7 +30,7 @@ typedef struct {
     block *tape;
 } forest;
 
-/* These follow `script.py` and `native.py`. */
+/* These follow `script.py` and `native/run.py`. */
 enum { AXES = 4, OPERANDS = 5, REGIONS = 13 };
 enum {
     COPY,
@@ -105,7 +105,7 @@ static block plus(block x, block y) { return (block){x.lo + y.lo, x.hi + y.hi}; 
  */
 static uint64_t is_high(uint64_t x, size_t bits) { return (x << 1 | 1) >> bits & 1; }
 
-/* These follow `bins.py`. */
+/* These follow `kernel/bins.py`. */
 enum { BIN_BITS = 8, BIN_NODES = 1 << BIN_BITS, BASE_NODES = 1 << 15, TAPS = 10 };
 
 typedef struct {

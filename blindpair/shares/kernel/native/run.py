@@ -12,9 +12,10 @@ import numpy as np
 
 from blindpair.model.shapes import READABLE_BITS
 from blindpair.shares.kernel.layout import SPROUT_NODES, Layout, Words
-from blindpair.shares.kernel.native_bins import NativeBins
+from blindpair.shares.kernel.native.bins import NativeBins
 from blindpair.shares.kernel.script import AXES, Instruction, Operation, Region, Rows, Script, View
 
+_BUILT = Path(__file__).parents[1] / f"_kernel{EXTENSION_SUFFIXES[0]}"
 _WIDEST_BLOCKS = 4
 _SLACK_BLOCKS = 4  # the widest vector may reach this far past the last node
 _CONSTANT = len(Region)  # a region that starts at address zero
@@ -160,7 +161,7 @@ def _is_dense(operand: View | Words) -> bool:
 
 @cache
 def _library(file: Path | None) -> ctypes.CDLL:
-    library = ctypes.CDLL(str(file or Path(__file__).with_name("_kernel" + EXTENSION_SUFFIXES[0])))
+    library = ctypes.CDLL(str(file or _BUILT))
     library.supported_paths.restype = ctypes.c_char_p
     return library
 

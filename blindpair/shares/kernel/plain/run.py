@@ -6,9 +6,9 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 
 from blindpair.shares.kernel.layout import Words
-from blindpair.shares.kernel.plain_bins import PlainBins
+from blindpair.shares.kernel.plain.bins import PlainBins
+from blindpair.shares.kernel.plain.trees import PlainTrees
 from blindpair.shares.kernel.script import Instruction, Operation, Region, Rows, Script, View
-from blindpair.shares.kernel.twin import PlainTrees
 
 
 class PlainKernel:
