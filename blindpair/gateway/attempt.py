@@ -13,9 +13,11 @@ from blindpair.protocol.canary import Canary, Expose, check_consent
 from blindpair.protocol.dispatch import (
     LEASE_INTERVAL_S,
     MAX_TRAIL_BYTES,
+    Cancel,
     Challenge,
     Complaint,
     Receipt,
+    Run,
     Summons,
     Tokens,
 )
@@ -110,6 +112,14 @@ class Attempt:
         from_a, from_b = self._sealed
         return Stream(self.manifest, index, (bytes(from_a[span]), bytes(from_b[span])))
 
+    def runs(self) -> Iterator[Send]:
+        members = self.booking.crew.members
+        return (Send(members[seat], Run(self.question.part(seat))) for seat in Seat)
+
+    def cancellations(self) -> list[Send]:
+        members = self.booking.crew.members
+        return [Send(members[seat], Cancel(self.manifest)) for seat in sorted(self.booking.working)]
+
     def challenges(self, index: int) -> Iterator[Send]:
         """Show each host the signed message in which its partner sent the token at `index`."""
         return (self.challenge(side, sent) for side, sent in self._sent_at(index))
@@ -188,11 +198,15 @@ class Attempt:
         pace_s = self.pace_s()
         return Pace(pace_s, max(1, self._loads / self.count), now_s) if pace_s else None
 
+    def time_left_s(self) -> float:
+        """At its pace so far. Zero while that is not known."""
+        return (self.length - self.count) * (self.pace_s() or 0)
+
     def will_miss(self, deadline_s: float) -> bool:
         """Judged over some seconds, so that one hiccup condemns nobody."""
         if self._first is None or self.advanced_at_s - self._first[1] < _CONDEMNABLE_S:
             return False
-        return self.advanced_at_s + (self.length - self.count) * (self.pace_s() or 0) > deadline_s
+        return self.advanced_at_s + self.time_left_s() > deadline_s
 
     def _sent_by(self, side: Side) -> tuple[Tokens, ...]:
         return tuple(map(decode_tokens, self._evidence[side]))

@@ -126,7 +126,7 @@ class Desk:
         self._unsent.clear()
         queued = [request for request in self._requests.values() if request.stage is Stage.QUEUED]
         self._shared.random.shuffle(queued)
-        waits_s = [now_s - request.ready_at_s for request in queued if request.release(now_s)]
+        waits_s = [now_s - each.times.ready_at_s for each in queued if each.release(now_s)]
         self.longest_batch_wait_s = max([self.longest_batch_wait_s, *waits_s])
         self.headcount.tick(len(waits_s), is_busy=self.slots.is_half_full(pairs))
 
@@ -217,7 +217,7 @@ class Desk:
             self._holders.remove(request.holder)
             self._remember(name, request.end)
             if request.end.ending is Ending.DONE:
-                self.durations[duration_class(self._awake_at_s - request.opened_at_s)] += 1
+                self.durations[duration_class(self._awake_at_s - request.times.opened_at_s)] += 1
 
     def _remember(self, name: RequestName, end: End | None) -> None:
         self._memories.setdefault(name, _Memory(-1)).end = end

@@ -16,6 +16,8 @@ START_S = 5.0
 _HEADROOM = 1.25
 """A busy pair must have room for this much more than it has, since retries come unasked."""
 
+_MUCH_FASTER = 1.5
+
 Drawbacks = tuple[int, ...]  # the gravest first
 
 
@@ -95,6 +97,12 @@ def for_retry(
         )
 
     return _best(among, drawbacks)
+
+
+def much_faster(among: Iterable[Option], crew: Crew, pace_s: float | None) -> Iterator[Crew]:
+    """Those worth a move, for a request that `crew` runs at `pace_s`."""
+    limit_s = (pace_s or 0) / _MUCH_FASTER
+    return (option.crew for option in among if option.crew != crew and option.pace_s < limit_s)
 
 
 def _best(among: Iterable[Option], drawbacks: Callable[[Option], Drawbacks]) -> Option | None:

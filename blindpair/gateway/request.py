@@ -14,28 +14,25 @@ from msgspec.structs import replace
 from blindpair.base.errors import ClientFault
 from blindpair.gateway import placement
 from blindpair.gateway.attempt import Attempt, Booking
-from blindpair.gateway.effects import Charge, Free, Hold, Record, RequestName, Send
+from blindpair.gateway.effects import RequestName
+from blindpair.gateway.payment import Payment
 from blindpair.gateway.shared import Shared
 from blindpair.gateway.stages import NEXT_STAGES, Mishap, Stage
 from blindpair.gateway.tab import Tab
+from blindpair.gateway.timetable import Timetable
 from blindpair.gateway.vetting import Delivery
 from blindpair.ledger.records import TokenId
 from blindpair.protocol import beats
 from blindpair.protocol.beats import Ask, Decline, Doubt, End, Ending, Progress, Reply, Submit, Word
 from blindpair.protocol.canary import Expose
 from blindpair.protocol.crews import Crew
-from blindpair.protocol.dispatch import Cancel, Ended, Receipt, Run
+from blindpair.protocol.dispatch import Ended, Receipt
 from blindpair.protocol.question import Question, Seat, Terms
 
-_LAST_WORD_BEATS = 3  # before the client's deadline, so that it hears how its request ended
-_QUIET_BEATS = 2  # before that, so that a client that has its answer can still say so, and pay
-_OFFER_BEATS = 5
-_ADMISSION_BEATS = 15
-_ACKNOWLEDGE_BEATS = 5
-_HANG_UP_BEATS = 20
-_NEWCOMERS_WAIT_S = 25  # or a client could cut its own answer short, and not pay for it
-_TOKENS_AFTER_DOUBT = 16  # in a reply. What it has been sent and then doubts, it gets for nothing
-_MUCH_FASTER = 1.5
+# A newcomer that came with little time left could cut its own answer short, and not pay for it.
+_NEWCOMERS_WAIT_S = 25
+# In a reply, since a client gets for nothing what it has been sent and then doubts.
+_TOKENS_AFTER_DOUBT = 16
 
 
 class Request:
@@ -44,30 +41,27 @@ class Request:
         self._name, self.holder, self.token, self._ask = name, name[0], token, ask
         self.stage, self.calm_until_s = Stage.WAITING, -math.inf
         self.end: End | None = None
-        self.opened_at_s = self._heard_at_s = self._offer_from_s = self.ready_at_s = now_s
-        self._deadline_s = now_s + self._rules.deadline_s - self._beats_s(_LAST_WORD_BEATS)
-        self._deadline_s -= ask.waited_s
+        self.times = Timetable(self._rules, ask.waited_s, now_s)
+        self._payment, self._tab = Payment(token, name, shared.effects), Tab()
         self._tokens_per_reply = beats.tokens_per_reply(self._rules)
-        self._missing = ask.job.answer_length
-        self._most_wanted = self._missing
-        self._is_held = self._is_accepted = self._owes_settlement = self._has_sent_all = False
+        self._missing = self._missing_at_offer = ask.job.answer_length
+        self._is_accepted = self._has_sent_all = False
         self._booking: Booking | None = None
         self._attempt: Attempt | None = None  # the last; it outlives its booking, to be fetched
-        self._tab, self._earlier_attempts = Tab(), 0
-        self._is_recorded = False  # the ledger names a crew, which is paid even if we die
-        self._word_due_at_s = now_s
-        self._was_moved = False  # from a crew that was too slow
-        self._declined: frozenset[int] = frozenset()
         self._tried: list[Crew] = []
+        self._earlier_attempts = 0  # at a gateway that died
+        self._offer_from_s = now_s
+        self._declined: frozenset[int] = frozenset()  # places among the candidates
+        self._was_moved = False  # from a crew that was too slow
 
     # The client
 
     def hear(self, word: Word, now_s: float) -> Reply:
-        self._heard_at_s, self._missing = now_s, min(self._missing, word.missing)
+        self._missing = min(self._missing, word.missing)
         self._tab.has_taken |= self._missing < self._ask.job.answer_length
+        late_s = self.times.hear(now_s, has_offer=self.stage is Stage.OFFERED)
         if self.stage in (Stage.WAITING, Stage.OFFERED):
-            self._tab.note_delay(now_s - self._word_due_at_s)
-        self._word_due_at_s = now_s + (self.stage is not Stage.OFFERED) * self._beats_s(1)
+            self._tab.note_delay(late_s)
         self.advance(now_s)
         try:
             self._take_step(word.step, now_s)
@@ -116,9 +110,9 @@ class Request:
     def _progress(self, missing: int, now_s: float) -> Progress:
         offer = self._booking.offer if self._booking and self.stage is Stage.OFFERED else None
         # The next crew will make these again, so the last one's are not to be had as well.
-        missing = max(missing, self._most_wanted) if offer else missing
-        is_late = now_s > self._deadline_s - self._beats_s(_QUIET_BEATS)
-        may_stream = self._is_answered or (self._is_recorded and not is_late)
+        missing = max(missing, self._missing_at_offer) if offer else missing
+        is_late = self.times.is_near_deadline(now_s)
+        may_stream = self._is_answered or (self._payment.is_recorded and not is_late)
         most = self._tokens_per_reply if may_stream else 0
         stream = self._attempt.stream(missing, most) if self._attempt else None
         self._tab.has_been_sent |= bool(stream and stream.sealed[0])
@@ -129,14 +123,14 @@ class Request:
         job, asked = question.manifest.terms.job, self._ask.job
         if job.input_length + job.answer_length != asked.input_length + asked.answer_length:
             raise ClientFault("the job is not the one that was admitted")
-        if not 0 < job.answer_length <= self._most_wanted:
+        if not 0 < job.answer_length <= self._missing_at_offer:
             raise ClientFault("the job asks again for tokens that the client has")
         model, stamps = self._rules.model_digest, booking.offer.stamps
         question.check(self.holder, Terms(model, self._ask.epoch, job, booking.crew, stamps))
         self._move(Stage.QUEUED)
-        self._attempt, self.ready_at_s = Attempt(booking, question), now_s
+        self._attempt, self.times.ready_at_s = Attempt(booking, question), now_s
         self._tried.append(booking.crew)
-        self._is_accepted = self._is_held
+        self._is_accepted = self._payment.is_held
 
     def _doubt(self, attempt: Attempt, step: Doubt | Expose, now_s: float) -> None:
         is_current = self.stage in (Stage.RUNNING, Stage.ANSWERED)
@@ -156,7 +150,7 @@ class Request:
     # Finding a crew
 
     def _place(self, now_s: float) -> None:
-        shared, time_s = self._shared, self._deadline_s - now_s
+        shared, time_s = self._shared, self.times.deadline_s - now_s
         options, same_options = tee(self._options(now_s))
         if self._is_accepted:
             option = placement.for_retry(options, self._missing, time_s, self._tried)
@@ -168,7 +162,7 @@ class Request:
         if option:
             self._move(Stage.OFFERED)
             self._booking = Booking(option, self._missing, shared.random.getrandbits(32), now_s)
-            self._most_wanted = self._missing
+            self._missing_at_offer = self._missing
         elif not self._is_accepted and not self._awaits_takeover:
             fits = placement.longest_answer(same_options, time_s)
             self._close(shared.why_no_crew(self._ask.epoch, self._missing, fits), pays=False)
@@ -184,7 +178,7 @@ class Request:
         if self._is_accepted:
             self._tab.note(mishap)
         if self.stage in (Stage.QUEUED, Stage.RUNNING):
-            self._word_due_at_s = now_s + self._beats_s(1)
+            self.times.expect_word(now_s)
         if self._attempt and self.stage is Stage.RUNNING:
             self._shared.oversight.note_pace(self._attempt, now_s)
             self._shared.oversight.note_failure(self._attempt)
@@ -198,9 +192,7 @@ class Request:
         booking, self._booking = self._booking, None
         if booking and self._attempt and self.stage is Stage.RUNNING:
             del self._shared.running[self._attempt.manifest]
-            for seat in sorted(booking.working):
-                cancel = Cancel(self._attempt.manifest)
-                self._shared.effects.append(Send(booking.crew.members[seat], cancel))
+            self._shared.effects.extend(self._attempt.cancellations())
         if booking:
             booking.vacate(*Seat)
 
@@ -208,38 +200,37 @@ class Request:
 
     @property
     def _is_answered(self) -> bool:
-        return self._is_recorded and self.stage in (Stage.ANSWERED, Stage.PAID)
+        return self._payment.is_recorded and self.stage in (Stage.ANSWERED, Stage.PAID)
 
     @property
-    def _awaits_thanks(self) -> bool:
-        return self._is_recorded and self.stage is Stage.ANSWERED
+    def _awaits_acknowledgement(self) -> bool:
+        return self._payment.is_recorded and self.stage is Stage.ANSWERED
 
     @property
     def _awaits_takeover(self) -> bool:
-        return self._ask.resumed and not self._is_held
+        return self._ask.resumed and not self._payment.is_held
 
     def ask_for_hold(self) -> None:
-        self._owes_settlement = True
-        self._shared.effects.append(Hold(self.token, self._name, wait=self._ask.resumed))
+        self._payment.ask_for_hold(wait=self._ask.resumed)
 
     def held(self, earlier_attempts: int, now_s: float) -> None:
-        self._is_held, self.ready_at_s = True, now_s
+        self._payment.is_held, self.times.ready_at_s = True, now_s
         is_taken_over = self._ask.resumed and earlier_attempts > 0
         self._is_accepted = is_taken_over or self.stage is Stage.QUEUED
         self._earlier_attempts = earlier_attempts if is_taken_over else 0
-        self._is_recorded = self._tab.has_been_sent = is_taken_over
+        self._payment.is_recorded = self._tab.has_been_sent = is_taken_over
         self._tab.note_delay(0 if is_taken_over else self._ask.waited_s)
         if self._ask.waited_s > _NEWCOMERS_WAIT_S and not is_taken_over:
             self._close(self._shared.refusal(Ending.BUSY), pays=False)
 
     def recorded(self, obstacle: Ending | None) -> None:
         """Once tokens may have gone out, it goes on: its client may have come back to finish."""
-        if obstacle and not self._is_recorded:
+        if obstacle and not self._payment.is_recorded:
             self._refuse(obstacle)
-        self._is_recorded = True
+        self._payment.is_recorded = True
 
     def not_held(self, ending: Ending) -> None:
-        self._owes_settlement = False
+        self._payment.note_not_held()
         self._refuse(ending)
 
     def _refuse(self, ending: Ending) -> None:
@@ -247,14 +238,10 @@ class Request:
 
     def _fail(self, now_s: float) -> None:
         """That is free, unless the client took what it wanted and left, or used up the time."""
-        if self._tab.has_taken and now_s - self._heard_at_s > self._beats_s(_ACKNOWLEDGE_BEATS):
+        if self._tab.has_taken and self.times.is_acknowledgement_overdue(now_s):
             self._tab.note_hang_up()
-        if (
-            (attempt := self._attempt)
-            and self.stage is Stage.RUNNING
-            and (pace := attempt.pace_s())
-        ):
-            self._tab.note_shortfall((attempt.length - attempt.count) * pace)
+        if self._attempt and self.stage is Stage.RUNNING and self._attempt.pace_s():
+            self._tab.note_shortfall(self._attempt.time_left_s())
         self._give_up(End(Ending.FAILED))
 
     def _give_up(self, end: End) -> None:
@@ -265,19 +252,17 @@ class Request:
             self._close(end, pays=False)
 
     def _close(self, end: End, *, pays: bool) -> None:
-        self._settle(pays=pays)
+        if pays:
+            self._charge()
+        else:
+            self._payment.free()
         self._dismiss_crew()
         self._move(Stage.CLOSED)
         self.end, self._attempt = end, None
 
-    def _settle(self, *, pays: bool) -> None:
-        if self._owes_settlement:
-            self._owes_settlement = False
-            self._shared.effects.append(self._charge() if pays else Free(self.token))
-
-    def _charge(self) -> Charge:
-        is_forfeit = bool(self._missing) and not self._has_sent_all
-        return Charge(self.token, self._tried[-1].members if self._tried else None, is_forfeit)
+    def _charge(self) -> None:
+        crew = self._tried[-1].members if self._tried else None
+        self._payment.charge(crew, is_forfeit=bool(self._missing) and not self._has_sent_all)
 
     # The crew
 
@@ -285,19 +270,16 @@ class Request:
         """On the tick. Whether the question went out."""
         self.advance(now_s)
         attempt, shared = self._attempt, self._shared
-        if not (attempt and self.stage is Stage.QUEUED and self._is_held):
+        if not (attempt and self.stage is Stage.QUEUED and self._payment.is_held):
             return False
-        offered_at_s = attempt.booking.offered_at_s
-        if len(self._tried) == 1 and shared.spread.is_early(offered_at_s, self.ready_at_s, now_s):
+        offered_at_s, ready_at_s = attempt.booking.offered_at_s, self.times.ready_at_s
+        if len(self._tried) == 1 and shared.spread.is_early(offered_at_s, ready_at_s, now_s):
             return False
         self._move(Stage.RUNNING)
         attempt.advanced_at_s = now_s
         shared.running[attempt.manifest] = self._name
-        members = attempt.booking.crew.members
-        shared.effects.extend(
-            Send(members[seat], Run(attempt.question.part(seat))) for seat in Seat
-        )
-        shared.effects.append(Record(self.token, members, self._name))
+        shared.effects.extend(attempt.runs())
+        self._payment.record(attempt.booking.crew.members)
         return True
 
     def hear_member(self, member: bytes, message: Receipt | Delivery | Ended, now_s: float) -> None:
@@ -319,26 +301,25 @@ class Request:
         if now_s >= self.calm_until_s:
             self._review(now_s)
             if self._attempt and self.stage is Stage.RUNNING:
-                self.calm_until_s = min(self._deadline_s, self._attempt.calm_until_s(now_s))
+                self.calm_until_s = min(self.times.deadline_s, self._attempt.calm_until_s(now_s))
 
     def rouse_if_served_by(self, lost: set[bytes]) -> None:
         if self._booking and not lost.isdisjoint(self._booking.seats):
             self.calm_until_s = -math.inf
 
     def _review(self, now_s: float) -> None:
-        silent_s = now_s - self._heard_at_s
         if self.stage is Stage.CLOSED:
             return
-        if now_s >= self._deadline_s:
+        if now_s >= self.times.deadline_s:
             self._fail(now_s)
-        elif not self._is_accepted and now_s - self.opened_at_s > self._beats_s(_ADMISSION_BEATS):
+        elif not self._is_accepted and self.times.is_admission_overdue(now_s):
             self._close(self._shared.refusal(Ending.BUSY), pays=False)
-        elif self.stage is Stage.WAITING and silent_s > self._beats_s(_HANG_UP_BEATS):
+        elif self.stage is Stage.WAITING and self.times.has_hung_up(now_s):
             self._tab.note_hang_up()
             self._give_up(End(Ending.FAILED))
-        elif self._awaits_thanks and silent_s > self._beats_s(_ACKNOWLEDGE_BEATS):
+        elif self._awaits_acknowledgement and self.times.is_acknowledgement_overdue(now_s):
             self._move(Stage.PAID)
-            self._settle(pays=True)
+            self._charge()
         elif self._booking and (mishap := self._mishap(self._booking, now_s)):
             self._recrew(mishap, now_s)
 
@@ -349,7 +330,7 @@ class Request:
             return self._mishap_at_work(self._attempt, now_s)
         if not self._shared.may_work(booking.crew, self._ask.epoch):
             return Mishap.STRUCK_OFF
-        is_late = now_s - booking.offered_at_s > self._beats_s(_OFFER_BEATS)
+        is_late = self.times.is_question_overdue(booking.offered_at_s, now_s)
         return Mishap.UNANSWERED if is_late and self.stage is Stage.OFFERED else None
 
     def _mishap_at_work(self, attempt: Attempt, now_s: float) -> Mishap | None:
@@ -358,22 +339,16 @@ class Request:
             return Mishap.STALLED
         # Now, or a pair that is too slow to finish anything would seem fast.
         self._shared.oversight.note_pace(attempt, now_s)
-        is_doomed = attempt.will_miss(self._deadline_s)
+        is_doomed = attempt.will_miss(self.times.deadline_s)
         return Mishap.SLOW if is_doomed and self._has_faster_crew(attempt, now_s) else None
 
     def _has_faster_crew(self, attempt: Attempt, now_s: float) -> bool:
         """When all are slow, a move only adds to the load. So we trust a guess only once."""
-        pace_s, is_measured = (attempt.pace_s() or 0) / _MUCH_FASTER, self._shared.slots.is_measured
-        others = (o for o in self._options(now_s) if o.crew != attempt.booking.crew)
-        faster = (other for other in others if other.pace_s < pace_s)
-        return any(not self._was_moved or is_measured(other.crew) for other in faster)
+        faster = placement.much_faster(self._options(now_s), attempt.booking.crew, attempt.pace_s())
+        return any(not self._was_moved or self._shared.slots.is_measured(crew) for crew in faster)
 
     def excuse(self, pause_s: float) -> None:
-        """The deadline stays, since the client's does."""
-        self._heard_at_s += pause_s
-        self._word_due_at_s += pause_s
-        self.opened_at_s += pause_s
-        self.ready_at_s += pause_s
+        self.times.excuse(pause_s)
         if self._booking:
             self._booking.offered_at_s += pause_s
         if self._attempt:
@@ -382,6 +357,3 @@ class Request:
     def _move(self, stage: Stage) -> None:
         assert stage in NEXT_STAGES[self.stage]
         self.stage, self.calm_until_s = stage, -math.inf
-
-    def _beats_s(self, count: int) -> float:
-        return count * self._rules.beat_period_s

@@ -46,7 +46,7 @@ def watch_gateway(notes: Notes) -> None:
             terms = attempt.question.manifest.terms
             pair = b"".join(host[: NAME_DIGITS // 4] for host in terms.crew.hosts)
             manifest, holder = (n.hex()[:NAME_DIGITS] for n in (attempt.manifest, request.holder))
-            first_s, ready_s = unix(request.opened_at_s), unix(request.ready_at_s)
+            first_s, ready_s = unix(request.times.opened_at_s), unix(request.times.ready_at_s)
             size = len(attempt.question.sealed_input)
             running[request] = Passage(
                 manifest, holder, pair.hex(), terms.epoch, first_s, ready_s, unix(now_s), size

@@ -1,0 +1,50 @@
+"""A request's times: when its client was last heard, and what is overdue. Limits count in beats."""
+
+from blindpair.protocol.charter import Rules
+
+_LAST_WORD_BEATS = 3  # before the client's deadline, so that it hears how its request ended
+_QUIET_BEATS = 2  # before that, so that a client that has its answer can still say so, and pay
+_OFFER_BEATS = 5
+_ADMISSION_BEATS = 15
+_ACKNOWLEDGE_BEATS = 5
+_HANG_UP_BEATS = 20
+
+
+class Timetable:
+    def __init__(self, rules: Rules, waited_s: int, now_s: float) -> None:
+        """`waited_s` is how much of its deadline the client had used before it came here."""
+        self._beat_s = rules.beat_period_s
+        self.opened_at_s = self._heard_at_s = self._word_due_at_s = now_s
+        self.ready_at_s = now_s  # for the tick: with both its question and its hold
+        self.deadline_s = now_s + rules.deadline_s - _LAST_WORD_BEATS * self._beat_s - waited_s
+
+    def hear(self, now_s: float, *, has_offer: bool) -> float:
+        """How late this word is. Once a client has an offer, every moment counts against it."""
+        late_s, self._heard_at_s = now_s - self._word_due_at_s, now_s
+        self._word_due_at_s = now_s if has_offer else now_s + self._beat_s
+        return late_s
+
+    def expect_word(self, now_s: float) -> None:
+        self._word_due_at_s = now_s + self._beat_s
+
+    def is_near_deadline(self, now_s: float) -> bool:
+        return now_s > self.deadline_s - _QUIET_BEATS * self._beat_s
+
+    def is_admission_overdue(self, now_s: float) -> bool:
+        return now_s - self.opened_at_s > _ADMISSION_BEATS * self._beat_s
+
+    def is_question_overdue(self, offered_at_s: float, now_s: float) -> bool:
+        return now_s - offered_at_s > _OFFER_BEATS * self._beat_s
+
+    def is_acknowledgement_overdue(self, now_s: float) -> bool:
+        return now_s - self._heard_at_s > _ACKNOWLEDGE_BEATS * self._beat_s
+
+    def has_hung_up(self, now_s: float) -> bool:
+        return now_s - self._heard_at_s > _HANG_UP_BEATS * self._beat_s
+
+    def excuse(self, pause_s: float) -> None:
+        """For a pause of our own. The deadline stays, since the client's does."""
+        self._heard_at_s += pause_s
+        self._word_due_at_s += pause_s
+        self.opened_at_s += pause_s
+        self.ready_at_s += pause_s
