@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable
 
 from blindpair.base.errors import BlindpairError, Unavailable
-from blindpair.gateway.effects import Charge, Entry, Hold, Record, RequestName
+from blindpair.gateway.core.effects import Charge, Entry, Hold, Record, RequestName
 from blindpair.ledger.holds import AttemptsUsed, HeldElsewhere, TokenSpent
 from blindpair.ledger.records import TokenExpired, TokenId
 from blindpair.ledger.till import Till

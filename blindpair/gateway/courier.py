@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault
-from blindpair.gateway.effects import Prosecute
+from blindpair.gateway.core.effects import Prosecute
 from blindpair.net.member import Member
 from blindpair.protocol import evidence
 from blindpair.protocol.canary import Canary, Finding, decode_findings

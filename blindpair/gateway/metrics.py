@@ -7,7 +7,7 @@ from typing import Any
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from blindpair.gateway.desk import Desk
+from blindpair.gateway.core.desk import Desk
 
 
 class DeskCollector(Collector):

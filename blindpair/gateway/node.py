@@ -12,15 +12,15 @@ from prometheus_client import REGISTRY
 
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.gateway.books import Books
+from blindpair.gateway.core.desk import ADVANCE_EVERY_S, Desk
+from blindpair.gateway.core.effects import Confirm, Prosecute, RequestName, Send
+from blindpair.gateway.core.last_hour import LastHour
 from blindpair.gateway.courier import Courier
-from blindpair.gateway.desk import ADVANCE_EVERY_S, Desk
-from blindpair.gateway.effects import Confirm, Prosecute, RequestName, Send
-from blindpair.gateway.front import Front
-from blindpair.gateway.front_process import Kit, collect_seldom
-from blindpair.gateway.fronts import Keeper
-from blindpair.gateway.last_hour import LastHour
+from blindpair.gateway.front.keeper import Keeper
+from blindpair.gateway.front.process import Kit, collect_seldom
+from blindpair.gateway.front.reception import Hatch, Reception
+from blindpair.gateway.front.server import Front
 from blindpair.gateway.metrics import DeskCollector
-from blindpair.gateway.reception import Hatch, Reception
 from blindpair.ledger import bulletins
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.ledger.till import Till

@@ -12,8 +12,8 @@ from random import Random
 from unittest import mock
 
 from blindpair.client.attempt import Attempt
-from blindpair.gateway.desk import Desk
-from blindpair.gateway.vetting import vet
+from blindpair.gateway.core.desk import Desk
+from blindpair.gateway.core.vetting import vet
 from blindpair.lab.linking.view import Packet, Stint
 from blindpair.protocol.dispatch import Cancel, FromGateway, Run, Tokens
 from blindpair.protocol.question import Part, Seat

@@ -21,11 +21,11 @@ from blindpair.client.attempt import Query
 from blindpair.client.line import Line
 from blindpair.cover.pacing import Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer
-from blindpair.gateway.desk import ADVANCE_EVERY_S, Desk
-from blindpair.gateway.effects import Hold, Record, Send
-from blindpair.gateway.front import REPLY_AFTER_S
-from blindpair.gateway.spread import LONGEST_WAIT_S, Spread
-from blindpair.gateway.vetting import vet_beat
+from blindpair.gateway.core.desk import ADVANCE_EVERY_S, Desk
+from blindpair.gateway.core.effects import Hold, Record, Send
+from blindpair.gateway.core.spread import LONGEST_WAIT_S, Spread
+from blindpair.gateway.core.vetting import vet_beat
+from blindpair.gateway.front.server import REPLY_AFTER_S
 from blindpair.lab.linking.view import Packet, View, Visit
 from blindpair.lab.workloads.traffic import Traffic, generate
 from blindpair.lab.workloads.workload import Ask

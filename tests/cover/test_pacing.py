@@ -9,7 +9,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from blindpair.cover.pacing import CANARY_SHARE, Pacer, Quota, next_window_s, quotas
-from blindpair.gateway.headcount import Headcount
+from blindpair.gateway.core.headcount import Headcount
 from blindpair.protocol import beats
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crowd import CROWD_TICKS, Crowd, coarse

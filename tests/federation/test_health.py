@@ -6,7 +6,7 @@ import pytest
 
 from blindpair.federation.health import Health
 from blindpair.federation.status_page import as_html
-from blindpair.gateway.last_hour import LastHour
+from blindpair.gateway.core.last_hour import LastHour
 from blindpair.protocol.beats import Ending
 
 

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from blindpair.base.errors import Refused
 from blindpair.base.signing import Signer
 from blindpair.client.events import Accepted, BadToken, OldRoster, TooLong
-from blindpair.gateway import desk as desk_module
-from blindpair.gateway.effects import Hold
+from blindpair.gateway.core import desk as desk_module
+from blindpair.gateway.core.effects import Hold
 from blindpair.protocol.beats import Ask, Beat, Decline, End, Ending, Progress, Reply, Step, Word
 from blindpair.protocol.dispatch import Run
 from blindpair.protocol.roster import Strike

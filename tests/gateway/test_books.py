@@ -3,7 +3,7 @@ from unittest import mock
 
 from blindpair.base.errors import Unavailable
 from blindpair.gateway.books import Books
-from blindpair.gateway.effects import Entry, Free, Hold, Record
+from blindpair.gateway.core.effects import Entry, Free, Hold, Record
 from blindpair.ledger.holds import HeldElsewhere
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.till import Till

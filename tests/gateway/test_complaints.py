@@ -3,7 +3,7 @@
 import pytest
 
 from blindpair.client.events import Accepted
-from blindpair.gateway.effects import Send
+from blindpair.gateway.core.effects import Send
 from blindpair.protocol.charter import Role
 from blindpair.protocol.dispatch import (
     Cancel,

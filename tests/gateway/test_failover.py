@@ -6,8 +6,8 @@ import pytest
 
 from blindpair.client.asking import Stage
 from blindpair.client.events import Accepted, Failed
-from blindpair.gateway.stages import Mishap
-from blindpair.gateway.vetting import vet
+from blindpair.gateway.core.stages import Mishap
+from blindpair.gateway.core.vetting import vet
 from blindpair.protocol.dispatch import (
     Ended,
     Outcome,

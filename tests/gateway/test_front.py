@@ -8,8 +8,8 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
-from blindpair.gateway import slips
-from blindpair.gateway.front import REPLY_AFTER_S, Front
+from blindpair.gateway.front import slips
+from blindpair.gateway.front.server import REPLY_AFTER_S, Front
 from blindpair.net import http
 from blindpair.net.member import background
 from blindpair.protocol import beats, ohttp

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.client.events import Failed
-from blindpair.gateway.stages import Mishap
+from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.charter import Role
 from blindpair.protocol.crews import candidates, may_move_on
 from blindpair.protocol.dispatch import Ended, Lease, Outcome

@@ -7,11 +7,11 @@ from unittest import mock
 import pytest
 
 from blindpair.base.errors import BadInput, Unavailable
-from blindpair.gateway import slips
-from blindpair.gateway.front import REPLY_AFTER_S
-from blindpair.gateway.fronts import Keeper
-from blindpair.gateway.pipe import Pipe
-from blindpair.gateway.vetting import Said
+from blindpair.gateway.core.vetting import Said
+from blindpair.gateway.front import slips
+from blindpair.gateway.front.keeper import Keeper
+from blindpair.gateway.front.pipe import Pipe
+from blindpair.gateway.front.server import REPLY_AFTER_S
 from blindpair.lab.local.ports import LOOPBACK, Ports
 from blindpair.net.listeners import shared_listeners
 from blindpair.protocol.beats import Word

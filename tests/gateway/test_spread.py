@@ -2,9 +2,9 @@
 
 import pytest
 
-from blindpair.gateway.placement import Option, for_newcomer
-from blindpair.gateway.slots import Hosts, Pace, Slots, Strain, Tenancy
-from blindpair.gateway.spread import LONGEST_WAIT_S, Spread
+from blindpair.gateway.core.placement import Option, for_newcomer
+from blindpair.gateway.core.slots import Hosts, Pace, Slots, Strain, Tenancy
+from blindpair.gateway.core.spread import LONGEST_WAIT_S, Spread
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import Lease

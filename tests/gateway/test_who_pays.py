@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.client.events import Accepted, Failed
-from blindpair.gateway.stages import Mishap
+from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.beats import Ask, Beat, Doubt, Progress, Reply, Stream, Submit
 from blindpair.protocol.dispatch import (
     Outcome,

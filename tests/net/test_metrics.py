@@ -4,7 +4,7 @@ from collections import Counter
 
 import prometheus_client as prometheus
 
-from blindpair.gateway.last_hour import LastHour
+from blindpair.gateway.core.last_hour import LastHour
 from blindpair.net.metrics import STEP, Coarsened, Snapshot
 from blindpair.protocol.beats import Ending
 

@@ -5,7 +5,7 @@ import dataclasses
 from typing import Any
 
 from blindpair.client.attempt import Attempt
-from blindpair.gateway.attempt import Booking
+from blindpair.gateway.core.attempt import Booking
 from blindpair.judge.node import Node
 from blindpair.lab.simulation.schedule import Harm, Schedule, Trouble
 from blindpair.lab.simulation.seams import substitute

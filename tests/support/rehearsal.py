@@ -13,9 +13,9 @@ from blindpair.client.asking import Asking, Stage
 from blindpair.client.attempt import Query
 from blindpair.client.events import Attempting, Event
 from blindpair.client.line import Line
-from blindpair.gateway.desk import ADVANCE_EVERY_S, Desk
-from blindpair.gateway.effects import Charge, Confirm, Entry, Hold, Prosecute, Record, Send
-from blindpair.gateway.vetting import vet, vet_beat
+from blindpair.gateway.core.desk import ADVANCE_EVERY_S, Desk
+from blindpair.gateway.core.effects import Charge, Confirm, Entry, Hold, Prosecute, Record, Send
+from blindpair.gateway.core.vetting import vet, vet_beat
 from blindpair.lab.simulation.sketch import continuation
 from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import beats

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any
 
-from blindpair.gateway.desk import Desk
+from blindpair.gateway.core.desk import Desk
 from blindpair.judge import node as judge
 from blindpair.lab.cheating.cheaters import Cheater
 from blindpair.lab.cheating.orders import SIGNED_TRICKS, Trick

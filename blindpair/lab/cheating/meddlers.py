@@ -7,8 +7,8 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from blindpair.gateway.desk import Desk
-from blindpair.gateway.vetting import Said
+from blindpair.gateway.core.desk import Desk
+from blindpair.gateway.core.vetting import Said
 from blindpair.lab.cheating.cheaters import flipped
 from blindpair.net.http import Reply
 from blindpair.protocol import beats

@@ -7,7 +7,7 @@ import time
 
 import msgspec
 
-from blindpair.gateway.request import Request
+from blindpair.gateway.core.request import Request
 from blindpair.lab.local.notes import Notes
 from blindpair.lab.local.taps import after
 

@@ -10,8 +10,8 @@ from typing import Any
 
 import msgspec
 
-from blindpair.gateway.desk import Desk
-from blindpair.gateway.vetting import Said
+from blindpair.gateway.core.desk import Desk
+from blindpair.gateway.core.vetting import Said
 from blindpair.issuer.service import Issuer
 from blindpair.lab.local.notes import Notes
 from blindpair.net import http

@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, ClientFault, PeerFault, Unavailable
-from blindpair.gateway import slips
-from blindpair.gateway.vetting import vet, vet_beat
+from blindpair.gateway.core.vetting import vet, vet_beat
+from blindpair.gateway.front import slips
 from blindpair.net import http
 from blindpair.net.links import Link
 from blindpair.net.ration import Ration

@@ -1,6 +1,6 @@
 """A request's token on its way through the ledger: held, recorded, and then settled once."""
 
-from blindpair.gateway.effects import Charge, Effect, Free, Hold, Record, RequestName
+from blindpair.gateway.core.effects import Charge, Effect, Free, Hold, Record, RequestName
 from blindpair.ledger.records import Crew, TokenId
 
 

@@ -8,9 +8,9 @@ from dataclasses import dataclass, field
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
-from blindpair.gateway import slips
-from blindpair.gateway.desk import Desk
-from blindpair.gateway.effects import Send
+from blindpair.gateway.core.desk import Desk
+from blindpair.gateway.core.effects import Send
+from blindpair.gateway.front import slips
 from blindpair.net.follower import Follower
 from blindpair.net.logs import log_bug
 from blindpair.protocol.charter import Role

@@ -4,10 +4,10 @@ import math
 from collections.abc import Iterator
 
 from blindpair.base.errors import PeerFault
-from blindpair.gateway.effects import Prosecute, Send
-from blindpair.gateway.placement import Option
-from blindpair.gateway.slots import DOUBTFUL_AFTER_S, LOST_AFTER_S, Pace
-from blindpair.gateway.vetting import FINGERPRINT_BYTES, Delivery, decode_tokens
+from blindpair.gateway.core.effects import Prosecute, Send
+from blindpair.gateway.core.placement import Option
+from blindpair.gateway.core.slots import DOUBTFUL_AFTER_S, LOST_AFTER_S, Pace
+from blindpair.gateway.core.vetting import FINGERPRINT_BYTES, Delivery, decode_tokens
 from blindpair.protocol.beats import Offer, Stream
 from blindpair.protocol.canary import Canary, Expose, check_consent
 from blindpair.protocol.dispatch import (

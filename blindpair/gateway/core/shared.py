@@ -4,11 +4,11 @@ from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
 
-from blindpair.gateway.effects import Effect, RequestName
-from blindpair.gateway.oversight import Oversight
-from blindpair.gateway.slots import Slots
-from blindpair.gateway.spread import Spread
-from blindpair.gateway.stages import Mishap
+from blindpair.gateway.core.effects import Effect, RequestName
+from blindpair.gateway.core.oversight import Oversight
+from blindpair.gateway.core.slots import Slots
+from blindpair.gateway.core.spread import Spread
+from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.beats import End, Ending
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.directory import Directory

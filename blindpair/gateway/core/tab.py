@@ -5,7 +5,7 @@ A bad connection looks like a client that dawdles. So neither pays until it has 
 
 from dataclasses import dataclass
 
-from blindpair.gateway.stages import Mishap
+from blindpair.gateway.core.stages import Mishap
 
 # One mark may be a lying volunteer or a lost relay. A doubt has nobody's word but the client's.
 _MARKS = {Mishap.BAD_ENVELOPE: 1, Mishap.DOUBTED: 2, Mishap.EXPOSED: 2}

@@ -4,7 +4,7 @@ A front numbers its own beats and links.
 """
 
 from blindpair.base.codec import Bytes32, Decoder, Message
-from blindpair.gateway.vetting import Said, Vetted
+from blindpair.gateway.core.vetting import Said, Vetted
 from blindpair.protocol.crowd import Crowd
 
 PULSE_S = 0.25

@@ -3,11 +3,11 @@
 from collections import deque
 
 from blindpair.base.errors import PeerFault
-from blindpair.gateway.attempt import Attempt, Unsigned
-from blindpair.gateway.effects import Confirm, Effect, Send
-from blindpair.gateway.slots import Slots
-from blindpair.gateway.stages import Mishap
-from blindpair.gateway.vetting import Delivery, decode_tokens
+from blindpair.gateway.core.attempt import Attempt, Unsigned
+from blindpair.gateway.core.effects import Confirm, Effect, Send
+from blindpair.gateway.core.slots import Slots
+from blindpair.gateway.core.stages import Mishap
+from blindpair.gateway.core.vetting import Delivery, decode_tokens
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import Complaint, Ended, Outcome, Receipt, Summons
 from blindpair.protocol.question import Seat

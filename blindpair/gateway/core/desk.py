@@ -10,15 +10,15 @@ from random import Random
 import msgspec
 
 from blindpair.base.errors import ClientFault
-from blindpair.gateway.effects import Effect, RequestName, Send
-from blindpair.gateway.headcount import Headcount
-from blindpair.gateway.last_hour import duration_class
-from blindpair.gateway.request import Request
-from blindpair.gateway.shared import Shared
-from blindpair.gateway.slots import Slots
-from blindpair.gateway.spread import Spread
-from blindpair.gateway.stages import Mishap, Stage
-from blindpair.gateway.vetting import Said, Vetted
+from blindpair.gateway.core.effects import Effect, RequestName, Send
+from blindpair.gateway.core.headcount import Headcount
+from blindpair.gateway.core.last_hour import duration_class
+from blindpair.gateway.core.request import Request
+from blindpair.gateway.core.shared import Shared
+from blindpair.gateway.core.slots import Slots
+from blindpair.gateway.core.spread import Spread
+from blindpair.gateway.core.stages import Mishap, Stage
+from blindpair.gateway.core.vetting import Said, Vetted
 from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import PAD_MULTIPLE
 from blindpair.protocol.beats import Ask, End, Ending, Reply, Word

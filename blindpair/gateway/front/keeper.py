@@ -11,17 +11,17 @@ from collections.abc import Iterator
 import msgspec
 
 from blindpair.base.errors import Unavailable
-from blindpair.gateway import slips
-from blindpair.gateway.front import REPLY_AFTER_S
-from blindpair.gateway.front_process import Kit
-from blindpair.gateway.pipe import Pipe
-from blindpair.gateway.reception import Hatch, Reception
+from blindpair.gateway.front import slips
+from blindpair.gateway.front.pipe import Pipe
+from blindpair.gateway.front.process import Kit
+from blindpair.gateway.front.reception import Hatch, Reception
+from blindpair.gateway.front.server import REPLY_AFTER_S
 from blindpair.net.bursts import BURST_EVERY_S
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 
 # A fresh interpreter, since a fork would copy the ledger's threads and all that the desk knows.
-COMMAND = (sys.executable, "-P", "-c", "from blindpair.gateway.front_process import main; main()")
+COMMAND = (sys.executable, "-P", "-c", "from blindpair.gateway.front.process import main; main()")
 
 _STALE_S = REPLY_AFTER_S - 4 * BURST_EVERY_S  # the rest is spent at the front, and coming back
 _START_S = 60.0

@@ -9,7 +9,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Mapping
 
-from blindpair.gateway.slots import Hosts, Strain
+from blindpair.gateway.core.slots import Hosts, Strain
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crews import Crew
 

@@ -10,9 +10,9 @@ import msgspec
 import uvloop
 
 from blindpair.base.errors import Unavailable
-from blindpair.gateway import slips
-from blindpair.gateway.front import Front
-from blindpair.gateway.pipe import Pipe
+from blindpair.gateway.front import slips
+from blindpair.gateway.front.pipe import Pipe
+from blindpair.gateway.front.server import Front
 from blindpair.net import http
 from blindpair.net.bursts import work_in_bursts
 from blindpair.net.folder import Folder, read_file

@@ -12,15 +12,15 @@ from itertools import tee
 from msgspec.structs import replace
 
 from blindpair.base.errors import ClientFault
-from blindpair.gateway import placement
-from blindpair.gateway.attempt import Attempt, Booking
-from blindpair.gateway.effects import RequestName
-from blindpair.gateway.payment import Payment
-from blindpair.gateway.shared import Shared
-from blindpair.gateway.stages import NEXT_STAGES, Mishap, Stage
-from blindpair.gateway.tab import Tab
-from blindpair.gateway.timetable import Timetable
-from blindpair.gateway.vetting import Delivery
+from blindpair.gateway.core import placement
+from blindpair.gateway.core.attempt import Attempt, Booking
+from blindpair.gateway.core.effects import RequestName
+from blindpair.gateway.core.payment import Payment
+from blindpair.gateway.core.shared import Shared
+from blindpair.gateway.core.stages import NEXT_STAGES, Mishap, Stage
+from blindpair.gateway.core.tab import Tab
+from blindpair.gateway.core.timetable import Timetable
+from blindpair.gateway.core.vetting import Delivery
 from blindpair.ledger.records import TokenId
 from blindpair.protocol import beats
 from blindpair.protocol.beats import Ask, Decline, Doubt, End, Ending, Progress, Reply, Submit, Word

@@ -5,7 +5,7 @@ from functools import partial
 from itertools import tee
 from typing import NamedTuple
 
-from blindpair.gateway.slots import Slots, Tenancy
+from blindpair.gateway.core.slots import Slots, Tenancy
 from blindpair.protocol.crews import Crew, candidates
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.question import Seat
