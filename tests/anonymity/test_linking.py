@@ -13,6 +13,7 @@ from tests.support.scale import AtScale
 
 # A tenth of the peak, on a tenth of its pairs. docs/anonymity.md has the full size.
 SMALL = replace(PEAK, rate=30, pairs=20, seconds=9)
+CROWDED = replace(SMALL, gateways=2)  # more askers in each tick, which is harder for the attacker
 
 
 @functools.cache
@@ -27,13 +28,13 @@ def rate(scenario: Scenario, *attacks: str) -> float:
 
 
 def test_without_defences_nearly_all_are_linked_and_most_by_arrival_alone() -> None:
-    assert rate(undefended(SMALL), "start") > 0.7
-    assert rate(undefended(SMALL), "all") > 0.95
+    assert rate(undefended(CROWDED), "start") > 0.7
+    assert rate(undefended(CROWDED), "all") > 0.95
 
 
 @pytest.mark.parametrize("clue", ["length", "end", "stall", "failover"])
 def test_without_equal_beats_each_clue_defeats_the_tick(clue: str) -> None:
-    scenario = struck(replace(SMALL, equal_beats=False))
+    scenario = struck(replace(CROWDED, equal_beats=False))
     assert rate(scenario, clue) > 1.5 * rate(scenario, "start")
 
 

@@ -51,7 +51,7 @@ class Troubles:
         well = [m for m in living if m.name not in self._ailing and m.stopped_at_s is None]
         if trouble.harm is Harm.CHEAT:
             return [machine for machine in well if not machine.orders.one_in]
-        return [m for m in well if m.node and not m.node.core.is_idle] or well
+        return [machine for machine in well if _has_work(machine)] or well
 
     def _note(self, trouble: Trouble, victim: Machine) -> None:
         now_s = self._world.now_s
@@ -127,3 +127,10 @@ class Troubles:
     def _condition(self, victim: Machine, trouble: Trouble) -> Any:
         until_s, delay_s = self._world.now_s + trouble.for_s, trouble.delay_s or float("inf")
         return self._world.wires.impose(Condition(victim.name, trouble.others, until_s, delay_s))
+
+
+def _has_work(machine: Machine) -> bool:
+    """Harm to an idle volunteer, or to a gateway that stands by, would test little."""
+    if machine.gateway:
+        return machine.gateway.desk.open_requests > 0
+    return bool(machine.node and not machine.node.core.is_idle)
