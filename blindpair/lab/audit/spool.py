@@ -55,7 +55,14 @@ class Attempted(_Entry):
     manifest: bytes
     job: Job
     master: bytes
-    machines: tuple[bytes, ...]  # the crew, its judges and their substitutes
+    machines: tuple[bytes, ...]  # the crew and its judges
+    substitutes: tuple[bytes, ...]
+
+
+class Missed(_Entry):
+    """Somebody could not finish with this judge, or had been told that it was gone."""
+
+    judge: bytes
 
 
 class Known(_Entry):
@@ -67,7 +74,7 @@ class Known(_Entry):
 
 
 Traffic = Sent | LedgerCall | Sealed
-Truth = Dealt | OwnKey | Attempted | Known
+Truth = Dealt | OwnKey | Attempted | Missed | Known
 _decoder = msgspec.msgpack.Decoder(tuple[float, Traffic | Truth])
 
 

@@ -8,7 +8,7 @@ from nacl.bindings import crypto_scalarmult_base
 from blindpair.base.signing import Signer
 from blindpair.lab.audit import spool
 from blindpair.lab.audit.facts import Fact, Needle, Secret, ask_name
-from blindpair.lab.audit.spool import Attempted, Dealt, Known, OwnKey
+from blindpair.lab.audit.spool import Attempted, Dealt, Known, Missed, OwnKey
 from blindpair.lab.local.layout import Layout
 from blindpair.shares.job import Side
 from blindpair.shares.seeds import host_seed
@@ -21,6 +21,7 @@ class Truth:
         self._private_keys: dict[bytes, str] = {}
         self._known: dict[tuple[bytes, Secret], bytearray] = defaultdict(bytearray)
         self._dealt: dict[bytes, list[tuple[str, Dealt]]] = defaultdict(list)
+        self._missed: set[bytes] = set()
         for path in spool.truth_folder(layout).glob("*/*"):
             for _, entry in spool.read(path):
                 self._take(path.parent.name, entry)
@@ -37,11 +38,7 @@ class Truth:
             yield self._fact(Secret.SEED_B, manifest), host_seed(attempt.master, Side.B)
 
     def entrusted(self) -> dict[bytes, frozenset[str]]:
-        """The crew and judges of each attempt."""
-        return {
-            manifest: frozenset(self.owners[key] for key in attempt.machines)
-            for manifest, attempt in self.attempts.items()
-        }
+        return {manifest: self._entrusted(each) for manifest, each in self.attempts.items()}
 
     def tape_holders(self, manifest: bytes) -> dict[bytes, set[str]]:
         """By the digest of each chunk that was sent."""
@@ -49,6 +46,11 @@ class Truth:
         for dealer, dealt in self._dealt[manifest]:
             holders[dealt.digest] |= {dealer, self.owners[dealt.peer]}
         return holders
+
+    def _entrusted(self, attempt: Attempted) -> frozenset[str]:
+        """Its crew and judges. Their substitutes too, but only if one of the judges was missed."""
+        needed = attempt.substitutes if self._missed.intersection(attempt.machines) else ()
+        return frozenset(self.owners[key] for key in (*attempt.machines, *needed))
 
     def _fact(self, secret: Secret, manifest: bytes) -> Fact:
         return Fact(secret, ask_name(self.attempts[manifest].ask), manifest)
@@ -61,6 +63,8 @@ class Truth:
                 self.owners[crypto_scalarmult_base(secret)] = node
             case Attempted():
                 self.attempts[entry.manifest] = entry
+            case Missed(judge):
+                self._missed.add(judge)
             case Known(manifest, secret, data):
                 self._known[manifest, secret] += data
             case Dealt():

@@ -1,21 +1,36 @@
 """The audit's taps, put on by the lab inside each process. Honest code has no hook for them."""
 
+import contextlib
 import functools
 import time
+from collections.abc import AsyncIterator
 from contextvars import ContextVar
 from typing import Any
+from unittest import mock
 
 from msgspec.structs import replace
 
 from blindpair.base.codec import Message, encode
+from blindpair.base.errors import Unavailable
 from blindpair.base.hashing import Buffer
 from blindpair.client import attempt as client_attempt
+from blindpair.judge.node import Node as Judge
 from blindpair.lab.audit import spool
 from blindpair.lab.audit.facts import Secret
-from blindpair.lab.audit.spool import Attempted, Dealt, Known, LedgerCall, OwnKey, Sent, Spool
+from blindpair.lab.audit.spool import (
+    Attempted,
+    Dealt,
+    Known,
+    LedgerCall,
+    Missed,
+    OwnKey,
+    Sent,
+    Spool,
+)
 from blindpair.lab.local.layout import Layout
 from blindpair.lab.local.taps import after
 from blindpair.ledger import connection
+from blindpair.net.court import Visit
 from blindpair.net.folder import Folder
 from blindpair.net.links import Link
 from blindpair.protocol import hpke, question, teamwork
@@ -69,6 +84,27 @@ class NodeTaps(_Taps):
         after(connection, "call_once", self._called_ledger)
         after(Attempt, "__init__", self._works_on)
         after(Attempt, "record", self._opened)
+        after(Judge, "_seconders", self._passed_over)
+        self._tap_visits()
+
+    def _tap_visits(self) -> None:
+        dial = Visit.dial
+
+        @contextlib.asynccontextmanager
+        async def tapped(visit: Visit) -> AsyncIterator[Link]:
+            try:
+                async with dial(visit) as link:
+                    yield link
+            except Unavailable:
+                self._truth.write(Missed(visit._judge))
+                raise
+
+        mock.patch.object(Visit, "dial", tapped).start()
+
+    def _passed_over(self, judge: Judge, _: object, seconders: list[bytes]) -> None:
+        for key in seconders:
+            if not judge.member.follower.directory.is_serving(key):
+                self._truth.write(Missed(key))
 
     def _posted(self, link: Link, frame: Buffer, *_: object) -> None:
         head = bytes(frame[_HEAD])
@@ -122,9 +158,12 @@ class ClientTaps(_Taps):
 
     def _entrusted(self, attempt: client_attempt.Attempt, *parts: Any) -> None:
         _, _, roster, crew, _, _, master, _ = parts
-        machines = (*crew.members, *(key for view in View for key in bench(roster, crew, view)))
+        machines = (*crew.members, *crew.judges)
+        substitutes = tuple({key for view in View for key in bench(roster, crew, view)[1:]})
         job = attempt.submit.question.manifest.terms.job
-        self._truth.write(Attempted(ASK.get(), attempt.manifest, job, master, machines))
+        self._truth.write(
+            Attempted(ASK.get(), attempt.manifest, job, master, machines, substitutes)
+        )
 
     def _keyed(self, manifest: bytes, _: bytes, input_key: bytes, reply_key: bytes) -> None:
         self._truth.write(Known(manifest, Secret.INPUT_KEY, input_key))
