@@ -54,10 +54,8 @@ def test_a_seed_replays_exactly_whatever_ran_beside_it() -> None:
     ],
 )
 def test_a_planted_bug_is_found(bug: Callable[[object], None], kind: Kind, seeds: range) -> None:
-    results = simulate(seeds, WORKERS, f"{bugs.__name__}:{bug.__name__}", until_failure=True)
-    assert any(
-        each.startswith(kind.value) for result in list(results) for each in result.violations
-    )
+    results = simulate(seeds, WORKERS, f"{bugs.__name__}:{bug.__name__}", until=kind)
+    assert [result for result in results if result.has(kind)]
 
 
 def test_the_command_replays_one_seed_with_its_timeline() -> None:

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from blindpair.lab.trial.checker import Kind
+
 
 class Result(msgspec.Struct, frozen=True):
     seed: int
@@ -9,3 +11,6 @@ class Result(msgspec.Struct, frozen=True):
     tally: dict[str, int] = {}
     fingerprint: int = 0  # of every message's sender, receiver and time
     timeline: list[str] = []
+
+    def has(self, kind: Kind) -> bool:
+        return any(violation.startswith(kind.value) for violation in self.violations)

@@ -9,6 +9,7 @@ import msgspec
 
 from blindpair.base.errors import BlindpairError
 from blindpair.lab.simulation.result import Result
+from blindpair.lab.trial.checker import Kind
 
 # The order of a set of keys is part of a run.
 _ENVIRONMENT = {"PYTHONHASHSEED": "0", "OPENBLAS_NUM_THREADS": "1"}
@@ -18,16 +19,20 @@ class Order(msgspec.Struct):
     seeds: list[int]
     workers: int
     alteration: str
-    until_failure: bool
+    until: Kind | None
+
+    def is_met_by(self, result: Result) -> bool:
+        return self.until is not None and result.has(self.until)
 
 
 def simulate(
-    seeds: Iterable[int], workers: int, alteration: str = "", *, until_failure: bool = False
+    seeds: Iterable[int], workers: int, alteration: str = "", *, until: Kind | None = None
 ) -> Iterator[Result]:
     """In the order in which they end.
 
     `alteration` names a function, as "module:name", that is given each schedule just before it is
-    played. It may plant a bug, or return another schedule.
+    played. It may plant a bug, or return another schedule. No seed starts after one has
+    shown a violation of the kind `until`.
     """
     command = [sys.executable, "-m", "blindpair.lab.simulation.worker"]
     pipe, environment = subprocess.PIPE, os.environ | _ENVIRONMENT
@@ -35,9 +40,7 @@ def simulate(
         assert worker.stdin
         assert worker.stdout
         with worker.stdin:
-            worker.stdin.write(
-                msgspec.json.encode(Order(list(seeds), workers, alteration, until_failure))
-            )
+            worker.stdin.write(msgspec.json.encode(Order(list(seeds), workers, alteration, until)))
         yield from (msgspec.json.decode(line, type=Result) for line in worker.stdout)
     if worker.returncode:
         raise BlindpairError("the simulation's worker failed")

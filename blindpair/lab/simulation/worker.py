@@ -36,7 +36,7 @@ def main() -> None:
     _warm_up()
     running: dict[int, tuple[int, tempfile.TemporaryDirectory[str]]] = {}
     for seed in order.seeds:
-        if len(running) >= order.workers and _collect(running).violations and order.until_failure:
+        if len(running) >= order.workers and order.is_met_by(_collect(running)):
             break
         folder = tempfile.TemporaryDirectory(dir=_IN_MEMORY if _IN_MEMORY.is_dir() else None)
         running[os.fork() or _play(order, seed, Path(folder.name))] = (seed, folder)
