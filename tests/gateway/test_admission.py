@@ -14,7 +14,7 @@ from blindpair.protocol.dispatch import Run
 from blindpair.protocol.roster import Strike
 from blindpair.protocol.tokens import Credit, IssuerKey
 from blindpair.shares.job import Job
-from tests.support.rehearsal import STEP_S, Rehearsal, issuer_key
+from tests.support.rehearsal import Rehearsal, issuer_key
 
 
 def test_an_answer_is_charged_once_and_pays_its_crew() -> None:
@@ -41,14 +41,6 @@ def test_volunteers_hear_nothing_but_on_the_tick_and_in_no_telling_order() -> No
     assert sorted(released) == sorted(arrived)
     assert released != arrived
     assert 1 < world.desk.longest_batch_wait_s <= world.rules.tick_s + 0.25  # if it came early
-    left_at_s = {
-        send.message.part.manifest.id(): at_s
-        for at_s, send in world.sent
-        if isinstance(send.message, Run)
-    }
-    for person, manifest in zip(world.people, arrived, strict=True):
-        due_s = person.asked_at_s + STEP_S + world.rules.beat_period_s  # its second beat
-        assert left_at_s[manifest] - due_s <= world.rules.tick_s
 
 
 def test_nothing_goes_to_a_volunteer_before_the_hold_is_saved() -> None:

@@ -55,6 +55,14 @@ def test_no_early_question_is_kept_beyond_the_promise(tick_s: float) -> None:
     assert tick_s + 0.1 < tick_s + max(kept_ms) / 1000 <= LONGEST_WAIT_S < 2
 
 
+def test_a_question_that_is_not_early_waits_at_most_a_tick_and_50_ms() -> None:
+    spread = Spread(RULES, 0)
+    spread.tick({}, 0)
+    readies_s = [-before_ms / 1000 for before_ms in range(999)]
+    kept_s = [s for s in readies_s if spread.is_early(s - RULES.beat_period_s, s, 0)]
+    assert min(kept_s) >= -0.05
+
+
 def test_jitter_is_not_multiplied_up_with_the_load_but_computing_is() -> None:
     slots, crew = Slots(shun_s=1), CREWS[0]
     for host in crew.hosts:

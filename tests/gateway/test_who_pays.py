@@ -166,14 +166,17 @@ def test_a_client_that_misses_its_offers_pays_only_if_it_has_had_tokens(has_toke
     assert len(world.ledger.charges) == has_tokens
 
 
-def test_a_client_that_is_cut_off_with_no_crew_and_no_token_pays_nothing() -> None:
+@pytest.mark.parametrize("has_tokens", [False, True])
+def test_a_client_that_is_cut_off_with_no_crew_pays_only_if_it_has_had_tokens(
+    has_tokens: bool,
+) -> None:
     world = Rehearsal()
-    person = world.ask()
+    person = midway(world) if has_tokens else world.ask()
     world.run_until(lambda: Accepted() in person.events)
     person.is_present = False
     world.kill(world.crew_of(person)[0])
     world.finish()
-    assert not world.ledger.charges
+    assert len(world.ledger.charges) == has_tokens
 
 
 @pytest.mark.parametrize(("claimed_s", "pace_s", "pays"), [(24, 0.22, 1), (5, 0.4, 0), (0, 0.3, 0)])
