@@ -64,7 +64,7 @@ now that one offset opens them all", is free. The bins' 33,384 blocks are now th
 | HPKE: small points, short keys, a reused nonce | refused, refused, and one message for each key. It matches the RFC's vectors |
 | TLS: another key, a cut-off frame, plain text after `shutdown` | the pin is checked before any frame; a frame is whole or the link has failed; `write` raises |
 | Tell an idle beat from a real one at a front | one size and one delay. We did not try to time one beat by its neighbours |
-| Show one judge, or one group of a substitute, both hosts' views | the benches share no group, and a referral needs a conviction |
+| Show one judge, or one group of a substitute, both hosts' views | the two panels share no group, and a referral needs a conviction |
 | Revive an old roster from a registry's disk, or amend one falsely | it is verified again, and a certificate is bound to its listing |
 | Spend a token twice, or another's | the holder signs each word for one gateway, and no token is streamed before the ledger names a crew |
 

@@ -36,7 +36,7 @@ def found(
     """Write the charter from the groups' applications, and a welcome for each."""
     from blindpair.federation import papers, welcomes
     from blindpair.net.folder import read_file
-    from blindpair.protocol.benches import FEWEST_GROUPS
+    from blindpair.protocol.panels import FEWEST_GROUPS
 
     groups = [papers.read_application(read_file(path)) for path in applications]
     rules = welcomes.make_rules(model, dict(each.partition("=")[::2] for each in rule or ()))

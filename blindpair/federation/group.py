@@ -13,7 +13,7 @@ from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
-from blindpair.federation import hosts, page, papers, sites
+from blindpair.federation import addresses, page, papers, sites
 from blindpair.federation.office import COVER_ACCOUNT
 from blindpair.federation.papers import Application, Card, Post, VolunteerInvitation, Welcome
 from blindpair.federation.sites import CHARTER_FILE, SETTINGS_FILE, Port, Site, write_settings
@@ -115,14 +115,14 @@ class GroupFolder:
     def _site(self, post: Post) -> Site:
         listen, options = self._record.listen, {}
         ports = {
-            name: Port(hosts.address(listen, PORT_NUMBERS[post.role, name]), address)
+            name: Port(addresses.with_port(listen, PORT_NUMBERS[post.role, name]), address)
             for name, address in post.addresses.items()
         }
         if "http" in ports and self._record.tls:
             options["tls"] = self._record.tls
         if number := METRICS_PORTS.get(post.role):
-            options["metrics_listen"] = hosts.address(
-                hosts.loopback_or(listen, hosts.LOOPBACK), number
+            options["metrics_listen"] = addresses.with_port(
+                addresses.loopback_or(listen, addresses.LOOPBACK), number
             )
         return Site(post.role, self.application.name, self.path / post.role, ports, options)
 
@@ -157,7 +157,7 @@ def apply(
     posts = tuple(_post(path / role, host) for role in ROLES if role in roles)
     sealing_key = crypto_scalarmult_base(folder.secret("sealing"))
     application = Application(name, folder.signer().public, sealing_key, bool(tls), posts)
-    record = _Record(application, listen or hosts.loopback_or(host, hosts.EVERYWHERE), tls)
+    record = _Record(application, listen or addresses.loopback_or(host, addresses.EVERYWHERE), tls)
     write_atomically(path / _RECORD_FILE, msgspec.json.encode(record))
     return application
 
@@ -185,16 +185,18 @@ def _check_wishes(name: str, roles: Sequence[str], host: str) -> None:
         raise BadInput(f"a role is one of: {', '.join(ROLES)}")
     if not host and any(sites.PORTS[role] for role in roles):
         raise BadInput("say with --host at what name or address others can reach this machine")
-    hosts.check_host(host)
+    addresses.check_host(host)
 
 
 def _post(folder: Path, host: str) -> Post:
     role = Folder(folder).path.name
-    addresses = {port: hosts.address(host, PORT_NUMBERS[role, port]) for port in sites.PORTS[role]}
+    places = {
+        port: addresses.with_port(host, PORT_NUMBERS[role, port]) for port in sites.PORTS[role]
+    }
     registry_key = Folder(folder).signer().public if role == "registry" else None
     needs_ledger = role == "ledger" or role in sites.LEDGER_CLIENTS
     return Post(
-        role, addresses, registry_key, Credentials(folder).public_key() if needs_ledger else b""
+        role, places, registry_key, Credentials(folder).public_key() if needs_ledger else b""
     )
 
 

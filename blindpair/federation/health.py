@@ -18,8 +18,8 @@ from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.links import Links
 from blindpair.net.metrics import STEP
-from blindpair.protocol.benches import groups_needed
 from blindpair.protocol.charter import Registry, Role
+from blindpair.protocol.panels import groups_needed
 from blindpair.protocol.roster import Roster, Strike
 
 UNKNOWN, TOO_FEW = "unknown", "too few"

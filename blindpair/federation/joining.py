@@ -14,7 +14,7 @@ from rich.text import Text
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Unavailable
-from blindpair.federation import hosts, papers, roles
+from blindpair.federation import addresses, papers, roles
 from blindpair.federation.outlook import Outlook, Tally, headline, introduce, work
 from blindpair.federation.sites import CHARTER_FILE, CREDENTIAL_FILE, SETTINGS_FILE, write_settings
 from blindpair.net.folder import Folder, read_file, write_atomically
@@ -68,8 +68,8 @@ def _blank() -> Settings:
 def _place(charter: Charter, address: str, port: int) -> dict[str, str]:
     host, port = address or _own_address(charter), port or _USUAL_PORT
     return {
-        "listen": hosts.address(hosts.loopback_or(host, hosts.EVERYWHERE), port),
-        "address": hosts.address(hosts.check_host(host), port),
+        "listen": addresses.with_port(addresses.loopback_or(host, addresses.EVERYWHERE), port),
+        "address": addresses.with_port(addresses.check_host(host), port),
     }
 
 

@@ -21,7 +21,6 @@ from blindpair.net.links import Link
 from blindpair.net.logs import Event, Key, log
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol import evidence
-from blindpair.protocol.benches import seconders
 from blindpair.protocol.canary import Canary
 from blindpair.protocol.charter import Role, model_to_run
 from blindpair.protocol.evidence import Charge, HostCharge, Referral, View, Witness
@@ -33,6 +32,7 @@ from blindpair.protocol.notices import (
     convict,
     siblings,
 )
+from blindpair.protocol.panels import seconders
 
 _OPENING_S = 10.0
 _REFER_AGAIN_S = 1.0

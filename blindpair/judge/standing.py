@@ -3,10 +3,10 @@
 from dataclasses import dataclass
 
 from blindpair.base.errors import PeerFault
-from blindpair.protocol.benches import bench, seconders
 from blindpair.protocol.canary import Canary, check_consent
 from blindpair.protocol.charter import Role
 from blindpair.protocol.evidence import Charge, Referral, View, has_judges
+from blindpair.protocol.panels import panel, seconders
 from blindpair.protocol.question import Manifest
 from blindpair.protocol.roster import Machine, Roster
 from blindpair.shares.job import check_job
@@ -34,7 +34,7 @@ def admit(
     charge = opening.charge if isinstance(opening, Referral) else opening
     _check_manifest(charge.manifest, roster)
     crew, view = charge.manifest.terms.crew, charge.view
-    judges = bench(roster, crew, view)
+    judges = panel(roster, crew, view)
     bringers = judges if is_referred else charge.accusers()
     if bringer not in bringers:
         raise PeerFault("the manifest does not let this machine bring this charge")

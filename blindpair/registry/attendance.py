@@ -11,7 +11,7 @@ from blindpair.protocol.enrolment import Enrolment, check_enrolment
 from blindpair.protocol.notices import Stall
 from blindpair.protocol.roster import Machine, Roster, Strike
 from blindpair.registry.agenda import Strikes
-from blindpair.registry.bench import benched
+from blindpair.registry.benching import benched
 from blindpair.registry.rolls import Roll
 
 # Clients and volunteers find out for themselves that a service is down, and one that was struck

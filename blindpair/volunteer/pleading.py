@@ -12,8 +12,8 @@ from blindpair.net.court import Visit
 from blindpair.net.links import Link
 from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, background
-from blindpair.protocol.benches import bench
 from blindpair.protocol.evidence import CLOSED, INSIST_S, KEPT_S, decode_proceed
+from blindpair.protocol.panels import panel
 from blindpair.volunteer.testimony import Plea
 
 _PLEAS_AT_ONCE = 16
@@ -53,7 +53,7 @@ class Pleading:
     async def _insist(self, plea: Plea) -> None:
         """A judge that sits is never passed over, or the other party could choose who hears us."""
         terms = plea.manifest.terms
-        judges = bench(await self._member.follower.roster_of(terms.epoch), terms.crew, plea.view)
+        judges = panel(await self._member.follower.roster_of(terms.epoch), terms.crew, plea.view)
         until_s = time.monotonic() + INSIST_S
         while time.monotonic() < until_s:
             for judge in judges:

@@ -20,8 +20,8 @@ from blindpair.protocol.teamwork import MAX_TAPE_BYTES, SILENCE_S, Hello, decode
 from blindpair.volunteer.channels import DIALLED, Channel, Peer
 from blindpair.volunteer.clock import TICK_S
 from blindpair.volunteer.core import Equipment, Volunteer
+from blindpair.volunteer.dealing_share import DealingShare
 from blindpair.volunteer.pleading import Pleading
-from blindpair.volunteer.share import DealingShare
 from blindpair.volunteer.testimony import Plea
 from blindpair.volunteer.throttle import Throttle
 

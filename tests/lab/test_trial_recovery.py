@@ -10,7 +10,7 @@ from blindpair.lab.local.notes import Notes
 from blindpair.model import catalogue, reference
 from blindpair.net.member import State, Status, read_status
 from blindpair.protocol.crews import Crew
-from blindpair.registry.bench import PARTNERS_TO_BENCH
+from blindpair.registry.benching import PARTNERS_TO_BENCH
 from tests.support.network import LocalNetwork
 from tests.support.trials import ask, asks, assert_promises_held, fault, play
 from tests.support.waiting import PATIENCE_S

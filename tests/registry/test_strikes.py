@@ -21,7 +21,7 @@ from blindpair.protocol.notices import (
 )
 from blindpair.protocol.roster import Machine, Roster, Strike
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.bench import benched
+from blindpair.registry.benching import benched
 from blindpair.registry.rolls import Roll
 from tests.support.federation import Federation
 

@@ -24,8 +24,8 @@ from blindpair.shares.job import Side
 from blindpair.volunteer.capacity import seats_for
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.context import Engine
+from blindpair.volunteer.dealing_share import DealingShare
 from blindpair.volunteer.leases import PROMISE_S
-from blindpair.volunteer.share import DealingShare
 from tests.support.rig import SEATS, Rig
 
 LONG = 200

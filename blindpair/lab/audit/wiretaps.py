@@ -34,8 +34,8 @@ from blindpair.net.court import Visit
 from blindpair.net.folder import Folder
 from blindpair.net.links import Link
 from blindpair.protocol import hpke, question, teamwork
-from blindpair.protocol.benches import bench
 from blindpair.protocol.evidence import View
+from blindpair.protocol.panels import panel
 from blindpair.shares.asker import Asker
 from blindpair.shares.attempt import Attempt
 
@@ -159,7 +159,7 @@ class ClientTaps(_Taps):
     def _entrusted(self, attempt: client_attempt.Attempt, *parts: Any) -> None:
         _, _, roster, crew, _, _, master, _ = parts
         machines = (*crew.members, *crew.judges)
-        substitutes = tuple({key for view in View for key in bench(roster, crew, view)[1:]})
+        substitutes = tuple({key for view in View for key in panel(roster, crew, view)[1:]})
         job = attempt.submit.question.manifest.terms.job
         self._truth.write(
             Attempted(ASK.get(), attempt.manifest, job, master, machines, substitutes)

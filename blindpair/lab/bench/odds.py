@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.lab.local.plan import GROUP_NAMES, volunteer_operator
-from blindpair.protocol.benches import bench
 from blindpair.protocol.charter import Charter, Registry, Role, Rules
 from blindpair.protocol.crews import Crew, candidates
 from blindpair.protocol.draw import draw
 from blindpair.protocol.evidence import View
+from blindpair.protocol.panels import panel
 from blindpair.protocol.roster import (
     Certificate,
     Edition,
@@ -122,9 +122,9 @@ def table(epochs: int) -> Iterator[str]:
 
 
 def _flooded(roster: Roster, crew: Crew, ring: Ring) -> Crew:
-    """With a friend for each view that has one on its bench."""
-    benches = (bench(roster, crew, view) for view in (View.HOST_A, View.HOST_B))
-    return replace(crew, judges=tuple(max(keys, key=ring.__contains__) for keys in benches))
+    """With a friend for each view that has one on its panel."""
+    panels = (panel(roster, crew, view) for view in (View.HOST_A, View.HOST_B))
+    return replace(crew, judges=tuple(max(keys, key=ring.__contains__) for keys in panels))
 
 
 def _seats(crew: Crew, ring: Ring) -> Iterator[list[bool]]:

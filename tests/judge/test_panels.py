@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from blindpair.base.signing import Signer
 from blindpair.federation.health import Health
-from blindpair.protocol.benches import bench, groups_needed, seconders
 from blindpair.protocol.charter import Group, Role
 from blindpair.protocol.crews import Crew, candidates
 from blindpair.protocol.evidence import View
+from blindpair.protocol.panels import groups_needed, panel, seconders
 from blindpair.protocol.roster import Roster
 from tests.support.federation import Federation
 
@@ -47,9 +47,9 @@ def test_no_group_can_be_shown_one_hosts_view_and_hear_a_charge_on_the_other(
     roster = roster_with(courts, lending)
     for crew in crews(roster):
         for view, other in (HOSTS, HOSTS[::-1]):
-            own = bench(roster, crew, view)
+            own = panel(roster, crew, view)
             shown = own + [k for first in own for k in seconders(roster, roster, crew, view, first)]
-            assert groups(roster, shown).isdisjoint(groups(roster, bench(roster, crew, other)))
+            assert groups(roster, shown).isdisjoint(groups(roster, panel(roster, crew, other)))
             assert groups(roster, own[1:]).isdisjoint(groups(roster, list(crew.members)))
 
 
@@ -59,7 +59,7 @@ def test_two_groups_are_left_for_every_view_whichever_is_lost(courts: int, lendi
     assert groups_needed(roster) == courts
     for crew, view in ((crew, view) for crew in crews(roster) for view in View):
         for lost in (f"court{n}" for n in range(courts)):
-            first = next(key for key in bench(roster, crew, view) if roster[key].group != lost)
+            first = next(key for key in panel(roster, crew, view) if roster[key].group != lost)
             left = groups(roster, seconders(roster, roster, crew, view, first)) - {lost}
             assert left
             assert roster[first].group not in left

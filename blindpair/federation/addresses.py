@@ -14,7 +14,7 @@ def check_host(host: str) -> str:
     return host
 
 
-def address(host: str, port: int) -> str:
+def with_port(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 

@@ -1,6 +1,6 @@
-"""Which judges may see each view of a request. It follows from the manifest and its roster.
+"""Each view of a request has a *panel*: the judges who may see it, by the manifest and its roster.
 
-The two hosts' benches share no group, so whoever is down, nobody is offered both hosts' views.
+The two hosts' panels share no group, so whoever is down, nobody is offered both hosts' views.
 """
 
 from blindpair.base.codec import encode
@@ -15,7 +15,7 @@ _HOSTS = (View.HOST_A, View.HOST_B)
 FEWEST_GROUPS = len(View) + len(_HOSTS)
 
 
-def bench(roster: Roster, crew: Crew, view: View) -> list[bytes]:
+def panel(roster: Roster, crew: Crew, view: View) -> list[bytes]:
     """The manifest's judge, and then who hears the charge if that one cannot be reached.
 
     The tape may go to either host's substitute, since it is shown only once a dealer has lied.
@@ -29,8 +29,8 @@ def seconders(roster: Roster, newest: Roster, crew: Crew, view: View, first: byt
 
     Only a convicted machine's own view goes to one, and that machine could show it to anybody.
     """
-    named = [crew.judges[view.seconder], *bench(roster, crew, view)]
-    others = {key for each in View for key in bench(roster, crew, each)}.difference(named)
+    named = [crew.judges[view.seconder], *panel(roster, crew, view)]
+    others = {key for each in View for key in panel(roster, crew, each)}.difference(named)
     barred = {roster[key].group for key in others} | {roster[first].group}
     stand_ins = (j.key for j in _strangers(newest, roster, crew) if j.group not in barred)
     return [key for key in dict.fromkeys([*named, *stand_ins]) if key != first]
