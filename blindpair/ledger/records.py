@@ -57,7 +57,6 @@ class Token(Message):
     owner: bytes  # the lease of the gateway that holds it, or last did
     attempts: int = 0
     crew: Crew | None = None
-    memo: bytes = b""
 
 
 class Group(Message):

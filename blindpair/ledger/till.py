@@ -22,7 +22,6 @@ _MAX_OPEN_TOKENS = 100_000
 
 class Hold(NamedTuple):
     attempts: int
-    memo: bytes
     has_crew: bool  # one was put to work, and the token has not been freed since
 
 
@@ -45,13 +44,13 @@ class Till:
             tasks.create_task(_repeat(self._tidy, _TIDY_EVERY_S))
 
     async def hold(
-        self, token: TokenId, memo: bytes = b"", crew: Crew | None = None, *, inherits: bool = True
+        self, token: TokenId, crew: Crew | None = None, *, inherits: bool = True
     ) -> Hold:
         """Make the token this gateway's, if no live gateway has it. See `attempt` for `crew`.
 
         Without `inherits`, it leaves alone a dead gateway's hold whose crew is still to be paid.
-        The first `memo` ever given stays with the token. Raises `TokenSpent`, `TokenExpired`,
-        `HeldElsewhere`, `AttemptsUsed` or `Unavailable`, none of which needs a `free`.
+        Raises `TokenSpent`, `TokenExpired`, `HeldElsewhere`, `AttemptsUsed` or `Unavailable`, none
+        of which needs a `free`.
         """
         if token in self._owed:
             raise TokenSpent("the token has been spent")
@@ -59,13 +58,13 @@ class Till:
             raise Unavailable("too many tokens are unsettled")
         self._asking[token] += 1
         try:
-            record = await self._move(token, Move.HOLD, crew, memo, inherits=inherits)
+            record = await self._move(token, Move.HOLD, crew, inherits=inherits)
         finally:
             self._asking[token] -= 1
             if not self._asking[token]:
                 del self._asking[token]
         self._held.add(token)
-        return Hold(record.attempts, record.memo, has_crew=record.crew is not None)
+        return Hold(record.attempts, has_crew=record.crew is not None)
 
     async def attempt(self, token: TokenId, crew: Crew) -> Hold:
         """Count an attempt, and name the crew to be paid if this gateway dies."""
@@ -102,17 +101,11 @@ class Till:
             await self._move(token, Move.FREE)
 
     async def _move(
-        self,
-        token: TokenId,
-        move: Move,
-        crew: Crew | None = None,
-        memo: bytes = b"",
-        *,
-        inherits: bool = True,
+        self, token: TokenId, move: Move, crew: Crew | None = None, *, inherits: bool = True
     ) -> Token:
         async def body(transaction: Transaction) -> Token:
             record, standing = await self._look_up(token, transaction)
-            before = record or Token(State.FREED, self._lease, memo=memo)
+            before = record or Token(State.FREED, self._lease)
             if standing is holds.Standing.ORPHANED and before.crew and not inherits:
                 standing = holds.Standing.THEIRS
             state = holds.next_state(standing, move)

@@ -185,13 +185,13 @@ async def test_a_token_offered_to_two_gateways_is_sold_once(store: Store) -> Non
     assert audit.payouts == dict.fromkeys(CREW, 100)
 
 
-async def test_attempts_and_the_memo_outlive_a_free(store: Store) -> None:
+async def test_attempts_outlive_a_free(store: Store) -> None:
     token = new_token()
     async with gateway(store) as first, gateway(store) as second:
         for attempt in range(1, MAX_ATTEMPTS + 1):
             till = first if attempt % 2 else second
-            await till.hold(token, memo=bytes([attempt]))
-            assert await till.attempt(token, CREW) == (attempt, b"\1", True)
+            await till.hold(token)
+            assert await till.attempt(token, CREW) == (attempt, True)
             await till.free(token)
         with pytest.raises(AttemptsUsed):
             await first.hold(token)
