@@ -70,9 +70,8 @@ class Asking:
         self.credit, self._holder = credit, credit.holder
         self._ask_id = entropy(beats.ASK_ID_BYTES)
         self._attempts: dict[bytes, Attempt] = {}  # by manifest
-        self._offer: tuple[bytes | None, Offer] | None = (
-            None  # the last that a question was sealed for
-        )
+        # The last that a question was sealed for, and the gateway that made it.
+        self._offer: tuple[bytes | None, Offer] | None = None
         self._step: beats.Step | None = None
         self._gateway: bytes | None = None  # the one spoken to last
         self._home: bytes | None = None  # the last to accept us, or the first given a question

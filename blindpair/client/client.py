@@ -16,7 +16,7 @@ import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 from typing import Self
 
-from blindpair.base.errors import ModelFault, Refused
+from blindpair.base.errors import Refused
 from blindpair.client.asking import Asking, agreed
 from blindpair.client.attempt import Query
 from blindpair.client.beater import Beater
@@ -41,9 +41,8 @@ class Client:
         self, mirror: Mirror, wallet: Wallet, caller: Caller, gateway: bytes = b""
     ) -> None:
         self._mirror, self._wallet, self._caller, self._gateway = mirror, wallet, caller, gateway
-        self._model = catalogue.load(mirror.charter.rules.model_name)
-        if self._model.digest != mirror.charter.rules.model_digest:
-            raise ModelFault("the federation runs another version of the model")
+        rules = mirror.charter.rules
+        self._model = catalogue.load_exactly(rules.model_name, rules.model_digest)
         self._beaters: list[Beater] = []
 
     async def __aenter__(self) -> Self:

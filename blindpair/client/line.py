@@ -73,10 +73,8 @@ class Line:
         if self._misses >= _MISSES_PER_GATEWAY:
             self._failed.add(gateway.key)
             gateway, self._misses = self._pick(roster, Role.GATEWAY, gateway), 0
-        self._route, self._unanswered = (
-            Route(self._pick(roster, Role.RELAY, route.relay), gateway),
-            0,
-        )
+        self._route = Route(self._pick(roster, Role.RELAY, route.relay), gateway)
+        self._unanswered = 0
 
     def return_to(self, gateway: Machine) -> None:
         self._route, self._misses, self._unanswered = Route(self._route.relay, gateway), 0, 0

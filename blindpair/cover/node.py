@@ -76,7 +76,7 @@ class Node:
         self._composer = Composer(model, _lengths(settings), _texts(settings), self._random)
         self._caller = Caller()
         self._wallet = make_wallet(
-            settings.code, self._caller, Path(settings.dir) / "wallet", _BATCH
+            settings.code, self._caller, Path(settings.dir) / client.WALLET_FILE, _BATCH
         )
         # As real clients' rosters are: fetched just now, or by a page that has been open a while.
         self._fresh, self._aged = (

@@ -30,7 +30,7 @@ from blindpair.net.links import split_address
 from blindpair.net.listeners import shared_listeners
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.net.metrics import until_next
-from blindpair.protocol import beats, ohttp
+from blindpair.protocol import ohttp
 from blindpair.protocol.beats import Ending
 from blindpair.protocol.charter import Role
 from blindpair.protocol.dispatch import Complaint
@@ -128,10 +128,8 @@ class Gateway:
         self._courier = Courier(member)
 
     async def keep_ticking(self) -> None:
-        period_s = self._rules.tick_s
         while True:
-            # Looking a little ahead keeps a timer that fires early from ticking twice.
-            await asyncio.sleep(beats.next_multiple(time.time() + 0.01, period_s) - time.time())
+            await asyncio.sleep(until_next(self._rules.tick_s))
             self.desk.tick(time.monotonic())
             self._carry_out()
 

@@ -21,6 +21,11 @@ class Crew(Message):
     def members(self) -> tuple[bytes, bytes, bytes, bytes]:
         return (*self.hosts, *self.dealers)
 
+    @property
+    def couples(self) -> tuple[tuple[bytes, bytes], ...]:
+        """The members that talk to each other: the pair, and each host with its dealer."""
+        return (self.hosts, *zip(self.hosts, self.dealers, strict=True))
+
 
 def candidates(roster: Roster, seed: bytes) -> Iterator[Crew]:
     """The crews for `seed`, the token's hash, in order of preference. Strikes do not move them.

@@ -81,8 +81,7 @@ class Directory:
 
     def may_work(self, crew: Crew, epoch: int) -> bool:
         """Whether a crew drawn in `epoch`, perhaps a past one, may be given new work now."""
-        couples = (crew.hosts, *zip(crew.hosts, crew.dealers, strict=True))
-        if any(self.has_stalled(epoch, couple) for couple in couples):
+        if any(self.has_stalled(epoch, couple) for couple in crew.couples):
             return False
         drawn = self.rosters.get(epoch)
         return drawn is not None and all(

@@ -124,8 +124,7 @@ class Slots:
         self._shunned_until_s[frozenset(couple)] = now_s + self._shun_s
 
     def is_shunned(self, crew: Crew) -> bool:
-        couples = (crew.hosts, *zip(crew.hosts, crew.dealers, strict=True))
-        return any(frozenset(couple) in self._shunned_until_s for couple in couples)
+        return any(frozenset(couple) in self._shunned_until_s for couple in crew.couples)
 
     def suspect(self, hosts: Iterable[bytes], now_s: float) -> None:
         """Their pair stalled and nobody said why. As a dealer, the culprit would stall others."""
