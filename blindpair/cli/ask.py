@@ -1,11 +1,12 @@
 """The asker's commands."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from blindpair.cli.arguments import MaxTokens, Prompt, Seed, read_prompt
+from blindpair.cli.arguments import MaxTokens, ModelName, Prompt, Seed, read_prompt
 
 Folder = Annotated[Path, typer.Option("--dir", help="The folder that holds client.toml.")]
 
@@ -61,3 +62,13 @@ def sign_in(
 
     name = asyncio.run(sign_in(card, code, folder))
     typer.echo(f"Signed in to {name!r}. Try: blindpair ask --dir {folder} -", err=True)
+
+
+def reference(
+    prompt: Prompt, seed: Seed = 0, max_tokens: MaxTokens = 300, model: ModelName = "tiny"
+) -> None:
+    """Print the plaintext answer, which the network's must equal."""
+    from blindpair.model import catalogue
+    from blindpair.model.reference import answer
+
+    sys.stdout.write(answer(catalogue.load(model), read_prompt(prompt), seed, max_tokens))

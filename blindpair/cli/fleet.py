@@ -59,26 +59,3 @@ def judge(
     report, _ = verdict.judge(Layout(folder.resolve()), gathered, out, frozenset(lost or ()))
     typer.echo(f"The steady window's figures are in {out / verdict.STEADY_FILE}", err=True)
     conclude(report, out)
-
-
-def bench_federation(
-    out: Annotated[Path, typer.Option(help="A new folder, for the reports and the nodes' logs.")],
-    volunteers: Annotated[int, typer.Option(min=30, max=8000)] = 2500,
-    rate: Annotated[float, typer.Option(help="Questions a second.")] = 100,
-    seconds: Annotated[float, typer.Option(help="How long they keep coming.")] = 180,
-    churn: Annotated[float, typer.Option(help="Share of volunteers replaced an hour.")] = 0.05,
-    fronts: Annotated[int, typer.Option(min=0, help="Of each gateway.")] = 0,
-) -> None:
-    """Load a real federation with stand-ins that compute nothing. Prints the steady figures."""
-    import asyncio
-
-    from blindpair.base.errors import BlindpairError
-    from blindpair.lab.bench.federation import measure
-    from blindpair.lab.fleet.verdict import STEADY_FILE
-    from blindpair.lab.workloads.traffic import Traffic
-
-    traffic = Traffic(rate, seconds, churn, 0, volunteers, burst_share=0.05, lengths=(600, 300))
-    report, _ = asyncio.run(measure(out.resolve(), traffic, fronts))
-    typer.echo((out / STEADY_FILE).read_text(), nl=False)
-    if report.violations:
-        raise BlindpairError(f"promises were broken; see {out / 'report.html'}")

@@ -8,8 +8,7 @@ import typer
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.cli import (
     ask,
-    collusion,
-    engine,
+    bench,
     fleet,
     group,
     join,
@@ -17,7 +16,6 @@ from blindpair.cli import (
     network,
     odds,
     office,
-    registry,
     roles,
     simulation,
     sizing,
@@ -34,17 +32,18 @@ app.command()(ask.ask)
 app.command()(ask.serve)
 app.command()(ask.sign_in)
 app.command()(join.join)
-app.command()(engine.reference)
+app.command()(ask.reference)
 app.command()(odds.odds)
-engine.bench.command("collusion")(collusion.bench_collusion)
-engine.bench.command("federation")(fleet.bench_federation)
-engine.bench.command("ledger")(ledger.bench_ledger)
-engine.bench.command("registry")(registry.bench_registry)
-engine.bench.command("days")(sizing.bench_days)
-engine.bench.command("growth")(sizing.bench_growth)
-engine.bench.command("homes")(sizing.bench_homes)
-engine.bench.command("soak")(sizing.bench_soak)
-app.add_typer(engine.bench, name="bench")
+bench.app.command("engine")(bench.bench_engine)
+bench.app.command("collusion")(bench.bench_collusion)
+bench.app.command("federation")(bench.bench_federation)
+bench.app.command("ledger")(bench.bench_ledger)
+bench.app.command("registry")(bench.bench_registry)
+bench.app.command("days")(sizing.bench_days)
+bench.app.command("growth")(sizing.bench_growth)
+bench.app.command("homes")(sizing.bench_homes)
+bench.app.command("soak")(sizing.bench_soak)
+app.add_typer(bench.app, name="bench")
 app.add_typer(fleet.app, name="fleet")
 app.command(rich_help_panel="A real federation")(ledger.write_off)
 app.add_typer(group.app, name="group", rich_help_panel="A real federation")
