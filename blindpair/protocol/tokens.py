@@ -5,7 +5,6 @@ Its nonce is the hash of a one-time signing key, so seeing a token is not enough
 """
 
 import hashlib
-import os
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -183,12 +182,6 @@ class IssuerKey:
 
     def sign(self, blinded: bytes) -> bytes:
         return self._rsa.sign(blinded)
-
-    def mint(self) -> Credit:
-        """Play both client and issuer. No account pays for the result."""
-        draw = Draw(self.public.encoded, os.urandom(32), 1)
-        [blinded] = self.public.blinded_messages(draw.requests())
-        return draw.finalize(self.sign(blinded))[0]
 
 
 def draw_id(key: TokenKey, blinded_messages: Sequence[bytes]) -> bytes:

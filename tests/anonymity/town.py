@@ -36,6 +36,7 @@ from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import LEASE_INTERVAL_S
 from tests.anonymity.crews import Crews, blank_tokens
 from tests.support.rehearsal import Rehearsal, issuer_key
+from tests.support.tokens import mint
 
 # Assumed, and not measured. Each one helps the defence, so they are small.
 _SET_UP_S = (0.02, 0.12)  # a first beat waits for its connection
@@ -199,7 +200,7 @@ class Town:
         self._at(at_s, partial(self._ask, caller))
 
     def _ask(self, caller: _Caller) -> None:
-        credit, roster = issuer_key().mint(), self._world.roster
+        credit, roster = mint(issuer_key()), self._world.roster
         caller.asking = Asking(caller.query, credit, roster, self._now_s, os.urandom)
         set_up_s = 0 if self.scenario.is_typed else self._random.uniform(*_SET_UP_S)
         self._schedule_beat(caller, set_up_s)

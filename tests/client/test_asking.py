@@ -17,6 +17,7 @@ from blindpair.protocol.crews import candidates
 from blindpair.protocol.dispatch import Run
 from blindpair.protocol.roster import Strike
 from tests.support.rehearsal import Rehearsal, issuer_key
+from tests.support.tokens import mint
 
 Sealed = tuple[bytes, bytes]
 
@@ -179,7 +180,7 @@ def test_the_crews_of_a_second_opinion_share_no_operator() -> None:
 def test_eight_volunteers_are_nearly_always_enough_for_a_second_opinion() -> None:
     world, answered = Rehearsal(volunteers=8), 0
     for _ in range(20):
-        claims, both = dict[str, Asking](), [issuer_key().mint() for _ in range(2)]
+        claims, both = dict[str, Asking](), [mint(issuer_key()) for _ in range(2)]
         crews = [list(candidates(world.roster, credit.token.id)) for credit in both]
         people = [world.ask(5, both[n], claims=claims, rivals=crews[1 - n]) for n in range(2)]
         world.finish()

@@ -23,6 +23,7 @@ from blindpair.protocol import beats, ohttp
 from blindpair.protocol.crowd import Crowd
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Listing, SignedRoster, Strike
 from tests.support.rehearsal import Rehearsal, issuer_key
+from tests.support.tokens import mint
 
 PERIOD_S, DEADLINE_S = 0.4, 20.0
 ANSWER = continuation(tokenizer.encode("why", 100), 100).decode()
@@ -51,7 +52,7 @@ class Front:
         mirror = Mirror(self.federation.charter, [self.url], self.caller)
         await mirror.refresh()
         for _ in range(tokens):
-            await self.wallet.give_back(issuer_key().mint())
+            await self.wallet.give_back(mint(issuer_key()))
         return Client(mirror, self.wallet, self.caller)
 
     async def serve_roster(self, _: http.Request) -> http.Reply:
@@ -177,7 +178,7 @@ async def test_a_listing_is_downloaded_once_and_its_strikes_still_arrive(
 
 async def test_a_token_that_some_gateway_sits_on_does_not_block_the_wallet(front: Front) -> None:
     client = await front.client(tokens=1)
-    stuck = issuer_key().mint()
+    stuck = mint(issuer_key())
     front.world.ledger.owners[TokenId(0, stuck.token.id)] = "a gateway that never lets go"
     await front.wallet.give_back(stuck)
     with pytest.raises(Refused, match="in use"):

@@ -17,6 +17,7 @@ from blindpair.issuer.members import new_code
 from blindpair.net.http import Reply
 from blindpair.protocol.keyring import keyring
 from tests.support.issuers import OPENING_CREDIT, Issuers, issuer_key
+from tests.support.tokens import mint
 
 TAKER = """
 import asyncio, pathlib, sys, time
@@ -176,7 +177,7 @@ async def test_a_wrong_code_is_bad_input(issuers: Issuers) -> None:
 
 @given(noise=st.binary(), at=st.integers(0, 400))
 def test_fuzz(tmp_path_factory: pytest.TempPathFactory, noise: bytes, at: int) -> None:
-    valid, path = encode(Contents((issuer_key(0).mint(),))), tmp_path_factory.getbasetemp() / "fuzz"
+    valid, path = encode(Contents((mint(issuer_key(0)),))), tmp_path_factory.getbasetemp() / "fuzz"
     path.write_bytes(valid[:at] + noise + valid[at + len(noise) :])
     with contextlib.suppress(BadInput):
         FilePurse(path).read()

@@ -15,6 +15,7 @@ from blindpair.protocol.roster import Strike
 from blindpair.protocol.tokens import Credit, IssuerKey
 from blindpair.shares.job import Job
 from tests.support.rehearsal import Rehearsal, issuer_key
+from tests.support.tokens import mint
 
 
 def test_an_answer_is_charged_once_and_pays_its_crew() -> None:
@@ -134,7 +135,7 @@ def test_without_a_ledger_newcomers_are_refused_and_running_answers_fail_over() 
 
 @pytest.mark.parametrize("gateways", [1, 8])
 def test_one_token_used_many_times_at_once_buys_one_answer(gateways: int) -> None:
-    world, credit = Rehearsal(gateways=gateways), issuer_key().mint()
+    world, credit = Rehearsal(gateways=gateways), mint(issuer_key())
     people = [world.ask(credit=credit) for _ in range(4)]
     world.finish()
     again = world.ask(credit=credit)
@@ -145,19 +146,19 @@ def test_one_token_used_many_times_at_once_buys_one_answer(gateways: int) -> Non
 
 
 def forged() -> Credit:
-    credit = issuer_key().mint()
+    credit = mint(issuer_key())
     return replace(
-        credit, token=replace(credit.token, signature=issuer_key().mint().token.signature)
+        credit, token=replace(credit.token, signature=mint(issuer_key()).token.signature)
     )
 
 
 def stolen() -> Credit:
-    return replace(issuer_key().mint(), holder_secret=os.urandom(32))
+    return replace(mint(issuer_key()), holder_secret=os.urandom(32))
 
 
 @pytest.mark.parametrize(
     ("make", "complaint"),
-    [(forged, "forged"), (stolen, "forged"), (lambda: IssuerKey.generate().mint(), "expired")],
+    [(forged, "forged"), (stolen, "forged"), (lambda: mint(IssuerKey.generate()), "expired")],
 )
 def test_a_bad_token_takes_nothing(make: Callable[[], Credit], complaint: str) -> None:
     world = Rehearsal()
@@ -173,7 +174,7 @@ def test_a_bad_token_takes_nothing(make: Callable[[], Credit], complaint: str) -
     "job", [Job(64, 0), Job(0, 5), Job(1024, 129), Job(64, 1051), Job(2**32 - 1, 2**32 - 1)]
 )
 def test_an_impossible_job_is_rejected(job: Job) -> None:
-    world, credit = Rehearsal(), issuer_key().mint()
+    world, credit = Rehearsal(), mint(issuer_key())
     word = Word(bytes(16), 0, 1, Ask(credit.token, 1, job))
     beat = Beat.signed(credit.holder, world.gateways[0].key, word)
     assert world.say(beat) == End(Ending.MALFORMED)
@@ -255,7 +256,7 @@ def test_memory_is_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def test_a_late_word_from_the_ledger_is_not_taken_for_a_later_hold() -> None:
     """Else the later request would run while its token was free to be spent elsewhere."""
-    world, credit = Rehearsal(), issuer_key().mint()
+    world, credit = Rehearsal(), mint(issuer_key())
     ask = Ask(credit.token, world.roster.epoch, Job(64, 16))
 
     def say(sequence: int, step: Step) -> Reply:

@@ -33,6 +33,7 @@ from blindpair.protocol.roster import Machine
 from blindpair.protocol.tokens import Credit, IssuerKey
 from blindpair.shares.asker import Asker
 from tests.support.network import LocalNetwork, blindpair
+from tests.support.tokens import mint
 from tests.support.waiting import PATIENCE_S, wait_until
 
 PROMPT = "May my landlord change the locks?"
@@ -141,7 +142,7 @@ async def test_one_token_at_two_gateways_at_once_buys_one_answer(
 
 
 async def test_forged_and_unknown_tokens_are_named(outsider: Outsider) -> None:
-    real, foreign = await outsider.wallet.take(outsider.mirror.roster), IssuerKey.generate().mint()
+    real, foreign = await outsider.wallet.take(outsider.mirror.roster), mint(IssuerKey.generate())
     forged = replace(real, token=replace(real.token, signature=foreign.token.signature))
     for credit, complaint in ((forged, "forged"), (foreign, "expired")):
         error = (await outsider.converse(outsider.gateways[0], credit)).error

@@ -12,6 +12,7 @@ from blindpair.protocol.beats import Ask, Beat, Decline, End, Ending, Offer, Pro
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crews import candidates
 from tests.support.rehearsal import Rehearsal, issuer_key
+from tests.support.tokens import mint
 
 RULES = Rules("tiny", bytes(32))
 LARGEST = 2**32 - 1
@@ -20,7 +21,7 @@ KEY = ohttp.GatewayKey(bytes(32))
 
 
 def test_every_beat_has_one_size_even_with_the_longest_question() -> None:
-    world, credit = Rehearsal(), issuer_key().mint()
+    world, credit = Rehearsal(), mint(issuer_key())
     query, crew = Query(world.model, "x", 1, 1023), next(candidates(world.roster, bytes(32)))
     attempt = Attempt(query, "", world.roster, crew, OFFER, credit.holder, os.urandom(32))
     ask, decline = Ask(credit.token, LARGEST, query.job(0)), Decline(tuple(range(256)))

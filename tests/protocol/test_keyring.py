@@ -4,12 +4,13 @@ from blindpair.base.errors import ClientFault, Unavailable
 from blindpair.protocol.keyring import keyring
 from blindpair.protocol.roster import Publication
 from blindpair.protocol.tokens import IssuerKey
+from tests.support.tokens import mint
 
 
 def test_a_token_keeps_its_key_epoch_until_the_floor_passes_it() -> None:
     keys = [IssuerKey.generate() for _ in range(3)]
     encoded = tuple(key.public.encoded for key in keys)
-    old, middle = keys[0].mint(), keys[1].mint()
+    old, middle = mint(keys[0]), mint(keys[1])
     before = keyring(Publication(encoded[:2]))
     after = keyring(Publication(encoded[1:], token_key_floor=1))
     assert before.verify(old.token, old.holder.public) == 0

@@ -12,6 +12,7 @@ from blindpair.base.errors import BadInput, ClientFault, PeerFault
 from blindpair.base.signing import Signer
 from blindpair.protocol import blind_rsa
 from blindpair.protocol.tokens import Credit, Draw, IssuerKey, TokenKey, draw_id
+from tests.support.tokens import mint
 
 KEY = IssuerKey.generate()
 OTHER_KEY = IssuerKey.generate()
@@ -62,11 +63,11 @@ def test_a_repeated_draw_has_the_same_id_and_no_other_does() -> None:
 
 def test_only_the_holder_can_spend_a_token() -> None:
     with pytest.raises(ClientFault, match="another holder"):
-        KEY.public.verify(KEY.mint().token, Signer.generate().public)
+        KEY.public.verify(mint(KEY).token, Signer.generate().public)
 
 
 def test_forgeries_are_rejected() -> None:
-    ours, second, foreign = KEY.mint(), KEY.mint(), OTHER_KEY.mint()
+    ours, second, foreign = mint(KEY), mint(KEY), mint(OTHER_KEY)
     forgeries = [
         foreign,
         Credit(replace(foreign.token, key_id=KEY.public.id), foreign.holder_secret),
@@ -96,12 +97,12 @@ def test_a_message_beyond_the_modulus_is_not_signed() -> None:
 def test_a_faulty_signature_never_leaves(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(blind_rsa.PrivateKey, "_root", lambda _key, _value: 12345)
     with pytest.raises(ArithmeticError):
-        KEY.mint()
+        mint(KEY)
 
 
 def test_a_key_survives_its_file_and_secrets_do_not_print() -> None:
     assert IssuerKey(KEY.pem()).public.id == KEY.public.id
-    assert (repr(KEY.mint()), repr(new_draw(1))) == ("<Credit>", "<Draw>")
+    assert (repr(mint(KEY)), repr(new_draw(1))) == ("<Credit>", "<Draw>")
     with pytest.raises(BadInput):
         IssuerKey(b"not a key")
 

@@ -33,6 +33,7 @@ from blindpair.protocol.roster import Publication, Roster
 from blindpair.protocol.tokens import Credit, IssuerKey
 from tests.support.federation import Federation
 from tests.support.stand_ins import Ledger, Volunteer, Work
+from tests.support.tokens import mint
 
 STEP_S = ADVANCE_EVERY_S
 
@@ -106,7 +107,7 @@ class Rehearsal:
         prompt = f"question {len(self.people)}"
         expected = continuation(tokenizer.encode(prompt, max_tokens), max_tokens).decode()
         query = Query(self.model, prompt, 1, max_tokens, expected if canary else "")
-        credit = credit or issuer_key().mint()
+        credit = credit or mint(issuer_key())
         asking = Asking(query, credit, self.roster, self.now_s, os.urandom, **more)
         line = Line(self.roster, self.random, self.now_s)
         self.people.append(Person(asking, line, expected, self.now_s))

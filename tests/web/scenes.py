@@ -19,6 +19,7 @@ from blindpair.protocol.question import Question, Seat, open_as_dealer, open_as_
 from blindpair.protocol.roster import Roster, Strike
 from blindpair.protocol.sealed_tokens import reply_key, seal_tokens
 from blindpair.shares.seeds import token_mask
+from tests.support.tokens import mint
 from tests.web.world import World
 
 PROMPT, SEED, ANSWER = "¿Puede mi casero cambiar la cerradura? 🔑", 2**64 - 3, "No.\nCall us~"
@@ -39,7 +40,7 @@ class Scene:
         shares_first: bool = False,
         rival_seeds: Sequence[bytes] = (),
     ):
-        self._world, credit = world, world.issuer_key.mint()
+        self._world, credit = world, mint(world.issuer_key)
         first = next(candidates(world.roster, credit.token.id)).hosts[0]
         signed = world.federation.sign(world.listing, {first: Strike.GONE} if strikes_first else {})
         claimed = [world.roster[first].operator] if shares_first else []
