@@ -80,7 +80,7 @@ They are in [the threat model](../docs/threat-model.md).
 - A liar that spoils its salt, or withholds it, is still not convicted. If it also quits first, it is not even stalled.
 - A trail's marks are 96 bits and unsalted, so an asker and one host have many targets for framing the other host.
 
-## A test helper
+## Tests that covered less than they seemed to
 
 2feb728 made `spoil_tape` and the lab's dealer pick their one word from the tape and the corrections together. Each case
 still spoils only one of the two, and no assertion was loosened, so the tests are as strict. But they covered less than they
