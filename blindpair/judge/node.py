@@ -184,7 +184,7 @@ class Node:
     ) -> Attestation | None:
         """None once the machine is convicted anyway, as when both dealers bring one charge."""
         referral = Referral(case.charge, conviction.spared)
-        # One at a time, or the second would be turned away, and show the view to a stand-in too.
+        # One at a time, or the second would be turned away, and show the view to a spare too.
         turn = self._referring.setdefault(case.manifest_id, asyncio.Lock())
         async with limited_to(evidence.PLEA_S), turn:
             while conviction.key not in self._follower.directory.verdicts:

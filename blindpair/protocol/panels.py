@@ -32,8 +32,8 @@ def seconders(roster: Roster, newest: Roster, crew: Crew, view: View, first: byt
     named = [crew.judges[view.seconder], *panel(roster, crew, view)]
     others = {key for each in View for key in panel(roster, crew, each)}.difference(named)
     barred = {roster[key].group for key in others} | {roster[first].group}
-    stand_ins = (j.key for j in _strangers(newest, roster, crew) if j.group not in barred)
-    return [key for key in dict.fromkeys([*named, *stand_ins]) if key != first]
+    spare = (j.key for j in _strangers(newest, roster, crew) if j.group not in barred)
+    return [key for key in dict.fromkeys([*named, *spare]) if key != first]
 
 
 def groups_needed(roster: Roster) -> int:

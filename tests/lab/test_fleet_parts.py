@@ -12,7 +12,7 @@ from blindpair.lab.fleet.references import digest_answers, references
 from blindpair.lab.fleet.script import Machines, Map, write_script
 from blindpair.lab.local.layout import Layout
 from blindpair.lab.trial.history import Books, Piece, Record
-from blindpair.lab.trial.references import refer
+from blindpair.lab.trial.references import reference_answer
 from blindpair.lab.workloads.traffic import Traffic, generate
 from blindpair.lab.workloads.workload import Ask
 
@@ -37,11 +37,11 @@ def test_revisions_keep_the_charges_that_changed_or_vanished(
 
 def test_only_the_references_own_answer_passes_on_its_digest() -> None:
     asks = [Ask("Why?", 8, seed, 0) for seed in range(4)]
-    right = [refer(ask, 8) or "" for ask in asks]
-    digests = asyncio.run(digest_answers(refer, dict(enumerate(asks))))
+    right = [reference_answer(ask, 8) or "" for ask in asks]
+    digests = asyncio.run(digest_answers(reference_answer, dict(enumerate(asks))))
     got = [right[0], right[0], right[2][:7] + "\t", right[3][:3]]
     records = [Record(at, 0, pieces=[Piece(1, 0, text)]) for at, text in enumerate(got)]
-    assert references(refer, asks, records, digests) == [*right[:3], right[3][:3]]
+    assert references(reference_answer, asks, records, digests) == [*right[:3], right[3][:3]]
 
 
 def test_a_machines_volunteers_are_of_one_group_so_that_no_pair_shares_it(tmp_path: Path) -> None:

@@ -1,4 +1,8 @@
-"""The real cores of clients and gateways, on a made-up clock, among stand-ins."""
+"""The real cores of clients and gateways, on a made-up clock, among stand-ins.
+
+For tests of one decision at a time, which step the clock by hand and look inside. `rig.py` does the
+same for volunteers. The simulation in `lab/` runs whole nodes, and judges only the promises.
+"""
 
 import functools
 import os

@@ -1,4 +1,7 @@
-"""Real volunteer cores, joined by queues and driven by a pretend clock."""
+"""Real volunteer cores, joined by queues and driven by a pretend clock.
+
+The test plays the gateway. In `rehearsal.py` the gateway is real, and the volunteers are played.
+"""
 
 import os
 from collections import deque

@@ -7,7 +7,7 @@ import pytest
 from tools.outside_check import CHARGED, FREED, HELD, Record, judge
 
 CREW = ["a", "b", "c", "d"]
-PAID = [CHARGED, "lease", 1, CREW, ""]
+PAID = [CHARGED, "lease", 1, CREW]
 QUESTION = {"prompt": "why?", "seed": 1, "max_tokens": 4}
 SOUND: dict[str, dict[str, Any]] = {
     "sent": {"is": "sent", "at": 100, "ask": "1", **QUESTION},
@@ -44,7 +44,7 @@ PLANTS: list[tuple[str, dict[str, dict[str, Any] | None]]] = [
     ("never had its question", {"attempt": {"crew": ["a", "b", "c", "e"]}}),
     ("still held", {"reread": {"changed": {"token/0/t2": [HELD]}}}),
     ("changed or vanished", {"reread": {"changed": {"token/0/t1": None}}}),
-    ("changed or vanished", {"reread": {"changed": {"token/0/t1": [CHARGED, "x", 2, CREW, ""]}}}),
+    ("changed or vanished", {"reread": {"changed": {"token/0/t1": [CHARGED, "x", 2, CREW]}}}),
     ("went back", {"reread": {"changed": {"group/g": [8, 2]}}}),
     ("more tokens exist", {"read": {"changed": {"token/0/t1": PAID, "group/g": [9, 1]}}}),
     ("overdrawn", {"reread": {"changed": {"group/g": [9, 10]}}}),

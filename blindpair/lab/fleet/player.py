@@ -14,7 +14,7 @@ from blindpair.lab.fleet.meter import Meter
 from blindpair.lab.fleet.references import digest_answers
 from blindpair.lab.fleet.script import read_asks, read_script
 from blindpair.lab.fleet.steady import CROWD
-from blindpair.lab.fleet.verdict import refer_for
+from blindpair.lab.fleet.verdict import reference_for
 from blindpair.lab.local import disks
 from blindpair.lab.local.helper import Helper
 from blindpair.lab.local.layout import Layout
@@ -109,7 +109,7 @@ class _Player:
             asks = read_asks(self._layout)
             own = range(sharers.index(self._address), len(asks), len(sharers))
             share, asks = {number: asks[number][1] for number in own}, []
-            self._digests = await digest_answers(refer_for(self._script), share)
+            self._digests = await digest_answers(reference_for(self._script), share)
 
     async def _keep_testifying(self) -> None:
         while True:

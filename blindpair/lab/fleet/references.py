@@ -15,17 +15,17 @@ from blindpair.lab.local.processes import die_with
 from blindpair.lab.trial.history import Record
 from blindpair.lab.workloads.workload import Ask
 
-Refer = Callable[[Ask, int], str | None]
+Reference = Callable[[Ask, int], str | None]
 
 _DIGEST_BYTES = 16
 _ASKS_PER_PROCESS = 50
 _NICEST = 19
 
 
-async def digest_answers(refer: Refer, asks: Mapping[int, Ask]) -> dict[int, bytes]:
+async def digest_answers(reference: Reference, asks: Mapping[int, Ask]) -> dict[int, bytes]:
     pool, loop = _pool(len(asks)), asyncio.get_running_loop()
     try:
-        jobs = (loop.run_in_executor(pool, refer, ask, ask.max_tokens) for ask in asks.values())
+        jobs = (loop.run_in_executor(pool, reference, ask, ask.max_tokens) for ask in asks.values())
         answers = zip(asks, await asyncio.gather(*jobs), strict=True)
     finally:
         pool.shutdown(wait=False, cancel_futures=True)
@@ -33,7 +33,10 @@ async def digest_answers(refer: Refer, asks: Mapping[int, Ask]) -> dict[int, byt
 
 
 def references(
-    refer: Refer, asks: Sequence[Ask], records: Sequence[Record], digests: Mapping[int, bytes]
+    reference: Reference,
+    asks: Sequence[Ask],
+    records: Sequence[Record],
+    digests: Mapping[int, bytes],
 ) -> list[str | None]:
     """An answer with the reference's digest is the reference's. Any other is computed here."""
     texts = {record.ask: record.text for record in records}
@@ -43,7 +46,7 @@ def references(
     rest = [record for record in records if record.ask not in known]
     with _pool(len(rest)) as pool:
         wanted = [asks[record.ask] for record in rest], [record.reach for record in rest]
-        answers = pool.map(refer, *wanted, chunksize=_ASKS_PER_PROCESS)
+        answers = pool.map(reference, *wanted, chunksize=_ASKS_PER_PROCESS)
         known.update(zip((record.ask for record in rest), answers, strict=True))
     return [known.get(number) for number in range(len(asks))]
 

@@ -83,13 +83,13 @@ class SketchCover:
 
         def answer(model: Model, prompt: str, seed: int, max_tokens: int) -> str | None:
             real(model, prompt, seed, max_tokens)
-            return refer(Ask(prompt, max_tokens, seed, 0), max_tokens)
+            return reference_answer(Ask(prompt, max_tokens, seed, 0), max_tokens)
 
         with patch.object(reference, "answer", answer):
             self.program()
 
 
-def refer(ask: Ask, tokens: int) -> str | None:
+def reference_answer(ask: Ask, tokens: int) -> str | None:
     """What stand-ins should answer."""
     if not is_valid(ask):
         return None

@@ -8,7 +8,7 @@ import msgspec
 
 from blindpair.base.errors import BadInput
 from blindpair.lab.fleet import stand_ins, steady, testimony
-from blindpair.lab.fleet.references import Refer, references
+from blindpair.lab.fleet.references import Reference, references
 from blindpair.lab.fleet.script import Script, read_asks, read_script
 from blindpair.lab.fleet.steady import Metered, Steady, Window
 from blindpair.lab.fleet.testimony import OfAskers, OfNodes
@@ -26,8 +26,8 @@ STEADY_FILE = "steady.json"
 _FILLS_IN_S = 60.0  # about as long as an answer takes
 
 
-def refer_for(script: Script) -> Refer:
-    return stand_ins.refer if script.stand_ins else real.refer
+def reference_for(script: Script) -> Reference:
+    return stand_ins.reference_answer if script.stand_ins else real.reference_answer
 
 
 def judge(
@@ -96,7 +96,7 @@ def _history(
     reader = askers.get(script.crowds[0])
     return History(
         asks=asks,
-        references=references(refer_for(script), asks, records, digests),
+        references=references(reference_for(script), asks, records, digests),
         records=sorted(records, key=lambda record: record.ask),
         books=list(testimony.readings(reader.books if reader else ())),
         is_settled=bool(reader and reader.is_settled),

@@ -1,1 +1,7 @@
-"""Playing a workload on a local network, and judging every promise from what was recorded."""
+"""Playing a workload on a local network, and judging every promise from what was recorded.
+
+playing     run.py; faults.py; a `crowd` of `people`, each an `asker`
+recording   history.py, from the askers and the `witness`
+judging     checker.py, with the `references` and the few `excuses`
+reporting   report.py, setbacks.py, page.py
+"""

@@ -18,7 +18,7 @@ from blindpair.lab.local.layout import Layout
 from blindpair.lab.trial.asker import Asker
 from blindpair.lab.trial.history import Record
 from blindpair.lab.trial.people import Person
-from blindpair.lab.trial.references import refer
+from blindpair.lab.trial.references import reference_answer
 from blindpair.lab.workloads.workload import Ask
 from blindpair.model import catalogue
 from blindpair.net.calls import Caller
@@ -47,7 +47,7 @@ class Play:
 
 
 @dataclass(frozen=True)
-class Refer:
+class WorkOutAnswers:
     """Stop beating. Answered with the reference's answer to each ask, to so many tokens."""
 
     asks: list[tuple[Ask, int]]
@@ -59,14 +59,14 @@ class _Crowd:
         self._mirror: Mirror
         self._playing: list[asyncio.Task[None]] = []
 
-    async def obey(self, request: Gather | Play | Refer) -> object:
+    async def obey(self, request: Gather | Play | WorkOutAnswers) -> object:
         if isinstance(request, Gather):
             await self._gather(request)
             return None
         if isinstance(request, Play):
             return await self._play(request)
         await self._disperse()
-        return [refer(ask, tokens) for ask, tokens in request.asks]
+        return [reference_answer(ask, tokens) for ask, tokens in request.asks]
 
     async def _gather(self, request: Gather) -> None:
         if request.audited:

@@ -15,7 +15,7 @@ def is_valid(ask: Ask) -> bool:
     return False
 
 
-def refer(ask: Ask, tokens: int) -> str | None:
+def reference_answer(ask: Ask, tokens: int) -> str | None:
     """The reference's answer, to so many tokens. None if the ask is invalid."""
     if not is_valid(ask):
         return None

@@ -22,7 +22,7 @@ from blindpair.lab.local.plan import Plan, cores
 from blindpair.lab.trial import checker, page, report
 from blindpair.lab.trial.asker import DRAW_AHEAD_S
 from blindpair.lab.trial.checker import Kind, Violation
-from blindpair.lab.trial.crowd import Gather, Play, Refer
+from blindpair.lab.trial.crowd import Gather, Play, WorkOutAnswers
 from blindpair.lab.trial.faults import Faults, require_playable
 from blindpair.lab.trial.history import History, Record
 from blindpair.lab.trial.people import Person, person_for
@@ -210,7 +210,7 @@ class _Trial:
     async def _references(self, records: list[Record]) -> list[str | None]:
         wanted = [(self._asks[record.ask][1], record.reach) for record in records]
         count = len(self._crowds)
-        requests = [Refer(wanted[at::count]) for at in range(count)]
+        requests = [WorkOutAnswers(wanted[at::count]) for at in range(count)]
         shares = await asyncio.gather(*map(Helper.call, self._crowds, requests))
         return [shares[number % count][number // count] for number in range(len(wanted))]
 
