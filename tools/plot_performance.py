@@ -33,7 +33,7 @@ def draw_soak(figure: Figure, rows: Rows) -> None:
 
 def draw_homes(figure: Figure, rows: Rows) -> None:
     times, counts = figure.subplots(1, 2)
-    for name, label in (("finish_most_s", "slowest"), ("finish_p50_s", "median")):
+    for name, label in (("finish_p99_s", "p99"), ("finish_p50_s", "median")):
         times.plot(*_series(rows, "tokens", name), "o-", label=label)
     _guide(times, _DEADLINE_S)
     _label(times, "Finish, with every seat taken", "answer tokens", "seconds")

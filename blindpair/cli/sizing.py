@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 Out = Annotated[Path, typer.Option(help="For the networks' reports, samples and logs.")]
-Seconds = Annotated[float, typer.Option(min=10, help="How long asks keep coming.")]
+Seconds = Annotated[float, typer.Option(min=60, help="How long asks keep coming.")]
 
 
 def bench_soak(out: Out, seconds: Seconds = 1800) -> None:
@@ -37,6 +37,15 @@ def bench_days(out: Out, seconds: Seconds = 120) -> None:
     from blindpair.lab.bench import days
 
     _print([asyncio.run(days.measure(out, seconds))])
+
+
+def bench_cores(
+    counts: Annotated[list[int], typer.Argument(help="The cores of each run.")], out: Out
+) -> None:
+    """Overload a network on so many cores, with no delay, and count its answers a second."""
+    from blindpair.lab.bench import cores
+
+    _print(cores.measure(out, counts))
 
 
 def bench_growth() -> None:

@@ -42,6 +42,8 @@ async def test_a_network_of_homes_is_held_to_its_uplinks_and_metered(tmp_path: P
     workload = Workload([Event(0, ask=Ask("May my landlord change the locks?", 100, 1, 0))])
     run = await run_metered(workload, tmp_path, plan)
     assert run.report.finished == 1
+    assert run.answers_per_s(0, 100) == pytest.approx(1 / 100)
+    assert run.answers_per_s(100, 200) == 0
     assert run.report.finish_p50_s
     assert run.report.mb_per_answer
     dealt_mbit = 8 * 0.4 * run.report.mb_per_answer  # by the dealer that sends more

@@ -25,7 +25,7 @@ async def measure(folder: Path, seconds: float) -> Row:
 def _times(run: Metered) -> Row:
     first_s = (record.pieces[0].at - record.sent_at for record in run.records if record.pieces)
     counts = ("asks", "finished", "failed", "refused", "cover_charged")
-    return {name: getattr(run.report, name) for name in counts} | {
+    return run.figures(*counts) | {
         "first_token_p50_s": percentile(first_s, 50),
         "first_token_p99_s": run.report.first_token_p99_s,
         "finish_p50_s": run.report.finish_p50_s,

@@ -39,6 +39,19 @@ class Metered:
     records: list[Record]
     samples: list[Sample]
 
+    def figures(self, *names: str) -> Row:
+        return {name: getattr(self.report, name) for name in names}
+
+    def answers_per_s(self, from_s: float, until_s: float) -> float:
+        """By the tokens of finished answers, since whole answers end in waves."""
+        finished = (record for record in self.records if record.outcome == "finished")
+        answers = sum(
+            sum(len(piece.text) for piece in each.pieces if from_s <= piece.at < until_s)
+            / each.reach
+            for each in finished
+        )
+        return answers / (until_s - from_s)
+
 
 async def run_metered(workload: Workload, folder: Path, plan: Plan) -> Metered:
     """Gives no figures for a run that broke a promise."""
