@@ -21,6 +21,15 @@ def bench_soak(out: Out, seconds: Seconds = 1800) -> None:
     _print(asyncio.run(soak.measure(out, seconds)))
 
 
+def bench_idle(out: Out) -> None:
+    """Weigh volunteers that have been full, once 2,500 machines have joined their roster."""
+    import asyncio
+
+    from blindpair.lab.bench import idle
+
+    _print([asyncio.run(idle.measure(out))])
+
+
 def bench_homes(out: Out, seconds: Seconds = 180) -> None:
     """Overload volunteers that are 50 ms apart and have 20 Mbit/s up, at several lengths."""
     import asyncio

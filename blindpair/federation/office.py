@@ -32,7 +32,7 @@ from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules, decode_charter
-from blindpair.protocol.enrolment import invite
+from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.keyring import keyring
 from blindpair.protocol.roster import Publication
 from blindpair.protocol.tokens import IssuerKey
@@ -92,12 +92,13 @@ class Office:
             for group in (*self.code_by_group, COVER_ACCOUNT):
                 await Accounts(store).grant(group, tokens_per_group, b"opening credit")
 
-    def invite(self, operator: str, machine_limit: int) -> None:
+    def invite(self, operator: str, machine_limit: int) -> Credential:
         group = operator.partition("/")[0]
         if group not in self.code_by_group:
             raise BadInput(f"{group} is not a group of this federation")
         credential = invite(_group_signer(self._folder, group), operator, machine_limit)
         write_atomically(self._credential_file(operator), encode(credential))
+        return credential
 
     def equip(self, site: Site) -> None:
         """Fill the folder of any machine but a ledger replica. Its operator must be invited."""

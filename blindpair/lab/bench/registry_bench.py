@@ -74,8 +74,8 @@ class _Bench:
         invited = [invite(self._group, f"group/v{index}", machines) for index in range(operators)]
         credentials = [invited[index % operators] for index in range(machines - 1)]
         await self._time(lambda: self._directory.rosters)
-        for crowd in range(CROWDS):
-            self._crowds.append(self._start(_crowd, self._charter, credentials[crowd::CROWDS]))
+        for number in range(CROWDS):
+            self._crowds.append(self._start(crowd, self._charter, credentials[number::CROWDS]))
         self.report["all_listed_s"] = await self._time(lambda: self._serving() == machines)
         download = encode(self._directory.newest.signed)
         self.report["roster_kb"] = len(download) / 1e3
@@ -182,13 +182,13 @@ class _Bench:
         return psutil.Process(child.pid)
 
     def _start(self, job: Callable[..., Coroutine[Any, Any, None]], *args: Any) -> psutil.Process:
-        return self._stack.enter_context(_process(self._folder / "log", job, args))
+        return self._stack.enter_context(process(self._folder / "log", job, args))
 
     def _address(self) -> str:
         return f"{LOOPBACK}:{self._ports.reserve()}"
 
 
-async def _crowd(charter: Charter, credentials: list[Credential]) -> None:
+async def crowd(charter: Charter, credentials: list[Credential]) -> None:
     async with asyncio.TaskGroup() as tasks:
         for credential in credentials:
             tasks.create_task(stand_in(charter, credential))
@@ -196,14 +196,14 @@ async def _crowd(charter: Charter, credentials: list[Credential]) -> None:
 
 
 @contextlib.contextmanager
-def _process(*arguments: Any) -> Iterator[psutil.Process]:
-    process = multiprocessing.get_context("spawn").Process(target=_live, args=arguments)
-    process.start()
+def process(*arguments: Any) -> Iterator[psutil.Process]:
+    child = multiprocessing.get_context("spawn").Process(target=_live, args=arguments)
+    child.start()
     try:
-        yield psutil.Process(process.pid)
+        yield psutil.Process(child.pid)
     finally:
-        process.kill()
-        process.join()
+        child.kill()
+        child.join()
 
 
 def _live(log: Path, job: Callable[..., Coroutine[Any, Any, None]], arguments: Any) -> None:

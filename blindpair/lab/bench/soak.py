@@ -17,12 +17,13 @@ _VOLUNTEERS, _ASKS_PER_S = 6, 1.2  # which makes batches of about 25
 _RUSH = Traffic(rate=10, seconds=12)  # more than the quiet network has seats for
 _RUSH_OVER_S = 75.0
 
+QUIET = Plan(CREW_SIZE, _ROUND_TRIP_MS, _SEATS)
+
 
 async def measure(folder: Path, seconds: float) -> list[Row]:
     busy = Plan(_VOLUNTEERS, _ROUND_TRIP_MS, _SEATS, cover_floor=0.05)
-    quiet = Plan(CREW_SIZE, _ROUND_TRIP_MS, _SEATS)
     async with asyncio.TaskGroup() as tasks:
-        resting = tasks.create_task(run_metered(_one_rush(seconds), folder / "quiet", quiet))
+        resting = tasks.create_task(run_metered(_one_rush(seconds), folder / "quiet", QUIET))
         await asyncio.sleep(_RUSH_OVER_S)
         worked = await run_metered(_steady(seconds), folder / "busy", busy)
     return [*by_minute("busy", worked.samples), *by_minute("quiet", resting.result().samples)]
@@ -42,10 +43,14 @@ def by_minute(network: str, samples: list[Sample]) -> Iterator[Row]:
         yield {"network": network, "minute": minute, "hosting": hosting, **most_mb}
 
 
+def rush() -> list[Event]:
+    return list(generate(_RUSH, seed=0).events)
+
+
 def _one_rush(seconds: float) -> Workload:
     """And one ask at the very end, which shows that the idle volunteers still serve."""
-    rush = generate(_RUSH, seed=0).events
-    return Workload([*rush, Event(_RUSH_OVER_S + seconds, ask=rush[0].ask)])
+    asks = rush()
+    return Workload([*asks, Event(_RUSH_OVER_S + seconds, ask=asks[0].ask)])
 
 
 def _steady(seconds: float) -> Workload:

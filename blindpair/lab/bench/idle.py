@@ -1,0 +1,50 @@
+"""An idle volunteer at its largest: it has had every seat taken, and then the roster fills up."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from blindpair.federation.office import Office
+from blindpair.lab.bench import soak
+from blindpair.lab.bench.metered import Row, run_metered
+from blindpair.lab.bench.registry_bench import CROWDS, crowd, process
+from blindpair.lab.local.layout import Layout
+from blindpair.lab.local.plan import volunteer_operator
+from blindpair.lab.workloads.workload import Event, Fault, Workload
+from blindpair.net.member import background, read_status
+
+_MACHINES, _OPERATORS = 2500, 900
+_RESTED_S, _SECONDS = 100, 240
+
+
+async def measure(folder: Path) -> Row:
+    layout = Layout(folder)
+    ending = Event(_SECONDS, fault=Fault("leave", "judge", count=1))  # a trial ends with its last
+    async with background(_fill_roster(layout)):
+        run = await run_metered(Workload([*soak.rush(), ending]), folder, soak.QUIET)
+    status = read_status(layout.nodes / "volunteer-0")
+
+    def most_mb(from_s: float, until_s: float) -> float:
+        own = (each for each in run.samples if each.role == "volunteer")
+        return max(each.resident_mb for each in own if from_s <= each.at_s < until_s)
+
+    return run.figures("finished", "failed") | {
+        "machines": status.serving if status else None,
+        "new_mb": most_mb(0, 1),
+        "full_mb": most_mb(0, _RESTED_S),
+        "with_roster_mb": most_mb(_SECONDS - 30, _SECONDS),
+    }
+
+
+async def _fill_roster(layout: Layout) -> None:
+    await asyncio.sleep(_RESTED_S)
+    office = Office(layout.office)
+    # The first few have been invited already, for the real volunteers.
+    operators = [volunteer_operator(number) for number in range(_OPERATORS, 2 * _OPERATORS)]
+    invited = [office.invite(operator, _MACHINES) for operator in operators]
+    credentials = [invited[number % _OPERATORS] for number in range(_MACHINES)]
+    with contextlib.ExitStack() as stack:
+        for number in range(CROWDS):
+            arguments = office.charter, credentials[number::CROWDS]
+            stack.enter_context(process(layout.root / "stand-ins.log", crowd, arguments))
+        await asyncio.Event().wait()
