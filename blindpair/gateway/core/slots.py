@@ -18,6 +18,7 @@ _LETDOWNS_TO_REST = 3
 _LETDOWN_S = 5.0  # those that come closer together may have one cause
 _REST_S = 60.0
 _HALF_TRIPS_PER_TOKEN = 14  # 13 exchanges, and one more for the computing between them
+_UNMEASURED_MARGIN = 15 / 14  # what pairs take once they have work (journal/ordinary-homes.md)
 _JITTER_SHARE = 1 / 3  # of a round trip, since hosts report the least that they have seen
 
 Couple = frozenset[bytes]
@@ -175,7 +176,7 @@ class Slots:
         """Seconds a token: as lately measured, or else what the pair's round trip suggests."""
         if measured := self._paces.get(frozenset(crew.hosts)):
             return measured.token_s
-        return self._wire_pace_s(crew)
+        return _UNMEASURED_MARGIN * self._wire_pace_s(crew)
 
     def is_measured(self, crew: Crew) -> bool:
         return frozenset(crew.hosts) in self._paces
