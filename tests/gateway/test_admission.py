@@ -105,6 +105,18 @@ def test_what_cannot_finish_is_refused_with_what_would_fit_and_that_does_fit() -
     assert shorter.is_answered
 
 
+def test_what_would_only_just_miss_is_refused_before_any_pair_has_been_measured() -> None:
+    world = Rehearsal(volunteers=4)
+    for volunteer in world.volunteers.values():
+        volunteer.pace_s, volunteer.round_trip_ms = 0.3, 38
+    world.run(1)
+    person = world.ask()
+    world.finish()
+    assert isinstance(person.asking.error, TooLong)
+    assert not person.attempts
+    assert not world.ledger.charges
+
+
 def test_pace_is_learnt_from_answers_and_forgotten_again() -> None:
     world = Rehearsal(volunteers=4)
     for volunteer in world.volunteers.values():

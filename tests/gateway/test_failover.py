@@ -72,7 +72,7 @@ def test_a_slow_crew_is_replaced_but_not_when_all_are_slow() -> None:
 
     world = Rehearsal(volunteers=4)
     for volunteer in world.volunteers.values():
-        volunteer.pace_s, volunteer.round_trip_ms = 0.3, 38
+        volunteer.pace_s, volunteer.round_trip_ms = 0.3, 35  # which does not give it away
     world.run(1)
     person = world.ask()
     world.finish()
