@@ -39,6 +39,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [Slow pairs](slow-pairs.md): refusing in time.
 - [A volunteer under load](a-volunteers-load.md), and [keeping its owner's limits](keeping-a-volunteers-limits.md).
 - [A volunteer's overhead](a-volunteers-overhead.md): a wake-up for every packet, and how many seats.
+- [Ordinary homes](ordinary-homes.md): frames that queued behind tape, and answers that only just missed.
 - [Links](links.md): pinned TLS, and the cost of receiving.
 - [A gateway of many cores](a-gateway-of-many-cores.md): one desk, many fronts, and cheaper beats.
 - [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure.

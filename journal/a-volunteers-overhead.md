@@ -81,7 +81,7 @@ The two hosts send at their own moments, so the gateway dates a count by the hos
   other, busier machines. It is now read only if less than a core is lent. The gain has not been measured there.
 
 The local network's delay line adds 0.5 ms to a round trip of 20 when it is idle, which is 1 s of an answer. We left it, since it errs against us.
-Tape and frames share a real uplink, where a frame can queue behind a megabyte. Pacing the tape has not been tried.
+Tape and frames share a real uplink, where a frame can queue behind a megabyte. Pacing the tape [came later](ordinary-homes.md).
 
 ## Memory
 

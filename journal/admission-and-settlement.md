@@ -30,7 +30,7 @@ and 0.8 ms once it drew them once.
 
 **What fits.** A pair's pace is measured from its answers, and forgotten after 30 s, or one slow spell would bar
 it from the work that could clear it. Without a measure, the pace is 14 half round trips a token. The engine
-needs 13, and 13 was tried: an answer of the length said to fit then failed on a stand-in pair 8% slower.
+needs 13, and 13 was tried: an answer of the length said to fit then failed on a stand-in pair 8% slower. ([Now it is 15](ordinary-homes.md).)
 Forgetting [went badly](slow-pairs.md) on busy cores.
 
 **Replays.** A timestamp would stop them, but a client's clock error would mark the client. A challenge would

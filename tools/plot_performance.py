@@ -42,13 +42,14 @@ def draw_homes(figure: Figure, rows: Rows) -> None:
         tokens, asks = _series(rows, "tokens", outcome)
         counts.bar(tokens, asks, 30, below, label=outcome, color=colour)
         below = [low + more for low, more in zip(below, asks, strict=True)]
-    _label(counts, "What became of the asks", "answer tokens", "asks")
+    counts.set_ylim(top=1.1 * max(below))
+    _label(counts, "What became of the asks", "answer tokens", "asks", columns=3)
 
 
 def draw_growth(figure: Figure, rows: Rows) -> None:
     top, bottom = figure.subplots(2, 3)
     columns = {"prompt": "prompt_bytes", "answer": "answer_tokens", "batch": "batch"}
-    titles = ("Prompt, with 50 tokens of answer", "Answer, to 64 bytes", "Batch, of 600 + 300")
+    titles = ("Prompt, with 50 tokens of answer", "Answer, after 64 bytes", "Batch, of 600 + 300")
     for (varied, x), title, sent, work in zip(columns.items(), titles, top, bottom, strict=True):
         for model in ("tiny", "small"):
             if own := _where(rows, varied=varied, model=model):

@@ -1,0 +1,42 @@
+# Ordinary homes
+
+**The problem.** On paper, 200 tokens fit the deadline at a 50 ms round trip: 2,600 exchanges take 65 s. Nothing had run on
+a slow uplink, since the local network could delay bytes but not hold them back.
+
+**The line.** The forwarder now gives each volunteer one queue for all that it sends, first in and first out, at 20 Mbit/s.
+A bulk sender keeps it 50 ms full, as TCP would a router's buffer of the usual size. A fair queue would have flattered us, and
+the kernel's own shaping needs root. It loses no packets, so it is still kinder than a real line.
+
+## Frames queued behind tape
+
+Eight homes, offered 200-token answers faster than they could take them. One run each, on cores shared with other work:
+
+| | Accepted | Finished | Seconds a token |
+|---|---|---|---|
+| As it was | 10 | **0** | 0.45 and more |
+| With tape paced | 16 | 16, in 75 to 85 s | about 0.39 |
+
+We had thought that [keeping to the owner's upload](keeping-a-volunteers-limits.md) was enough, and the lines were only a third
+full. But it kept the *mean*. Each megabyte of tape went out at once, filled the queue for 0.4 s, and the frames of the answers that
+the same machine hosted waited behind it. The gateway could not foresee that, since a host reports its least round trip.
+
+Now the kernel spaces the tape's packets at the lent rate (`SO_MAX_PACING_RATE`), and a dealer's chunks no longer overlap: cf698d2,
+"Pace tape at the lent upload, so that frames do not queue behind it in a home's router". So no queue forms, if the owner lends less
+than the line carries. We set aside, without building them: pacing in Python, which costs a wake-up for every few packets; and pacing
+each link at one seat's share, which would slow every first token.
+
+## Answers that only just missed
+
+Before it has measured a pair, a gateway expected 14 half round trips a token. These pairs took about 15. So we
+tried a round trip of 56 ms, where 200 tokens fit the guess and not the truth:
+
+| The guess | Of 20 asks for 200 tokens |
+|---|---|
+| 14, two runs | 10 and 11 accepted, of which **1 and 4 failed** at the deadline, some 9 tokens short |
+| 15, one run | all refused at once, and told that 150 would fit |
+
+At 50 ms, 200 are still accepted. The margin is only on the first guess: the share of a measured pace that we expect to grow with load is as it was.
+A test of slow crews had relied on such an ask being accepted. Its volunteers now report a shorter round trip, and its old case is tested for refusal.
+
+**Left as it is.** A home deals for three answers, since a seat is budgeted at the 6 Mbit/s that tape needs at 20 ms. At 50 ms it needs
+under half of that, so two thirds of the line lie idle. Seats that follow the pace might double what a home carries.
