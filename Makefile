@@ -12,7 +12,7 @@ APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
 unpack = mkdir -p $(2)/lists/partial $(2)/cache/archives/partial && cd $(2) \
 	&& $(APT) update && $(APT) download $(1) && dpkg-deb -x $(1)_*.deb .
 
-.PHONY: install demo develop peers test thorough lint format page pin
+.PHONY: install demo develop peers bytecode test thorough lint format page pin
 
 install: .venv/.package .tools/etcd
 
@@ -24,11 +24,15 @@ develop: install .venv/.test-requirements
 # Independent software that the tests talk to.
 peers: develop .tools/nginx .tools/chromium $(WEB) tests/interop/node_modules/.package-lock.json
 
-test: lint peers
+# Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
+bytecode: develop
+	$(BIN)/python -m compileall -q blindpair
+
+test: lint peers bytecode
 	$(BIN)/pytest -n $(WORKERS) --dist loadfile
 
 # The same tests, with the statistical ones at their full counts: about an hour of one core.
-thorough: lint peers
+thorough: lint peers bytecode
 	$(BIN)/pytest -n $(WORKERS) --dist loadfile --thorough
 
 lint: develop $(WEB)

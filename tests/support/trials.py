@@ -48,7 +48,7 @@ def play(folder: Path, lines: Iterable[Line], *options: str) -> Trial:
 
 
 def assert_promises_held(trial: Trial) -> None:
-    assert trial.report["violations"] == []
+    assert trial.report["violations"] == [], trial.report["violations"]
     assert trial.code == 0
     assert trial.report["ledger_checked"]
     assert all(blow["victims"] for blow in trial.report["faults"]), trial.report["faults"]
