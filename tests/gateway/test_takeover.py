@@ -1,8 +1,10 @@
 """When the gateway or the relay is lost."""
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.client.events import Failed, Reconnecting
+from blindpair.protocol.beats import Ask, Beat
 from blindpair.protocol.dispatch import (
     Cancel,
 )
@@ -89,6 +91,31 @@ def test_a_client_that_runs_out_of_time_after_a_takeover_is_not_charged(after_s:
     world.down.add(world.desks[person.said[-1][0]])
     world.finish()
     assert Reconnecting() in person.events
+    assert isinstance(person.asking.error, Failed)
+    assert not world.ledger.charges
+
+
+def test_a_stale_first_beat_does_not_make_a_takeover_outlast_its_client() -> None:
+    """It may have lain at a frozen gateway, which would take the client's end for a hang-up."""
+    world = Rehearsal(gateways=2)
+    person = midway(world)
+    for volunteer in world.volunteers.values():
+        volunteer.pace_s = 0.5
+    world.run(40)
+    home = person.said[-1][0]
+    world.down.add(world.desks[home])
+    [other] = world.desks.keys() - {home}
+
+    def send_an_old_one_first(gateway: bytes, beat: Beat) -> Beat:
+        word = beat.open(gateway)
+        if person.said[-1][0] == home and isinstance(word.step, Ask):
+            old = replace(word, sequence=0, step=replace(word.step, waited_s=20))
+            world.say(Beat.signed(person.asking.credit.holder, other, old), other)
+        return beat
+
+    person.alter_beat = send_an_old_one_first
+    world.finish()
+    assert len(person.attempts) > 1
     assert isinstance(person.asking.error, Failed)
     assert not world.ledger.charges
 

@@ -97,6 +97,8 @@ class Request:
     def _take_step(self, step: beats.Step | None, now_s: float) -> None:
         offered = self._booking if self.stage is Stage.OFFERED else None
         attempt = self._attempt
+        if isinstance(step, Ask):
+            self._note_wait(step.waited_s, now_s)
         if isinstance(step, Submit) and offered and step.offer == offered.offer.number:
             self._queue(offered, step.question, now_s)
         elif isinstance(step, Ask) and step.epoch > self._ask.epoch:
@@ -106,6 +108,15 @@ class Request:
             self._recrew(Mishap.DECLINED, now_s)
         elif isinstance(step, Doubt | Expose) and attempt and step.manifest == attempt.manifest:
             self._doubt(attempt, step, now_s)
+
+    def _note_wait(self, waited_s: int, now_s: float) -> None:
+        """A takeover's first beat may have lain here while we were frozen, and say too little.
+
+        Nobody else may shorten its time once it is admitted: that would make an answer free.
+        """
+        if not self._tried and (self._awaits_takeover or self._earlier_attempts):
+            self._ask = replace(self._ask, waited_s=max(waited_s, self._ask.waited_s))
+            self.times.note_wait(waited_s, now_s)
 
     def _progress(self, missing: int, now_s: float) -> Progress:
         offer = self._booking.offer if self._booking and self.stage is Stage.OFFERED else None

@@ -1,5 +1,7 @@
 """A request's times: when its client was last heard, and what is overdue. Limits count in beats."""
 
+import math
+
 from blindpair.protocol.charter import Rules
 
 _LAST_WORD_BEATS = 3  # before the client's deadline, so that it hears how its request ended
@@ -12,11 +14,16 @@ _HANG_UP_BEATS = 20
 
 class Timetable:
     def __init__(self, rules: Rules, waited_s: int, now_s: float) -> None:
-        """`waited_s` is how much of its deadline the client had used before it came here."""
         self._beat_s = rules.beat_period_s
         self.opened_at_s = self._heard_at_s = self._word_due_at_s = now_s
         self.ready_at_s = now_s  # for the tick: with both its question and its hold
-        self.deadline_s = now_s + rules.deadline_s - _LAST_WORD_BEATS * self._beat_s - waited_s
+        self._allowed_s = rules.deadline_s - _LAST_WORD_BEATS * self._beat_s
+        self.deadline_s = math.inf
+        self.note_wait(waited_s, now_s)
+
+    def note_wait(self, waited_s: int, now_s: float) -> None:
+        """`waited_s` is how much of its deadline the client says that it has used."""
+        self.deadline_s = min(self.deadline_s, now_s + self._allowed_s - waited_s)
 
     def hear(self, now_s: float, *, has_offer: bool) -> float:
         """How late this word is. Once a client has an offer, every moment counts against it."""
