@@ -1,7 +1,6 @@
 """What a client accepts as a roster, and what makes a machine a member."""
 
 import contextlib
-import time
 from typing import Any
 
 import pytest
@@ -25,7 +24,7 @@ JUDGE, VOLUNTEER = LISTING.machines[0], LISTING.machines[3]
 
 
 def test_a_roster_needs_a_majority_of_distinct_registries_of_this_federation() -> None:
-    assert open_roster(CHARTER, encode(SIGNED), time.time()).listing == LISTING
+    assert open_roster(CHARTER, encode(SIGNED), LISTING.starts_at_s).listing == LISTING
     edition, (one, _) = SIGNED.certificate.edition, SIGNED.certificate.signatures
     for signatures in ((), (one,), (one, one), (one, (1, one[1])), (one, (7, one[1]))):
         with pytest.raises(PeerFault, match="majority"):
