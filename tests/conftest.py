@@ -1,6 +1,12 @@
 import os
 
+from hypothesis import HealthCheck, settings
+
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # its idle threads spin
+
+# No property here is about speed, and a busy core can stall any example.
+settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.load_profile("untimed")
 
 pytest_plugins = [
     "tests.support.ledger",
