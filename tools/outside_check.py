@@ -29,6 +29,7 @@ class Ask:
         self.end = self.first("end")
         self.outcome = self.end.get("outcome", "unended")
         self.token = self.first("token").get("token")
+        self.was_served = self.outcome in ("answered", "left")
 
     def every(self, kind: str) -> list[Line]:
         return [line for line in self.lines if line["is"] == kind]
@@ -91,7 +92,7 @@ def charges(record: Record) -> Iterator[str]:
     for ask in record.asks:
         by_token[ask.token].append(ask)
     for token, asks in by_token.items():
-        answered = [ask for ask in asks if ask.outcome == "answered"]
+        answered = [ask for ask in asks if ask.was_served]
         crews = [sorted(line["crew"]) for ask in asks for line in ask.every("attempt")]
         if len(answered) > 1:
             yield f"charge: token {token} bought {len(answered)} answers"
@@ -103,6 +104,23 @@ def charges(record: Record) -> Iterator[str]:
             yield f"payout: token {token} pays a crew that never had its question"
         if token in record.tokens and record.tokens[token][0] == HELD:
             yield f"charge: token {token} is still held"
+
+
+def debts(record: Record) -> Iterator[str]:
+    """A reading begun after an ask's first token came must find a crew named for it."""
+    waiting = sorted((a for a in record.asks if a.first("piece")), key=_first_piece_at)
+    known: dict[str, Any] = {}
+    for line in record.of["ledger"]:
+        known |= {key.split("/")[-1]: entry for key, entry in line["changed"].items()}
+        while waiting and _first_piece_at(waiting[0]) < line["began"]:
+            ask = waiting.pop(0)
+            entry = known.get(ask.token)
+            if not entry or (entry[0] != FREED and not entry[3]):
+                yield f"debt: {ask.name} was sent tokens before the ledger named a crew"
+
+
+def _first_piece_at(ask: Ask) -> float:
+    return float(ask.first("piece")["at"])
 
 
 def durability(record: Record) -> Iterator[str]:
@@ -149,21 +167,44 @@ def work_after_lying_s(record: Record) -> dict[str, float]:
     return lasted_s
 
 
+def evicted_at(record: Record) -> dict[str, float]:
+    seen = [(k, line["at"]) for line in record.of["roster"] for k in _evicted(line)]
+    return dict(reversed(seen))
+
+
+def _evicted(roster: Line) -> list[str]:
+    return [machine for machine, strike in roster["struck"].items() if strike == "evicted"]
+
+
+def rosters(record: Record) -> Iterator[str]:
+    for machine in evicted_at(record).keys() - {lie["machine"] for lie in record.of["lie"]}:
+        yield f"eviction: {machine[:8]} was evicted, and never lied"
+    known: dict[tuple[int, ...], object] = {}
+    for line in record.of["roster"]:
+        content = (line["listing"], line["struck"])
+        if known.setdefault(tuple(line["edition"]), content) != content:
+            yield f"roster: there are two of the edition {line['edition']}"
+
+
 def substance(record: Record) -> Iterator[str]:
     if not any(ask.outcome == "answered" for ask in record.asks):
         yield "record: nothing was answered, so it proves nothing"
     elif not any(line["at"] > record.of["end"][-1]["at"] for line in record.of["ledger"]):
         yield "record: the ledger was not read after the last ask"
+    if not record.of["roster"]:
+        yield "record: the roster was never read"
 
 
 def judge(record: Record, reference: Reference) -> list[str]:
-    checks = (substance, endings, charges, durability, credit, majority, cheaters)
+    checks = (substance, endings, charges, debts, durability, credit, majority, cheaters, rosters)
     return [*answers(record, reference), *(found for check in checks for found in check(record))]
 
 
 def figures(record: Record) -> dict[str, object]:
     accepted = [ask for ask in record.asks if ask.first("accepted") and ask.end]
     waits_s = [ask.end["at"] - ask.first("accepted")["at"] for ask in accepted]
+    served = {ask.token for ask in record.asks if ask.was_served}
+    failed = {ask.token for ask in accepted if ask.outcome == "failed"}
     return {
         "outcomes": Counter(ask.outcome for ask in record.asks),
         "said": Counter(line["said"].split("; try")[0] for line in record.of["end"]),
@@ -171,6 +212,9 @@ def figures(record: Record) -> dict[str, object]:
         "replays": sum(line["replay"] for line in record.of["token"]),
         "longest_after_acceptance_s": round(max(waits_s, default=0), 1),
         "charged_with_cover": len(record.charged()),
+        "failures_charged": len((failed - served) & record.charged()),
+        "attempts_by_gateway": Counter(line["gateway"][:8] for line in record.of["attempt"]),
+        "seen_evicted": len(evicted_at(record)),
         "lies": len(record.of["lie"]),
         "work_after_lying_s": [round(each, 1) for each in work_after_lying_s(record).values()],
     }

@@ -2,19 +2,24 @@
 
 record.py asks MEMBER_FOLDER --rate 1 --seconds 300     what real clients send and get back
 record.py ledger OFFICE_FOLDER HOST:7400 ...            what etcd itself holds, as it changes
+record.py roster ISSUER_URL ...                         whom the roster strikes off, and when
 record.py cheat SETTINGS --after UNIX_TIME              runs a volunteer that lies, and notes when
 """
 
 import asyncio
+import contextlib
+import http.client
 import json
 import os
 import sys
 import time
+import urllib.request
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Any
+from unittest import mock
 
 import grpc
 import msgspec
@@ -29,18 +34,22 @@ from blindpair.client.mirror import follow
 from blindpair.client.wallet import Wallet
 from blindpair.federation.roles import run_node
 from blindpair.lab.cheating.cheaters import Cheater
-from blindpair.lab.cheating.orders import Orders
+from blindpair.lab.cheating.orders import SIGNED_TRICKS, Orders, Trick
 from blindpair.ledger.credentials import Credentials
 from blindpair.net.calls import Caller
 from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.dispatch import Tokens
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.tokens import Credit
 from blindpair.volunteer import node as volunteer
+from blindpair.volunteer.hosted import Hosted
 
 MARK = "quince-lantern-47"  # in every prompt, so that machines can be searched for it
 _REPLAY_SHARE = 0.1
+_HANG_UP_SHARE = 0.05
 _PATIENCE_S = 120
 _LOOK_EVERY_S = 1.0
+_QUIT_AFTER_S = 0.02  # for its last message to leave
 
 app = typer.Typer(help=__doc__)
 
@@ -76,10 +85,13 @@ class _Asker(Wallet):
         prompt = f"{MARK} {self._random.randbytes(self._random.randint(1, 290)).hex()}"
         seed, length = self._random.randrange(1 << 30), self._random.randint(1, 300)
         tell("sent", prompt=prompt, seed=seed, max_tokens=length)
+        hangs_up = self._random.random() < _HANG_UP_SHARE
+        pieces = client.ask(prompt, seed=seed, max_tokens=length, on_progress=partial(_hear, tell))
         try:
-            heard = partial(_hear, tell)
-            async for piece in client.ask(prompt, seed=seed, max_tokens=length, on_progress=heard):
+            async for piece in pieces:
                 tell("piece", index=piece.index, text=piece.text)
+                if hangs_up:
+                    await pieces.aclose()
         except Refused as error:
             tell("end", outcome="refused", said=str(error), retry_after_s=error.retry_after_s)
         except Exception as error:
@@ -87,7 +99,7 @@ class _Asker(Wallet):
             tell("end", outcome=outcome, said=f"{type(error).__name__}: {error}")
         else:
             self._spent.append(self._taken[asyncio.current_task()])
-            tell("end", outcome="answered", said="")
+            tell("end", outcome="left" if hangs_up else "answered", said="")
 
 
 def _hear(tell: Callable[..., None], event: Event) -> None:
@@ -95,7 +107,7 @@ def _hear(tell: Callable[..., None], event: Event) -> None:
         tell("accepted")
     elif isinstance(event, Attempting):
         crew = [key.hex() for key in event.crew.members]
-        tell("attempt", crew=crew, manifest=event.manifest.hex())
+        tell("attempt", crew=crew, manifest=event.manifest.hex(), gateway=event.gateway.hex())
 
 
 @app.command()
@@ -126,9 +138,11 @@ def ledger(office: Path, replicas: list[str], seconds: float = 60.0) -> None:
     ends_at_s = time.monotonic() + seconds
     while time.monotonic() < ends_at_s:
         time.sleep(_LOOK_EVERY_S)
+        began = time.time()
         if (now := _read_accounts(Random().choice(replicas), tls)) is not None:
             keys = known.keys() | now.keys()
-            note("ledger", changed={k: now.get(k) for k in keys if now.get(k) != known.get(k)})
+            changed = {key: now.get(key) for key in keys if now.get(key) != known.get(key)}
+            note("ledger", began=began, changed=changed)
             known = now
 
 
@@ -159,16 +173,53 @@ def _in_hex(value: object) -> object:
 
 
 @app.command()
-def cheat(settings_file: Path, after: float = 0.0, one_in: int = 4) -> None:
+def roster(issuers: list[str], seconds: float = 60.0) -> None:
+    ends_at_s = time.monotonic() + seconds
+    while time.monotonic() < ends_at_s:
+        time.sleep(_LOOK_EVERY_S)
+        url = Random().choice(issuers) + "/roster"
+        with (
+            contextlib.suppress(OSError, http.client.HTTPException),
+            urllib.request.urlopen(url, timeout=2) as reply,
+        ):
+            _note_roster(reply.read())
+
+
+def _note_roster(signed: bytes) -> None:
+    """By docs/protocol/roster.md alone."""
+    listing, ((epoch, version, digest, strikes), _) = msgspec.msgpack.decode(signed)
+    machines = msgspec.msgpack.decode(listing)[5]
+    struck = {machines[position][0].hex(): strike for position, strike in strikes}
+    note("roster", edition=[epoch, version], listing=digest.hex(), struck=struck)
+
+
+@app.command()
+def cheat(settings_file: Path, after: float = 0.0, one_in: int = 4, quits: bool = False) -> None:
+    """One that quits sends a wrong token, and dies before the client can report it."""
+    tricks = (Trick.OUTPUT,) if quits else SIGNED_TRICKS
+
     async def run(loaded: volunteer.Settings) -> None:
         def on_lie(manifest: bytes) -> None:
             note("lie", machine=node.member.signer.public.hex(), manifest=manifest.hex())
+            if quits:
+                _die_after_sending(manifest)
 
-        cheater = Cheater(lambda: Orders(one_in * (time.time() > after)), on_lie, Random())
+        cheater = Cheater(lambda: Orders(one_in * (time.time() > after), tricks), on_lie, Random())
         node = volunteer.Node(loaded, cheater.engine)
         await node.run()
 
     run_node("volunteer", settings_file, run)
+
+
+def _die_after_sending(manifest: bytes) -> None:
+    take = Hosted.take_tokens
+
+    def take_and_die(hosted: Hosted) -> Tokens | None:
+        if (tokens := take(hosted)) and hosted.request.id == manifest:
+            asyncio.get_running_loop().call_later(_QUIT_AFTER_S, os._exit, 1)
+        return tokens
+
+    mock.patch.object(Hosted, "take_tokens", take_and_die).start()
 
 
 if __name__ == "__main__":

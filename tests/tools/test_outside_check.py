@@ -8,6 +8,9 @@ from tools.outside_check import CHARGED, FREED, HELD, Record, judge
 
 CREW = ["a", "b", "c", "d"]
 PAID = [CHARGED, "lease", 1, CREW]
+UNNAMED = [HELD, "lease", 0, None]
+ACCOUNTS = {"token/0/t1": PAID, "group/g": [9, 2]}
+ROSTER = {"edition": [1, 1], "listing": "x", "struck": {"a": "evicted", "b": "gone"}}
 QUESTION = {"prompt": "why?", "seed": 1, "max_tokens": 4}
 SOUND: dict[str, dict[str, Any]] = {
     "sent": {"is": "sent", "at": 100, "ask": "1", **QUESTION},
@@ -22,8 +25,11 @@ SOUND: dict[str, dict[str, Any]] = {
     "end 2": {"is": "end", "at": 111, "ask": "2", "outcome": "refused", "retry_after_s": 3},
     "lie": {"is": "lie", "at": 72, "machine": "a"},
     "outage": {"is": "outage", "at": 105, "until": 120},
-    "read": {"is": "ledger", "at": 150, "changed": {"token/0/t1": PAID, "group/g": [9, 2]}},
-    "reread": {"is": "ledger", "at": 300, "changed": {}},
+    "hold": {"is": "ledger", "at": 103.5, "began": 103, "changed": {"token/0/t1": UNNAMED}},
+    "read": {"is": "ledger", "at": 150, "began": 149, "changed": ACCOUNTS},
+    "reread": {"is": "ledger", "at": 300, "began": 299, "changed": {}},
+    "roster": {"is": "roster", "at": 110, **ROSTER},
+    "roster again": {"is": "roster", "at": 111, **ROSTER},
 }
 # For each fault: what must be said, and the fields to change. None drops a line.
 PLANTS: list[tuple[str, dict[str, dict[str, Any] | None]]] = [
@@ -39,6 +45,9 @@ PLANTS: list[tuple[str, dict[str, dict[str, Any] | None]]] = [
     ("no hint", {"end 2": {"retry_after_s": 0}}),
     ("bought 2 answers", {"token 2": {"token": "t1"}, "end 2": {"outcome": "answered"}}),
     ("for nothing", {"read": {"changed": {"token/0/t1": [FREED], "group/g": [9, 2]}}}),
+    ("for nothing", {"end 2": {"outcome": "left", "said": ""}}),
+    ("before the ledger named", {"hold": {"began": 103.1}}),
+    ("before the ledger named", {"hold": {"began": 103.1, "changed": {}}}),
     ("told otherwise", {"reread": {"changed": {"token/0/t2": PAID}}}),
     ("told otherwise", {"end": {"outcome": "failed", "said": "nothing was charged"}}),
     ("never had its question", {"attempt": {"crew": ["a", "b", "c", "e"]}}),
@@ -50,6 +59,10 @@ PLANTS: list[tuple[str, dict[str, dict[str, Any] | None]]] = [
     ("overdrawn", {"reread": {"changed": {"group/g": [9, 10]}}}),
     ("ledger had none", {"outage": {"at": 99}}),
     ("got work 31.0 s", {"lie": {"at": 71}}),
+    ("never lied", {"roster": {"edition": [1, 0], "struck": {"b": "evicted"}}}),
+    ("two of the edition", {"roster": {"listing": "y"}}),
+    ("two of the edition", {"roster": {"struck": {}}}),
+    ("roster was never read", {"roster": None, "roster again": None}),
     ("nothing was answered", {"end": {"outcome": "failed"}}),
     ("not read after", {"reread": None}),
 ]
