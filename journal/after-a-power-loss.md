@@ -17,3 +17,10 @@ its candidates were all alive. With epochs of 30 s, as in that check, most quest
 
 A registry reads them back only after the ledger has told it the newest, so that a rewound disk is never taken for the
 present. All 10 now finish.
+
+## The newest, too
+
+A rehearsal of the second outside check lost all 22 of its answers in the same way, with that cure in place. The ledger's machines had lost power
+in the middle of a draw, and everything lost power 32 s later, with that draw still unfinished. An agenda replaces the one before it, so the ledger
+had no roster at all, and the disks had every one but the newest. Staged, 4 answers in 4 failed. A registry now writes each roster as its epoch
+begins, and again when it ends. Writing at every strike would cost 295 kB and a sync each time, and verdicts are kept apart anyway.

@@ -1,4 +1,4 @@
-"""Keeps the rosters of past epochs on our disk, since the ledger has only the newest.
+"""Keeps recent rosters on our disk: the ledger has only the newest, and none during a draw.
 
 Without them, no question from such an epoch could go on after every registry had restarted.
 """
@@ -29,16 +29,19 @@ class Shelf:
         self._directory.forget(time.time())
 
     async def keep(self) -> None:
+        """Each is written as its epoch begins, and again with its strikes when that has ended."""
         rosters = self._directory.rosters
-        if (past := list(rosters)[:-1]) != self._epochs:
-            files = {f"{epoch}.roster": encode(rosters[epoch].signed) for epoch in past}
-            self._epochs = past
+        if list(rosters) != self._epochs:
+            self._epochs = list(rosters)
+            files = {f"{epoch}.roster": encode(each.signed) for epoch, each in rosters.items()}
             with contextlib.suppress(OSError):  # a full disk must not stop the registry
                 await asyncio.to_thread(self._write, files)
 
     def _write(self, files: dict[str, bytes]) -> None:
-        present = {path.name for path in self._path.iterdir()}
-        for name in present - files.keys():
-            (self._path / name).unlink()
-        for name in files.keys() - present:
-            write_atomically(self._path / name, files[name])
+        for path in list(self._path.iterdir()):
+            if path.name not in files:
+                path.unlink()
+        for name, content in files.items():
+            path = self._path / name
+            if not path.exists() or path.read_bytes() != content:
+                write_atomically(path, content)

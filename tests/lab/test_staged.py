@@ -45,3 +45,7 @@ def test_no_answer_is_free_for_want_of_a_ledger() -> None:
 
 def test_answers_go_on_after_everything_has_lost_power() -> None:
     assert play(staged.everything_loses_power, 4)["finished"] == 4
+
+
+def test_they_go_on_even_if_the_next_roster_was_half_made() -> None:
+    assert play(staged.everything_loses_power_as_an_epoch_is_drawn, 4)["finished"] == 4

@@ -16,6 +16,8 @@ from blindpair.lab.simulation.troubles import Troubles
 from blindpair.lab.simulation.world import World
 from blindpair.lab.workloads.workload import Ask
 from blindpair.protocol.dispatch import Ended, Outcome
+from blindpair.registry.agenda import Opening
+from blindpair.registry.council import Council
 
 _LOSSES = (Harm.KILL, Harm.PAUSE, Harm.CUT)
 _LONG_S = 60.0
@@ -98,6 +100,30 @@ def everything_loses_power(schedule: Schedule) -> Schedule:
     cuts = (Trouble(at_s, Harm.POWER_CUT, role, 8) for role in roles)
     plain = _with_one_ask(schedule, Trouble(at_s, Harm.NO_MAJORITY, "ledger", 10), *cuts)
     return dataclasses.replace(plain, epoch_s=15.0, asks=[(1.0, Ask("question", 120, 0, 0))])
+
+
+def everything_loses_power_as_an_epoch_is_drawn(schedule: Schedule) -> Schedule:
+    """The ledger then has an unfinished draw, in place of the roster that the question names."""
+    is_asked, is_cut = [], []
+    tick, cut, reveal = Desk.tick, Troubles._power_cut, Council._reveal
+
+    def note_ask(desk: Desk, now_s: float) -> None:
+        if desk.open_requests:
+            is_asked.append(True)
+        tick(desk, now_s)
+
+    async def note_cut(troubles: Troubles, *arguments: Any) -> None:
+        is_cut.append(True)
+        await cut(troubles, *arguments)
+
+    def dawdle(council: Council, opening: Opening) -> None:
+        if is_cut or not is_asked:
+            reveal(council, opening)
+
+    substitute(Desk, tick=note_ask)
+    substitute(Troubles, _power_cut=note_cut)
+    substitute(Council, _reveal=dawdle)
+    return everything_loses_power(schedule)
 
 
 def _striker(schedule: Schedule, role: str) -> Callable[[], None]:
