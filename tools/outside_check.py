@@ -114,7 +114,7 @@ def debts(record: Record) -> Iterator[str]:
         known |= {key.split("/")[-1]: entry for key, entry in line["changed"].items()}
         while waiting and _first_piece_at(waiting[0]) < line["began"]:
             ask = waiting.pop(0)
-            entry = known.get(ask.token)
+            entry = known.get(ask.token or "")
             if not entry or (entry[0] != FREED and not entry[3]):
                 yield f"debt: {ask.name} was sent tokens before the ledger named a crew"
 
