@@ -24,6 +24,8 @@ It has a test now.
   6.5 s old, and the checker allows 3. Nobody else can know of that lie. We added no excuse, so such a seed fails.
 - A planted bug showed a second symptom first, at which its test stopped looking. One test opened a roster that had
   expired since it was collected, and one met the 200 ms that Hypothesis allows an example.
+- Two nodes of one test never started. Its process had used gRPC, whose threads woke in the forked children and failed
+  before the exec. The tests now turn gRPC's handling of forks off.
 
 ## Ten minutes on two cores
 
