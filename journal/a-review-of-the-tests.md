@@ -8,7 +8,7 @@ change to an existing check, planted 15 faults, and simulated 1,700 new seeds.
 | It was | It is |
 |---|---|
 | The audit let any substitute hold an attempt's seeds. With five judges that is every judge | only once somebody has missed one of the crew's own judges. A volunteer that pleads to the substitute first now fails it |
-| The simulation chose a gateway to harm at random, though one of the two now stands by | it prefers one that has requests |
+| The simulation chose a gateway to harm at random, though one of the two now stands by | it prefers one that has requests. Then none of 147 such troubles hit a standby beside a healthy, busy gateway, so that case is staged |
 | The tests of the linking attacker's strength had moved from two gateways to three, where it links more | two again; the defences stay on three |
 | Thin cover could leave 2% of ticks empty, and left 0.36% | 0.5%, and none unless a crowd was reported |
 | A test's longest wait for a tick had grown by 0.25 s, which only early questions need | another holds a punctual question to a tick and 50 ms |

@@ -43,6 +43,13 @@ def test_no_answer_is_free_for_want_of_a_ledger() -> None:
     assert (tally["finished"], tally["failed"]) == (2, 2)
 
 
+def test_a_standby_that_has_just_been_out_can_still_take_over() -> None:
+    tally = play(staged.the_standby_suffers_first, 8)
+    assert sum(count for name, count in tally.items() if name.startswith("trouble")) == 16
+    assert tally["finished"] == 8
+    assert tally["retries"] >= 8
+
+
 def test_answers_go_on_after_everything_has_lost_power() -> None:
     assert play(staged.everything_loses_power, 4)["finished"] == 4
 

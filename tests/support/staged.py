@@ -13,13 +13,14 @@ from blindpair.lab.cheating.orders import SIGNED_TRICKS, Trick
 from blindpair.lab.simulation.schedule import Harm, Schedule, Trouble
 from blindpair.lab.simulation.seams import substitute
 from blindpair.lab.simulation.troubles import Troubles
-from blindpair.lab.simulation.world import World
+from blindpair.lab.simulation.world import Machine, World
 from blindpair.lab.workloads.workload import Ask
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.registry.agenda import Opening
 from blindpair.registry.council import Council
 
 _LOSSES = (Harm.KILL, Harm.PAUSE, Harm.CUT)
+_OUTAGES = (Harm.RESTART, Harm.POWER_CUT, Harm.PAUSE, Harm.CUT)
 _LONG_S = 60.0
 
 
@@ -90,6 +91,23 @@ def the_ledger_goes_before_a_crew_is_named(schedule: Schedule) -> Schedule:
     return _with_one_ask(
         schedule, *[Trouble(20, Harm.RESTART, "gateway", 1)] * (schedule.seed % 2 * 2)
     )
+
+
+def the_standby_suffers_first(schedule: Schedule) -> Schedule:
+    """In mid-answer, and then the gateway in use is killed. Random troubles spare a standby."""
+    random, candidates = Random(f"standby {schedule.seed}"), Troubles._candidates
+    harm = _OUTAGES[schedule.seed % len(_OUTAGES)]
+    outage = Trouble(5, harm, "gateway", random.uniform(2, 12))
+    loss = Trouble(random.uniform(6, 12), Harm.KILL, "gateway", 0)
+
+    def aim(troubles: Troubles, trouble: Trouble) -> list[Machine]:
+        busy = candidates(troubles, trouble)
+        others = [each for each in troubles._world.living("gateway") if each not in busy]
+        return others if trouble is outage else busy
+
+    substitute(Troubles, _candidates=aim)
+    plain = _with_one_ask(schedule, outage, loss)
+    return dataclasses.replace(plain, asks=[(1.0, Ask("question", 120, schedule.seed, 0))])
 
 
 def everything_loses_power(schedule: Schedule) -> Schedule:
