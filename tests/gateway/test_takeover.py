@@ -1,5 +1,7 @@
 """When the gateway or the relay is lost."""
 
+from unittest.mock import patch
+
 import pytest
 from msgspec.structs import replace
 
@@ -117,6 +119,37 @@ def test_a_stale_first_beat_does_not_make_a_takeover_outlast_its_client() -> Non
     world.finish()
     assert len(person.attempts) > 1
     assert isinstance(person.asking.error, Failed)
+    assert not world.ledger.charges
+
+
+@pytest.mark.parametrize(
+    ("gateways", "frozen_s", "pace_s"), [(2, 2.75, 0.28), (1, 4, 0.28), (1, 8, 0.5)]
+)
+def test_a_newcomers_stale_first_beat_does_not_get_its_failure_charged(
+    gateways: int, frozen_s: float, pace_s: float
+) -> None:
+    world, unread = Rehearsal(gateways=gateways), []
+    for volunteer in world.volunteers.values():
+        volunteer.pace_s = pace_s
+    person = world.ask()
+    honest = person.asking.beat
+
+    def beat_unheard(gateway: bytes, now_s: float) -> Beat | None:
+        if beat := honest(gateway, now_s):
+            unread.append((beat, gateway))
+        return beat
+
+    world.down.add(world.desks[person.line.gateway])
+    with patch.object(person.asking, "beat", beat_unheard):
+        world.run(frozen_s)
+    world.down.clear()
+    for desk in world.desks.values():
+        for volunteer in world.volunteers.values():
+            world._tell(desk, volunteer, volunteer.lease())
+    for beat, gateway in unread:
+        world.say(beat, gateway)
+    world.finish()
+    assert person.asking.error
     assert not world.ledger.charges
 
 

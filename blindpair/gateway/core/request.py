@@ -110,13 +110,18 @@ class Request:
             self._doubt(attempt, step, now_s)
 
     def _note_wait(self, waited_s: int, now_s: float) -> None:
-        """A takeover's first beat may have lain here while we were frozen, and say too little.
+        """A first beat may have lain here while we were frozen, and say too little.
 
-        Nobody else may shorten its time once it is admitted: that would make an answer free.
+        Only a takeover may shorten its time: that could make an answer free. A newcomer has lost
+        nothing yet, so it is refused, and not admitted with time that it does not have.
         """
-        if not self._tried and (self._awaits_takeover or self._earlier_attempts):
+        if self._tried:
+            return
+        if self._awaits_takeover or self._earlier_attempts:
             self._ask = replace(self._ask, waited_s=max(waited_s, self._ask.waited_s))
             self.times.note_wait(waited_s, now_s)
+        elif self.stage is not Stage.CLOSED and self.times.outlasts_client(waited_s, now_s):
+            self._refuse(Ending.BUSY)
 
     def _progress(self, missing: int, now_s: float) -> Progress:
         offer = self._booking.offer if self._booking and self.stage is Stage.OFFERED else None

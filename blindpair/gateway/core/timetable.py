@@ -5,6 +5,7 @@ import math
 from blindpair.protocol.charter import Rules
 
 _LAST_WORD_BEATS = 3  # before the client's deadline, so that it hears how its request ended
+_STALE_BEATS = 1.5  # of those, which a slow first beat may use up
 _QUIET_BEATS = 2  # before that, so that a client that has its answer can still say so, and pay
 _OFFER_BEATS = 5
 _ADMISSION_BEATS = 15
@@ -24,6 +25,11 @@ class Timetable:
     def note_wait(self, waited_s: int, now_s: float) -> None:
         """`waited_s` is how much of its deadline the client says that it has used."""
         self.deadline_s = min(self.deadline_s, now_s + self._allowed_s - waited_s)
+
+    def outlasts_client(self, waited_s: int, now_s: float) -> bool:
+        """Whether our deadline is too late for this client to hear how its request ended."""
+        late_s = self.deadline_s - (now_s + self._allowed_s - waited_s)
+        return late_s > _STALE_BEATS * self._beat_s
 
     def hear(self, now_s: float, *, has_offer: bool) -> float:
         """How late this word is. Once a client has an offer, every moment counts against it."""
