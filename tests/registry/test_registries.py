@@ -1,6 +1,7 @@
 """Three registries, a real ledger and real members, through crashes, wipes and outages."""
 
 import asyncio
+import re
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -178,8 +179,11 @@ async def test_an_eviction_spreads_without_the_ledger_and_outlasts_every_wipe(
     assert not world.roster.machine(key(reborn))
 
 
-async def test_a_false_accuser_benches_only_itself(world: World) -> None:
+async def test_a_false_accuser_benches_only_itself(
+    world: World, capfd: pytest.CaptureFixture[str]
+) -> None:
     liar, *honest = world.volunteers
+    listing = world.roster[key(liar)]
     crew = next(c for c in candidates(world.roster, bytes(32)) if key(liar) in c.hosts)
     partner = next(each for each in honest if key(each) in crew.hosts)
     others = [each for each in honest if each is not partner]
@@ -187,7 +191,11 @@ async def test_a_false_accuser_benches_only_itself(world: World) -> None:
     assert not world.directory.may_work(crew, world.roster.epoch)
     await world.report_stall(liar, others[0], ago_s=10)
     await world.report_stall(liar, others[1])
-    await world.until_struck(liar, Strike.BENCHED)
+    # The stall idles a quarter of the pairs, so a new epoch may leave it out before any strike.
+    await world.until(lambda: not world.roster.is_serving(key(liar)), EXCLUSION_S)
+    is_listed = world.roster.machine(key(liar)) is not None
+    assert world.roster.strikes.get(key(liar)) is (Strike.BENCHED if is_listed else None)
+    assert not world.directory.verdict_on(listing)
 
     reborn = world.registries.join(Role.VOLUNTEER, "gate/v0")
     await world.until(lambda: reborn.follower.directory.rosters)
@@ -195,6 +203,9 @@ async def test_a_false_accuser_benches_only_itself(world: World) -> None:
     await world.until_serving(*honest)
     assert not world.roster.machine(key(liar))
     assert not world.roster.machine(key(reborn))
+    benched = re.findall(r'"Benched", "machine": "(\w{8})"', capfd.readouterr().err)
+    assert benched.count(key(liar).hex()[:8]) >= world.registries.federation.charter.majority
+    assert not {key(each).hex()[:8] for each in honest} & set(benched)
 
 
 async def test_a_publication_counts_once_a_majority_hold_it(world: World) -> None:
