@@ -208,6 +208,29 @@ async def test_a_false_accuser_benches_only_itself(
     assert not {key(each).hex()[:8] for each in honest} & set(benched)
 
 
+async def test_a_false_accuser_is_struck_off_within_an_epoch_that_goes_on(world: World) -> None:
+    # Enough of them that one stalled pair is no upheaval.
+    more = [world.registries.join(Role.VOLUNTEER, f"gate/v{index}") for index in range(8, 18)]
+    await world.until_serving(*more)
+    everyone = [*world.volunteers, *more]
+    crew = next(candidates(world.roster, bytes(32)))
+    liar, partner = (each for each in everyone if key(each) in crew.hosts)
+    honest = [each for each in everyone if each is not liar]
+    others = [each for each in honest if each is not partner]
+    await world.report_stall(liar, partner, ago_s=20)
+    assert not world.directory.may_work(crew, world.roster.epoch)
+    await world.report_stall(liar, others[0], ago_s=10)
+    await world.report_stall(liar, others[1])
+    await world.until_struck(liar, Strike.BENCHED)
+
+    reborn = world.registries.join(Role.VOLUNTEER, liar.enrolment.machine.operator)
+    await world.until(lambda: reborn.follower.directory.rosters)
+    await world.until_later_epoch()
+    await world.until_serving(*honest)
+    assert not world.roster.machine(key(liar))
+    assert not world.roster.machine(key(reborn))
+
+
 async def test_a_publication_counts_once_a_majority_hold_it(world: World) -> None:
     marked, agreed = Publication(page_hash=b"marked"), Publication(page_hash=b"agreed")
     world.registries.publish(marked, 0)
