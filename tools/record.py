@@ -28,6 +28,7 @@ from aetcd import rpc
 
 from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client import settings
+from blindpair.client.attempt import Attempt
 from blindpair.client.client import Client
 from blindpair.client.events import Accepted, Attempting, Event
 from blindpair.client.mirror import follow
@@ -37,6 +38,7 @@ from blindpair.lab.cheating.cheaters import Cheater
 from blindpair.lab.cheating.orders import SIGNED_TRICKS, Orders, Trick
 from blindpair.ledger.credentials import Credentials
 from blindpair.net.calls import Caller
+from blindpair.protocol.beats import Stream
 from blindpair.protocol.charter import decode_charter
 from blindpair.protocol.dispatch import Tokens
 from blindpair.protocol.roster import Roster
@@ -110,8 +112,23 @@ def _hear(tell: Callable[..., None], event: Event) -> None:
         tell("attempt", crew=crew, manifest=event.manifest.hex(), gateway=event.gateway.hex())
 
 
+def _note_doubts() -> None:
+    """So that a wrong token which no client saw can be told from one that went unpunished."""
+    read = Attempt.read
+
+    def read_and_note(attempt: Attempt, stream: Stream, known: int) -> str:
+        had_objected = attempt.objection is not None
+        text = read(attempt, stream, known)
+        if attempt.objection and not had_objected:
+            note("doubt", manifest=attempt.manifest.hex())
+        return text
+
+    mock.patch.object(Attempt, "read", read_and_note).start()
+
+
 @app.command()
 def asks(folder: Path, rate: float = 1.0, seconds: float = 60.0, seed: int = 0) -> None:
+    _note_doubts()
     asyncio.run(_ask_for(settings.load(folder / settings.SETTINGS_FILE), rate, seconds, seed))
 
 
