@@ -2,7 +2,7 @@
 
 The trials' checker was written with the system, and excuses what its authors thought excusable. Earlier runs on many
 machines also began from a prepared folder, synced as it was unpacked. So an independent review wrote a second checker
-that excuses nothing, founded a federation by the guide, and played [one list of faults](../docs/promises.md) three times.
+that excuses nothing, founded a federation by the guide, and played one list of faults three times.
 
 | Run | Code | Answered | Refused | Timed out | Broken |
 |---|---|---|---|---|---|
@@ -38,3 +38,18 @@ leaves it to the decoder. Ten runs then took 9 to 13 s. This came after run 3.
 - Asks under way when everything loses power wait out their 90 s and fail, though the network is back in 13 s.
 - In run 2, judges convicted one dealer about 45 more times in the 27 s after its eviction. It seems that a charge about a tape
   is brought and replayed again when its verdict has come by another road. It ends when the pleas do.
+
+## The second check
+
+It added fronts, five judges, hang-ups and liars that quit. [The promises](../docs/promises.md#results) have its figures.
+
+- **A rehearsal in network namespaces found a bug** that the simulation had not: [the newest roster was on no disk](after-a-power-loss.md#the-newest-too).
+  It took two power cuts, 32 s apart.
+- **A liar that quits was convicted in both rehearsals, and in neither of the first two rounds on separate machines.** The record could not say
+  whether the lie had been seen. So we recorded clients' doubts, and played seven more such liars. All 8 doubted tokens were followed by an eviction;
+  of 8 other lies, 3 were told to cover and 5 were never doubted. The gateway drops a crew when a host dies, and streams only what both had sent.
+  We left the checker counting from the lie, so it still names these.
+- **Two false alarms.** The search found its mark in cheaters' memory, because they run the recorder's source; it now seeks the mark with the space
+  that follows it in a prompt. And holds seemed stuck in a record that ended 4 s before the ledger was due to settle them.
+- **Left as it is.** An open gateway that is cut off from the ledger refuses everyone, and clients do not try the one that stands by: 68 refusals in 20 s.
+  And 20 of 127 answers failed after a total power loss under overload, most after four or more crews. We do not know why.
