@@ -44,3 +44,17 @@ the time that the client wasted, and charges only if the crew lacked no more tha
 
 Writing that test showed the gateway moving a doomed answer from one unmeasured pair to the next, since each looked fast. On
 pairs that all take 0.4 s a token the client got 82 tokens. It now makes one such guess for each request.
+
+## A first beat that was stale
+
+A gateway sets a request's deadline from its first beat. An independent review froze a gateway for 2.75 to 8 s with a newcomer's beats
+waiting for it. The deadline was then too late, the client gave up first, and the gateway took that for a hang-up and charged it.
+
+| Option | Outcome |
+|---|---|
+| Bring the deadline forward, as for a takeover | Not built. A client could shorten its time after admission, and read most of an answer that then fails for free |
+| That, and count the difference as the client's delay | Not built. A near miss would still be charged |
+| **Refuse it, if a later beat shows that the first was over 1.5 beats stale** | Chosen. Three staged cases were charged before, and none after |
+
+A second review found the price. A freeze of 2 s or more now refuses newcomers whom a fast crew would have answered, and we have not
+measured how often a busy gateway does the same. If the later beats are lost, nothing corrects the deadline, and a near miss is still charged.
