@@ -59,6 +59,10 @@ class Rules(Message):
     min_operators: int = 4  # of hosts and dealers; with fewer, nobody is given a question
     plain_http: bool = False  # off loopback, where it shows members' codes to the network
 
+    aim_s: float = 60.0  # a gateway moves an answer that a usual pair would finish by then
+    # A gateway opens for so many. With fronts, one has carried 100 answers a second, of 50 s each.
+    seats_per_gateway: Annotated[int, msgspec.Meta(ge=1)] = 5000
+
 
 def model_to_run(rules: Rules) -> Model:
     """For a volunteer or a judge, which must compute the very same shares as all the others."""

@@ -9,9 +9,6 @@ from collections import Counter
 from blindpair.protocol.charter import Role
 from blindpair.protocol.roster import Machine, Roster
 
-SEATS_PER_GATEWAY = 1000
-"""About what one process can serve, and the fewest on which cover can keep up its floor."""
-
 
 def in_order(roster: Roster) -> list[Machine]:
     """Those in service, as the charter lists their groups, which no gateway can choose.
@@ -29,7 +26,7 @@ def in_order(roster: Roster) -> list[Machine]:
 
 def open_count(roster: Roster) -> int:
     """So many of the first in order are open. The rest stand by."""
-    return max(1, math.ceil(roster.seats / SEATS_PER_GATEWAY))
+    return max(1, math.ceil(roster.seats / roster.charter.rules.seats_per_gateway))
 
 
 def places_in_line(roster: Roster) -> dict[bytes, int]:

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from blindpair.client.line import Line
 from blindpair.protocol.charter import Role
-from blindpair.protocol.gateways import SEATS_PER_GATEWAY, in_order, open_count
+from blindpair.protocol.gateways import in_order, open_count
 from blindpair.protocol.roster import Roster, Strike
 from tests.support.federation import Federation
 
@@ -62,9 +62,9 @@ def test_a_silent_gateway_is_left_after_four_beats_by_three_relays(roster: Roste
     assert {route.gateway for route in silent} == {silent[0].gateway} != {fifth.gateway}
 
 
-@pytest.mark.parametrize(("seats", "used"), [(1, 1), (SEATS_PER_GATEWAY + 1, 2), (9000, 3)])
+@pytest.mark.parametrize(("seats", "used"), [(1, 1), (700, 1), (701, 2), (9000, 3)])
 def test_clients_share_as_few_gateways_as_the_seats_need(seats: int, used: int) -> None:
-    federation = Federation()
+    federation = Federation(seats_per_gateway=700)
     for number in range(2):
         federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=seats)
     federation.add(Role.RELAY, "front")

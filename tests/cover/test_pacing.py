@@ -82,7 +82,7 @@ def test_what_a_small_network_allows_goes_to_the_gateway_that_its_clients_reach(
 
 
 def test_a_large_network_has_the_floor_at_every_gateway() -> None:
-    world = Rehearsal(volunteers=60, seats=100, gateways=3)
+    world = Rehearsal(volunteers=60, seats=100, gateways=3, seats_per_gateway=1000)
     assert [*quotas(world.roster, world.desks, 60).values()] == 3 * [(FLOOR, 20)]
 
 

@@ -45,6 +45,8 @@ export const Rules = message({
   engineVersion: count,
   minOperators: count,
   plainHttp: flag,
+  aimS: real,
+  seatsPerGateway: count,
 });
 export type Rules = Of<typeof Rules>;
 

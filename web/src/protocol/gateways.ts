@@ -7,11 +7,9 @@
 import type { Id } from "../base/bytes.ts";
 import type { Machine, Roster } from "./roster.ts";
 
-const SEATS_PER_GATEWAY = 1000;
-
 /** 0 for each open gateway, and from 1 up for those that stand by. */
 export function placesInLine(roster: Roster): Map<Id, number> {
-  const open = Math.max(1, Math.ceil(roster.seats / SEATS_PER_GATEWAY));
+  const open = Math.max(1, Math.ceil(roster.seats / roster.charter.rules.seatsPerGateway));
   return new Map(inOrder(roster).map(({ key }, at) => [key, Math.max(0, at + 1 - open)]));
 }
 
