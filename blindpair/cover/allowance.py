@@ -23,7 +23,5 @@ class Allowance:
 
     def questions_per_tick(self, roster: Roster) -> float:
         """At all gateways, from all cover nodes together."""
-        pairs = (pair for pair in roster.pairs if all(map(roster.is_serving, pair)))
-        seats = sum(min(roster[host].capacity for host in pair) for pair in pairs)
-        per_s = SEATS_SHARE * seats / self._seat_s
+        per_s = SEATS_SHARE * roster.seats_at(roster.working_pairs()) / self._seat_s
         return per_s * roster.charter.rules.tick_s

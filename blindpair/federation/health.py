@@ -129,7 +129,7 @@ async def _answers(registry: Registry) -> tuple[str, bool]:
 
 def _shortages(roster: Roster) -> Iterator[str]:
     operators = {machine.operator for machine in roster.serving(Role.VOLUNTEER)}
-    if len(operators) < CREW_SIZE or not _working_pairs(roster):
+    if len(operators) < CREW_SIZE or not roster.working_pairs():
         yield "Too few volunteers: a question needs four people's machines, two of them reachable."
     elif roster.is_thin:
         floor = roster.charter.rules.min_operators
@@ -153,18 +153,14 @@ def _owed(roster: Roster, role: Role) -> set[str]:
     return {group.name for group in roster.charter.groups if role in group.roles}
 
 
-def _working_pairs(roster: Roster) -> list[tuple[bytes, bytes]]:
-    return [pair for pair in roster.pairs if all(map(roster.is_serving, pair))]
-
-
 def _capacity(roster: Roster) -> dict[str, str]:
-    volunteers, pairs = roster.serving(Role.VOLUNTEER), _working_pairs(roster)
-    seats = sum(min(roster[key].capacity for key in pair) for pair in pairs)
+    volunteers, pairs = roster.serving(Role.VOLUNTEER), roster.working_pairs()
     return {
         "volunteer machines": f"{len(volunteers):,}",
         "their operators": f"{len({machine.operator for machine in volunteers}):,}",
         "pairs of hosts": f"{len(pairs):,}",
-        "seats at those pairs": f"{seats:,}",
+        "seats at those pairs": f"{roster.seats_at(pairs):,}",
+        "pairs in reserve": f"{len(roster.reserve_pairs()):,}",
     }
 
 

@@ -49,7 +49,7 @@ class Rules(Message):
     silence_s: float = 4.0  # a volunteer that a majority has not heard for this long is gone
     bench_s: float = 3600.0  # how long a stall is remembered
 
-    max_pairs: int = 250
+    max_pairs: int = 250  # at work; up to a third as many again are drawn, as a reserve
     operator_share: float = 0.05
     region_floor: int = 40  # operators; in a smaller region, colluders would meet too often
     candidate_crews: int = 16

@@ -14,6 +14,8 @@ Suit = Callable[[Machine, Machine], bool]
 
 # A host has the work of two dealers, so hosts are spared dealing when the others can carry it.
 DEALERS_PER_HOST = 2
+# A reserve of a third lasts until a quarter of all pairs are idle, which brings a new epoch.
+PAIRS_PER_RESERVE = 3
 
 
 def draw(
@@ -23,7 +25,10 @@ def draw(
     volunteers = [machine for machine in machines if machine.role is Role.VOLUNTEER]
     volunteers.sort(key=lambda machine: digest("draw", randomness, machine.key))
     pairs = _draw_pairs(rules, volunteers, former) or _draw_pairs(rules, volunteers, ())
-    hosts = {host.key for pair in pairs for host in pair}
+    if len(pairs) > rules.max_pairs:
+        # Or the reserve would be the last region's, and hold none of a capped operator's machines.
+        pairs.sort(key=lambda pair: digest("reserve", randomness, pair[0].key))
+    hosts = {host.key for pair in pairs[: rules.max_pairs] for host in pair}
     dealers = _capped(rules, [machine for machine in volunteers if machine.key not in hosts])
     if len(dealers) < DEALERS_PER_HOST * len(hosts):
         dealers = _capped(rules, volunteers)
@@ -36,7 +41,8 @@ def draw(
 
 def _draw_pairs(rules: Rules, shuffled: list[Machine], former: Couples) -> list[Pair]:
     reachable = [machine for machine in shuffled if machine.address]
-    hosts = _capped(rules, reachable, room=2 * rules.max_pairs)
+    most_pairs = rules.max_pairs + rules.max_pairs // PAIRS_PER_RESERVE
+    hosts = _capped(rules, reachable, room=2 * most_pairs)
     regions = _regions(rules, reachable)
     by_region: dict[str, list[Machine]] = defaultdict(list)
     for host in hosts:

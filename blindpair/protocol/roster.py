@@ -119,7 +119,7 @@ class Roster:
         keys = [machine.key for machine in self.listing.machines]
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
-        self.seats = _believed([min(self[a].capacity, self[b].capacity) for a, b in self.pairs])
+        self.seats = self.seats_at(self.pairs[: charter.rules.max_pairs])
         workers = (*self.dealers, *(host for pair in self.pairs for host in pair))
         # Whoever can keep honest machines from the registries would be left with its friends.
         self.is_thin = len({self[key].operator for key in workers}) < charter.rules.min_operators
@@ -158,9 +158,25 @@ class Roster:
     def partner(self, key: bytes) -> bytes | None:
         return self._partners.get(key)
 
+    def working_pairs(self) -> list[tuple[bytes, bytes]]:
+        return self._whole_pairs()[: self.charter.rules.max_pairs]
+
+    def reserve_pairs(self) -> list[tuple[bytes, bytes]]:
+        """They wait to replace broken ones. No strike makes a new pair, so none can be steered."""
+        return self._whole_pairs()[self.charter.rules.max_pairs :]
+
+    def seats_at(self, pairs: Iterable[tuple[bytes, bytes]]) -> int:
+        """Seats are a pair's own word, and one boastful pair must not count for many."""
+        claims = [min(self[a].capacity, self[b].capacity) for a, b in pairs]
+        most = _MOST_MEDIANS * median_low(claims or [0])
+        return sum(min(seats, most) for seats in claims)
+
     def check_fresh(self, now_s: float) -> None:
         if now_s >= self.listing.expires_at_s:
             raise Unavailable("the roster has expired")
+
+    def _whole_pairs(self) -> list[tuple[bytes, bytes]]:
+        return [(a, b) for a, b in self.pairs if a not in self.strikes and b not in self.strikes]
 
     def _adopt(self, signed: SignedRoster) -> None:
         edition, machines = signed.certificate.edition, self.listing.machines
@@ -217,12 +233,6 @@ def check_listing(listing: Listing) -> None:
         raise PeerFault("the roster pairs two machines of one operator")
     if not all(machines[position].address for position in hosts):
         raise PeerFault("the roster has a host that cannot be reached")
-
-
-def _believed(seats_by_pair: list[int]) -> int:
-    """Seats are a pair's own word, and one boastful pair must not open every gateway."""
-    most = _MOST_MEDIANS * median_low(seats_by_pair or [0])
-    return sum(min(seats, most) for seats in seats_by_pair)
 
 
 def _check_sides(machines: Iterable[Machine]) -> None:

@@ -1,6 +1,7 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.cover.allowance import SEATS_SHARE, Allowance
 from blindpair.cover.pacing import Pacer, Quota
@@ -36,3 +37,13 @@ def test_on_a_small_network_cover_keeps_to_its_share_of_the_seats(pace_s: float)
 def test_a_real_federation_can_carry_the_whole_floor() -> None:
     roster = roster_of(pairs=200, seats=16)
     assert allowed(roster, 0.18) > 2 * roster.charter.rules.cover_floor
+
+
+def test_one_boastful_pair_cannot_have_cover_flood_the_others() -> None:
+    federation = Federation()
+    for number in range(8):
+        federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=24)
+    honest = allowed(federation.roster(), 0.18)
+    for at in federation.listing().pairs[0]:
+        federation.machines[at] = replace(federation.machines[at], capacity=10**6)
+    assert allowed(federation.roster(), 0.18) < 2 * honest

@@ -3,11 +3,13 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.federation.health import Health
 from blindpair.federation.status_page import as_html
 from blindpair.gateway.core.last_hour import LastHour
 from blindpair.protocol.beats import Ending
+from tests.support.federation import Federation
 
 
 @pytest.mark.parametrize(
@@ -31,3 +33,12 @@ def test_a_page_is_made_when_nothing_answers() -> None:
     page = as_html(Health("<test>", 0, 0, {"alder": False}))
     assert "<test>" not in page
     assert all(each in page for each in ("ledger is down", "nobody can ask", "at: alder"))
+
+
+def test_a_boastful_pair_does_not_swell_the_capacity() -> None:
+    federation = Federation().populate(8)
+    for seats, pair in zip((10, 10, 10, 10**6), federation.listing().pairs, strict=True):
+        for at in pair:
+            federation.machines[at] = replace(federation.machines[at], capacity=seats)
+    capacity = Health("test", 0, 3, {}, federation.roster()).sections()[1]
+    assert capacity.figures["seats at those pairs"] == "70"

@@ -8,16 +8,18 @@ from blindpair.gateway.core.spread import LONGEST_WAIT_S, Spread
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import Lease
+from blindpair.protocol.roster import Strike
+from tests.support.rehearsal import Rehearsal
 
 RULES = Rules("tiny", bytes(32))
 CREWS = [Crew((bytes([n]) * 32, bytes(32)), (bytes(32), bytes(32)), ()) for n in range(1, 21)]
 
 
-def resting(strains: dict[Hosts, Strain], newcomers: int = 0) -> set[int]:
+def resting(strains: dict[Hosts, Strain], newcomers: int = 0, reserve: int = 0) -> set[int]:
     spread = Spread(RULES, 0)
     for _ in range(newcomers):
         spread.add(CREWS[0], 0)
-    spread.tick(strains, RULES.tick_s)
+    spread.tick(strains, RULES.tick_s, list(strains)[len(strains) - reserve :])
     return {at for at, crew in enumerate(CREWS) if spread.drawbacks(crew, RULES.tick_s)[1]}
 
 
@@ -28,6 +30,33 @@ def test_slow_and_busy_pairs_rest_unless_the_tick_needs_them() -> None:
     assert resting(strains, newcomers=5) == {0, *range(16, 20)}
     assert resting(strains, newcomers=7) == set()
     assert resting(dict.fromkeys(strains, Strain(3, 0.15))) == set()
+
+
+def test_the_reserve_rests_first_unless_the_tick_needs_it() -> None:
+    strains = {crew.hosts: Strain(at if at < 15 else 0, 0.15) for at, crew in enumerate(CREWS)}
+    assert resting(strains, reserve=5) == set(range(10, 20))
+    assert resting(strains, newcomers=5, reserve=5) == set(range(15, 20))
+    assert resting(strains, newcomers=7, reserve=5) == set()
+
+
+def test_a_pair_of_the_reserve_gets_newcomers_only_once_it_replaces_another() -> None:
+    world = Rehearsal(volunteers=80, seats=16, max_pairs=12)
+
+    def pairs_given_work() -> set[Hosts]:
+        people = []
+        for _ in range(160):
+            people.append(world.ask(4))
+            world.run(RULES.tick_s)
+        world.run(10)
+        assert all(person.is_answered for person in people)
+        return {attempt.crew.hosts for person in people for attempt in person.attempts}
+
+    working, reserve = world.roster.working_pairs(), world.roster.reserve_pairs()
+    assert pairs_given_work() == set(working)
+    evicted = {pair[0]: Strike.EVICTED for pair in working[:3]}
+    world.directory.add_roster(world.federation.sign(world.listing, evicted))
+    world.run(2 * RULES.tick_s)
+    assert pairs_given_work() == {*working[3:], *reserve[:3]}
 
 
 def test_who_rests_does_not_change_among_the_askers_of_one_tick() -> None:

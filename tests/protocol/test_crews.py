@@ -14,6 +14,7 @@ from blindpair.protocol.charter import Role, Rules
 from blindpair.protocol.crews import candidates, check_crew
 from blindpair.protocol.draw import draw
 from blindpair.protocol.roster import Machine, Roster, Strike, check_listing
+from blindpair.registry.attendance import UPHEAVAL_SHARE
 from tests.support.federation import Federation
 
 SEED = bytes(32)
@@ -85,10 +86,38 @@ def test_an_operator_with_a_quarter_of_the_machines_gets_a_twentieth_of_the_work
         pairs, dealers = draw(RULES, machines, bytes([epoch]))
         hosts = [host for pair in pairs for host in pair]
         assert len(pairs) >= 240
-        assert not set(hosts) & set(dealers)
+        assert not set(hosts[: 2 * RULES.max_pairs]) & set(dealers)
         for seats in (hosts, dealers):
             shares = Counter(machines[seat].operator for seat in seats)
             assert max(shares.values()) <= RULES.operator_share * len(seats)
+
+
+def test_the_reserve_keeps_the_pairs_at_work_until_a_new_epoch_is_due() -> None:
+    federation = Federation(max_pairs=30).populate(200)
+    roster, chance = federation.roster(), random.Random(1)
+    drawn, lists = roster.pairs, [list(candidates(roster, bytes([n]))) for n in range(9)]
+    assert (len(roster.working_pairs()), len(roster.reserve_pairs())) == (30, 10)
+    assert {host for pair in roster.reserve_pairs() for host in pair} <= set(roster.dealers)
+    strikes: dict[bytes, Strike] = {}
+    while len(strikes) < UPHEAVAL_SHARE * len(drawn):
+        before = set(roster.working_pairs())
+        strikes[chance.choice(chance.choice(roster.working_pairs()))] = chance.choice([*Strike])
+        roster.amend(federation.sign(roster.listing, strikes).certificate)
+        assert len(roster.working_pairs()) == 30
+        assert len(set(roster.working_pairs()) - before) == 1
+    assert set(roster.working_pairs()) < set(drawn)
+    assert lists == [list(candidates(roster, bytes([n]))) for n in range(9)]
+
+
+def test_neither_a_region_nor_a_large_operator_is_kept_out_of_the_reserve() -> None:
+    machines = [
+        *volunteers([0] * 400 + list(range(1, 600)), "north"),
+        *volunteers(list(range(600, 1600)), "south"),
+    ]
+    draws = (draw(RULES, machines, bytes([epoch]))[0] for epoch in range(5))
+    hosts = [machines[at] for pairs in draws for pair in pairs[RULES.max_pairs :] for at in pair]
+    assert 0.3 < sum(host.region == "north" for host in hosts) / len(hosts) < 0.5
+    assert 0.03 < sum(host.operator == "o0" for host in hosts) / len(hosts) < 0.07
 
 
 def test_everyone_in_a_small_network_hosts_and_with_a_new_partner() -> None:

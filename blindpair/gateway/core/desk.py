@@ -121,7 +121,8 @@ class Desk:
         """Release every question that is ready, in an order that says nothing of their arrival."""
         self.advance(now_s)
         pairs = self._directory.newest.pairs if self._directory.rosters else ()
-        self._shared.spread.tick(self.slots.strains(pairs), now_s)
+        reserve = self._directory.newest.reserve_pairs() if pairs else ()
+        self._shared.spread.tick(self.slots.strains(pairs), now_s, reserve)
         self._shared.effects += self._unsent
         self._unsent.clear()
         queued = [request for request in self._requests.values() if request.stage is Stage.QUEUED]

@@ -7,7 +7,7 @@ begins anew for each tick, and whatever else makes a pair less welcome stays fix
 
 import math
 from collections import Counter, deque
-from collections.abc import Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from blindpair.gateway.core.slots import Hosts, Strain
 from blindpair.protocol.charter import Rules
@@ -31,14 +31,17 @@ class Spread:
         self._phase_s = self._due_s = now_s
         self._offers: Counter[Hosts] = Counter()
         self._strains: Mapping[Hosts, Strain] = {}
+        self._reserve: set[Hosts] = set()
         self._resting: set[Hosts] = set()
 
-    def tick(self, strains: Mapping[Hosts, Strain], now_s: float) -> None:
+    def tick(
+        self, strains: Mapping[Hosts, Strain], now_s: float, reserve: Iterable[Hosts] = ()
+    ) -> None:
         """A timer rings late and never early, so the earliest of the last few has the phase."""
         self._ticks_at_s.append(now_s)
         tick_s = self._rules.tick_s
         self._phase_s = min(s + round((now_s - s) / tick_s) * tick_s for s in self._ticks_at_s)
-        self._strains = strains
+        self._strains, self._reserve = strains, set(reserve)
 
     def drawbacks(self, crew: Crew, now_s: float) -> tuple[int, bool]:
         """For a newcomer now: how many of its tick the pair has already, and whether it rests."""
@@ -67,7 +70,7 @@ class Spread:
         due_s = self._due_for(now_s)
         if due_s > self._due_s + self._rules.tick_s / 2:
             spare = len(self._strains) - _PAIRS_PER_NEWCOMER * self._offers.total()
-            self._resting = _most_strained(self._strains, spare)
+            self._resting = _due_a_rest(self._strains, self._reserve, spare)
             self._due_s = due_s
             self._offers.clear()
 
@@ -80,14 +83,22 @@ class Spread:
         return self._phase_s + ticks * self._rules.tick_s
 
 
-def _most_strained(strains: Mapping[Hosts, Strain], most: int) -> set[Hosts]:
-    """Slow pairs, and then those with more work than the median. Never over half of all."""
+def _due_a_rest(
+    strains: Mapping[Hosts, Strain], reserve: Collection[Hosts], most: int
+) -> set[Hosts]:
+    """The reserve, and then the most strained of the others. Never over half of all."""
+    working = {pair: strain for pair, strain in strains.items() if pair not in reserve}
+    ranked = [*(pair for pair in strains if pair in reserve), *_most_strained(working)]
+    return set(ranked[: max(0, min(most, len(strains) // 2))])
+
+
+def _most_strained(strains: Mapping[Hosts, Strain]) -> list[Hosts]:
+    """Slow pairs, and then those with more work than the median."""
     if not strains:
-        return set()
+        return []
     usual_load = sorted(each.load for each in strains.values())[len(strains) // 2]
     paces_s = sorted(each.token_s for each in strains.values() if each.token_s) or [0.0]
     slow_s = _SLOW * paces_s[len(paces_s) // 2]
     ranks = {pair: (each.token_s > slow_s, each.load) for pair, each in strains.items()}
     strained = [pair for pair, rank in ranks.items() if rank > (False, usual_load)]
-    strained.sort(key=ranks.__getitem__, reverse=True)
-    return set(strained[: max(0, min(most, len(strains) // 2))])
+    return sorted(strained, key=ranks.__getitem__, reverse=True)

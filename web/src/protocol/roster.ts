@@ -87,7 +87,8 @@ export class Roster {
     this.listing = listing;
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     this.dealers = listing.dealers.map(at);
-    this.seats = believed(this.pairs.map(([a, b]) => Math.min(a.capacity, b.capacity)));
+    const working = this.pairs.slice(0, charter.rules.maxPairs);
+    this.seats = believed(working.map(([a, b]) => Math.min(a.capacity, b.capacity)));
     this.#listingDigest = toHex(digest("listing", signed.listing));
     this.#byKey = new Map(listing.machines.map((machine) => [machine.key, machine]));
     this.#certificate = signed.certificate;
