@@ -44,6 +44,7 @@ STUDIES = {  # with the number of runs
     "peak": (PEAK, 8),
     "peak-struck": (struck(PEAK), 2),
     "peak-800": (replace(PEAK, pairs=800), 3),
+    "peak-800-reserve": (replace(PEAK, pairs=800, reserve=266), 3),
     "peak-long-tick": (replace(PEAK, tick_s=1.75), 3),
     **{f"peak-gateways-{count}": (replace(PEAK, gateways=count), 2) for count in (2, 4)},
     "peak-gateways-4-long-tick": (replace(PEAK, gateways=4, tick_s=1.75), 3),

@@ -58,6 +58,7 @@ class Scenario:
     rate: float
     seconds: float
     pairs: int = 200
+    reserve: int = 0  # pairs more
     gateways: int = 3
     tick_s: float = _RULES.tick_s
     strike_every_s: float = 0.0  # for each pair; half of the strikes pause it, and half cut it
@@ -99,8 +100,9 @@ class _Caller:
 class Town:
     def __init__(self, scenario: Scenario, seed: int) -> None:
         self.scenario, self._random = scenario, Random(seed)
+        hosts = 2 * (scenario.pairs + scenario.reserve)
         self._world = world = Rehearsal(
-            2 * scenario.pairs, 10_000, scenario.gateways, tick_s=scenario.tick_s
+            hosts, 10_000, scenario.gateways, tick_s=scenario.tick_s, max_pairs=scenario.pairs
         )
         self._rules, self._now_s = world.rules, _OPENS_AT_S - 2 * world.rules.tick_s
         world.now_s = self._now_s
