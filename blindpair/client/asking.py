@@ -124,7 +124,7 @@ class Asking:
         if isinstance(self._step, beats.Submit):
             self.is_unspent = False
         elif isinstance(self._step, beats.Ask):
-            waited_s, eager = int(now_s - self._started_at_s), is_first and self._may_gamble
+            waited_s, eager = int(now_s - self._started_at_s + 0.5), is_first and self._may_gamble
             self._step = replace(self._step, waited_s=waited_s, eager=eager)
         self.sequence += 1
         word = Word(self._ask_id, self.sequence, self.missing, self._step if self.missing else None)

@@ -27,13 +27,13 @@ _ENDINGS: dict[type[BlindpairError], Ending] = {
 
 
 class Books:
-    """`on_held` is told how many attempts the token has had, if a dead gateway left it at work."""
+    """`on_held` is told what `Desk.held` takes."""
 
     def __init__(
         self,
         till: Till,
         tasks: asyncio.TaskGroup,
-        on_held: Callable[[RequestName, int], None],
+        on_held: Callable[[RequestName, int | None], None],
         on_not_held: Callable[[RequestName, Ending], None],
         on_recorded: Callable[[RequestName, Ending | None], None],
     ) -> None:
@@ -88,7 +88,7 @@ class Books:
         return None
 
     async def _hold(self, hold: Hold) -> None:
-        attempts = 0
+        attempts = None
         try:
             if hold.wait:
                 attempts = await self._outwait(hold.token)
@@ -99,7 +99,7 @@ class Books:
         else:
             self._on_held(hold.request, attempts)
 
-    async def _outwait(self, token: TokenId) -> int:
+    async def _outwait(self, token: TokenId) -> int | None:
         waited_s = 0.0
         while waited_s < _TAKEOVER_WAIT_S:
             with contextlib.suppress(HeldElsewhere):
@@ -116,6 +116,8 @@ class Books:
         finally:
             self._pausing -= 1
 
-    async def _take(self, token: TokenId) -> int:
+    async def _take(self, token: TokenId) -> int | None:
         hold = await self._till.hold(token)
-        return hold.attempts if hold.has_crew else 0
+        if hold.has_crew:
+            return hold.attempts
+        return 0 if hold.was_orphaned else None

@@ -147,7 +147,7 @@ class Gateway:
             with contextlib.suppress(Unavailable):
                 await bulletins.post_bulletin(store, self._member.signer.public, bulletin)
 
-    def _held(self, name: RequestName, earlier_attempts: int) -> None:
+    def _held(self, name: RequestName, earlier_attempts: int | None) -> None:
         self.desk.held(name, earlier_attempts, time.monotonic())
 
     def _not_held(self, name: RequestName, ending: Ending) -> None:

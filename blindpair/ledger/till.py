@@ -23,6 +23,7 @@ _MAX_OPEN_TOKENS = 100_000
 class Hold(NamedTuple):
     attempts: int
     has_crew: bool  # one was put to work, and the token has not been freed since
+    was_orphaned: bool  # a gateway had it, whose lease has lapsed
 
 
 class Till:
@@ -58,13 +59,13 @@ class Till:
             raise Unavailable("too many tokens are unsettled")
         self._asking[token] += 1
         try:
-            record = await self._move(token, Move.HOLD, crew, inherits=inherits)
+            record, standing = await self._move(token, Move.HOLD, crew, inherits=inherits)
         finally:
             self._asking[token] -= 1
             if not self._asking[token]:
                 del self._asking[token]
         self._held.add(token)
-        return Hold(record.attempts, has_crew=record.crew is not None)
+        return Hold(record.attempts, record.crew is not None, standing is holds.Standing.ORPHANED)
 
     async def attempt(self, token: TokenId, crew: Crew) -> Hold:
         """Count an attempt, and name the crew to be paid if this gateway dies."""
@@ -102,8 +103,10 @@ class Till:
 
     async def _move(
         self, token: TokenId, move: Move, crew: Crew | None = None, *, inherits: bool = True
-    ) -> Token:
-        async def body(transaction: Transaction) -> Token:
+    ) -> tuple[Token, holds.Standing]:
+        """The record afterwards, and how it stood before."""
+
+        async def body(transaction: Transaction) -> tuple[Token, holds.Standing]:
             record, standing = await self._look_up(token, transaction)
             before = record or Token(State.FREED, self._lease)
             if standing is holds.Standing.ORPHANED and before.crew and not inherits:
@@ -111,10 +114,10 @@ class Till:
             state = holds.next_state(standing, move)
             # A hold always writes, so one that starts after this test makes the free start over.
             if state is None or (move is Move.FREE and self._is_in_use(token)):
-                return before
+                return before, standing
             after = holds.moved(before, state, self._lease, crew)
             transaction.write.update(holds.writes(token, before, after))
-            return after
+            return after, standing
 
         return await self._store.transact(body)
 

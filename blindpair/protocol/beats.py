@@ -43,8 +43,8 @@ class Offer(Message):
 class Ask(Message, tag="ask"):
     """Opens a request. `resumed` means that another gateway may be holding the token.
 
-    `waited_s` is how much of the client's deadline has gone, rounded down. `eager` asks for an
-    offer without waiting for that other gateway's lease to lapse.
+    `waited_s` is how much of the client's deadline has gone, to the nearest second. `eager` asks
+    for an offer without waiting for that other gateway's lease to lapse.
     """
 
     token: Token

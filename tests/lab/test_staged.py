@@ -38,9 +38,9 @@ def test_a_cheater_is_out_in_time(
 
 
 def test_no_answer_is_free_for_want_of_a_ledger() -> None:
-    """The answer waits for the ledger, so it fails only if its gateway dies meanwhile."""
+    """The answer waits for the ledger, and is made again if its gateway dies meanwhile."""
     tally = play(staged.the_ledger_goes_before_a_crew_is_named, 4)
-    assert (tally["finished"], tally["failed"]) == (2, 2)
+    assert (tally["finished"], tally["retries"]) == (4, 2)
 
 
 def test_a_standby_that_has_just_been_out_can_still_take_over() -> None:

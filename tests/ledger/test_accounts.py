@@ -191,7 +191,7 @@ async def test_attempts_outlive_a_free(store: Store) -> None:
         for attempt in range(1, MAX_ATTEMPTS + 1):
             till = first if attempt % 2 else second
             await till.hold(token)
-            assert await till.attempt(token, CREW) == (attempt, True)
+            assert await till.attempt(token, CREW) == (attempt, True, False)
             await till.free(token)
         with pytest.raises(AttemptsUsed):
             await first.hold(token)

@@ -90,6 +90,7 @@ class Rehearsal:
         self.desks = {gateway.key: self.new_desk() for gateway in self.gateways}
         self.ledger, self.people = Ledger(), list[Person]()
         self.down: set[object] = set()  # desks, and relays' keys
+        self.leases_lapse_at_s = 0.0  # of the desks that are down
         self.sent: list[tuple[float, Send]] = []
         self.complaints: list[Complaint] = []
         self.prosecutions: list[Prosecute] = []
@@ -241,11 +242,15 @@ class Rehearsal:
 
     def _enter(self, desk: Desk, entry: Entry) -> None:
         ledger = self.ledger
-        if isinstance(entry, Hold):
+        if isinstance(entry, Hold) and entry.wait and self.now_s < self.leases_lapse_at_s:
+            self._entries.append((desk, entry))
+        elif isinstance(entry, Hold):
+            was_held = entry.token in ledger.owners
             if ending := ledger.hold(entry.token, desk, self.down):
                 desk.not_held(entry.request, ending)
             else:
-                desk.held(entry.request, len(ledger.crews[entry.token]), self.now_s)
+                attempts = len(ledger.crews[entry.token]) if was_held else None
+                desk.held(entry.request, attempts, self.now_s)
         elif isinstance(entry, Record):
             ledger.crews[entry.token].append(entry.crew)
             desk.recorded(entry.request)

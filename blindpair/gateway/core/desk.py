@@ -103,7 +103,8 @@ class Desk:
         self.slots.lose(volunteer)
         self._lost.add(volunteer)
 
-    def held(self, name: RequestName, earlier_attempts: int, now_s: float) -> None:
+    def held(self, name: RequestName, earlier_attempts: int | None, now_s: float) -> None:
+        """Those at a dead gateway: 0 if it had named no crew yet, and `None` if there was none."""
         self._awaiting_hold.discard(name[0])
         if request := self._open_request(name):
             request.held(earlier_attempts, now_s)

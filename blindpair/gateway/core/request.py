@@ -59,7 +59,7 @@ class Request:
     def hear(self, word: Word, now_s: float) -> Reply:
         self._missing = min(self._missing, word.missing)
         self._tab.has_taken |= self._missing < self._ask.job.answer_length
-        late_s = self.times.hear(now_s, has_offer=self.stage is Stage.OFFERED)
+        late_s = self.times.hear(now_s, has_offer=self._offer is not None)
         if self.stage in (Stage.WAITING, Stage.OFFERED):
             self._tab.note_delay(late_s)
         self.advance(now_s)
@@ -71,8 +71,7 @@ class Request:
         if word.missing == 0 and self._owes_for_work:
             self._close(End(Ending.DONE), pays=True)
         # An offer is made only now, when it can be told, so that no slot waits for a beat.
-        is_due = self.stage is Stage.WAITING and now_s >= self._offer_from_s
-        if is_due and (self._ask.eager or not self._awaits_takeover):
+        if self.stage is Stage.WAITING and now_s >= self._offer_from_s:
             self._place(now_s)
         return self.end or self._stranding(word.missing) or self._progress(word.missing, now_s)
 
@@ -105,7 +104,8 @@ class Request:
             self._move_on(step.epoch, now_s)
         elif isinstance(step, Decline) and offered and offered.offer.place in step.places:
             self._declined |= set(step.places) & set(range(self._rules.candidate_crews))
-            self._recrew(Mishap.DECLINED, now_s)
+            has_others = any(self._options(now_s))
+            self._recrew(Mishap.DECLINED if has_others else Mishap.ALL_DECLINED, now_s)
         elif isinstance(step, Doubt | Expose) and attempt and step.manifest == attempt.manifest:
             self._doubt(attempt, step, now_s)
 
@@ -117,14 +117,20 @@ class Request:
         """
         if self._tried:
             return
-        if self._awaits_takeover or self._earlier_attempts:
+        if self._awaits_takeover or self._is_accepted:
             self._ask = replace(self._ask, waited_s=max(waited_s, self._ask.waited_s))
             self.times.note_wait(waited_s, now_s)
         elif self.stage is not Stage.CLOSED and self.times.outlasts_client(waited_s, now_s):
             self._refuse(Ending.BUSY)
 
+    @property
+    def _offer(self) -> beats.Offer | None:
+        """While a takeover waits, its seats are kept from newcomers, but it is not told of them."""
+        is_told = self.stage is Stage.OFFERED and (self._ask.eager or not self._awaits_takeover)
+        return self._booking.offer if self._booking and is_told else None
+
     def _progress(self, missing: int, now_s: float) -> Progress:
-        offer = self._booking.offer if self._booking and self.stage is Stage.OFFERED else None
+        offer = self._offer
         # The next crew will make these again, so the last one's are not to be had as well.
         missing = max(missing, self._missing_at_offer) if offer else missing
         is_late = self.times.is_near_deadline(now_s)
@@ -229,12 +235,14 @@ class Request:
     def ask_for_hold(self) -> None:
         self._payment.ask_for_hold(wait=self._ask.resumed)
 
-    def held(self, earlier_attempts: int, now_s: float) -> None:
+    def held(self, earlier_attempts: int | None, now_s: float) -> None:
+        if self._booking and self.stage is Stage.OFFERED and not self._offer:
+            self._booking.offered_at_s = now_s
         self._payment.is_held, self.times.ready_at_s = True, now_s
-        is_taken_over = self._ask.resumed and earlier_attempts > 0
+        is_taken_over = self._ask.resumed and earlier_attempts is not None
         self._is_accepted = is_taken_over or self.stage is Stage.QUEUED
-        self._earlier_attempts = earlier_attempts if is_taken_over else 0
-        self._payment.is_recorded = self._tab.has_been_sent = is_taken_over
+        self._earlier_attempts = (earlier_attempts or 0) if is_taken_over else 0
+        self._payment.is_recorded = self._tab.has_been_sent = self._earlier_attempts > 0
         self._tab.note_delay(0 if is_taken_over else self._ask.waited_s)
         if self._ask.waited_s > _NEWCOMERS_WAIT_S and not is_taken_over:
             self._close(self._shared.refusal(Ending.BUSY), pays=False)
@@ -326,7 +334,7 @@ class Request:
     def _review(self, now_s: float) -> None:
         if self.stage is Stage.CLOSED:
             return
-        if now_s >= self.times.deadline_s:
+        if now_s >= self.times.deadline_s and not self._awaits_takeover:  # whose token we must free
             self._fail(now_s)
         elif not self._is_accepted and self.times.is_admission_overdue(now_s):
             self._close(self._shared.refusal(Ending.BUSY), pays=False)
@@ -347,7 +355,7 @@ class Request:
         if not self._shared.may_work(booking.crew, self._ask.epoch):
             return Mishap.STRUCK_OFF
         is_late = self.times.is_question_overdue(booking.offered_at_s, now_s)
-        return Mishap.UNANSWERED if is_late and self.stage is Stage.OFFERED else None
+        return Mishap.UNANSWERED if is_late and self._offer else None
 
     def _mishap_at_work(self, attempt: Attempt, now_s: float) -> Mishap | None:
         if now_s > attempt.stalls_at_s():

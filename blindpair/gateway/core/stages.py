@@ -29,6 +29,7 @@ class Mishap(enum.Enum):
 
     UNANSWERED = enum.auto()
     DECLINED = enum.auto()
+    ALL_DECLINED = enum.auto()  # as an honest client must, once it has sealed its last question
     STRUCK_OFF = enum.auto()
     MEMBER_LOST = enum.auto()
     MEMBER_QUIT = enum.auto()

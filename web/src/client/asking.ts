@@ -110,7 +110,7 @@ export class Asking {
     if (isFirst) this.#greet(gateway);
     if (this.#step instanceof Attempt) this.isUnspent = false;
     else if (this.#step?.tag === "ask") {
-      const waitedS = Math.floor(nowS - this.#occasion.startedAtS);
+      const waitedS = Math.round(nowS - this.#occasion.startedAtS);
       this.#step = { ...this.#step, waitedS, eager: isFirst && this.#mayGamble };
     }
     const word = { askId: this.#askId, sequence: ++this.sequence, missing: this.missing };
