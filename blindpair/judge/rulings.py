@@ -11,11 +11,12 @@ from blindpair.base.errors import PeerFault
 from blindpair.model.weights import Model
 from blindpair.protocol.dispatch import Tokens
 from blindpair.protocol.evidence import HostCharge, TapeCharge, Transcript
-from blindpair.protocol.sealed_tokens import TokensDiffer, open_tokens, reply_key
+from blindpair.protocol.sealed_tokens import ReplyKey, TokensDiffer, open_tokens, reply_key
 from blindpair.shares.attempt import Assignment
 from blindpair.shares.dealer import dealt_wrongly
-from blindpair.shares.replay import Evidence, deviated
+from blindpair.shares.replay import Evidence, Sworn, deviated
 from blindpair.shares.schedule import engine_for, steps
+from blindpair.shares.trail import Trail
 
 
 def chunks_needed(model: Model, charge: HostCharge) -> int:
@@ -63,8 +64,9 @@ def rule_on_tape(model: Model, charge: TapeCharge, master: bytes) -> bytes | Non
     return None
 
 
-def _released(tokens: Tokens | None, key: bytes) -> dict[int, int]:
+def _released(tokens: Tokens | None, key: ReplyKey) -> dict[int, Sworn]:
     if tokens is None:
         return {}
     masked = open_tokens((key, key), tokens.index, tokens.sealed, tokens.sealed)
-    return dict(enumerate(masked, tokens.index))
+    marks = tokens.marks() if isinstance(tokens.trail, Trail) else [None] * len(masked)
+    return dict(enumerate(map(Sworn, masked, marks), tokens.index))

@@ -23,6 +23,9 @@ STAMP_LIFE_S = 60.0
 MAX_TRAIL_BYTES = 2**21
 """Of one host in one attempt. The longest answer of `small` leaves about half of this."""
 
+MAX_FROM_GATEWAY_BYTES = 2**15
+"""Room for a `Challenge` with some seconds of trail. The charge that repeats it must fit too."""
+
 MAX_BUNDLED = 64
 
 _NO_TRAIL = Trail()
@@ -160,7 +163,7 @@ class Cancel(Message, tag="cancel"):
 
 
 class Challenge(Message, tag="challenge"):
-    """To a host: the client doubts these tokens of your partner's. Have its view judged.
+    """To a host: these tokens of your partner's are in doubt. Have its view judged.
 
     If your partner did not even sign them, answer with one more `Ended`, and a complaint.
     """

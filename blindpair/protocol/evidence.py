@@ -58,7 +58,7 @@ class HostCharge(Message, tag="host"):
 
     manifest: Manifest
     signed: SignedStatement
-    tokens: Tokens | None = None  # what the partner sent the client, if the client doubts it
+    tokens: Tokens | None = None  # what the partner sent the gateway, if that is in doubt
 
     @property
     def view(self) -> View:

@@ -21,7 +21,7 @@ from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol import hpke
 from blindpair.protocol.crews import Crew
-from blindpair.protocol.sealed_tokens import reply_key
+from blindpair.protocol.sealed_tokens import ReplyKey, reply_key
 from blindpair.shares.job import Job, Side, masked_input_bytes
 from blindpair.shares.seeds import host_seed
 
@@ -121,7 +121,7 @@ class Sealed:
     """A question, and the keys under which hosts A and B will answer it."""
 
     question: Question
-    reply_keys: tuple[bytes, bytes] = field(repr=False)
+    reply_keys: tuple[ReplyKey, ReplyKey] = field(repr=False)
     input_key: bytes = field(repr=False)
 
 

@@ -3,9 +3,12 @@
 Each is sealed alone, at a fixed size, so that the gateway can cut a stream anywhere to fill a beat:
 one byte under a one-time pad, and a tag that binds it to its index. A forgery passes with chance
 2^-40, as in the hosts' own check, and the first failure ends the attempt.
+
+Both hosts use the same pad. So the gateway sees whether they sent the same token, and no more.
 """
 
 import hmac
+from dataclasses import dataclass
 
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest, expand
@@ -22,20 +25,31 @@ class TokensDiffer(PeerFault):
         self.index = index
 
 
-def reply_key(manifest_id: bytes, seed: bytes, input_key: bytes) -> bytes:
+@dataclass(frozen=True, repr=False)
+class ReplyKey:
+    pad: bytes  # both hosts'
+    tag: bytes  # one host's
+
+
+def reply_key(manifest_id: bytes, seed: bytes, input_key: bytes) -> ReplyKey:
     """One host's key. Its partner lacks the seed, and the dealers lack the input key.
 
     The manifest commits to both, so a judge can derive it and a client cannot lie about it.
     """
-    return digest("reply key", manifest_id, seed, input_key)
+    return ReplyKey(
+        digest("reply pad", manifest_id, input_key),
+        digest("reply key", manifest_id, seed, input_key),
+    )
 
 
-def seal_tokens(key: bytes, first_index: int, masked: bytes) -> bytes:
+def seal_tokens(key: ReplyKey, first_index: int, masked: bytes) -> bytes:
     """Indices count from the start of the attempt."""
     return b"".join(_seal(key, index, token) for index, token in enumerate(masked, first_index))
 
 
-def open_tokens(keys: tuple[bytes, bytes], first_index: int, from_a: bytes, from_b: bytes) -> bytes:
+def open_tokens(
+    keys: tuple[ReplyKey, ReplyKey], first_index: int, from_a: bytes, from_b: bytes
+) -> bytes:
     """The masked tokens that both hosts have sent, as far as the shorter stream goes."""
     masked = bytearray()
     for offset in range(min(len(from_a), len(from_b)) // SEALED_TOKEN_BYTES):
@@ -49,10 +63,16 @@ def open_tokens(keys: tuple[bytes, bytes], first_index: int, from_a: bytes, from
     return bytes(masked)
 
 
-def _pad(key: bytes, index: int) -> int:
-    return digest("token pad", key, index.to_bytes(4, "little"))[0]
+def hidden_tokens(sealed: bytes | bytearray) -> bytes:
+    """Without their tags. Honest hosts send the same."""
+    return bytes(sealed[::SEALED_TOKEN_BYTES])
 
 
-def _seal(key: bytes, index: int, token: int) -> bytes:
+def _pad(key: ReplyKey, index: int) -> int:
+    return digest("token pad", key.pad, index.to_bytes(4, "little"))[0]
+
+
+def _seal(key: ReplyKey, index: int, token: int) -> bytes:
     hidden = bytes([token ^ _pad(key, index)])
-    return hidden + expand("token tag", key, index.to_bytes(4, "little"), hidden, size=_TAG_BYTES)
+    tag = expand("token tag", key.tag, index.to_bytes(4, "little"), hidden, size=_TAG_BYTES)
+    return hidden + tag

@@ -5,7 +5,7 @@ learn nothing of the question.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 import numpy as np
@@ -44,6 +44,17 @@ class Record:
         return Evidence(signed, tuple(self._sent[: signed.statement.step + 1]))
 
 
+class Sworn(NamedTuple):
+    """What a host signed for one token."""
+
+    masked: int
+    marks: bytes | None = None  # unless only their digest was brought
+
+    def differs_from(self, due: Outcome) -> bool:
+        assert due.token
+        return self.masked != due.token[1] or self.marks not in (None, due.marks)
+
+
 class BadEvidence(PeerFault):
     """The accuser's transcript, or the dealer's tape, is not the view that the accused signed."""
 
@@ -54,13 +65,13 @@ def deviated(
     tape: Iterable[bytes],
     evidence: Evidence,
     host_key: bytes,
-    released: Mapping[int, int] | None = None,
+    released: Mapping[int, Sworn] | None = None,
 ) -> bool:
     """Whether the host signed for something that does not follow from its view.
 
     The caller must have checked `model`, `view` and `host_key` against the manifest, for the side
     that the evidence names. `tape` and `evidence` may come from anyone. `released` holds
-    masked tokens, by index, that the caller knows the host to have signed for as well.
+    tokens, by index, that the caller knows the host to have signed for as well.
     """
     claimed = evidence.signed.statement
     if claimed.manifest != view.manifest or not evidence.signed.is_from(host_key):
@@ -78,8 +89,8 @@ def deviated(
     replayed = outcomes[-1].statement
     if (replayed.tape, replayed.received) != (claimed.tape, claimed.received):
         raise BadEvidence("this is not the view that the accused signed")
-    due = dict(outcome.token for outcome in outcomes if outcome.token)
-    is_wrong = (due.get(index, masked) != masked for index, masked in (released or {}).items())
+    due = {outcome.token[0]: outcome for outcome in outcomes if outcome.token}
+    is_wrong = (sworn.differs_from(due[i]) for i, sworn in (released or {}).items() if i in due)
     return replayed != claimed or any(is_wrong)
 
 

@@ -16,6 +16,7 @@ from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.net.links import MAX_FRAME_BYTES, Link
 from blindpair.net.member import Member, background
+from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
 from blindpair.protocol.teamwork import MAX_TAPE_BYTES, SILENCE_S, Hello, decode_hello
 from blindpair.volunteer.channels import DIALLED, Channel, Peer
 from blindpair.volunteer.clock import TICK_S
@@ -37,7 +38,7 @@ _QUIET_S = 3600.0  # the core judges silence; a gateway with no work has nothing
 _PARTNER_FRAME_BYTES = 64 * 2**20  # a whole batch may begin its prompts in one exchange
 _SMALL_FRAME_BYTES = 2**14
 _MAX_BYTES = {
-    Peer.GATEWAY: _SMALL_FRAME_BYTES,
+    Peer.GATEWAY: MAX_FROM_GATEWAY_BYTES,
     Peer.HOST_A: _PARTNER_FRAME_BYTES,
     Peer.HOST_B: _PARTNER_FRAME_BYTES,
     Peer.DEALER: MAX_TAPE_BYTES,

@@ -15,7 +15,7 @@ from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
 from blindpair.judge.rulings import chunks_needed, rule_on_host, rule_on_tape
 from blindpair.judge.standing import Seen, admit
-from blindpair.lab.cheating.cheaters import Cheater
+from blindpair.lab.cheating.cheaters import Cheater, flipped
 from blindpair.lab.cheating.orders import Orders, Trick
 from blindpair.protocol import evidence, pulse
 from blindpair.protocol.charter import Role
@@ -28,6 +28,7 @@ from blindpair.protocol.teamwork import Alarm, Contradiction, Tape
 from blindpair.shares.dealer import Voucher
 from blindpair.shares.job import Side
 from blindpair.shares.seeds import host_seed
+from blindpair.shares.trail import Trail
 from blindpair.volunteer.channels import Channel, Peer
 from tests.support.asking import MODEL, Asking
 from tests.support.federation import Federation
@@ -105,6 +106,18 @@ def test_a_wrong_output_convicts_even_after_the_request_has_finished(seat: Seat)
     rig.wait(5)
     doubt(rig, asking, caught.value.index)
     assert culprits(rig, asking) == {asking.crew.members[seat], None}
+
+
+@pytest.mark.parametrize("is_bare", [False, True])
+def test_false_marks_convict_the_host_that_swore_to_them(is_bare: bool) -> None:
+    rig, asking = play()
+    (host_a, host_b), (of_a, of_b) = asking.crew.hosts, (asking.tokens[side][-1] for side in Side)
+    *marks, last = of_b.marks()
+    trail = Trail((*marks, flipped(last, 0)))
+    lie = Tokens.signed(rig.federation.signers[host_b], asking.id, of_b.index, of_b.sealed, trail)
+    rig.tell(host_a, Challenge(lie))
+    rig.tell(host_b, Challenge(of_a.bare() if is_bare else of_a))
+    assert culprits(rig, asking) == {host_b, None}
 
 
 def test_a_wrong_tag_convicts_if_signed_and_is_a_stall_if_not() -> None:

@@ -206,15 +206,11 @@ def test_a_lie_is_excused_by_its_own_gateway_or_by_two_judges_and_by_no_less(
     assert kinds == ([] if is_excused else [Kind.LATE_EXCLUSION])
 
 
-@pytest.mark.parametrize(
-    ("is_output", "is_last", "is_excused"),
-    [(True, True, True), (False, True, False), (True, False, False)],
-)
-def test_a_hang_up_excuses_only_a_wrong_token_that_it_left_unread(
-    is_output: bool, is_last: bool, is_excused: bool
-) -> None:
+@pytest.mark.parametrize("is_output", [True, False])
+@pytest.mark.parametrize("is_last", [True, False])
+def test_a_hang_up_excuses_no_lie(is_output: bool, is_last: bool) -> None:
     history = unevicted(is_output=is_output)
     asker = history.records[0]
     asker.outcome, asker.ended_at = "hung_up", 6.0
     asker.attempts = asker.attempts[:1] if is_last else asker.attempts
-    assert (Kind.LATE_EXCLUSION not in {each.kind for each in check(history)}) == is_excused
+    assert Kind.LATE_EXCLUSION in {each.kind for each in check(history)}

@@ -27,6 +27,8 @@ def play(stage: Callable[[Schedule], Schedule], count: int) -> Counter[str]:
         staged.a_judge_is_lost_as_it_convicts,
         staged.a_gateway_is_lost_as_it_hears_of_a_dispute,
         staged.a_liar_quits_before_it_is_reported,
+        staged.a_host_sends_a_wrong_token_and_dies,
+        staged.a_host_sends_a_wrong_tag_and_dies,
     ],
 )
 def test_a_cheater_is_out_in_time(
@@ -35,6 +37,11 @@ def test_a_cheater_is_out_in_time(
     count = at_scale(16, 200)
     tally = play(stage, count)
     assert tally["evictions"] == tally["corruptions"] > count / 2
+
+
+def test_a_wrong_token_convicts_though_its_asker_has_hung_up() -> None:
+    tally = play(staged.a_host_sends_a_wrong_token_that_nobody_reads, 4)
+    assert tally["evictions"] == tally["corruptions"] == tally["hung_up"] == 4
 
 
 def test_no_answer_is_free_for_want_of_a_ledger() -> None:

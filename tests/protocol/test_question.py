@@ -30,6 +30,7 @@ from blindpair.protocol.question import (
 from blindpair.protocol.sealed_tokens import (
     SEALED_TOKEN_BYTES,
     TokensDiffer,
+    hidden_tokens,
     open_tokens,
     reply_key,
     seal_tokens,
@@ -46,7 +47,8 @@ INPUT = os.urandom(masked_input_bytes(JOB))
 NAME, STAMP = bytes(32), bytes(8)
 CREW = Crew((NAME, NAME), (NAME, NAME), (NAME, NAME, NAME))
 TERMS = Terms(NAME, 2**32 - 1, JOB, CREW, (STAMP, STAMP, STAMP, STAMP))
-REPLY_KEYS = (os.urandom(32), os.urandom(32))
+INPUT_KEY = os.urandom(32)
+REPLY_KEYS = (reply_key(bytes(32), b"A", INPUT_KEY), reply_key(bytes(32), b"B", INPUT_KEY))
 
 
 def seal() -> Sealed:
@@ -175,3 +177,12 @@ def test_one_host_cannot_choose_the_token_nor_the_gateway_its_place() -> None:
         open_tokens(REPLY_KEYS, 0, seal_tokens(REPLY_KEYS[0], 0, b"b"), from_b)
     with pytest.raises(TokensDiffer):
         open_tokens(REPLY_KEYS, 1, from_a, from_b)
+
+
+def test_a_gateway_can_tell_whether_two_hosts_agree_and_not_on_what() -> None:
+    masked = bytes(64)
+    of_a, of_b = (hidden_tokens(seal_tokens(key, 0, masked)) for key in REPLY_KEYS)
+    assert of_a == of_b
+    assert len(set(of_a)) > 32
+    for manifest, input_key in ((b"1" * 32, INPUT_KEY), (bytes(32), os.urandom(32))):
+        assert hidden_tokens(seal_tokens(reply_key(manifest, b"A", input_key), 0, masked)) != of_a

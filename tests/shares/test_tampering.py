@@ -12,7 +12,7 @@ from blindpair.base.signing import Signer
 from blindpair.lab.bench.crew import Crew, Request
 from blindpair.model import reference
 from blindpair.model.shapes import READABLE_BITS
-from blindpair.protocol.sealed_tokens import TokensDiffer, open_tokens, seal_tokens
+from blindpair.protocol.sealed_tokens import TokensDiffer, open_tokens, reply_key, seal_tokens
 from blindpair.shares.dealer import Dealer, dealt_wrongly
 from blindpair.shares.events import Disputed, TapeDisputed
 from blindpair.shares.host import Frame
@@ -124,7 +124,8 @@ def an_unsigned_check_value(case: Case) -> None:
 
 def an_output(case: Case) -> None:
     case.crew.run()
-    keys = (case.rng.randbytes(32), case.rng.randbytes(32))
+    secret = case.rng.randbytes(32)
+    keys = (reply_key(bytes(32), b"A", secret), reply_key(bytes(32), b"B", secret))
     masked = [bytearray(released) for released in case.request.released]
     masked[case.cheater][case.rng.randrange(TOKENS)] ^= case.rng.randint(1, 255)
     with pytest.raises(TokensDiffer):

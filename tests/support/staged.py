@@ -6,22 +6,28 @@ from collections.abc import Callable
 from random import Random
 from typing import Any
 
+from msgspec.structs import replace
+
 from blindpair.gateway.core.desk import Desk
 from blindpair.judge import node as judge
-from blindpair.lab.cheating.cheaters import Cheater
+from blindpair.lab.cheating.cheaters import Cheater, flipped
 from blindpair.lab.cheating.orders import SIGNED_TRICKS, Trick
 from blindpair.lab.simulation.schedule import Harm, Schedule, Trouble
 from blindpair.lab.simulation.seams import substitute
 from blindpair.lab.simulation.troubles import Troubles
 from blindpair.lab.simulation.world import Machine, World
+from blindpair.lab.trial.history import Corruption
 from blindpair.lab.workloads.workload import Ask
 from blindpair.protocol.dispatch import Ended, Outcome
+from blindpair.protocol.sealed_tokens import ReplyKey, seal_tokens
 from blindpair.registry.agenda import Opening
 from blindpair.registry.council import Council
+from blindpair.volunteer import hosted
 
 _LOSSES = (Harm.KILL, Harm.PAUSE, Harm.CUT)
 _OUTAGES = (Harm.RESTART, Harm.POWER_CUT, Harm.PAUSE, Harm.CUT)
 _LONG_S = 60.0
+_QUIT_AFTER_S = 0.02  # for a last message to leave
 
 
 def a_judge_is_away(schedule: Schedule) -> Schedule:
@@ -77,6 +83,23 @@ def a_liar_quits_before_it_is_reported(schedule: Schedule) -> Schedule:
 
     substitute(Desk, hear=forestall)
     return _with_a_liar(schedule, (Trick.OPENING, Trick.CHECK))
+
+
+def a_host_sends_a_wrong_token_and_dies(schedule: Schedule) -> Schedule:
+    """It is back 2 s later."""
+    strike = _striker(schedule, "crew", Trouble(0, Harm.RESTART, "crew", 2))
+    return _with_a_false_output(schedule, _wrong_token, strike)
+
+
+def a_host_sends_a_wrong_tag_and_dies(schedule: Schedule) -> Schedule:
+    strike = _striker(schedule, "crew", Trouble(0, Harm.RESTART, "crew", 2))
+    return _with_a_false_output(schedule, _wrong_tag, strike)
+
+
+def a_host_sends_a_wrong_token_that_nobody_reads(schedule: Schedule) -> Schedule:
+    """Its asker hangs up after the first."""
+    [(at_s, ask)] = (plain := _with_a_false_output(schedule, _wrong_token, lambda: None)).asks
+    return dataclasses.replace(plain, asks=[(at_s, replace(ask, hang_up_after=1))])
 
 
 def the_ledger_goes_before_a_crew_is_named(schedule: Schedule) -> Schedule:
@@ -144,11 +167,11 @@ def everything_loses_power_as_an_epoch_is_drawn(schedule: Schedule) -> Schedule:
     return everything_loses_power(schedule)
 
 
-def _striker(schedule: Schedule, role: str) -> Callable[[], None]:
+def _striker(schedule: Schedule, role: str, chosen: Trouble | None = None) -> Callable[[], None]:
     """Its first call has the running machine killed, frozen or cut off; or stops the ledger."""
     worlds: list[World] = []
     losses = (Harm.NO_MAJORITY,) if role == "ledger" else _LOSSES
-    trouble = Trouble(0, Random(schedule.seed).choice(losses), role, _LONG_S)
+    trouble = chosen or Trouble(0, Random(schedule.seed).choice(losses), role, _LONG_S)
     boot = World.boot
 
     def strike() -> None:
@@ -177,6 +200,40 @@ def _with_a_liar(schedule: Schedule, tricks: tuple[Trick, ...], *troubles: Troub
     plain = _with_one_ask(schedule, *troubles)
     asks = [(1.0, Ask("question", 16, schedule.seed, 0))]
     return dataclasses.replace(plain, is_engine_real=True, asks=asks)
+
+
+def _wrong_token(key: ReplyKey, index: int, masked: bytes) -> bytes:
+    return seal_tokens(key, index, flipped(masked, -1))
+
+
+def _wrong_tag(key: ReplyKey, index: int, masked: bytes) -> bytes:
+    return flipped(seal_tokens(key, index, masked), -1)
+
+
+def _with_a_false_output(
+    schedule: Schedule, spoil: Callable[[ReplyKey, int, bytes], bytes], then: Callable[[], None]
+) -> Schedule:
+    """Once, by the host that sends first. It names no attempt, so the checker excuses nothing."""
+    moment, boot = Random(f"moment {schedule.seed}").randrange(6, 12), World.boot
+    worlds: list[World] = []
+
+    def seal(key: ReplyKey, index: int, masked: bytes) -> bytes:
+        if not worlds or index + len(masked) <= moment:
+            return seal_tokens(key, index, masked)
+        world = worlds.pop()
+        liar = world.machines[world.scheduler.current.name]
+        liar.corruptions.append(Corruption(world.now_s, ""))
+        asyncio.get_running_loop().call_later(_QUIT_AFTER_S, then)
+        return spoil(key, index, masked)
+
+    def note_boot(world: World) -> None:
+        worlds.append(world)
+        boot(world)
+
+    substitute(World, boot=note_boot)
+    substitute(hosted, seal_tokens=seal)
+    asks = [(1.0, Ask("question", 16, schedule.seed, 0))]
+    return dataclasses.replace(_with_one_ask(schedule), is_engine_real=True, asks=asks)
 
 
 def _with_one_ask(schedule: Schedule, *troubles: Trouble) -> Schedule:

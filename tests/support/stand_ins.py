@@ -9,6 +9,7 @@ from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.errors import ClientFault
 from blindpair.base.signing import Signer
+from blindpair.lab.cheating.cheaters import flipped
 from blindpair.lab.simulation.sketch import continuation
 from blindpair.ledger.records import Crew, TokenId
 from blindpair.model.tokenizer import ALPHABET
@@ -28,7 +29,8 @@ class Volunteer:
     round_trip_ms: int = 0
     is_awake: bool = True
     is_leaving: bool = False
-    garbles: bool = False
+    garbles: bool = False  # a tag, which only the asker can tell
+    alters_a_token: bool = False
     colludes: bool = False  # with its partner, on the same wrong token
     alter: Callable[[Tokens], Tokens] = lambda tokens: tokens
     excuse: Outcome | None = None  # given for every question
@@ -89,10 +91,11 @@ class Work:
     def _seal(self, seat: Seat) -> bytes:
         secrets = open_as_host(self.parts[seat], self.crew[seat].sealing_secret)
         masked = bytearray(self._masked_answer(secrets))
-        if self.crew[seat].garbles:
+        if self.crew[seat].alters_a_token:
             masked[len(masked) // 2] ^= 1 + seat  # the same error from both would be collusion
         key = reply_key(self.manifest, secrets.seed, secrets.input_key)
-        return seal_tokens(key, 0, bytes(masked))
+        sealed = seal_tokens(key, 0, bytes(masked))
+        return flipped(sealed, 6 * (len(masked) // 2) + 1) if self.crew[seat].garbles else sealed
 
     def _masked_answer(self, secrets: HostSecrets) -> Iterator[int]:
         part = self.parts[Seat.DEALER_A]

@@ -7,12 +7,12 @@ from blindpair.base.errors import PeerFault
 from blindpair.gateway.core.effects import Prosecute, Send
 from blindpair.gateway.core.placement import Option
 from blindpair.gateway.core.slots import DOUBTFUL_AFTER_S, LOST_AFTER_S, Pace
-from blindpair.gateway.core.vetting import FINGERPRINT_BYTES, Delivery, decode_tokens
+from blindpair.gateway.core.sworn import Sworn
+from blindpair.gateway.core.vetting import Delivery
 from blindpair.protocol.beats import Offer, Stream
 from blindpair.protocol.canary import Canary, Expose, check_consent
 from blindpair.protocol.dispatch import (
     LEASE_INTERVAL_S,
-    MAX_TRAIL_BYTES,
     Cancel,
     Challenge,
     Complaint,
@@ -23,7 +23,6 @@ from blindpair.protocol.dispatch import (
 )
 from blindpair.protocol.notices import Accusation
 from blindpair.protocol.question import Question, Seat
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
 from blindpair.shares.job import Side
 
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
@@ -33,10 +32,6 @@ _REVIEW_PACE_S = 1.25  # out of step with the tick, so that reviews do not bunch
 _MEASURABLE_TOKENS = 16
 _MEASURABLE_S = 3.0
 _CONDEMNABLE_S = 5.0  # by when the pairs that began with it have been measured too
-
-
-class Unsigned(PeerFault):
-    """A host did not sign its tokens, so they could never be held against it."""
 
 
 class Booking:
@@ -78,27 +73,23 @@ class Attempt:
         self.manifest = question.manifest.id()
         self.length = question.manifest.terms.job.answer_length
         self.receipts: dict[Seat, Receipt] = {}
-        self.count = 0  # the tokens that both hosts have sent
+        self.count = 0  # the tokens on which both hosts agree
         self.advanced_at_s = 0.0
         self.desertion: Complaint | None = None  # counts only if nobody says why
+        self.awaits_complaint = False  # a host has been shown tokens that its partner did not sign
         self._loads = 0  # the pair's, summed over the tokens
-        self._sealed = (bytearray(), bytearray())
-        # Kept encoded: millions of small objects would make the garbage collector's pauses long.
-        self._evidence: tuple[list[bytes], list[bytes]] = ([], [])
-        self._marks = (bytearray(), bytearray())
-        self._trail_bytes = [0, 0]
+        self._sworn = Sworn(self.length)
         self._sent_at_s = [0.0, 0.0]
         self._lag_s = 0.0  # the hosts send at their own moments, so `count` is this old at first
         self._first: tuple[int, float] | None = None  # the count when tokens first came, and when
 
     def add(self, seat: Seat, tokens: Delivery, now_s: float) -> None:
-        self._check(seat, tokens)
-        self._follow_trail(seat, tokens)
-        self._sealed[seat].extend(tokens.sealed)
-        self._evidence[seat].append(tokens.encoded)
+        """Raises `PeerFault`, or one of those in `sworn`."""
+        if not seat.is_host:
+            raise PeerFault("these are not a host's tokens")
+        before, self.count = self.count, self._sworn.add(seat.side, tokens)
         self._sent_at_s[seat] = now_s
-        behind = int(len(self._sealed[1]) < len(self._sealed[0]))
-        before, self.count = self.count, len(self._sealed[behind]) // SEALED_TOKEN_BYTES
+        behind = int(self._sworn.count(Side.B) < self._sworn.count(Side.A))
         if self.count > before:
             self._lag_s = min(now_s - self._sent_at_s[behind], LEASE_INTERVAL_S)
             self._first = self._first or (self.count, now_s - self._lag_s)
@@ -108,9 +99,7 @@ class Attempt:
     def stream(self, missing: int, most: int) -> Stream:
         """What comes next for a client that lacks `missing` tokens, and so has those before."""
         index = max(0, self.length - missing)
-        span = slice(index * SEALED_TOKEN_BYTES, min(index + most, self.count) * SEALED_TOKEN_BYTES)
-        from_a, from_b = self._sealed
-        return Stream(self.manifest, index, (bytes(from_a[span]), bytes(from_b[span])))
+        return Stream(self.manifest, index, self._sworn.sealed(index, index + most))
 
     def runs(self) -> Iterator[Send]:
         members = self.booking.crew.members
@@ -122,10 +111,10 @@ class Attempt:
 
     def challenges(self, index: int) -> Iterator[Send]:
         """Show each host the signed message in which its partner sent the token at `index`."""
-        return (self.challenge(side, sent) for side, sent in self._sent_at(index))
+        return (self.challenge(side, sent) for side, sent in self._sworn.messages_with(index))
 
     def challenge(self, sender: Side, sent: Tokens) -> Send:
-        return Send(self.booking.crew.hosts[sender.other], Challenge(sent.bare()))
+        return Send(self.booking.crew.hosts[sender.other], Challenge(sent))
 
     def prosecution(self, expose: Expose) -> Prosecute:
         """Raises `ClientFault` unless the asker has given its question up."""
@@ -135,7 +124,7 @@ class Attempt:
         canaries = {
             judge: Canary(manifest, expose.consent, e, sealed_input) for judge, e in envelopes
         }
-        return Prosecute(canaries, (self._sent_by(Side.A), self._sent_by(Side.B)))
+        return Prosecute(canaries, (self._sworn.messages(Side.A), self._sworn.messages(Side.B)))
 
     def summonses(self) -> Iterator[Send]:
         """Nobody knows yet which host lied, so both dealers go, each to a different judge."""
@@ -207,35 +196,3 @@ class Attempt:
         if self._first is None or self.advanced_at_s - self._first[1] < _CONDEMNABLE_S:
             return False
         return self.advanced_at_s + self.time_left_s() > deadline_s
-
-    def _sent_by(self, side: Side) -> tuple[Tokens, ...]:
-        return tuple(map(decode_tokens, self._evidence[side]))
-
-    def _sent_at(self, index: int) -> Iterator[tuple[Side, Tokens]]:
-        for side in Side:
-            latest_first = reversed(self._sent_by(side))
-            if tokens := next((each for each in latest_first if each.index <= index), None):
-                yield side, tokens
-
-    def _check(self, seat: Seat, tokens: Delivery) -> None:
-        if not seat.is_host or not tokens.sealed or len(tokens.sealed) % SEALED_TOKEN_BYTES:
-            raise PeerFault("these are not a host's tokens")
-        start = tokens.index * SEALED_TOKEN_BYTES
-        if start != len(self._sealed[seat]):
-            raise PeerFault("the tokens are out of order")
-        if start + len(tokens.sealed) > self.length * SEALED_TOKEN_BYTES:
-            raise PeerFault("there are more tokens than were asked for")
-        if not tokens.is_signed:
-            raise Unsigned("the tokens are not signed")
-
-    def _follow_trail(self, host: Seat, tokens: Delivery) -> None:
-        """The hosts must swear to the same exchanges, or two colluders could blame each other."""
-        self._trail_bytes[host] += len(tokens.encoded)
-        if self._trail_bytes[host] > MAX_TRAIL_BYTES:
-            raise PeerFault("the trail is too long")
-        if (marks := tokens.marks) is None:
-            raise PeerFault("the tokens' trail has been left out")
-        start = tokens.index * FINGERPRINT_BYTES
-        if not marks.startswith(self._marks[1 - host][start : start + len(marks)]):
-            raise PeerFault("the hosts swear to different exchanges")
-        self._marks[host].extend(marks)

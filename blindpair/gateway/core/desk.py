@@ -18,7 +18,7 @@ from blindpair.gateway.core.shared import Shared
 from blindpair.gateway.core.slots import Slots
 from blindpair.gateway.core.spread import Spread
 from blindpair.gateway.core.stages import Mishap, Stage
-from blindpair.gateway.core.vetting import Said, Vetted
+from blindpair.gateway.core.vetting import Delivery, Said, Vetted
 from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import PAD_MULTIPLE
 from blindpair.protocol.beats import Ask, End, Ending, Reply, Word
@@ -96,8 +96,8 @@ class Desk:
             self._shared.effects.append(Send(volunteer, Cancel(message.manifest)))
         elif name := self._shared.running.get(message.manifest):
             self._requests[name].hear_member(volunteer, message, now_s)
-        elif isinstance(message, Ended):
-            self._shared.oversight.hear_late(volunteer, message)
+        elif isinstance(message, Delivery | Ended):
+            self._shared.oversight.hear_late(volunteer, message, now_s)
 
     def lose(self, volunteer: bytes) -> None:
         self.slots.lose(volunteer)
@@ -135,6 +135,7 @@ class Desk:
     def advance(self, now_s: float) -> None:
         self._wake(now_s)
         self.slots.forget(now_s)
+        self._shared.oversight.forget(now_s)
         past = list(self._directory.rosters)[:-1]
         self._superseded_at_s = {epoch: self._superseded_at_s.get(epoch, now_s) for epoch in past}
         for request in self._requests.values() if self._lost else ():

@@ -1,20 +1,20 @@
 """What a crew's words and silences mean: whether its request needs another, and who is to blame."""
 
-from collections import deque
+from collections import OrderedDict
 
 from blindpair.base.errors import PeerFault
-from blindpair.gateway.core.attempt import Attempt, Unsigned
-from blindpair.gateway.core.effects import Confirm, Effect, Send
+from blindpair.gateway.core.attempt import Attempt
+from blindpair.gateway.core.effects import Confirm, Effect
 from blindpair.gateway.core.slots import Slots
 from blindpair.gateway.core.stages import Mishap
+from blindpair.gateway.core.sworn import Discord, Unsigned
 from blindpair.gateway.core.vetting import Delivery, decode_tokens
-from blindpair.protocol.crews import Crew
-from blindpair.protocol.dispatch import Complaint, Ended, Outcome, Receipt, Summons
+from blindpair.protocol.dispatch import Ended, Outcome, Receipt
 from blindpair.protocol.question import Seat
 
 _STALLS = (Outcome.SILENT, Outcome.MISBEHAVED, Outcome.DISPUTED)
-_UNSIGNED_KEPT = 64
-_FAILED_KEPT = 4096
+_DISMISSED_KEPT = 4096
+_DISMISSED_S = 30.0  # twice as long as members keep what a judge would need
 
 
 class Oversight:
@@ -22,9 +22,8 @@ class Oversight:
 
     def __init__(self, slots: Slots, effects: list[Effect]) -> None:
         self._slots, self._effects = slots, effects
-        # Attempts that ended on tokens which a host had not signed for. Its partner will complain.
-        self._unsigned: deque[Attempt] = deque(maxlen=_UNSIGNED_KEPT)
-        self._failed: dict[bytes, Crew] = {}  # by manifest, oldest first
+        self._dismissed: OrderedDict[bytes, tuple[Attempt, float]] = OrderedDict()  # by manifest
+        self._now_s = 0.0
 
     def hear(
         self, attempt: Attempt, seat: Seat, message: Receipt | Delivery | Ended, now_s: float
@@ -41,26 +40,34 @@ class Oversight:
             attempt.desertion = message.complaint
         return None
 
-    def note_failure(self, attempt: Attempt) -> None:
-        self._failed[attempt.manifest] = attempt.booking.crew
-        if len(self._failed) > _FAILED_KEPT:
-            del self._failed[next(iter(self._failed))]
+    def note_dismissal(self, attempt: Attempt) -> None:
+        """Before it had finished, so some of its crew's words may still be on their way."""
+        self._dismissed[attempt.manifest] = attempt, self._now_s
+        if len(self._dismissed) > _DISMISSED_KEPT:
+            self._dismissed.popitem(last=False)
 
-    def hear_late(self, member: bytes, ended: Ended) -> None:
-        """A liar can quit before its partner has checked the lie. It is judged all the same."""
-        crew = self._failed.get(ended.manifest)
-        if crew and member in crew.hosts and ended.outcome is Outcome.DISPUTED:
-            del self._failed[ended.manifest]
-            self._effects.extend(Send(dealer, Summons(ended.manifest)) for dealer in crew.dealers)
-        if ended.complaint:
-            self._hear_late_complaint(member, ended.manifest, ended.complaint)
+    def forget(self, now_s: float) -> None:
+        self._now_s, dismissed = now_s, self._dismissed
+        while dismissed and now_s - next(iter(dismissed.values()))[1] > _DISMISSED_S:
+            dismissed.popitem(last=False)
 
-    def _hear_late_complaint(self, host: bytes, manifest: bytes, complaint: Complaint) -> None:
-        attempt = next((each for each in self._unsigned if each.manifest == manifest), None)
-        if attempt is None or host not in (hosts := attempt.booking.crew.hosts):
+    def hear_late(self, member: bytes, message: Delivery | Ended, now_s: float) -> None:
+        """A liar can quit before its partner's word has come. It is judged all the same."""
+        attempt, _ = self._dismissed.get(message.manifest, (None, 0))
+        seat = attempt.booking.seats.get(member) if attempt else None
+        if attempt is None or seat is None or not seat.is_host:
             return
-        if attempt.bears_out(Seat(hosts.index(host)), complaint.accusation):
-            self._unsigned.remove(attempt)
+        if isinstance(message, Delivery):
+            self._take_tokens(attempt, seat, message, now_s)
+        else:
+            self._take_late_end(attempt, seat, message)
+
+    def _take_late_end(self, attempt: Attempt, host: Seat, ended: Ended) -> None:
+        if ended.outcome is Outcome.DISPUTED:
+            self._effects.extend(attempt.summonses())
+        complaint = ended.complaint if attempt.awaits_complaint else None
+        if complaint and attempt.bears_out(host, complaint.accusation):
+            attempt.awaits_complaint = False
             self._effects.append(Confirm(complaint))
 
     def note_stall(self, attempt: Attempt, now_s: float) -> None:
@@ -80,15 +87,20 @@ class Oversight:
         try:
             attempt.add(seat, tokens, now_s)
         except PeerFault as fault:
-            if isinstance(fault, Unsigned):
-                self._effects.append(attempt.challenge(seat.side, decode_tokens(tokens.encoded)))
-                self._unsigned.append(attempt)
+            self._pursue(attempt, seat, tokens, fault)
             self._slots.shun(attempt.couple(seat), now_s)
             return Mishap.MEMBER_QUIT
         if attempt.count == attempt.length:
             self.note_pace(attempt, now_s)
             self._slots.commend(attempt.booking.crew.members)
         return None
+
+    def _pursue(self, attempt: Attempt, seat: Seat, tokens: Delivery, fault: PeerFault) -> None:
+        if isinstance(fault, Discord):
+            self._effects.extend([*attempt.challenges(fault.index), *attempt.summonses()])
+        elif isinstance(fault, Unsigned):
+            self._effects.append(attempt.challenge(seat.side, decode_tokens(tokens.encoded).bare()))
+            attempt.awaits_complaint = True
 
     def _take_trouble(self, attempt: Attempt, seat: Seat, ended: Ended, now_s: float) -> Mishap:
         attempt.booking.vacate(seat)

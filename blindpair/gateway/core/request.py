@@ -203,7 +203,6 @@ class Request:
             self.times.expect_word(now_s)
         if self._attempt and self.stage is Stage.RUNNING:
             self._shared.oversight.note_pace(self._attempt, now_s)
-            self._shared.oversight.note_failure(self._attempt)
             self._offer_from_s = self._shared.spread.retry_from_s(now_s)
         self._dismiss_crew()
         self._move(Stage.WAITING)
@@ -215,6 +214,7 @@ class Request:
         if booking and self._attempt and self.stage is Stage.RUNNING:
             del self._shared.running[self._attempt.manifest]
             self._shared.effects.extend(self._attempt.cancellations())
+            self._shared.oversight.note_dismissal(self._attempt)
         if booking:
             booking.vacate(*Seat)
 

@@ -36,6 +36,7 @@ from blindpair.net.links import Link
 from blindpair.protocol import hpke, question, teamwork
 from blindpair.protocol.evidence import View
 from blindpair.protocol.panels import panel
+from blindpair.protocol.sealed_tokens import ReplyKey
 from blindpair.shares.asker import Asker
 from blindpair.shares.attempt import Attempt
 
@@ -165,9 +166,10 @@ class ClientTaps(_Taps):
             Attempted(ASK.get(), attempt.manifest, job, master, machines, substitutes)
         )
 
-    def _keyed(self, manifest: bytes, _: bytes, input_key: bytes, reply_key: bytes) -> None:
+    def _keyed(self, manifest: bytes, _: bytes, input_key: bytes, reply_key: ReplyKey) -> None:
         self._truth.write(Known(manifest, Secret.INPUT_KEY, input_key))
-        self._truth.write(Known(manifest, Secret.REPLY_KEY, reply_key))
+        for key in (reply_key.pad, reply_key.tag):
+            self._truth.write(Known(manifest, Secret.REPLY_KEY, key))
 
     def _unmasked(self, asker: Asker, _: int, masked: int, __: str) -> None:
         manifest = self._manifests[asker._master]

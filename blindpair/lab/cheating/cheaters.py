@@ -13,7 +13,7 @@ from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.lab.cheating.orders import Orders, Trick
 from blindpair.model.weights import Model
-from blindpair.protocol.sealed_tokens import TokensDiffer, open_tokens
+from blindpair.protocol.sealed_tokens import ReplyKey, TokensDiffer, open_tokens
 from blindpair.shares.attempt import Assignment
 from blindpair.shares.dealer import Chunk, Dealer, sign_chunk
 from blindpair.shares.events import Disputed, Event, Released
@@ -162,7 +162,7 @@ def framing_client(on_lie: Callable[[], None] = lambda: None) -> Iterator[None]:
     """This process's client calls the next token that it reads wrong, to get the hosts judged."""
     lies = iter([True])
 
-    def misread(keys: tuple[bytes, bytes], index: int, from_a: bytes, from_b: bytes) -> bytes:
+    def misread(keys: tuple[ReplyKey, ReplyKey], index: int, from_a: bytes, from_b: bytes) -> bytes:
         if next(lies, False):
             on_lie()
             raise TokensDiffer(index)

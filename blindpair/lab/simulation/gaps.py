@@ -3,58 +3,35 @@
 docs/simulation.md lists them. They are counted, and do not fail a schedule.
 """
 
-from blindpair.lab.simulation.troubles import Troubles
 from blindpair.lab.simulation.world import World
 from blindpair.lab.trial.checker import CREW_SIZE, EXCLUSION_S, Kind, Violation
-from blindpair.lab.trial.history import Conduct, Corruption, History, Record
-from blindpair.volunteer.testimony import MEMORY_S
+from blindpair.lab.trial.history import Conduct, History, Record
 
 _NOTICED_WITHIN_S = 6.0  # that a client has hung up
 _CHARGED_FAILURE = (Kind.UNFAIR_CHARGE, "failed")
 
 
-def known_gap(
-    world: World, troubles: Troubles, history: History, violation: Violation
-) -> str | None:
+def known_gap(world: World, history: History, violation: Violation) -> str | None:
     for record in history.records:
         if violation.subject == f"ask {record.ask}":
             gap = _for_replay(world, history, record, violation.kind)
             return gap or _for_ask(world, record, violation.kind)
     if violation.kind is Kind.LATE_EXCLUSION:
         [liar] = (each for each in history.volunteers if each.name == violation.subject)
-        return _for_liar(world, troubles, history, liar)
+        return _for_liar(world, history, liar)
     return None
 
 
-def _for_liar(world: World, troubles: Troubles, history: History, liar: Conduct) -> str | None:
-    if liar.evicted_at is None:
-        if _lost_every_registry(world, liar.corruptions[0].at + EXCLUSION_S):
-            return "no registry was left to take a verdict"
-        if all(_went_unread(troubles, history, lie) for lie in liar.corruptions):
-            return "a lie was read after the hosts had forgotten it"
+def _for_liar(world: World, history: History, liar: Conduct) -> str | None:
+    if liar.evicted_at is None and _lost_every_registry(world, liar):
+        return "no registry was left to take a verdict"
     return "two liars in one attempt" if _hid_behind_another(world, history, liar) else None
 
 
-def _lost_every_registry(world: World, by_s: float) -> bool:
+def _lost_every_registry(world: World, liar: Conduct) -> bool:
+    by_s = liar.corruptions[0].at + EXCLUSION_S
     stops_s = (each.stopped_at_s for each in world.machines.values() if each.role == "registry")
     return all(at_s is not None and at_s <= by_s for at_s in stops_s)
-
-
-def _went_unread(troubles: Troubles, history: History, lie: Corruption) -> bool:
-    """Its asker was out of touch until the partner's evidence had lapsed."""
-    for record in history.records:
-        if record.attempts and record.attempts[-1].manifest == lie.manifest:
-            read_at = next((piece.at for piece in record.pieces if piece.at > lie.at), lie.at)
-            return read_at - lie.at > MEMORY_S and _was_cut_off(troubles, record, lie.at, read_at)
-    return False
-
-
-def _was_cut_off(troubles: Troubles, record: Record, from_s: float, until_s: float) -> bool:
-    return any(
-        (name == f"client-{record.ask}" or trouble.role in ("relay", "gateway"))
-        and from_s - trouble.for_s < at_s < until_s
-        for at_s, trouble, name in troubles.played
-    )
 
 
 def _for_replay(world: World, history: History, record: Record, kind: Kind) -> str | None:

@@ -82,7 +82,7 @@ class Story:
             self._world.scheduler.run(self._unfold())
         history = self._history()
         found = [*self._broken_promises(history), *self._mishaps()]
-        gaps = {each: known_gap(self._world, self._troubles, history, each) for each in found}
+        gaps = {each: known_gap(self._world, history, each) for each in found}
         excused = Counter(f"known gap: {gap}" for gap in gaps.values() if gap)
         return Result(
             seed=self._schedule.seed,

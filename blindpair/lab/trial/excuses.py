@@ -13,8 +13,7 @@ def is_excused(history: History, attempt: Attempt, lie: Corruption) -> bool:
     near = [blow for blow in blows if _is_near(blow, lie)]
     crew = {each.name for each in history.volunteers if each.keys.intersection(attempt.crew)}
     return (
-        (lie.is_output and _had_hung_up(history, attempt, lie.at + CHECKED_WITHIN_S))
-        or any(crew.intersection(blow.victims) for blow in near)
+        any(crew.intersection(blow.victims) for blow in near)
         or any(_ends_attempt(blow, attempt, lie) for blow in near)
         or _lacks_two_judges(blows, lie)
     )
@@ -22,12 +21,6 @@ def is_excused(history: History, attempt: Attempt, lie: Corruption) -> bool:
 
 def _is_near(blow: Blow, lie: Corruption) -> bool:
     return -CHECKED_WITHIN_S <= lie.at - blow.at <= (blow.fault.for_s or 0) + CHECKED_WITHIN_S
-
-
-def _had_hung_up(history: History, attempt: Attempt, by_s: float) -> bool:
-    """Its crew works on, and still checks itself. But nobody reads the tokens."""
-    gone = (r for r in history.records if r.outcome == "hung_up" and (r.ended_at or 0) <= by_s)
-    return any(record.attempts[-1:] == [attempt] for record in gone)
 
 
 def _ends_attempt(blow: Blow, attempt: Attempt, lie: Corruption) -> bool:

@@ -70,7 +70,7 @@ class Books:
 class Corruption:
     at: float
     manifest: str
-    is_output: bool = False  # then the crew's own check passes, and only the asker can tell
+    is_output: bool = False  # then the crew's own check passes, and only the gateway can tell
 
 
 @dataclass(frozen=True)

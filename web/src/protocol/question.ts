@@ -15,6 +15,7 @@ import type { Signer } from "../base/signing.ts";
 import { Job } from "../shares/job.ts";
 import { hostSeeds } from "../shares/seeds.ts";
 import { Crew } from "./crews.ts";
+import type { ReplyKey } from "./sealed-tokens.ts";
 import { SUITE } from "./suite.ts";
 
 export const SECRET_BYTES = 32;
@@ -47,7 +48,7 @@ export interface Secrets {
 
 export interface Sealed {
   readonly manifest: Id;
-  readonly replyKeys: Pair<Bytes>;
+  readonly replyKeys: Pair<ReplyKey>;
   /** `sealingKeys` are the members' X25519 keys: hosts A and B, then dealers A and B. */
   question(sealingKeys: readonly Bytes[]): Promise<Of<typeof Question>>;
 }
@@ -67,7 +68,10 @@ export function sealQuestion(
     inputHash: digest("input commitment", inputKey, maskedInput),
   };
   const manifestId = digest("manifest", encode(Manifest, manifest));
-  const replyKey = (seed: Bytes) => digest("reply key", manifestId, seed, inputKey);
+  const replyKey = (seed: Bytes) => ({
+    pad: digest("reply pad", manifestId, inputKey),
+    tag: digest("reply key", manifestId, seed, inputKey),
+  });
   const contents = [concat(seedA, inputKey), concat(seedB, inputKey), master, master];
   return {
     manifest: toHex(manifestId),

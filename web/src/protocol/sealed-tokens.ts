@@ -7,8 +7,14 @@ import { digest, expand } from "../base/hashing.ts";
 const TAG_BYTES = 5;
 export const SEALED_TOKEN_BYTES = 1 + TAG_BYTES;
 
+export interface ReplyKey {
+  /** Both hosts', so that the gateway can compare their tokens. */
+  readonly pad: Bytes;
+  readonly tag: Bytes;
+}
+
 /** The masked token, if both hosts sealed the same one at `index`. */
-export function openToken(keys: Pair<Bytes>, index: number, sealed: Pair<Bytes>): number {
+export function openToken(keys: Pair<ReplyKey>, index: number, sealed: Pair<Bytes>): number {
   const token = item(sealed[0], 0) ^ pad(keys[0], index);
   const expected = concat(...keys.map((key) => seal(key, index, token)));
   if (!equalBytes(expected, concat(...sealed))) {
@@ -17,11 +23,11 @@ export function openToken(keys: Pair<Bytes>, index: number, sealed: Pair<Bytes>)
   return token;
 }
 
-function pad(key: Bytes, index: number): number {
-  return item(digest("token pad", key, littleEndian(index, 4)), 0);
+function pad(key: ReplyKey, index: number): number {
+  return item(digest("token pad", key.pad, littleEndian(index, 4)), 0);
 }
 
-function seal(key: Bytes, index: number, token: number): Bytes {
+function seal(key: ReplyKey, index: number, token: number): Bytes {
   const hidden = Uint8Array.of(token ^ pad(key, index));
-  return concat(hidden, expand("token tag", [key, littleEndian(index, 4), hidden], TAG_BYTES));
+  return concat(hidden, expand("token tag", [key.tag, littleEndian(index, 4), hidden], TAG_BYTES));
 }
