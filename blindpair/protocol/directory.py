@@ -1,6 +1,7 @@
 """All that a machine knows of the federation: the last few rosters, and the notices in force."""
 
 from collections import Counter, defaultdict
+from collections.abc import Container
 from itertools import pairwise
 
 from blindpair.base.errors import Unavailable
@@ -79,9 +80,10 @@ class Directory:
     def is_serving(self, key: bytes) -> bool:
         return self.newest.is_serving(key) and not self.verdict_on(self.newest[key])
 
-    def may_work(self, crew: Crew, epoch: int) -> bool:
+    def may_work(self, crew: Crew, epoch: int, waived: Container[frozenset[bytes]] = ()) -> bool:
         """Whether a crew drawn in `epoch`, perhaps a past one, may be given new work now."""
-        if any(self.has_stalled(epoch, couple) for couple in crew.couples):
+        stalled = (couple for couple in crew.couples if self.has_stalled(epoch, couple))
+        if any(frozenset(couple) not in waived for couple in stalled):
             return False
         drawn = self.rosters.get(epoch)
         return drawn is not None and all(

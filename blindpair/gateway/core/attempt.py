@@ -38,7 +38,7 @@ class Booking:
     """A crew's slots, from the offer until each member is done."""
 
     def __init__(self, option: Option, tokens: int, number: int, now_s: float) -> None:
-        self.crew, self.tenancies = option.crew, option.tenancies
+        self.option, self.crew, self.tenancies = option, option.crew, option.tenancies
         a, b, c, d = (tenancy.lease.stamp for tenancy in self.tenancies)
         self.offer = Offer(number, option.place, (a, b, c, d))
         self.seats = dict(zip(self.crew.members, Seat, strict=True))
@@ -169,7 +169,9 @@ class Attempt:
             self._first = (self._first[0], self._first[1] + pause_s)
 
     def stalls_at_s(self) -> float:
-        return self.advanced_at_s + (_NEXT_TOKEN_WITHIN_S if self._first else _FIRST_TOKEN_WITHIN_S)
+        """A last resort has twice as long. Every other pair is as slow, or worse."""
+        within_s = _NEXT_TOKEN_WITHIN_S if self._first else _FIRST_TOKEN_WITHIN_S
+        return self.advanced_at_s + within_s * (2 if self.booking.option.is_last_resort else 1)
 
     def calm_until_s(self, now_s: float) -> float:
         """Only a dropped link, or a member's own word, can end the attempt before then."""

@@ -72,7 +72,7 @@ class Oversight:
 
     def note_stall(self, attempt: Attempt, now_s: float) -> None:
         """No token came for too long, and no member said why."""
-        self._slots.shun(attempt.booking.crew.hosts, now_s)
+        self._slots.shun(attempt.booking.crew.hosts, now_s, for_silence=True)
         self._slots.suspect(attempt.booking.crew.hosts, now_s)
         if attempt.desertion:
             self._effects.append(Confirm(attempt.desertion))
@@ -109,7 +109,8 @@ class Oversight:
         if ended.outcome is Outcome.DISPUTED and seat.is_host:
             self._effects.extend(attempt.summonses())
         if ended.outcome in _STALLS and attempt.is_stall(ended.suspect, now_s):
-            self._slots.shun(attempt.couple(seat, ended.suspect), now_s)
+            is_silence = ended.outcome is Outcome.SILENT
+            self._slots.shun(attempt.couple(seat, ended.suspect), now_s, for_silence=is_silence)
             if ended.complaint and attempt.bears_out(seat, ended.complaint.accusation):
                 self._effects.append(Confirm(ended.complaint))
         suspect = ended.suspect if ended.outcome in _STALLS else None

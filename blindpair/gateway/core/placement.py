@@ -13,6 +13,9 @@ from blindpair.protocol.question import Seat
 START_S = 5.0
 """From an offer to the first token: a beat, a tick, the prefill, and a beat back."""
 
+IN_NEED_AFTER_S = 5.0
+"""Without a crew: time for one that is restarting to return, or for a new epoch to be fetched."""
+
 _HEADROOM = 1.25
 """A busy pair must have room for this much more than it has, since retries come unasked."""
 
@@ -32,6 +35,7 @@ class Option(NamedTuple):
     cautious_pace_s: float  # and the headroom
     has_suspect: bool
     lacks_judge: bool  # so that a cheater in it might go unconvicted
+    is_last_resort: bool = False
 
     @property
     def has_room(self) -> bool:
@@ -48,16 +52,34 @@ class Option(NamedTuple):
 
 
 def options(
-    directory: Directory, slots: Slots, epoch: int, seed: bytes, now_s: float
+    directory: Directory,
+    slots: Slots,
+    epoch: int,
+    seed: bytes,
+    now_s: float,
+    *,
+    in_need: bool = False,
 ) -> Iterator[Option]:
+    """`in_need` adds the last resorts."""
     roster = directory.rosters.get(epoch)
     for place, crew in enumerate(candidates(roster, seed) if roster else ()):
-        tenancies = slots.tenancies(crew, now_s)
-        if tenancies and directory.may_work(crew, epoch):
+        if not (tenancies := slots.tenancies(crew, now_s)):
+            continue
+        is_fit = may_work(directory, slots, crew, epoch) and not slots.must_rest(crew, now_s)
+        if is_fit or (in_need and may_work(directory, slots, crew, epoch, in_need=True)):
             loaded_s = partial(slots.loaded_pace_s, crew, tenancies[Seat.HOST_A].hosted)
             paces_s = slots.pace_s(crew), loaded_s(), loaded_s(_HEADROOM)
             lacks_judge = not all(map(directory.is_serving, crew.judges))
-            yield Option(place, crew, tenancies, *paces_s, slots.has_suspect(crew), lacks_judge)
+            flaws = slots.has_suspect(crew), lacks_judge, not is_fit
+            yield Option(place, crew, tenancies, *paces_s, *flaws)
+
+
+def may_work(
+    directory: Directory, slots: Slots, crew: Crew, epoch: int, *, in_need: bool = False
+) -> bool:
+    """In need, we overlook a silence that we saw ourselves. We never overlook anything worse."""
+    waived = slots.only_silent if in_need else ()
+    return directory.may_work(crew, epoch, waived) and not slots.is_shunned(crew, waived)
 
 
 def for_newcomer(
@@ -88,6 +110,7 @@ def for_retry(
 
     def drawbacks(option: Option) -> Drawbacks:
         return (
+            option.is_last_resort,
             any(option.crew.hosts == crew.hosts for crew in tried),
             not option.finishes(tokens, time_s),
             any(set(option.crew.members) & set(crew.members) for crew in tried),

@@ -173,7 +173,8 @@ class Request:
 
     def _place(self, now_s: float) -> None:
         shared, time_s = self._shared, self.times.deadline_s - now_s
-        options, same_options = tee(self._options(now_s))
+        in_need = self._is_accepted and now_s >= self._offer_from_s + placement.IN_NEED_AFTER_S
+        options, same_options = tee(self._options(now_s, in_need=in_need))
         if self._is_accepted:
             option = placement.for_retry(options, self._missing, time_s, self._tried)
         else:
@@ -189,9 +190,9 @@ class Request:
             fits = placement.longest_answer(same_options, time_s)
             self._close(shared.why_no_crew(self._ask.epoch, self._missing, fits), pays=False)
 
-    def _options(self, now_s: float) -> Iterator[placement.Option]:
-        directory, slots = self._shared.directory, self._shared.slots
-        able = placement.options(directory, slots, self._ask.epoch, self.token.digest, now_s)
+    def _options(self, now_s: float, *, in_need: bool = False) -> Iterator[placement.Option]:
+        directory, slots, seed = self._shared.directory, self._shared.slots, self.token.digest
+        able = placement.options(directory, slots, self._ask.epoch, seed, now_s, in_need=in_need)
         return (option for option in able if option.place not in self._declined)
 
     def _recrew(self, mishap: Mishap, now_s: float) -> None:
@@ -352,7 +353,7 @@ class Request:
             return Mishap.MEMBER_LOST
         if self._attempt and self.stage is Stage.RUNNING:
             return self._mishap_at_work(self._attempt, now_s)
-        if not self._shared.may_work(booking.crew, self._ask.epoch):
+        if not self._shared.may_work(booking.option, self._ask.epoch):
             return Mishap.STRUCK_OFF
         is_late = self.times.is_question_overdue(booking.offered_at_s, now_s)
         return Mishap.UNANSWERED if is_late and self._offer else None

@@ -4,13 +4,13 @@ from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
 
+from blindpair.gateway.core import placement
 from blindpair.gateway.core.effects import Effect, RequestName
 from blindpair.gateway.core.oversight import Oversight
 from blindpair.gateway.core.slots import Slots
 from blindpair.gateway.core.spread import Spread
 from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.beats import End, Ending
-from blindpair.protocol.crews import Crew
 from blindpair.protocol.directory import Directory
 
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
@@ -39,5 +39,6 @@ class Shared:
             return self.refusal(Ending.TOO_LONG, fits)
         return self.refusal(Ending.BUSY)
 
-    def may_work(self, crew: Crew, epoch: int) -> bool:
-        return self.directory.may_work(crew, epoch) and not self.slots.is_shunned(crew)
+    def may_work(self, option: placement.Option, epoch: int) -> bool:
+        in_need = option.is_last_resort
+        return placement.may_work(self.directory, self.slots, option.crew, epoch, in_need=in_need)

@@ -1,7 +1,7 @@
 """What a gateway knows of volunteers: their leases, their pace, and who has stalled with whom."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -77,6 +77,7 @@ class Slots:
         self._shun_s = shun_s
         self._tenancies: dict[bytes, Tenancy] = {}
         self._shunned_until_s: dict[Couple, float] = {}
+        self.only_silent: set[Couple] = set()  # of those: perhaps just starved of processor time
         self._suspected_until_s: dict[bytes, float] = {}
         self._paces: dict[Couple, Pace] = {}
         self._letdowns: dict[bytes, tuple[int, float]] = {}  # how many in a row, and the last
@@ -99,10 +100,10 @@ class Slots:
             tenancy.heard_at_s += pause_s
 
     def tenancies(self, crew: Crew, now_s: float) -> list[Tenancy] | None:
-        """By `Seat`, if the crew can be given work. Whether it has room is another matter."""
-        known = (self._tenancies.get(key) for key in crew.members if not self._rests(key, now_s))
+        """By `Seat`, if all four take work. Whether they have room is another matter."""
+        known = map(self._tenancies.get, crew.members)
         able = [tenancy for tenancy in known if tenancy and tenancy.takes_work(now_s)]
-        return able if len(able) == len(Seat) and not self.is_shunned(crew) else None
+        return able if len(able) == len(Seat) else None
 
     def is_half_full(self, pairs: Iterable[tuple[bytes, bytes]]) -> bool:
         """Of the seats that these pairs lease us. A pair has as many as its smaller host."""
@@ -121,11 +122,20 @@ class Slots:
             pair: Strain(host.hosted, pace.token_s if pace else 0) for pair, host, pace in paced
         }
 
-    def shun(self, couple: Iterable[bytes], now_s: float) -> None:
-        self._shunned_until_s[frozenset(couple)] = now_s + self._shun_s
+    def shun(self, members: Iterable[bytes], now_s: float, *, for_silence: bool = False) -> None:
+        couple = frozenset(members)
+        if not for_silence:
+            self.only_silent.discard(couple)
+        elif couple not in self._shunned_until_s:
+            self.only_silent.add(couple)
+        self._shunned_until_s[couple] = now_s + self._shun_s
 
-    def is_shunned(self, crew: Crew) -> bool:
-        return any(frozenset(couple) in self._shunned_until_s for couple in crew.couples)
+    def is_shunned(self, crew: Crew, waived: Container[Couple] = ()) -> bool:
+        couples = map(frozenset, crew.couples)
+        return any(each in self._shunned_until_s and each not in waived for each in couples)
+
+    def must_rest(self, crew: Crew, now_s: float) -> bool:
+        return any(self._rests(key, now_s) for key in crew.members)
 
     def suspect(self, hosts: Iterable[bytes], now_s: float) -> None:
         """Their pair stalled and nobody said why. As a dealer, the culprit would stall others."""
@@ -190,6 +200,7 @@ class Slots:
     def forget(self, now_s: float) -> None:
         shunned = self._shunned_until_s.items()
         self._shunned_until_s = {couple: until for couple, until in shunned if until > now_s}
+        self.only_silent &= self._shunned_until_s.keys()
         suspected = self._suspected_until_s.items()
         self._suspected_until_s = {key: until for key, until in suspected if until > now_s}
         self._paces = {c: p for c, p in self._paces.items() if now_s - p.at_s < _PACE_LIFE_S}

@@ -1,0 +1,66 @@
+"""When every pair has been shunned, since all were starved of processor time at once."""
+
+import pytest
+
+from blindpair.base.errors import Refused
+from blindpair.client.events import Accepted
+from blindpair.gateway.core.stages import Mishap
+from blindpair.protocol.dispatch import Ended, Outcome
+from blindpair.protocol.notices import Accusation, Stall, attest
+from blindpair.protocol.question import Seat
+from tests.support.rehearsal import Person, Rehearsal
+from tests.support.stand_ins import Work
+
+
+def crowd(world: Rehearsal) -> list[Person]:
+    people = [world.ask(50) for _ in range(8)]
+    world.run_until(lambda: len(world.work[world.desk]) == len(people))
+    assert {person.attempts[0].crew.hosts for person in people} == set(world.roster.pairs)
+    return people
+
+
+def test_accepted_asks_finish_though_every_first_token_takes_20_s(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    world, run, began_at_s = Rehearsal(volunteers=8), Work.run, dict[Work, float]()
+
+    def start_slowly(work: Work, time_s: float) -> object:
+        is_ready = world.now_s - began_at_s.setdefault(work, world.now_s) >= 20
+        return run(work, time_s) if is_ready else ()
+
+    monkeypatch.setattr(Work, "run", start_slowly)
+    people = crowd(world)
+    world.finish()
+    assert world.desk.mishaps == {Mishap.STALLED: len(people)}
+    assert all(person.is_answered for person in people)
+
+
+@pytest.mark.parametrize("outcome", [Outcome.SILENT, Outcome.MISBEHAVED, Outcome.DISPUTED])
+def test_a_last_resort_is_a_pair_that_was_only_silent_and_it_takes_no_newcomer(
+    outcome: Outcome,
+) -> None:
+    world = Rehearsal(volunteers=8)
+    people = crowd(world)
+    for person in people:
+        attempt = person.attempts[0]
+        ended = Ended(attempt.manifest, outcome, Seat.HOST_B)
+        world.desk.hear(attempt.crew.hosts[0], ended, world.now_s)
+    for pair in world.roster.pairs:
+        world.directory.add_notice(stall_of(world, *pair), 0)
+    world.run(4)  # in which a better pair might return
+    assert all(len(person.attempts) == 1 for person in people)
+    world.run(6)
+    newcomer = world.ask(50)
+    world.finish()
+    assert isinstance(newcomer.asking.error, Refused)
+    assert all(Accepted() in person.events for person in people)
+    assert all(person.is_answered == (outcome is Outcome.SILENT) for person in people)
+
+
+def stall_of(world: Rehearsal, accuser: bytes, accused: bytes) -> Stall:
+    accusation, federation = Accusation(world.roster.epoch, 0, accuser, accused), world.federation
+    by_accuser, by_gateway = (
+        attest(federation.signers[key], federation.enrolment(world.roster[key]), accusation)
+        for key in (accuser, world.gateways[0].key)
+    )
+    return Stall(accusation, by_accuser, by_gateway)
