@@ -35,11 +35,12 @@ def found(
 ) -> None:
     """Write the charter from the groups' applications, and a welcome for each."""
     from blindpair.federation import papers, welcomes
+    from blindpair.federation.rules import make_rules
     from blindpair.net.folder import read_file
     from blindpair.protocol.panels import FEWEST_GROUPS
 
     groups = [papers.read_application(read_file(path)) for path in applications]
-    rules = welcomes.make_rules(model, dict(each.partition("=")[::2] for each in rule or ()))
+    rules = make_rules(model, dict(each.partition("=")[::2] for each in rule or ()))
     written = welcomes.found_apart(folder, name, groups, rules)
     rows = [(g.name, ",".join(p.role for p in g.posts) or "-", g.fingerprint()) for g in groups]
     _table(("group", "runs", "its application's fingerprint"), rows)

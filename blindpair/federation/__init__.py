@@ -1,7 +1,7 @@
 """Founding a federation, and running one of its nodes from a file of settings.
 
 files that people carry   papers.py
-the office                office.py, welcomes.py, books.py, renewal.py, page.py
+the office                office.py, rules.py, welcomes.py, books.py, renewal.py, page.py
 its status report         health.py, status_page.py
 a group                   group.py, cases.py
 a volunteer               joining.py, outlook.py

@@ -1,6 +1,6 @@
 """The office's side of founding: applications in, and a welcome out for each group."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
@@ -11,13 +11,11 @@ from blindpair.federation.office import Office, open_office, require_unfounded
 from blindpair.federation.papers import Application, Post, Welcome
 from blindpair.ledger.credentials import Admission, Authority
 from blindpair.ledger.replica.settings import REPLICA_COUNT, Addresses
-from blindpair.model import catalogue
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.links import split_address
 from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import may_serve_at
 
-MIN_OPERATORS = 100
 _RECORD_FILE = "welcomes.json"
 _FEWEST = {"registry": 4, "gateway": 1, "judge": 3, "issuer": 1, "relay": 1}
 
@@ -109,20 +107,6 @@ def found_apart(folder: Path, name: str, groups: Sequence[Application], rules: R
     welcomes = Welcomes(office)
     welcomes.write()
     return welcomes
-
-
-def make_rules(model_name: str, changes: Mapping[str, str]) -> Rules:
-    model = catalogue.load(model_name)
-    rules = Rules(model.name, model.digest, min_operators=MIN_OPERATORS)
-    for name, text in changes.items():
-        if not isinstance(usual := getattr(rules, name, None), int | float):
-            raise BadInput(f"there is no rule named {name}")
-        try:
-            value = bool(int(text)) if isinstance(usual, bool) else type(usual)(text)
-            rules = msgspec.structs.replace(rules, **{name: value})
-        except ValueError:
-            raise BadInput(f"the rule {name} needs a number, such as {usual:g}") from None
-    return rules
 
 
 def _charter(name: str, groups: Sequence[Application], rules: Rules) -> Charter:

@@ -1,0 +1,72 @@
+"""A founder's changes to the rules. They can never be mended, so nonsense is refused here."""
+
+import math
+from collections.abc import Iterator, Mapping
+
+from msgspec.structs import asdict, replace
+
+from blindpair.base.errors import BadInput
+from blindpair.ledger.audit import CREW_SIZE
+from blindpair.model import catalogue
+from blindpair.protocol.charter import Rules
+from blindpair.protocol.evidence import View
+from blindpair.protocol.pulse import LINK_SILENCE_S
+from blindpair.shares.job import ENGINE_VERSION
+
+MIN_OPERATORS = 100
+_LONGEST_TICK_S = 1.9  # a question is promised a wait of 2 s at most, and timers ring late
+_USUAL = Rules("", bytes(32))
+_RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be positive
+    "beat_request_bytes": (_USUAL.beat_request_bytes, 2**16),  # the longest question must fit
+    "beat_response_bytes": (_USUAL.beat_response_bytes, 2**16),  # and so must an offer
+    "tick_s": (0.1, _LONGEST_TICK_S),
+    "cover_floor": (0, 1000),
+    "pulse_s": (0.1, LINK_SILENCE_S / 3),
+    "operator_share": (0.001, 1),
+    "candidate_crews": (1, 256),  # a place on the list is one byte
+    "judges_per_crew": (len(View), len(View)),
+    "engine_version": (ENGINE_VERSION, ENGINE_VERSION),
+    "min_operators": (CREW_SIZE, 10_000),
+    "plain_http": (0, 1),
+}
+_LARGEST = 10**9
+_PULSES_MISSED = 2
+_FEWEST_BEATS = 10
+
+
+def make_rules(model_name: str, changes: Mapping[str, str]) -> Rules:
+    model = catalogue.load(model_name)
+    usual = Rules(model.name, model.digest, min_operators=MIN_OPERATORS)
+    rules = replace(usual, **{name: _parse(name, text) for name, text in changes.items()})
+    if conflict := next(_conflicts(rules), None):
+        raise BadInput(f"the rules do not fit together: {conflict}")
+    return rules
+
+
+def _parse(name: str, text: str) -> float:
+    if not isinstance(usual := asdict(_USUAL).get(name), int | float):
+        raise BadInput(f"there is no rule named {name}")
+    try:
+        value = float(text) if isinstance(usual, float) else int(text)
+    except ValueError:
+        raise BadInput(f"the rule {name} needs a number, such as {usual:g}") from None
+    _check_range(name, value)
+    return bool(value) if isinstance(usual, bool) else value
+
+
+def _check_range(name: str, value: float) -> None:
+    least, most = _RANGES.get(name, (math.ulp(0), _LARGEST))
+    if not least <= value <= most:
+        wanted = f"from {least:g} to {most:g}" if name in _RANGES else "a positive number"
+        raise BadInput(f"the rule {name} must be {wanted}")
+
+
+def _conflicts(rules: Rules) -> Iterator[str]:
+    if rules.silence_s < _PULSES_MISSED * rules.pulse_s:
+        yield "silence_s must be twice pulse_s or more, or living machines would be struck off"
+    if rules.deadline_s < _FEWEST_BEATS * rules.beat_period_s:
+        yield f"deadline_s must allow {_FEWEST_BEATS} beats or more"
+    if rules.roster_grace_s < rules.deadline_s:
+        yield "roster_grace_s must cover deadline_s, or a roster would expire under an answer"
+    if rules.aim_s > rules.deadline_s:
+        yield "aim_s must not be later than deadline_s"
