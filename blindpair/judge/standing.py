@@ -23,11 +23,7 @@ class Case:
 
 
 def admit(
-    opening: Charge | Referral,
-    roster: Roster,
-    bringer: bytes,
-    judge: bytes,
-    newest: Roster | None = None,
+    opening: Charge | Referral, roster: Roster, bringer: bytes, judge: bytes, newest: Roster
 ) -> Case:
     """`roster` is that of the manifest's epoch. Raises `PeerFault`."""
     is_referred = isinstance(opening, Referral)
@@ -38,7 +34,7 @@ def admit(
     bringers = judges if is_referred else charge.accusers()
     if bringer not in bringers:
         raise PeerFault("the manifest does not let this machine bring this charge")
-    hearers = seconders(roster, newest or roster, crew, view, bringer) if is_referred else judges
+    hearers = seconders(roster, newest, crew, view, bringer) if is_referred else judges
     if judge not in hearers:
         raise PeerFault("the manifest does not let this judge hear this charge")
     charge.check()

@@ -62,7 +62,8 @@ class Credentials:
     def public_key(self) -> bytes:
         """The private key is made on first use, and never leaves the folder."""
         if not self.key.exists():
-            _write_secret(self.key, _key_pem(ec.generate_private_key(_CURVE)))
+            self.key.parent.mkdir(parents=True, exist_ok=True)
+            write_atomically(self.key, _key_pem(ec.generate_private_key(_CURVE)))
         point = serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
         return _load_key(self.key).public_key().public_bytes(*point)
 
@@ -114,6 +115,7 @@ class _Root:
     def __init__(self, path: Path) -> None:
         self._path = path
         if not path.exists():
+            path.parent.mkdir(parents=True, exist_ok=True)
             self.renew()
 
     @property
@@ -121,7 +123,7 @@ class _Root:
         return self._certificate().public_bytes(_PEM)
 
     def renew(self) -> None:
-        _write_secret(self._path, _new_root(self._path.stem))
+        write_atomically(self._path, _new_root(self._path.stem))
 
     def certify(self, public_key: bytes, hosts: list[str]) -> bytes:
         try:
@@ -177,8 +179,3 @@ def _host_name(host: str) -> x509.GeneralName:
 
 def _key_pem(key: ec.EllipticCurvePrivateKey) -> bytes:
     return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-
-
-def _write_secret(path: Path, data: bytes) -> None:
-    path.parent.mkdir(parents=True, exist_ok=True)
-    write_atomically(path, data)

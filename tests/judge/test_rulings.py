@@ -219,7 +219,8 @@ def test_a_judge_hears_only_its_own_view_from_the_right_machine(doubted: Doubted
         for bringer in (*crew.members, *crew.judges):
             for judge in crew.judges:
                 with contextlib.suppress(PeerFault):
-                    admit(Referral(charge) if is_referred else charge, rig.roster, bringer, judge)
+                    opening = Referral(charge) if is_referred else charge
+                    admit(opening, rig.roster, bringer, judge, rig.roster)
                     admitted.add((is_referred, bringer, judge))
     assert admitted == lawful
 
@@ -228,7 +229,7 @@ def test_no_judge_takes_a_second_view_or_hears_a_charge_twice(doubted: Doubted) 
     rig, asking, found = doubted
     judges, seen = asking.crew.judges, Seen()
     first, second = (
-        admit(Referral(found[s].charge), rig.roster, judges[s], judges[2]) for s in Side
+        admit(Referral(found[s].charge), rig.roster, judges[s], judges[2], rig.roster) for s in Side
     )
     seen.claim(first)
     seen.forget_before(rig.roster.epoch)
@@ -316,7 +317,7 @@ def test_a_mangled_opening_is_refused_as_the_peers_fault(
     with contextlib.suppress(PeerFault):
         opening = evidence.decode_opening(mangled)
         assert isinstance(opening, HostCharge)
-        admit(opening, rig.roster, asking.crew.hosts[1], asking.crew.judges[0])
+        admit(opening, rig.roster, asking.crew.hosts[1], asking.crew.judges[0], rig.roster)
         assert encode(opening) == true
 
 
