@@ -1,5 +1,6 @@
 """Arguments that several commands share."""
 
+import secrets
 import sys
 from typing import Annotated
 
@@ -11,6 +12,15 @@ Prompt = Annotated[str, typer.Argument(help="The question, or - for standard inp
 Seed = Annotated[int, typer.Option(help="Picks the answer: a prompt and a seed always give one.")]
 MaxTokens = Annotated[int, typer.Option(help="The answer's length, in characters.")]
 ModelName = Annotated[str, typer.Option("--model", help="tiny or small.")]
+WorkloadSeed = Annotated[
+    int | None, typer.Option(help="Repeats a workload. By default, a new one.")
+]
+
+
+def announce_seed(seed: int | None) -> int:
+    seed = secrets.randbits(32) if seed is None else seed
+    typer.echo(f"The workload is that of --seed {seed}", err=True)
+    return seed
 
 
 def read_prompt(argument: str) -> str:

@@ -8,17 +8,19 @@ from typing import Annotated
 
 import typer
 
+from blindpair.cli.arguments import WorkloadSeed, announce_seed
+
 Out = Annotated[Path, typer.Option(help="For the networks' reports, samples and logs.")]
 Seconds = Annotated[float, typer.Option(min=60, help="How long asks keep coming.")]
 
 
-def bench_soak(out: Out, seconds: Seconds = 1800) -> None:
+def bench_soak(out: Out, seconds: Seconds = 1800, seed: WorkloadSeed = None) -> None:
     """Follow every role's memory, on a busy network and on an idle one. Needs four cores."""
     import asyncio
 
     from blindpair.lab.bench import soak
 
-    _print(asyncio.run(soak.measure(out, seconds)))
+    _print(asyncio.run(soak.measure(out, seconds, announce_seed(seed))))
 
 
 def bench_idle(out: Out) -> None:
@@ -30,31 +32,33 @@ def bench_idle(out: Out) -> None:
     _print([asyncio.run(idle.measure(out))])
 
 
-def bench_homes(out: Out, seconds: Seconds = 180) -> None:
+def bench_homes(out: Out, seconds: Seconds = 180, seed: WorkloadSeed = None) -> None:
     """Overload volunteers that are 50 ms apart and have 20 Mbit/s up, at several lengths."""
     import asyncio
 
     from blindpair.lab.bench import homes
 
-    _print(asyncio.run(homes.measure(out, seconds)))
+    _print(asyncio.run(homes.measure(out, seconds, announce_seed(seed))))
 
 
-def bench_days(out: Out, seconds: Seconds = 120) -> None:
+def bench_days(out: Out, seconds: Seconds = 120, seed: WorkloadSeed = None) -> None:
     """Ask 0.3 times a second, under the whole cover floor. Needs about 16 cores."""
     import asyncio
 
     from blindpair.lab.bench import days
 
-    _print([asyncio.run(days.measure(out, seconds))])
+    _print([asyncio.run(days.measure(out, seconds, announce_seed(seed)))])
 
 
 def bench_cores(
-    counts: Annotated[list[int], typer.Argument(help="The cores of each run.")], out: Out
+    counts: Annotated[list[int], typer.Argument(help="The cores of each run.")],
+    out: Out,
+    seed: WorkloadSeed = None,
 ) -> None:
     """Overload a network on so many cores, with no delay, and count its answers a second."""
     from blindpair.lab.bench import cores
 
-    _print(cores.measure(out, counts))
+    _print(cores.measure(out, counts, announce_seed(seed)))
 
 
 def bench_growth() -> None:

@@ -76,5 +76,6 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
 def test_stand_ins_answer_through_a_real_federation(tmp_path: Path) -> None:
     sizes = ("--volunteers", "30", "--rate", "1", "--seconds", "3", "--churn", "0")
     bench = [sys.executable, "-m", "blindpair", "bench", "federation", f"--out={tmp_path}", *sizes]
+    bench.append("--seed=0")
     subprocess.run(bench, check=True, timeout=PATIENCE_S)
     assert json.loads((tmp_path / "report.json").read_text())["finished"] > 0

@@ -2,12 +2,16 @@
 
 import asyncio
 import os
+import re
 import time
 from pathlib import Path
 
 import pytest
+from typer.testing import CliRunner
 
-from blindpair.lab.bench import growth, soak
+from blindpair.base.errors import Unavailable
+from blindpair.cli.main import app
+from blindpair.lab.bench import days, growth, soak
 from blindpair.lab.bench.metered import Sample, run_metered
 from blindpair.lab.local.plan import Plan
 from blindpair.lab.local.uplink import QUEUE_S, Flow, Uplink
@@ -66,3 +70,22 @@ def test_the_sweep_runs_the_lengths_that_it_names() -> None:
     short, *longer = (float(str(row["all_mb"])) for row in rows)
     assert all(mb > short for mb in longer)
     assert rows[2]["exchanges_per_token"] == pytest.approx(13.3, abs=0.3)
+
+
+def test_a_benchmark_plays_a_new_workload_and_says_how_to_repeat_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    played: list[Workload] = []
+
+    async def note(workload: Workload, *_: object) -> None:
+        played.append(workload)
+        raise Unavailable("no network is started")
+
+    def seed_said(*options: str) -> list[str]:
+        result = CliRunner().invoke(app, ["bench", "days", f"--out={tmp_path}", *options])
+        return re.findall(r"--seed (\d+)", result.stderr)
+
+    monkeypatch.setattr(days, "run_metered", note)
+    seed_said()
+    seed_said("--seed", *seed_said())
+    assert played[0].events != played[1].events == played[2].events

@@ -14,9 +14,9 @@ _ASKS_PER_S = 0.3
 _FILLING_S = 45.0  # so that the first asker meets as much cover as the last
 
 
-async def measure(folder: Path, seconds: float) -> Row:
+async def measure(folder: Path, seconds: float, seed: int) -> Row:
     traffic = Traffic(_ASKS_PER_S, seconds, burst_share=0, lengths=(600, 300))
-    asks = generate(traffic, seed=0).asks
+    asks = generate(traffic, seed).asks
     late = Workload([Event(_FILLING_S + at_s, ask=ask) for at_s, ask in asks])
     run = await run_metered(late, folder, _PLAN)
     return _times(run) | _costs(run)

@@ -24,11 +24,11 @@ _FIXED = {"ledger": 3, "registry": 4, "issuer": 2, "judge": 5}
 _START_S = 25.0  # besides the handshakes: first with the registries, and then with the gateways
 
 
-async def measure(folder: Path, traffic: Traffic, fronts: int) -> tuple[Report, Steady]:
+async def measure(folder: Path, traffic: Traffic, fronts: int, seed: int) -> tuple[Report, Steady]:
     # The map's ports are fixed, so the address must be one that no other run uses.
     address = f"127.{1 + os.getpid() // 256 % 98}.{os.getpid() % 256}.1"
     layout, gathered = Layout(folder / "fleet"), folder / "testimony"
-    write_script(layout, _map(address, traffic, fronts), generate(traffic, seed=0))
+    write_script(layout, _map(address, traffic, fronts), generate(traffic, seed))
     gathered.mkdir()
     start_unix_s = time.time() + _START_S + 2 * traffic.volunteers / HANDSHAKES_PER_S
     async with background(player.play(layout, address, start_unix_s, gathered)):

@@ -18,14 +18,14 @@ _FIGURES = (
 )
 
 
-async def measure(folder: Path, seconds: float) -> list[Row]:
+async def measure(folder: Path, seconds: float, seed: int) -> list[Row]:
     """A network for each length, all at once: they wait for their lines, and hardly compute."""
-    runs = (_offer(folder / str(tokens), tokens, seconds) for tokens in _LENGTHS)
+    runs = (_offer(folder / str(tokens), tokens, seconds, seed) for tokens in _LENGTHS)
     return await asyncio.gather(*runs)
 
 
-async def _offer(folder: Path, tokens: int, seconds: float) -> Row:
+async def _offer(folder: Path, tokens: int, seconds: float, seed: int) -> Row:
     traffic = Traffic(_ASKS_PER_S, seconds, burst_share=0, lengths=(_PROMPT_BYTES, tokens))
-    run = await run_metered(generate(traffic, seed=0), folder, _HOMES)
+    run = await run_metered(generate(traffic, seed), folder, _HOMES)
     rate = run.answers_per_s(_FILLING_S, seconds) / _HOMES.volunteers
     return {"tokens": tokens, "answers_per_s_and_home": rate} | run.figures(*_FIGURES)

@@ -20,12 +20,12 @@ _RUSH_OVER_S = 75.0
 QUIET = Plan(CREW_SIZE, _ROUND_TRIP_MS, _SEATS)
 
 
-async def measure(folder: Path, seconds: float) -> list[Row]:
+async def measure(folder: Path, seconds: float, seed: int) -> list[Row]:
     busy = Plan(_VOLUNTEERS, _ROUND_TRIP_MS, _SEATS, cover_floor=0.05)
     async with asyncio.TaskGroup() as tasks:
         resting = tasks.create_task(run_metered(_one_rush(seconds), folder / "quiet", QUIET))
         await asyncio.sleep(_RUSH_OVER_S)
-        worked = await run_metered(_steady(seconds), folder / "busy", busy)
+        worked = await run_metered(_steady(seconds, seed), folder / "busy", busy)
     return [*by_minute("busy", worked.samples), *by_minute("quiet", resting.result().samples)]
 
 
@@ -53,8 +53,8 @@ def _one_rush(seconds: float) -> Workload:
     return Workload([*asks, Event(_RUSH_OVER_S + seconds, ask=asks[0].ask)])
 
 
-def _steady(seconds: float) -> Workload:
-    events = [*generate(Traffic(_ASKS_PER_S, seconds), seed=0).events, *_losses(seconds)]
+def _steady(seconds: float, seed: int) -> Workload:
+    events = [*generate(Traffic(_ASKS_PER_S, seconds), seed).events, *_losses(seconds)]
     return Workload(sorted(events, key=lambda event: event.at))
 
 
