@@ -25,6 +25,7 @@ from blindpair.protocol.roster import Roster, Strike
 UNKNOWN, TOO_FEW = "unknown", "too few"
 _TOLERABLE_REFUSALS = 0.01
 _TOLERABLE_FAILURES = 0.001
+_LARGE_LEDGER_BYTES = 10**9  # about three million tokens. At 4 GiB it would refuse every write
 
 
 @dataclass(frozen=True)
@@ -43,12 +44,18 @@ class Health:
     roster: Roster | None = None
     bulletins: list[Bulletin] = field(default_factory=list)
     evictions: int | None = None
+    ledger_bytes: int = 0
 
     def troubles(self) -> Iterator[str]:
         if self.replicas_up < REPLICA_COUNT - 1:
             yield "The ledger is down, so new questions are refused."
         elif self.replicas_up < REPLICA_COUNT:
             yield "A ledger replica is missing. One more restart would stop the ledger."
+        if self.ledger_bytes >= _LARGE_LEDGER_BYTES:
+            yield (
+                f"The ledger holds {self.ledger_bytes / 1e9:.1f} GB, and stops at 4. "
+                "Run `office rotate`, which lets it forget the tokens of older keys."
+            )
         if silent := [group for group, is_up in self.registries_up.items() if not is_up]:
             yield f"No registry answers at: {', '.join(silent)}."
         if self.roster:
@@ -100,9 +107,11 @@ class Health:
 
 
 async def examine(office: Office) -> Health:
-    replicas = await asyncio.gather(*(_commits(office, each) for each in office.replicas))
+    answers = await asyncio.gather(*(_size_bytes(office, each) for each in office.replicas))
+    sizes = [size for size in answers if size is not None]
     registries = await asyncio.gather(*map(_answers, office.charter.registries))
-    health = Health(office.charter.name, time.time(), sum(replicas), dict(registries))
+    health = Health(office.charter.name, time.time(), len(sizes), dict(registries))
+    health.ledger_bytes = max(sizes, default=0)
     with contextlib.suppress(Unavailable):
         health.roster = await fetch_roster(office)
     with contextlib.suppress(Unavailable):
@@ -112,12 +121,13 @@ async def examine(office: Office) -> Health:
     return health
 
 
-async def _commits(office: Office, replica: str) -> bool:
+async def _size_bytes(office: Office, replica: str) -> int | None:
     """A replica that runs but is cut off from the others is no use, and does not count."""
     async with Store(StoreSettings((replica,), str(office.path))) as store:
         with contextlib.suppress(Unavailable):
-            return bool(await store.revision())
-    return False
+            await store.revision()
+            return await store.size_bytes()
+    return None
 
 
 async def _answers(registry: Registry) -> tuple[str, bool]:

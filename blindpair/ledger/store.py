@@ -131,6 +131,10 @@ class Store:
                 continue
         raise Unavailable("too many writers are competing for one ledger entry")
 
+    async def size_bytes(self) -> int:
+        """What the first replica in the settings has in use. It falls when records are folded."""
+        return int((await self._replicas[0].status()).dbSizeInUse)
+
     async def leader(self) -> int | None:
         """The position in the settings of the replica that leads a majority now, if any does."""
         answers = await asyncio.gather(*(replica.leads() for replica in self._replicas))

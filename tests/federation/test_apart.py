@@ -263,3 +263,8 @@ def _is_reachable(apart: Apart, folder: str) -> bool:
 async def _hold(apart: Apart, token: TokenId) -> None:
     async with _store(apart, "alder/gateway") as store, background((till := Till(store)).run()):
         await till.hold(token)
+
+
+def test_the_status_weighs_the_real_ledger(apart: Apart, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("blindpair.federation.health._LARGE_LEDGER_BYTES", 10_000)
+    wait_until(lambda: "office rotate" in apart.office("status"))

@@ -42,3 +42,9 @@ def test_a_boastful_pair_does_not_swell_the_capacity() -> None:
             federation.machines[at] = replace(federation.machines[at], capacity=seats)
     capacity = Health("test", 0, 3, {}, federation.roster()).sections()[1]
     assert capacity.figures["seats at those pairs"] == "70"
+
+
+@pytest.mark.parametrize(("ledger_mb", "warns"), [(700, False), (1200, True)])
+def test_a_ledger_that_has_grown_large_calls_for_a_rotation(ledger_mb: int, warns: bool) -> None:
+    troubles = Health("test", 0, 3, {}, ledger_bytes=ledger_mb * 10**6).troubles()
+    assert any("office rotate" in each for each in troubles) == warns
