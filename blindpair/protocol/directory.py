@@ -25,7 +25,7 @@ class Directory:
     def __init__(self, charter: Charter) -> None:
         self.charter = charter
         self.rosters: dict[int, Roster] = {}  # by epoch, oldest first
-        self.verdicts: dict[bytes, Verdict] = {}
+        self.verdicts: dict[bytes, Verdict] = {}  # by the convict, oldest first; none lapses
         self.stalls: dict[tuple[int, frozenset[bytes]], Stall] = {}
         self._by_operator: dict[str, list[Verdict]] = defaultdict(list)
         self._accusations: Counter[bytes] = Counter()

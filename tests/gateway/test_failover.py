@@ -1,5 +1,6 @@
 """When a member of the crew is lost, slow or wrong."""
 
+from collections.abc import Callable
 from random import Random
 
 import pytest
@@ -15,6 +16,7 @@ from blindpair.protocol.dispatch import (
 )
 from blindpair.protocol.question import Seat
 from tests.support.rehearsal import Rehearsal, midway, undisturbed_s
+from tests.support.stand_ins import Volunteer
 
 
 @pytest.mark.parametrize("seat", Seat)
@@ -34,6 +36,26 @@ def test_a_lost_member_costs_seconds(
     assert person.is_answered
     assert person.took_s <= undisturbed_s() + limit_s
     assert [crew for _, crew in world.ledger.charges] == [person.attempts[1].crew.members]
+
+
+@pytest.mark.parametrize("seat", Seat)
+@pytest.mark.parametrize("phase_s", [0, 0.25, 0.5, 0.75])
+def test_an_evicted_member_loses_its_work_just_as_if_it_had_crashed(
+    seat: Seat, phase_s: float
+) -> None:
+    """So an eviction shows nobody anything, and steers nothing, that a crash would not."""
+
+    def story(lose: Callable[[Rehearsal, Volunteer], None]) -> list[tuple[float, type]]:
+        world = Rehearsal()
+        person = midway(world)
+        world.run(phase_s)
+        lose(world, member := world.crew_of(person)[seat])
+        world.finish()
+        assert person.is_answered
+        assert member not in world.crew_of(person)
+        return [(at_s, type(send.message)) for at_s, send in world.sent]
+
+    assert story(Rehearsal.evict) == story(Rehearsal.kill)
 
 
 def test_a_retry_finds_a_seat_when_newcomers_find_none() -> None:

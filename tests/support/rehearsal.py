@@ -33,6 +33,7 @@ from blindpair.protocol.dispatch import (
     FromVolunteer,
     Run,
 )
+from blindpair.protocol.notices import Verdict, attest, convict
 from blindpair.protocol.roster import Publication, Roster
 from blindpair.protocol.tokens import Credit, IssuerKey
 from tests.support.federation import Federation
@@ -125,6 +126,17 @@ class Rehearsal:
         volunteer.is_awake = False
         for desk in self.desks.values():
             desk.lose(volunteer.key)
+
+    def evict(self, volunteer: Volunteer) -> None:
+        conviction, signers = (
+            convict(self.roster, volunteer.key, bytes(32)),
+            self.federation.signers,
+        )
+        first, second = (
+            attest(signers[judge.key], self.federation.enrolment(judge), conviction)
+            for judge in self.roster.listed(Role.JUDGE)[:2]
+        )
+        self.directory.add_notice(Verdict(conviction, (first, second)), self.now_s)
 
     def run(self, time_s: float) -> None:
         for _ in range(round(time_s / STEP_S)):

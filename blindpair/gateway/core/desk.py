@@ -5,6 +5,7 @@ and `take_effects` after any call.
 """
 
 from collections import Counter, OrderedDict
+from itertools import islice
 from random import Random
 
 import msgspec
@@ -53,6 +54,7 @@ class Desk:
         self._awaiting_hold: set[bytes] = set()
         self._memories: OrderedDict[RequestName, _Memory] = OrderedDict()
         self._lost: set[bytes] = set()  # volunteers, since the last `advance`
+        self._verdicts_heeded = 0
         self._superseded_at_s: dict[int, float] = {}
         self._awake_at_s = now_s
         self.headcount = Headcount()
@@ -138,6 +140,7 @@ class Desk:
         self._shared.oversight.forget(now_s)
         past = list(self._directory.rosters)[:-1]
         self._superseded_at_s = {epoch: self._superseded_at_s.get(epoch, now_s) for epoch in past}
+        self._lose_the_evicted()
         for request in self._requests.values() if self._lost else ():
             request.rouse_if_served_by(self._lost)
         self._lost.clear()
@@ -147,6 +150,12 @@ class Desk:
             request.advance(now_s)
             self._retire_if_closed(name, request)
         self._keep_for_the_tick(start)
+
+    def _lose_the_evicted(self) -> None:
+        """A proven liar may have a friend in any crew. It could have crashed to the same effect."""
+        for volunteer in islice(self._directory.verdicts, self._verdicts_heeded, None):
+            self.lose(volunteer)
+        self._verdicts_heeded = len(self._directory.verdicts)
 
     def _keep_for_the_tick(self, start: int) -> None:
         """What the effects from `start` on would tell volunteers. Sent at a beat, or at a deadline
