@@ -22,9 +22,9 @@ def expand(purpose: str, *parts: Buffer, size: int) -> bytes:
     return _absorb(purpose, parts).digest(size)
 
 
-def fingerprints(purpose: str, parts: Iterable[Buffer], size: int) -> bytes:
-    """A short hash of each part, end to end."""
-    fresh = _keyed(purpose).copy
+def fingerprints(purpose: str, parts: Iterable[Buffer], size: int, salt: bytes = b"") -> bytes:
+    """A short hash of each part, end to end. A purpose's salts must all have one length."""
+    fresh = _keyed(purpose).copy().update(salt).copy
     return b"".join([fresh().update(part).digest(size) for part in parts])
 
 

@@ -194,7 +194,8 @@ class Cohort:
         outcomes, end = [], 0
         for attempt, step in self._members:
             start, end = end, end + step.span.rows
-            marks = trail.mark([half[start * size : end * size] for half, size in halves])
+            its_halves = [half[start * size : end * size] for half, size in halves]
+            marks = trail.mark(its_halves, attempt.manifest, len(attempt.sent))
             own = self._sent[start:end], self._received[start:end], self._differences[start:end]
             outcomes.append(attempt.record(step, *own, marks))
         return outcomes

@@ -6,9 +6,9 @@ from blindpair.base.codec import Count, Message
 from blindpair.base.errors import ClientFault
 from blindpair.model.tokenizer import CONTEXT_TOKENS, PAD_MULTIPLE
 
-ENGINE_VERSION = 6
-"""Raise it with any change to the tape or to a host's shares. Across versions, a replay differs
-from what an honest host signed."""
+ENGINE_VERSION = 7
+"""Raise it with any change to the tape, or to a host's shares, marks or sealed tokens. Across
+versions, a replay differs from what an honest host signed."""
 
 MAX_POSITIONS = CONTEXT_TOKENS + 2 * PAD_MULTIPLE
 """Room for the prompt's padding, and for a client that rounds its answer's length up."""

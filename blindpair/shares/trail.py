@@ -30,9 +30,12 @@ def joined(trails: Sequence[Trail]) -> Trail:
     )
 
 
-def mark(halves: Iterable[bytes]) -> bytes:
-    """`halves` has, for each exchange, what A sent and then what B sent."""
-    return fingerprints("trail", halves, size=MARK_BYTES)
+def mark(halves: Iterable[bytes], manifest: bytes, step: int) -> bytes:
+    """`halves` has, for each exchange, what A sent and then what B sent.
+
+    Unsalted, one search for a second preimage would serve every step of every question.
+    """
+    return fingerprints("trail", halves, MARK_BYTES, salt=manifest + step.to_bytes(4, "little"))
 
 
 def blind(marks: bytes, blinder: bytes, manifest: bytes, index: int) -> bytes:

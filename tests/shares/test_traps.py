@@ -6,6 +6,7 @@ import os
 from collections import Counter
 from collections.abc import Callable
 from typing import Any
+from unittest import mock
 
 import msgspec
 import numpy as np
@@ -19,7 +20,7 @@ from blindpair.lab.bench.crew import Crew, Request
 from blindpair.model import catalogue, reference
 from blindpair.model.shapes import READABLE_BITS
 from blindpair.protocol import question
-from blindpair.shares import agreement, check, dealer, sampling, schedule, seeds
+from blindpair.shares import agreement, check, dealer, sampling, schedule, seeds, trail
 from blindpair.shares.asker import Asker
 from blindpair.shares.attempt import Assignment, Attempt
 from blindpair.shares.events import Disputed, Dropped, TapeDisputed
@@ -373,10 +374,10 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
     ("name", "path", "pinned"),
     [
         *(
-            ("tiny", path, "6 f9cc2058c23f190bd3b8491f26339a17")
+            ("tiny", path, "7 6fb54d4b3a6b7862b9c20cb388192a5d")
             for path in native.supported_paths()
         ),
-        ("small", None, "6 347bba4bf0d48a8343c1bd3a26199baa"),
+        ("small", None, "7 29aae1d1b45e8b60dd72faf66dcc38e8"),
     ],
 )
 def test_tape_and_shares_are_the_same_on_every_processor(
@@ -389,9 +390,16 @@ def test_tape_and_shares_are_the_same_on_every_processor(
     crew = Crew(model, 1)
     request = crew.ask("help", 1, 2, master=MASTER, blinder=MASTER)
     records = [host._records[request.manifest] for host in crew.hosts]
-    crew.run()
+    with mock.patch.object(trail, "blind", wraps=trail.blind) as blind:
+        crew.run()
+    marks = [call.args[0] for call in blind.call_args_list]
     last = [evidence.signed.statement for record in records if (evidence := record.evidence())]
-    assert f"{ENGINE_VERSION} {digest('pin', encode(last)).hex()[:32]}" == pinned
+    assert f"{ENGINE_VERSION} {digest('pin', encode((last, marks))).hex()[:32]}" == pinned
+
+
+def test_a_second_preimage_of_a_mark_serves_one_step_of_one_attempt() -> None:
+    places = [(bytes(32), 0), (bytes(32), 1), (os.urandom(32), 0)]
+    assert len({trail.mark([b"the same words"], *place) for place in places}) == len(places)
 
 
 def test_feeding_a_chunk_twice(defended: bool, remove: Remove) -> None:
