@@ -24,9 +24,14 @@ from blindpair.net.member import STATUS_FILE
 from blindpair.protocol import directory
 from blindpair.protocol.charter import Charter
 from blindpair.protocol.roster import Roster, SignedRoster
+from blindpair.shares.dealer import Voucher
+from blindpair.shares.trail import MARK_BYTES, Trail
 from blindpair.volunteer import node as volunteer
 
-_TOKENS_PER_EXCHANGE = 2  # so that an answer takes about as long as a real one at 20 ms
+# So that an answer takes as long as a real one at 20 ms under load, and leaves as long a trail.
+_TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.3
+_MARKS = bytes(13 * 2 * MARK_BYTES)
+_TOKENS_PER_VOUCHER = 9
 _PATHS = ("dir", "charter", "credential")  # of the settings, which start at the node's folder
 
 
@@ -61,11 +66,17 @@ class Troupe:
         await asyncio.gather(*map(_live, self.members))
 
 
+def _trail(manifest: bytes, index: int) -> Trail:
+    chunk, rest = divmod(index, _TOKENS_PER_VOUCHER)
+    return Trail((_MARKS,), () if rest else (Voucher(manifest, chunk, bytes(32), bytes(64)),))
+
+
 async def _live(member: StandIn) -> None:
     await asyncio.sleep(member.joins_at_unix_s - time.time())
     settings = read_settings(member.folder / SETTINGS_FILE, volunteer.Settings)
     paths = {each: str(member.folder / getattr(settings, each)) for each in _PATHS}
-    node = volunteer.Node(replace(settings, **paths), sketch_engine(_TOKENS_PER_EXCHANGE))
+    engine = sketch_engine(_TOKENS_PER_EXCHANGE, _EXCHANGE_S, _trail)
+    node = volunteer.Node(replace(settings, **paths), engine)
     with patch.object(node, "_drain", lambda: asyncio.sleep(0)), contextlib.suppress(TimeoutError):
         async with asyncio.timeout(member.dies_at_unix_s - time.time()):
             await node.run()

@@ -6,7 +6,7 @@ of its secrets: a dealer's tape is the master seed itself.
 
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
@@ -45,8 +45,15 @@ def _masked_answer(job: Job, masked_input: bytes, master: bytes) -> bytes:
     return bytes((token + seeds.token_mask(master, position)) % 256 for position, token in answer)
 
 
-def sketch_engine(tokens_per_exchange: int) -> Engine:
-    return Engine(partial(_Host, tokens_per_exchange), _Dealer)
+TrailOf = Callable[[bytes, int], Trail]  # by a manifest and a token's index
+
+
+def sketch_engine(
+    tokens_per_exchange: int,
+    exchange_s: float = EXCHANGE_S,
+    trail_of: TrailOf = lambda _manifest, _index: Trail(),
+) -> Engine:
+    return Engine(partial(_Host, tokens_per_exchange, exchange_s, trail_of), _Dealer)
 
 
 class _Frame(Message):
@@ -78,8 +85,8 @@ class _Dealer(Dealer):
 
 
 class _Host(Host):
-    def __init__(self, tokens_per_exchange: int, *_: object) -> None:
-        self._stride = tokens_per_exchange
+    def __init__(self, stride: int, exchange_s: float, trail_of: TrailOf, *_: object) -> None:
+        self._stride, self._exchange_s, self._trail_of = stride, exchange_s, trail_of
         self._runs: dict[bytes, _Run] = {}
         self._drops = []
         self._mine: _Frame | None = None
@@ -125,7 +132,7 @@ class _Host(Host):
     def receive(self, data: bytes) -> list[Event]:
         mine, theirs = self._mine, _decode_frame(data)
         assert mine
-        self._mine, self._due_at_s = None, time.monotonic() + EXCHANGE_S
+        self._mine, self._due_at_s = None, time.monotonic() + self._exchange_s
         dropped = (each for each in mine.dropped + theirs.dropped if self._runs.pop(each, None))
         events: list[Event] = [Dropped(manifest) for manifest in dropped]
         self.begun = list(self._runs)
@@ -139,7 +146,7 @@ class _Host(Host):
         length = run.assignment.job.answer_length
         for index in range(run.released, min(run.released + self._stride, limit, length)):
             run.released += 1
-            yield Released(manifest, index, run.answer[index], Trail())
+            yield Released(manifest, index, run.answer[index], self._trail_of(manifest, index))
         if run.released == length:
             del self._runs[manifest]
             yield Finished(manifest)
