@@ -40,7 +40,7 @@ from blindpair.ledger.credentials import Credentials
 from blindpair.net.calls import Caller
 from blindpair.protocol.beats import Stream
 from blindpair.protocol.charter import decode_charter
-from blindpair.protocol.dispatch import Tokens
+from blindpair.protocol.dispatch import Draft
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.tokens import Credit
 from blindpair.volunteer import node as volunteer
@@ -231,7 +231,7 @@ def cheat(settings_file: Path, after: float = 0.0, one_in: int = 4, quits: bool 
 def _die_after_sending(manifest: bytes) -> None:
     take = Hosted.take_tokens
 
-    def take_and_die(hosted: Hosted) -> Tokens | None:
+    def take_and_die(hosted: Hosted) -> Draft | None:
         if (tokens := take(hosted)) and hosted.request.id == manifest:
             asyncio.get_running_loop().call_later(_QUIT_AFTER_S, os._exit, 1)
         return tokens

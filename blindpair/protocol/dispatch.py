@@ -1,13 +1,16 @@
 """What a gateway and a volunteer say to each other. A request is named by its manifest's id."""
 
 import enum
-from typing import Annotated
+import functools
+from collections.abc import Sequence
+from typing import Annotated, NamedTuple
 
 import msgspec
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
+from blindpair.base.merkle import Tree, root_above
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.notices import Accusation, Attestation
 from blindpair.protocol.question import Part, Seat, Stamp
@@ -29,6 +32,8 @@ MAX_FROM_GATEWAY_BYTES = 2**15
 MAX_BUNDLED = 64
 
 _NO_TRAIL = Trail()
+_TREE = "tree of tokens"
+_TREE_HEIGHT = (MAX_BUNDLED - 1).bit_length()
 
 
 class Lease(Message, tag="lease"):
@@ -62,25 +67,52 @@ class Receipt(Message, tag="receipt"):
         return is_signed(member, self.signature, "receipt", self.manifest)
 
 
+class Draft(NamedTuple):
+    """`Tokens` that are yet to be signed."""
+
+    manifest: bytes
+    first_index: int
+    sealed: bytes
+    trail: Trail | bytes
+
+    def leaf(self) -> bytes:
+        index = self.first_index.to_bytes(4, "little")
+        return digest("tokens", self.manifest, index, self.sealed, _digest(self.trail))
+
+
 class Tokens(Message, tag="tokens"):
-    """A host's next sealed tokens, and its trail for them or else that trail's digest."""
+    """A host's next sealed tokens, and its trail for them or else that trail's digest.
+
+    One signature serves all the requests in a bundle. Of the others, only `siblings` shows here.
+    """
 
     manifest: Bytes32
     index: Count
     sealed: Annotated[bytes, msgspec.Meta(max_length=1024 * SEALED_TOKEN_BYTES)]
     signature: Bytes64
     trail: Trail | Bytes32 = _NO_TRAIL
+    siblings: Annotated[tuple[Bytes32, ...], msgspec.Meta(max_length=_TREE_HEIGHT)] = ()
 
     @classmethod
     def signed(
         cls, signer: Signer, manifest: bytes, index: int, sealed: bytes, trail: Trail = _NO_TRAIL
     ) -> "Tokens":
-        signature = signer.sign("tokens", manifest, _index(index), sealed, _digest(trail))
-        return cls(manifest, index, sealed, signature, trail)
+        return cls.signed_together(signer, [Draft(manifest, index, sealed, trail)])[0]
+
+    @classmethod
+    def signed_together(cls, signer: Signer, drafts: Sequence[Draft]) -> list["Tokens"]:
+        signed = []
+        for start in range(0, len(drafts), MAX_BUNDLED):
+            some = drafts[start : start + MAX_BUNDLED]
+            tree = Tree(_TREE, map(Draft.leaf, some))
+            signature = signer.sign("tokens", tree.root)
+            for at, (manifest, index, sealed, trail) in enumerate(some):
+                signed.append(cls(manifest, index, sealed, signature, trail, tree.siblings(at)))
+        return signed
 
     def is_from(self, host: bytes) -> bool:
-        parts = (self.manifest, _index(self.index), self.sealed, _digest(self.trail))
-        return is_signed(host, self.signature, "tokens", *parts)
+        leaf = Draft(self.manifest, self.index, self.sealed, self.trail).leaf()
+        return _has_signed(host, self.signature, root_above(_TREE, leaf, self.siblings))
 
     def bare(self) -> "Tokens":
         """Small, and still signed."""
@@ -97,8 +129,9 @@ class Tokens(Message, tag="tokens"):
         return [*self.whole_trail().marks, *[b""] * count][:count]
 
 
-def _index(index: int) -> bytes:
-    return index.to_bytes(4, "little")
+@functools.lru_cache(maxsize=1)  # The rest of a bundle follows, with the same root.
+def _has_signed(host: bytes, signature: bytes, root: bytes) -> bool:
+    return is_signed(host, signature, "tokens", root)
 
 
 def _digest(trail: Trail | bytes) -> bytes:

@@ -11,10 +11,13 @@ from collections.abc import Sequence
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
 from blindpair.base.hashing import Buffer, digest
+from blindpair.base.merkle import Tree, root_above
 from blindpair.base.signing import Signer, is_signed
 from blindpair.shares.job import Side
 
 EMPTY = bytes(32)
+
+_TREE = "statement tree"
 
 
 class Statement(Message):
@@ -50,14 +53,11 @@ class SignedStatement(Message):
 
     @classmethod
     def of(cls, batch: Sequence[Statement], index: int, signature: bytes) -> "SignedStatement":
-        path = [level[index >> height ^ 1] for height, level in enumerate(_levels(batch)[:-1])]
-        return cls(batch[index], tuple(path), signature)
+        return cls(batch[index], _tree(batch).siblings(index), signature)
 
     def is_from(self, host_key: bytes) -> bool:
-        node = _leaf(self.statement)
-        for sibling in self.siblings:
-            node = _parent(node, sibling)
-        return is_signed(host_key, self.signature, "statements", node)
+        root = root_above(_TREE, _leaf(self.statement), self.siblings)
+        return is_signed(host_key, self.signature, "statements", root)
 
 
 def chain(earlier: bytes, latest: Buffer) -> bytes:
@@ -78,26 +78,16 @@ def opens(theirs: Statement, differences: bytes, salt: bytes) -> bool:
 
 
 def sign_batch(signer: Signer, batch: Sequence[Statement]) -> bytes:
-    return signer.sign("statements", _levels(batch)[-1][0])
+    return signer.sign("statements", _tree(batch).root)
 
 
 def batch_is_from(host_key: bytes, batch: Sequence[Statement], signature: bytes) -> bool:
-    return is_signed(host_key, signature, "statements", _levels(batch)[-1][0])
+    return is_signed(host_key, signature, "statements", _tree(batch).root)
 
 
-def _levels(batch: Sequence[Statement]) -> list[list[bytes]]:
-    """The Merkle tree, leaves first."""
-    levels = [[_leaf(statement) for statement in batch]]
-    while len(level := levels[-1]) > 1:
-        level += [EMPTY] * (len(level) % 2)
-        levels.append(list(map(_parent, level[::2], level[1::2])))
-    return levels
+def _tree(batch: Sequence[Statement]) -> Tree:
+    return Tree(_TREE, map(_leaf, batch))
 
 
 def _leaf(statement: Statement) -> bytes:
     return digest("statement", encode(statement))
-
-
-def _parent(one: bytes, other: bytes) -> bytes:
-    """Sorted, so that a proof needs no directions: only membership matters."""
-    return digest("statement tree", *sorted((one, other)))

@@ -1,6 +1,6 @@
 """One request that we host: its tape, its tokens, and whom it is waiting for."""
 
-from blindpair.protocol.dispatch import Tokens
+from blindpair.protocol.dispatch import Draft, Tokens
 from blindpair.protocol.evidence import has_judges
 from blindpair.protocol.question import HostSecrets, Seat
 from blindpair.protocol.sealed_tokens import reply_key, seal_tokens
@@ -62,11 +62,12 @@ class Hosted:
             self.flush()
 
     def flush(self) -> None:
-        if tokens := self.take_tokens():
+        if draft := self.take_tokens():
+            (tokens,) = Tokens.signed_together(self._context.signer, [draft])
             self._context.outbox.send(self.request.gateway, tokens)
 
-    def take_tokens(self) -> Tokens | None:
-        """Those that the gateway has not been sent, under one signature."""
+    def take_tokens(self) -> Draft | None:
+        """Those that the gateway has not been sent."""
         if not self._unsent:
             return None
         index, trail = self._tokens_sent, joined(self._trails)
@@ -74,7 +75,7 @@ class Hosted:
         self._tokens_sent += len(self._unsent)
         self._unsent.clear()
         self._trails.clear()
-        return Tokens.signed(self._context.signer, self.request.id, index, sealed, trail)
+        return Draft(self.request.id, index, sealed, trail)
 
     def dismiss_dealer(self) -> None:
         is_finished = self._tokens_sent == self.request.manifest.terms.job.answer_length

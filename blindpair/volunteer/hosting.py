@@ -54,7 +54,8 @@ class Hosting:
 
     def take_tokens(self, gateway: Channel) -> list[Tokens]:
         its_own = (hosted for hosted in self._hosted.values() if hosted.request.gateway == gateway)
-        return [tokens for hosted in its_own if (tokens := hosted.take_tokens())]
+        drafts = [draft for hosted in its_own if (draft := hosted.take_tokens())]
+        return Tokens.signed_together(self._context.signer, drafts)
 
     def challenge(self, gateway: Channel, tokens: Tokens) -> None:
         hosted = self._find(tokens.manifest)

@@ -13,6 +13,8 @@ from blindpair.base.signing import Signer
 from blindpair.protocol import question as module
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import (
+    MAX_BUNDLED,
+    Draft,
     Receipt,
     Run,
     Tokens,
@@ -37,6 +39,7 @@ from blindpair.protocol.sealed_tokens import (
 )
 from blindpair.shares.job import Job, Side, masked_input_bytes
 from blindpair.shares.seeds import host_seed
+from blindpair.shares.trail import Trail
 
 SECRETS = [os.urandom(32) for _ in Seat]
 KEYS = [X25519PrivateKey.from_private_bytes(s).public_key().public_bytes_raw() for s in SECRETS]
@@ -153,6 +156,23 @@ def test_signatures_name_the_request() -> None:
     assert tokens.is_from(HOLDER.public)
     assert not replace(receipt, manifest=os.urandom(32)).is_from(HOLDER.public)
     assert not replace(tokens, index=4).is_from(HOLDER.public)
+
+
+@pytest.mark.parametrize("count", [1, 2, 5, MAX_BUNDLED + 1])
+def test_tokens_that_were_signed_together_each_stand_alone(count: int) -> None:
+    drafts = [Draft(os.urandom(32), at, os.urandom(6), Trail((b"m",))) for at in range(count)]
+    signed = Tokens.signed_together(HOLDER, drafts)
+    assert len({tokens.signature for tokens in signed}) == -(-count // MAX_BUNDLED)
+    for tokens in signed:
+        assert decode_from_volunteer(encode(tokens)) == (tokens,)
+        assert tokens.is_from(HOLDER.public)
+        assert tokens.bare().is_from(HOLDER.public)
+        assert not tokens.is_from(Signer.generate().public)
+        assert not replace(tokens, sealed=bytes(6)).is_from(HOLDER.public)
+        assert not replace(tokens, trail=Trail()).is_from(HOLDER.public)
+        assert not replace(tokens, siblings=(*tokens.siblings, NAME)).is_from(HOLDER.public)
+        others = (draft for draft in drafts if draft.manifest != tokens.manifest)
+        assert not any(draft.manifest in encode(tokens) for draft in others)
 
 
 @given(st.binary(max_size=40), st.integers(0, 40), st.integers(0, 40))
