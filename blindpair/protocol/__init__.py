@@ -5,6 +5,7 @@ who belongs             charter.py, enrolment.py, roster.py, notices.py, directo
 what a roster implies   draw.py (pairs), crews.py, gateways.py, panels.py (judges)
 client and issuer       tokens.py, keyring.py
 client and gateway      beats.py, crowd.py, lengths.py
+relay and gateway       parcels.py
 client and crew         question.py, sealed_tokens.py
 gateway and volunteer   dispatch.py
 within a crew           teamwork.py

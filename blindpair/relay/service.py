@@ -2,20 +2,25 @@
 
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from http import HTTPStatus
 
-from blindpair.base.errors import Refused, Unavailable
+from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.http import Reply, Request, Route
-from blindpair.protocol import ohttp
+from blindpair.protocol import ohttp, parcels
 from blindpair.protocol.charter import Role
 from blindpair.protocol.roster import Machine, Roster, Strike
+from blindpair.relay.parcelling import Parcelling
 
 MESSAGE_MAX_BYTES = 16 * 1024
 # For each gateway, so that a frozen one cannot use up what the others need.
 IN_FLIGHT_MAX = 1024
+PARCELS_FROM_IN_FLIGHT = 16  # about 100 beats a second; with fewer, most parcels would hold one
 _GATEWAY_TIMEOUT_S = 5.0
 _BUSY_RETRY_S = 1.0
+_UNREAD = "the gateway could not read the request"
+_NO_ANSWER = Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway did not answer")
 
 
 class Relay:
@@ -26,6 +31,7 @@ class Relay:
         self._roster = roster
         self._in_flight_max = in_flight_max
         self._in_flight: Counter[bytes] = Counter()
+        self._parcelling: dict[str, Parcelling] = {}  # by URL, while any beat is in flight there
 
     def routes(self) -> list[Route]:
         path = ohttp.RELAY_PREFIX + "*"
@@ -42,8 +48,41 @@ class Relay:
             return await self._forward(gateway, request.body)
         finally:
             self._in_flight[gateway.key] -= 1
+            if not self._in_flight[gateway.key]:
+                self._parcelling.pop(gateway.url, None)
 
     async def _forward(self, gateway: Machine, sealed: bytes) -> Reply:
+        is_busy = self._in_flight[gateway.key] >= PARCELS_FROM_IN_FLIGHT
+        if is_busy and len(sealed) == self._roster().charter.rules.beat_request_bytes:
+            return await self._forward_in_parcel(gateway.url, sealed)
+        return await self._forward_alone(gateway, sealed)
+
+    async def _forward_in_parcel(self, url: str, sealed: bytes) -> Reply:
+        if url not in self._parcelling:
+            self._parcelling[url] = Parcelling(partial(self._post_parcel, url))
+        response = await self._parcelling[url].send(sealed)
+        if response is None:
+            return _NO_ANSWER
+        if response == parcels.unread(len(response)):
+            return Reply.error(HTTPStatus.BAD_REQUEST, _UNREAD)
+        return Reply(response, ohttp.RESPONSE_TYPE)
+
+    async def _post_parcel(self, url: str, beats: list[bytes]) -> list[bytes]:
+        size = self._roster().charter.rules.beat_response_bytes
+        try:
+            parcel = await self._caller.post(
+                url + parcels.PATH,
+                parcels.TYPE,
+                b"".join(beats),
+                timeout_s=_GATEWAY_TIMEOUT_S,
+                max_bytes=len(beats) * size,
+            )
+            replies = parcels.split(parcel, size)
+        except BlindpairError:
+            return []
+        return replies if len(replies) == len(beats) else []
+
+    async def _forward_alone(self, gateway: Machine, sealed: bytes) -> Reply:
         try:
             response = await self._caller.post(
                 gateway.url + ohttp.GATEWAY_PATH,
@@ -53,9 +92,9 @@ class Relay:
                 max_bytes=MESSAGE_MAX_BYTES,
             )
         except Rejected as error:
-            return Reply.error(error.status, "the gateway could not read the request")
+            return Reply.error(error.status, _UNREAD)
         except (Refused, Unavailable):
-            return Reply.error(HTTPStatus.BAD_GATEWAY, "the gateway did not answer")
+            return _NO_ANSWER
         return Reply(response, ohttp.RESPONSE_TYPE)
 
 

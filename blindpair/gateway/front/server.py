@@ -16,7 +16,7 @@ from blindpair.gateway.front import slips
 from blindpair.net import http
 from blindpair.net.links import Link
 from blindpair.net.ration import Ration
-from blindpair.protocol import beats, ohttp
+from blindpair.protocol import beats, ohttp, parcels
 from blindpair.protocol.beats import End, Ending
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crowd import Crowd
@@ -29,6 +29,8 @@ _MALFORMED = encode(End(Ending.MALFORMED))
 _PULSES_BEHIND = 4  # counted, not timed, so that a pause of our own is not held against the desk
 _VOLUNTEER_FRAME_BYTES = MAX_TRAIL_BYTES + 16_384
 _VOLUNTEER_SILENCE_S = 30.0
+
+_Opened = tuple[bytes, ohttp.Exchange]
 
 
 @dataclass(repr=False)
@@ -48,7 +50,7 @@ class Front:
     ) -> None:
         self._rules, self._gateway, self._key, self._tell = rules, gateway, key, tell
         self._numbers = itertools.count()
-        self._replies: dict[int, bytes] = {}  # one for each request that the server has in hand
+        self._replies: dict[int, bytes] = {}  # one for each beat that the server has in hand
         self._visits: dict[int, _Visit] = {}
         self._crowd = Crowd()
         self._unechoed = 0
@@ -57,9 +59,11 @@ class Front:
 
     def routes(self) -> list[http.Route]:
         size = self._rules.beat_request_bytes
+        parcel_size = parcels.MAX_BEATS * size
         return [
             http.Route("POST", ohttp.GATEWAY_PATH, self._serve_beat, ohttp.REQUEST_TYPE, size),
             http.Route("GET", ohttp.GATEWAY_PATH, self._serve_keys),
+            http.Route("POST", parcels.PATH, self._serve_parcel, parcels.TYPE, parcel_size),
         ]
 
     async def serve_volunteer(self, link: Link) -> None:
@@ -103,28 +107,52 @@ class Front:
         return http.Reply(ohttp.encode_key_configs([self._key.config]), ohttp.KEYS_TYPE)
 
     async def _serve_beat(self, request: http.Request) -> http.Reply:
-        # Set before the work. The loop's clock stands still meanwhile, so a timer set afterwards
-        # for the time that remains would ring early, by just as long as the work took.
-        is_due = asyncio.Event()
-        asyncio.get_running_loop().call_later(REPLY_AFTER_S, is_due.set)
-        plaintext, exchange = self._open(request.body)
-        number = next(self._numbers)
-        self._replies[number] = b""
-        try:
-            self._pass_on(number, plaintext)
-            await is_due.wait()
-        finally:
-            reply = self._replies.pop(number)
-        packed = beats.pack_encoded_reply(self._rules, reply, self._crowd)
-        return http.Reply(exchange.seal_response(packed), ohttp.RESPONSE_TYPE)
+        if len(request.body) != self._rules.beat_request_bytes:
+            raise ClientFault(f"a beat has exactly {self._rules.beat_request_bytes} bytes")
+        is_due = self._start_timer()
+        (response,) = await self._answer([self._key.open_request(request.body)], is_due)
+        return http.Reply(response, ohttp.RESPONSE_TYPE)
 
-    def _open(self, body: bytes) -> tuple[bytes, ohttp.Exchange]:
-        """Without a desk every beat fails unread, idle or not, so that all clients move alike."""
+    async def _serve_parcel(self, request: http.Request) -> http.Reply:
+        bodies = parcels.split(request.body, self._rules.beat_request_bytes)
+        is_due = self._start_timer()
+        opened = list(map(self._try_to_open, bodies))
+        responses = iter(await self._answer([each for each in opened if each], is_due))
+        unread = parcels.unread(self._rules.beat_response_bytes)
+        parcel = b"".join([next(responses) if each else unread for each in opened])
+        return http.Reply(parcel, parcels.TYPE)
+
+    def _start_timer(self) -> asyncio.Event:
+        """Before the work. The loop's clock stands still meanwhile, so a timer set afterwards for
+        the time that remains would ring early, by just as long as the work took.
+
+        Without a desk every beat fails unread, idle or not, so that all clients move alike.
+        """
         if not self._desk_keeps_up.is_set():
             raise Unavailable("the gateway is not keeping up")
-        if len(body) != self._rules.beat_request_bytes:
-            raise ClientFault(f"a beat has exactly {self._rules.beat_request_bytes} bytes")
-        return self._key.open_request(body)
+        is_due = asyncio.Event()
+        asyncio.get_running_loop().call_later(REPLY_AFTER_S, is_due.set)
+        return is_due
+
+    def _try_to_open(self, body: bytes) -> _Opened | None:
+        try:
+            return self._key.open_request(body)
+        except ClientFault:
+            return None
+
+    async def _answer(self, opened: list[_Opened], is_due: asyncio.Event) -> list[bytes]:
+        numbers = [next(self._numbers) for _ in opened]
+        self._replies |= dict.fromkeys(numbers, b"")
+        try:
+            for number, (plaintext, _) in zip(numbers, opened, strict=True):
+                self._pass_on(number, plaintext)
+            await is_due.wait()
+        finally:
+            replies = list(map(self._replies.pop, numbers))
+        return [
+            exchange.seal_response(beats.pack_encoded_reply(self._rules, reply, self._crowd))
+            for reply, (_, exchange) in zip(replies, opened, strict=True)
+        ]
 
     def _pass_on(self, number: int, plaintext: bytes) -> None:
         try:

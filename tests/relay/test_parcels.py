@@ -1,0 +1,110 @@
+"""A busy relay before a real front."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+import pytest
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
+from blindpair.base.signing import Signer
+from blindpair.gateway.front import slips
+from blindpair.gateway.front.server import REPLY_AFTER_S, Front
+from blindpair.net import http
+from blindpair.net.calls import Caller
+from blindpair.protocol import beats, ohttp, parcels
+from blindpair.protocol.beats import Beat, End, Ending, Word
+from blindpair.protocol.charter import Role, Rules
+from blindpair.relay.service import PARCELS_FROM_IN_FLIGHT, Relay
+from tests.support.federation import Federation
+from tests.support.web import PATIENCE_S, raw_reply, recorder
+
+RULES, NAME, KEY = Rules("tiny", bytes(32)), b"g" * 32, ohttp.GatewayKey(b"k" * 32)
+ALONE = PARCELS_FROM_IN_FLIGHT - 1
+
+
+def numbering_front() -> Front:
+    """Its desk answers each word with that word's own number."""
+
+    def tell(slip: slips.ToDesk) -> None:
+        assert isinstance(slip, slips.Spoke)
+        front.obey(slips.Answer(slip.beat, encode(End(Ending.DONE, slip.said.word.sequence))))
+
+    front = Front(RULES, NAME, KEY, tell)
+    return front
+
+
+def sealed(number: int | None) -> tuple[bytes, ohttp.Exchange]:
+    beat = Beat.signed(Signer.generate(), NAME, Word(bytes(16), number, 8)) if number else None
+    return ohttp.seal_request(KEY.config, beats.pack_beat(RULES, beat))
+
+
+async def relay_all(port: int, bodies: list[bytes]) -> list[http.Reply]:
+    federation = Federation()
+    gateway = federation.add(Role.GATEWAY, "gate", url=f"http://127.0.0.1:{port}").key
+    roster, path = federation.roster(), ohttp.relay_path(gateway)
+    async with Caller() as caller:
+        (route,) = (relay := Relay(caller, lambda: roster)).routes()
+        calls = (http.answer(route, http.Request(path, body, "")) for body in bodies)
+        replies = await asyncio.gather(*calls)
+    assert not relay._parcelling
+    return replies
+
+
+@contextlib.asynccontextmanager
+async def served() -> AsyncIterator[int]:
+    async with http.serve("127.0.0.1", 0, numbering_front().routes()) as port:
+        yield port
+
+
+async def test_each_client_gets_its_own_reply_whatever_its_neighbours_send() -> None:
+    numbers = [None if at % 3 == 0 else at for at in range(100)]
+    bodies, exchanges = map(list, zip(*map(sealed, numbers), strict=True))
+    bodies[40], bodies[41] = bytes(RULES.beat_request_bytes), bodies[41][:-1]
+    async with served() as port:
+        replies = await relay_all(port, bodies)
+    for at, (number, exchange, reply) in enumerate(zip(numbers, exchanges, replies, strict=True)):
+        assert reply.status == (400 if at in (40, 41) else 200)
+        if reply.status == 200:
+            expected = End(Ending.DONE, number) if number else None
+            assert beats.unpack_reply(exchange.open_response(reply.body)) == expected
+
+
+@pytest.mark.parametrize("replies", [0, 1, 4])
+async def test_a_parcel_is_only_ciphertext_and_needs_a_reply_for_each_beat(replies: int) -> None:
+    bodies = [sealed(None)[0] for _ in range(ALONE + 3)]
+    reply = raw_reply(200, b"r" * RULES.beat_response_bytes * replies)
+    async with recorder(reply) as (port, seen):
+        statuses = [each.status for each in await relay_all(port, bodies)]
+    assert statuses == ALONE * [200] + 3 * [502]
+    (parcel,) = (each for each in seen if each.startswith(f"POST {parcels.PATH} ".encode()))
+    head, _, body = parcel.partition(b"\r\n\r\n")
+    assert body == b"".join(bodies[ALONE:])
+    names = [line.partition(b":")[0] for line in head.splitlines()[1:]]
+    assert names == [b"Host", b"Content-Type", b"Content-Length"]
+
+
+@pytest.mark.parametrize("number", [None, 1])
+async def test_a_parcel_waits_as_a_beat_does_and_fails_unread_without_a_desk(
+    number: int | None,
+) -> None:
+    front, loop = numbering_front(), asyncio.get_running_loop()
+    request, started_s = http.Request(parcels.PATH, 2 * sealed(number)[0], ""), loop.time()
+    assert len((await front._serve_parcel(request)).body) == 2 * RULES.beat_response_bytes
+    assert loop.time() - started_s > 0.99 * REPLY_AFTER_S
+    assert not front._replies
+    front._count_pulses(100)
+    with pytest.raises(Unavailable):
+        await front._serve_parcel(request)
+
+
+@pytest.mark.parametrize("count", [0, 1.5, parcels.MAX_BEATS + 1])
+async def test_a_parcel_of_another_size_is_refused(count: float) -> None:
+    body = bytes(int(count * RULES.beat_request_bytes))
+    with pytest.raises(PeerFault):
+        parcels.split(body, RULES.beat_request_bytes)
+    async with served() as port, Caller() as caller:
+        url = f"http://127.0.0.1:{port}{parcels.PATH}"
+        with pytest.raises(BlindpairError):
+            await caller.post(url, parcels.TYPE, body, timeout_s=PATIENCE_S, max_bytes=2**20)
