@@ -7,14 +7,15 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from blindpair.lab.fleet import steady, testimony
-from blindpair.lab.fleet.meter import Look, Use
+from blindpair.lab.fleet.meter import Look, Metered, Use, Window
+from blindpair.lab.fleet.phases import phases
 from blindpair.lab.fleet.references import digest_answers, references
 from blindpair.lab.fleet.script import Machines, Map, write_script
 from blindpair.lab.local.layout import Layout
-from blindpair.lab.trial.history import Books, Piece, Record
+from blindpair.lab.trial.history import Blow, Books, Piece, Record
 from blindpair.lab.trial.references import reference_answer
 from blindpair.lab.workloads.traffic import Traffic, generate
-from blindpair.lab.workloads.workload import Ask
+from blindpair.lab.workloads.workload import Ask, Fault
 
 _TIMES = st.integers(0, 10**6).map(lambda ms: ms / 1000)
 _PIECES = st.lists(st.builds(Piece, _TIMES, st.integers(0, 999), st.text(max_size=5)))
@@ -58,16 +59,32 @@ def test_a_machines_volunteers_are_of_one_group_so_that_no_pair_shares_it(tmp_pa
 
 def test_the_steady_window_counts_only_what_falls_inside_it() -> None:
     def look(at: float, mb: float) -> Look:
-        use = {"volunteer-0": Use(4, 4, mb), "crowd-0": Use(1, 1, 50)}
+        use = {"volunteer-0": Use([4], mb), "crowd-0": Use([1], 50)}
         return Look(at, 10, 6, 20_000_000, 1, use, 0)
 
     def answered(sent_at: float, took_s: float) -> Record:
         return Record(0, sent_at, ended_at=sent_at + took_s, outcome="finished")
 
     records = [answered(0, 20), answered(16, 4), answered(30, 9), Record(0, 20, outcome="refused")]
-    machine = steady.Metered(2, [look(at, 100 + at) for at in (10, 20, 30, 40, 50)])
-    figures = steady.measure(steady.Window(15, 35), records, {"only": machine})
+    machine = Metered(2, [look(at, 100 + at) for at in (10, 20, 30, 40, 50)])
+    figures = steady.measure(Window(15, 35), records, {"only": machine})
     assert (figures.answers_per_s, figures.finish_p99_s, figures.refused_share) == (0.1, 9, 0.33333)
     assert (figures.core_s_per_answer, figures.mb_per_answer) == (4, 20)
     assert figures.roles["volunteer"].growth_max_mb == 20
     assert figures.machines["crowd+volunteer"].other_core_s_per_answer == 1
+
+
+def test_each_process_is_metered_before_a_blow_in_its_surge_and_after() -> None:
+    def look(at: float) -> Look:
+        desk_s = 3 if at <= 20 else 9 if at <= 40 else 4
+        use = {"gateway-1": Use([desk_s, 2], 0), "volunteer-0": Use([1], 0)}
+        return Look(at, 10, desk_s + 3, 0, 0, use, 0)
+
+    blows = [Blow(20, Fault("kill", "gateway"), ["gateway-0"])]
+    blows += [Blow(5, Fault("kill", "volunteer"), ["volunteer-1"])]
+    found = phases(Window(0, 60), blows, {"only": Metered(2, list(map(look, range(10, 70, 10))))})
+    assert [(each.after, each.processes, each.machines) for each in found] == [
+        ([], {"gateway-1": [0.3, 0.2]}, {"only": 0.3}),
+        (["kill gateway-0"], {"gateway-1": [0.9, 0.2]}, {"only": 0.6}),
+        (["kill gateway-0"], {"gateway-1": [0.4, 0.2]}, {"only": 0.35}),
+    ]

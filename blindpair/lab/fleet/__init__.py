@@ -2,5 +2,5 @@
 
 beforehand        script.py
 on each machine   player.py, with machine.py, meter.py and stand_ins.py
-afterwards        verdict.py reads the `testimony`; references.py, steady.py
+afterwards        verdict.py reads the `testimony`; references.py, steady.py, phases.py
 """

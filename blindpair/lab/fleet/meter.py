@@ -4,7 +4,8 @@ import contextlib
 import operator
 import socket
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
 
 import msgspec
 import psutil
@@ -15,9 +16,16 @@ from blindpair.lab.local.processes import Process
 class Use(msgspec.Struct, array_like=True):
     """Of one node, with its children, since the last look."""
 
-    core_s: float
-    busiest_core_s: float  # of any one of its processes
+    processes_core_s: list[float]  # its own first
     mb: float  # resident now, with the pages that it shares
+
+    @property
+    def core_s(self) -> float:
+        return sum(self.processes_core_s)
+
+    @property
+    def busiest_core_s(self) -> float:
+        return max(self.processes_core_s, default=0.0)
 
 
 class Look(msgspec.Struct, array_like=True):
@@ -28,6 +36,36 @@ class Look(msgspec.Struct, array_like=True):
     serving: int  # volunteers here whom the roster lists, and has not struck off
     use: dict[str, Use]  # by node
     stolen_core_s: float  # for which a virtual machine was ready to run, and was not let
+
+
+@dataclass(frozen=True)
+class Metered:
+    cores: int
+    looks: list[Look]
+
+
+@dataclass(frozen=True)
+class Window:
+    from_s: float
+    until_s: float
+
+    @property
+    def span_s(self) -> float:
+        return self.until_s - self.from_s
+
+    def holds(self, at: float | None) -> bool:
+        return at is not None and self.from_s <= at <= self.until_s
+
+    def weighed(self, looks: Iterable[Look]) -> Iterator[tuple[Look, float]]:
+        """Each look that overlaps it, with the share of that look's time that is inside."""
+        for look in looks:
+            inside_s = min(look.at, self.until_s) - max(look.at - look.span_s, self.from_s)
+            if inside_s > 0:
+                yield look, inside_s / look.span_s
+
+
+def role_of(node: str) -> str:
+    return node.rpartition("-")[0]
 
 
 class Meter:
@@ -44,14 +82,14 @@ class Meter:
         self.looks.append(Look(at, span_s, busy_s, int(sent), serving, use, stolen_s))
 
     def _use(self, family: Iterable[psutil.Process]) -> Use:
-        spent_s, resident_bytes = [0.0], 0
+        spent_s, resident_bytes = [], 0
         for process in family:
             with contextlib.suppress(psutil.Error):
                 core_s = sum(process.cpu_times()[:2])
-                spent_s.append(core_s - self._core_s.get(process, 0))
+                spent_s.append(round(core_s - self._core_s.get(process, 0), 2))
                 self._core_s[process] = core_s
                 resident_bytes += process.memory_info().rss
-        return Use(round(sum(spent_s), 2), round(max(spent_s), 2), round(resident_bytes / 1e6))
+        return Use(spent_s, round(resident_bytes / 1e6))
 
     def _read_totals(self) -> tuple[float, float, float, float]:
         times, counters = psutil.cpu_times(), psutil.net_io_counters(pernic=True)

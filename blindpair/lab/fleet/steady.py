@@ -2,12 +2,12 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
 
 import msgspec
 
-from blindpair.lab.fleet.meter import Look, Use
-from blindpair.lab.trial.history import Record
+from blindpair.lab.fleet.meter import Look, Metered, Use, Window, role_of
+from blindpair.lab.fleet.phases import Phase, phases
+from blindpair.lab.trial.history import Blow, Record
 from blindpair.lab.trial.report import percentile
 
 CROWD = "crowd"  # a process of askers: it is metered like a node, but is not one
@@ -60,39 +60,15 @@ class Steady(msgspec.Struct, kw_only=True):
     idle_volunteer_p50_mb: float | None  # at the start
     roles: dict[str, OfRole]
     machines: dict[str, OfMachines]
+    phases: list[Phase]
 
 
-@dataclass(frozen=True)
-class Metered:
-    cores: int
-    looks: list[Look]
-
-
-@dataclass(frozen=True)
-class Window:
-    from_s: float
-    until_s: float
-
-    @property
-    def span_s(self) -> float:
-        return self.until_s - self.from_s
-
-    def holds(self, at: float | None) -> bool:
-        return at is not None and self.from_s <= at <= self.until_s
-
-    def weighed(self, looks: Iterable[Look]) -> Iterator[tuple[Look, float]]:
-        """Each look that overlaps it, with the share of that look's time that is inside."""
-        for look in looks:
-            inside_s = min(look.at, self.until_s) - max(look.at - look.span_s, self.from_s)
-            if inside_s > 0:
-                yield look, inside_s / look.span_s
-
-
-def role_of(node: str) -> str:
-    return node.rpartition("-")[0]
-
-
-def measure(window: Window, records: list[Record], metered: Mapping[str, Metered]) -> Steady:
+def measure(
+    window: Window,
+    records: list[Record],
+    metered: Mapping[str, Metered],
+    blows: Iterable[Blow] = (),
+) -> Steady:
     sent = [record for record in records if window.holds(record.sent_at)]
     outcomes = Counter(record.outcome for record in sent)
     finish_s = [r.ended_at - r.sent_at for r in sent if r.outcome == "finished" and r.ended_at]
@@ -124,6 +100,7 @@ def measure(window: Window, records: list[Record], metered: Mapping[str, Metered
         idle_volunteer_p50_mb=percentile(_idle_mb(metered.values()), 50),
         roles=roles,
         machines=machines,
+        phases=phases(window, blows, metered),
     )
 
 

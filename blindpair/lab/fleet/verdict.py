@@ -8,9 +8,10 @@ import msgspec
 
 from blindpair.base.errors import BadInput
 from blindpair.lab.fleet import stand_ins, steady, testimony
+from blindpair.lab.fleet.meter import Metered, Window, role_of
 from blindpair.lab.fleet.references import Reference, references
 from blindpair.lab.fleet.script import Script, read_asks, read_script
-from blindpair.lab.fleet.steady import Metered, Steady, Window
+from blindpair.lab.fleet.steady import Steady
 from blindpair.lab.fleet.testimony import OfAskers, OfNodes
 from blindpair.lab.linking.large import link
 from blindpair.lab.local.layout import Layout
@@ -53,7 +54,7 @@ def judge(
         report.add_linking(summary, linking)
     window = Window(min(_FILLS_IN_S, script.last_ask_at / 2), max(1.0, script.last_ask_at))
     metered = {machine: Metered(of.cores, of.looks) for machine, of in nodes.items()}
-    figures = steady.measure(window, history.records, metered)
+    figures = steady.measure(window, history.records, metered, history.blows)
 
     out.mkdir(parents=True, exist_ok=True)
     (out / STEADY_FILE).write_bytes(msgspec.json.format(msgspec.json.encode(figures)) + b"\n")
@@ -67,7 +68,7 @@ def _summarise(
     whole = Window(0, script.last_ask_at + checker.DEADLINE_S)
     looks = list(whole.weighed(look for of in nodes for look in of.looks))
     used = [
-        (steady.role_of(node), use.core_s * weight)
+        (role_of(node), use.core_s * weight)
         for look, weight in looks
         for node, use in look.use.items()
     ]
