@@ -27,9 +27,11 @@ from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.shares.dealer import Voucher
 from blindpair.shares.trail import MARK_BYTES, Trail
 from blindpair.volunteer import node as volunteer
+from blindpair.volunteer.watch import Watch
 
 # So that an answer takes as long as a real one at 20 ms under load, and leaves as long a trail.
 _TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.3
+_ROUND_TRIP_MS = 20  # whatever it really is, or gateways would put that pace down to load
 _MARKS = bytes(13 * 2 * MARK_BYTES)
 _TOKENS_PER_VOUCHER = 9
 _PATHS = ("dir", "charter", "credential")  # of the settings, which start at the node's folder
@@ -58,6 +60,7 @@ class Troupe:
 
         with (
             patch.object(directory, "Roster", shared),
+            patch.object(Watch, "round_trip_ms", lambda *_: _ROUND_TRIP_MS),
             patch.object(volunteer.Node, "_trim_heap", lambda _: asyncio.sleep(0)),
         ):
             run_until_signalled("volunteer", self._run())
