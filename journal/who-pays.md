@@ -58,3 +58,19 @@ waiting for it. The deadline was then too late, the client gave up first, and th
 
 A second review found the price. A freeze of 2 s or more now refuses newcomers whom a fast crew would have answered, and we have not
 measured how often a busy gateway does the same. If the later beats are lost, nothing corrects the deadline, and a near miss is still charged.
+
+### Later: admitting it after all
+
+The two causes differ, and only one needs a guess.
+
+| Cause | Now |
+|---|---|
+| The gateway was frozen, and knows it | For one beat after it wakes it opens no request, and says `UNKNOWN`. The client asks again with the true time, so no later beat is needed. The freeze is not counted as the client's delay, since no client can cause one |
+| The beat was slow for any other reason | The deadline comes forward, and admission is judged again. The time counts as the client's delay |
+
+The second is the option that we had turned down because a near miss would be charged. But that is just what happens to a client whose
+first beats were lost, so it gives a cheat nothing new, and it admits only where the offered crew still has headroom. We also thought of
+taking the whole freeze off the deadline of whatever is read just after it. A fresh beat would then lose as much, and after a long freeze all of its time.
+
+Staged, a newcomer that was held up for 5 s was refused before, and is now answered, whichever the cause. Three near misses at a frozen gateway
+that had only the first beat are now free. We have not measured how many this saves at the peak.

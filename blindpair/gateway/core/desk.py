@@ -19,6 +19,7 @@ from blindpair.gateway.core.shared import Shared
 from blindpair.gateway.core.slots import Slots
 from blindpair.gateway.core.spread import Spread
 from blindpair.gateway.core.stages import Mishap, Stage
+from blindpair.gateway.core.timetable import Freeze
 from blindpair.gateway.core.vetting import Delivery, Said, Vetted
 from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import PAD_MULTIPLE
@@ -175,6 +176,8 @@ class Desk:
 
     def _admit(self, name: RequestName, word: Word, ask: Ask, now_s: float) -> Reply:
         holder, _ = name
+        if self._shared.freeze.casts_doubt(now_s, self._directory.charter.rules.beat_period_s):
+            return End(Ending.UNKNOWN)  # so that the client asks again, with the true time
         token = self._verify(holder, ask)
         if isinstance(token, End):
             return token
@@ -242,6 +245,7 @@ class Desk:
         """If this process was frozen, everyone else seems to have been silent. They were not."""
         pause_s, self._awake_at_s = now_s - self._awake_at_s, now_s
         if pause_s > _OWN_PAUSE_S:
+            self._shared.freeze = Freeze(now_s - pause_s, now_s)
             self.slots.excuse(pause_s)
             for request in self._requests.values():
                 request.excuse(pause_s)

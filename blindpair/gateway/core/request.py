@@ -29,8 +29,6 @@ from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import Ended, Receipt
 from blindpair.protocol.question import Question, Seat, Terms
 
-# A newcomer that came with little time left could cut its own answer short, and not pay for it.
-_NEWCOMERS_WAIT_S = 25
 # In a reply, since a client gets for nothing what it has been sent and then doubts.
 _TOKENS_AFTER_DOUBT = 16
 
@@ -41,7 +39,7 @@ class Request:
         self._name, self.holder, self.token, self._ask = name, name[0], token, ask
         self.stage, self.calm_until_s = Stage.WAITING, -math.inf
         self.end: End | None = None
-        self.times = Timetable(self._rules, ask.waited_s, now_s)
+        self.times = Timetable(self._rules, ask.waited_s, now_s, shared.freeze)
         self._payment, self._tab = Payment(token, name, shared.effects), Tab()
         self._tokens_per_reply = beats.tokens_per_reply(self._rules)
         self._missing = self._missing_at_offer = ask.job.answer_length
@@ -110,18 +108,17 @@ class Request:
             self._doubt(attempt, step, now_s)
 
     def _note_wait(self, waited_s: int, now_s: float) -> None:
-        """A first beat may have lain here while we were frozen, and say too little.
-
-        Only a takeover may shorten its time: that could make an answer free. A newcomer has lost
-        nothing yet, so it is refused, and not admitted with time that it does not have.
-        """
-        if self._tried:
+        """A first beat may have been held up, and say too little. We take it to have been lost."""
+        if self._tried or self.stage is Stage.CLOSED:
             return
         if self._awaits_takeover or self._is_accepted:
-            self._ask = replace(self._ask, waited_s=max(waited_s, self._ask.waited_s))
             self.times.note_wait(waited_s, now_s)
-        elif self.stage is not Stage.CLOSED and self.times.outlasts_client(waited_s, now_s):
-            self._refuse(Ending.BUSY)
+        elif self.times.outlasts_client(waited_s, now_s):
+            self.times.note_wait(waited_s, now_s)
+            booking, time_s = self._booking, self.times.deadline_s - now_s
+            still_fits = not booking or booking.option.has_headroom(self._missing, time_s)
+            if self.times.is_too_late_for_a_newcomer or not still_fits:
+                self._refuse(Ending.BUSY)
 
     @property
     def _offer(self) -> beats.Offer | None:
@@ -244,9 +241,10 @@ class Request:
         self._is_accepted = is_taken_over or self.stage is Stage.QUEUED
         self._earlier_attempts = (earlier_attempts or 0) if is_taken_over else 0
         self._payment.is_recorded = self._tab.has_been_sent = self._earlier_attempts > 0
-        self._tab.note_delay(0 if is_taken_over else self._ask.waited_s)
-        if self._ask.waited_s > _NEWCOMERS_WAIT_S and not is_taken_over:
-            self._close(self._shared.refusal(Ending.BUSY), pays=False)
+        if is_taken_over:
+            self.times.excuse_wait()
+        elif self.times.is_too_late_for_a_newcomer:
+            self._refuse(Ending.BUSY)
 
     def recorded(self, obstacle: Ending | None) -> None:
         """Once tokens may have gone out, it goes on: its client may have come back to finish."""
@@ -266,6 +264,7 @@ class Request:
         if self._tab.has_taken and self.times.is_acknowledgement_overdue(now_s):
             self._tab.note_hang_up()
         if self._attempt and self.stage is Stage.RUNNING and self._attempt.pace_s():
+            self._tab.note_delay(self.times.wasted_s)
             self._tab.note_shortfall(self._attempt.time_left_s())
         self._give_up(End(Ending.FAILED))
 

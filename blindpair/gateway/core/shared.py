@@ -10,6 +10,7 @@ from blindpair.gateway.core.oversight import Oversight
 from blindpair.gateway.core.slots import Slots
 from blindpair.gateway.core.spread import Spread
 from blindpair.gateway.core.stages import Mishap
+from blindpair.gateway.core.timetable import Freeze
 from blindpair.protocol.beats import End, Ending
 from blindpair.protocol.directory import Directory
 
@@ -25,6 +26,7 @@ class Shared:
     effects: list[Effect] = field(default_factory=list)
     running: dict[bytes, RequestName] = field(default_factory=dict)  # by manifest
     mishaps: Counter[Mishap] = field(default_factory=Counter)
+    freeze: Freeze = field(default_factory=Freeze)
 
     def __post_init__(self) -> None:
         self.oversight = Oversight(self.slots, self.effects)

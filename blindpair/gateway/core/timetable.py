@@ -1,6 +1,7 @@
 """A request's times: when its client was last heard, and what is overdue. Limits count in beats."""
 
 import math
+from typing import NamedTuple
 
 from blindpair.protocol.charter import Rules
 
@@ -11,16 +12,46 @@ _OFFER_BEATS = 5
 _ADMISSION_BEATS = 15
 _ACKNOWLEDGE_BEATS = 5
 _HANG_UP_BEATS = 20
+# A newcomer that came with little time left could cut its own answer short, and not pay for it.
+_NEWCOMERS_WAIT_S = 25
+
+
+class Freeze(NamedTuple):
+    """The gateway's own latest, which no client can have caused."""
+
+    from_s: float = -math.inf
+    until_s: float = -math.inf
+
+    def casts_doubt(self, now_s: float, beat_s: float) -> bool:
+        """On a beat that is read now. It may have lain here, and say that less time has gone."""
+        return now_s < self.until_s + beat_s and self.until_s - self.from_s > _STALE_BEATS * beat_s
+
+    def cost_s(self, asked_at_s: float, now_s: float, beat_s: float) -> float:
+        """To a client, with the beat that was doubted and the wait for its next."""
+        return max(0.0, min(now_s, self.until_s + 2 * beat_s) - max(asked_at_s, self.from_s))
 
 
 class Timetable:
-    def __init__(self, rules: Rules, waited_s: int, now_s: float) -> None:
+    def __init__(self, rules: Rules, waited_s: int, now_s: float, freeze: Freeze) -> None:
         self._beat_s = rules.beat_period_s
         self.opened_at_s = self._heard_at_s = self._word_due_at_s = now_s
         self.ready_at_s = now_s  # for the tick: with both its question and its hold
         self._allowed_s = rules.deadline_s - _LAST_WORD_BEATS * self._beat_s
-        self.deadline_s = math.inf
+        self.deadline_s = self._full_deadline_s = now_s + self._allowed_s
+        self._excused_s = freeze.cost_s(now_s - waited_s, now_s, self._beat_s)
         self.note_wait(waited_s, now_s)
+
+    @property
+    def is_too_late_for_a_newcomer(self) -> bool:
+        return round(self._full_deadline_s - self.deadline_s) > _NEWCOMERS_WAIT_S
+
+    @property
+    def wasted_s(self) -> float:
+        """By the client, for all that we know, before its request was opened."""
+        return max(0.0, self._full_deadline_s - self.deadline_s - self._excused_s)
+
+    def excuse_wait(self) -> None:
+        self._excused_s = math.inf
 
     def note_wait(self, waited_s: int, now_s: float) -> None:
         """`waited_s` is how much of its deadline the client says that it has used."""
