@@ -34,7 +34,9 @@ class Board:
         self._statement_keys = [f"{_TABLE}statement/{each}" for each in range(registries)]
 
     async def read(self) -> Table:
-        entries = await self._store.list(_TABLE)
+        keys = [_AGENDA, *self._statement_keys]
+        found = zip(keys, await self._store.get_together(keys), strict=True)
+        entries = {key: entry for key, entry in found if entry}
         statements = (_parse(decode_statement, entries.get(key)) for key in self._statement_keys)
         return Table(
             _parse(decode_agenda, entries.get(_AGENDA)),

@@ -7,6 +7,7 @@ move the shared agenda on, by compare-and-set, so each (epoch, version) has one 
 """
 
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -42,6 +43,8 @@ from blindpair.registry.rolls import Roll, derive_listing
 STRAGGLER_S = 1.0  # how long a majority waits for the rest
 CALL_LIFE_S = 5.0
 GIVE_UP_S = 10.0  # on an agenda that gets no majority
+
+_is_edition_signed = lru_cache(maxsize=32)(is_edition_signed)  # every round reads the same votes
 
 
 class Memory(Message):
@@ -215,7 +218,7 @@ class Council:
             self.statement = replace(self.statement, vote=vote)
 
     def _is_vote_of(self, position: int, vote: Certificate) -> bool:
-        return [signer for signer, _ in vote.signatures] == [position] and is_edition_signed(
+        return [signer for signer, _ in vote.signatures] == [position] and _is_edition_signed(
             self._charter, position, vote.signatures[0][1], vote.edition
         )
 
