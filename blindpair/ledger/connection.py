@@ -53,10 +53,15 @@ class Replica:
 
     async def leads(self) -> bool:
         try:
+            if not await self._claims_lead():
+                return False
             await self.commit_nothing()  # A deposed leader may not know it yet.
-            status = await self.status()
+            return await self._claims_lead()
         except Unavailable:
             return False
+
+    async def _claims_lead(self) -> bool:
+        status = await self.status()
         return bool(status.leader == status.header.member_id)
 
     async def close(self) -> None:
