@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import io
 import os
 import signal
 from pathlib import Path
@@ -11,6 +12,7 @@ import msgspec
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+_STAT_BYTES_MAX = 4096
 # Positions in /proc/PID/stat, counted from the field after the command's name.
 _STATE, _PARENT, _USER_TICKS, _STARTED, _RESIDENT_PAGES = 0, 1, 11, 19, 21
 
@@ -74,8 +76,10 @@ class Process(msgspec.Struct, frozen=True):
 
 
 def _stat(pid: int) -> list[str]:
+    """Unbuffered and without pathlib, since a look for descendants reads every process's."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text(errors="replace").rpartition(")")[2].split()
+        with io.FileIO(f"/proc/{pid}/stat") as file:
+            return file.read(_STAT_BYTES_MAX).rpartition(b")")[2].decode().split()
     except (FileNotFoundError, ProcessLookupError):
         return []
 
