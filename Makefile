@@ -4,8 +4,9 @@ INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --no-deps
 KERNEL := $(wildcard blindpair/shares/kernel/native/*.[ch])
 NODE := PATH="$(CURDIR)/$(BIN):$$PATH"
 WEB := web/node_modules/.package-lock.json
-# Many tests start processes of their own, so one worker for every four cores.
+# Many tests start processes of their own, so one worker for every four cores. One more fills their idle time.
 WORKERS ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 4))')
+PYTEST = $(BIN)/pytest -n $$(($(WORKERS) + 1)) --filler
 
 # Unpacks a Debian package into a new folder and goes there. It needs no root and starts no service.
 APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
@@ -29,11 +30,11 @@ bytecode: develop
 	$(BIN)/python -m compileall -q blindpair
 
 test: lint peers bytecode
-	$(BIN)/pytest -n $(WORKERS) --dist loadfile
+	$(PYTEST)
 
 # The same tests, with the statistical ones at their full counts: about an hour of one core.
 thorough: lint peers bytecode
-	$(BIN)/pytest -n $(WORKERS) --dist loadfile --thorough
+	$(PYTEST) --thorough
 
 lint: develop $(WEB)
 	$(BIN)/ruff format --check

@@ -15,4 +15,5 @@ pytest_plugins = [
     "tests.support.issuers",
     "tests.support.network",
     "tests.support.scale",
+    "tests.support.schedule",
 ]

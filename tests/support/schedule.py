@@ -1,0 +1,99 @@
+"""Which worker runs which file in `make test` (journal/a-shorter-suite.md).
+
+Tests on real nodes leave the processor idle for much of their time, yet fail if they must queue for
+it. So one more worker, at the lowest priority, fills those gaps with the tests that only compute.
+"""
+
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+from xdist.remote import Producer
+from xdist.scheduler import LoadFileScheduling
+from xdist.workermanage import WorkerController
+
+# Both lists have the longest first, so that the workers end together.
+PATIENT = (  # These meet no real clock, so they pass however long they wait.
+    "tests/lab/test_simulation.py",
+    "tests/lab/test_staged.py",
+    "tests/anonymity/test_linking.py",
+    "tests/shares/",
+    "tests/model/",
+    "tests/gateway/test_hard_times.py",
+    "tests/gateway/test_batching.py",
+    "tests/gateway/test_failover.py",
+    "tests/lab/test_odds.py",
+    "tests/base/",
+    "tests/volunteer/test_core.py",
+    "tests/gateway/test_admission.py",
+    "tests/protocol/",
+)
+LONG = (
+    "tests/lab/test_trial_recovery.py",
+    "tests/lab/test_fleet.py",
+    "tests/federation/test_apart.py",
+    "tests/lab/test_audit.py",
+    "tests/web/test_page.py",
+    "tests/gateway/test_fronts.py",
+    "tests/lab/test_trial_faults.py",
+    "tests/lab/test_collusion.py",
+    "tests/registry/test_registries.py",
+    "tests/web/test_faults.py",
+    "tests/gateway/test_network.py",
+    "tests/lab/test_cheaters.py",
+    "tests/anonymity/test_relay_view.py",
+    "tests/ledger/test_supervisor.py",
+    "tests/ledger/test_faults.py",
+    "tests/lab/test_cover.py",
+    "tests/lab/test_trial_load.py",
+)
+
+_FILLER = "gw0"
+_LOWEST_PRIORITY = 19
+
+
+def next_file(waiting: list[str], is_filler: bool) -> str | None:
+    """The other workers turn to patient files only when nothing else is left."""
+    patient = [file for file in waiting if file.startswith(PATIENT)]
+    timed = [file for file in waiting if not file.startswith(PATIENT)]
+    if timed and not is_filler:
+        return _first(timed, LONG)
+    return _first(patient, PATIENT) if patient else None
+
+
+def _first(files: list[str], order: tuple[str, ...]) -> str:
+    return next((file for start in order for file in files if file.startswith(start)), files[0])
+
+
+class _Scheduling(LoadFileScheduling):  # type: ignore[misc]
+    def _assign_work_unit(self, node: WorkerController) -> None:
+        if file := next_file(list(self.workqueue), node.gateway.id == _FILLER):
+            self.workqueue.move_to_end(file, last=False)
+            super()._assign_work_unit(node)
+        else:
+            node.shutdown()
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--filler", action="store_true", help="one worker only fills idle time")
+
+
+def pytest_xdist_make_scheduler(config: pytest.Config, log: Producer) -> LoadFileScheduling | None:
+    if config.getoption("filler") and config.getoption("numprocesses") < 2:
+        raise pytest.UsageError("--filler needs at least two workers")
+    return _Scheduling(config, log) if config.getoption("filler") else None
+
+
+def pytest_collection_finish(session: pytest.Session) -> None:
+    """No sooner, since every worker waits until all have collected."""
+    if session.config.getoption("filler") and os.environ.get("PYTEST_XDIST_WORKER") == _FILLER:
+        _give_way()
+
+
+def _give_way() -> None:
+    """Linux may share the processor among sessions first, and each network starts its own."""
+    os.nice(_LOWEST_PRIORITY)
+    os.setsid()
+    with contextlib.suppress(OSError):
+        Path("/proc/self/autogroup").write_text(str(_LOWEST_PRIORITY))
