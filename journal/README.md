@@ -37,6 +37,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [Who pays](who-pays.md) when something fails, and a second answer that we could not prevent.
 - [After a total power loss](after-a-power-loss.md): the rosters that everyone forgot.
 - [A last resort](a-last-resort.md), when every pair has been shunned.
+- [Stepping aside](stepping-aside.md): a gateway that has lost the ledger.
 - [Slow pairs](slow-pairs.md): refusing in time.
 - [A volunteer under load](a-volunteers-load.md), and [keeping its owner's limits](keeping-a-volunteers-limits.md).
 - [A volunteer's overhead](a-volunteers-overhead.md): a wake-up for every packet, and how many seats.

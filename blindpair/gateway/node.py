@@ -12,9 +12,11 @@ from prometheus_client import REGISTRY
 
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.gateway.books import Books
+from blindpair.gateway.colleagues import is_another_ready
 from blindpair.gateway.core.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.core.effects import Confirm, Prosecute, RequestName, Send
 from blindpair.gateway.core.last_hour import LastHour
+from blindpair.gateway.core.relief import LOOK_EVERY_S
 from blindpair.gateway.courier import Courier
 from blindpair.gateway.front.keeper import Keeper
 from blindpair.gateway.front.process import Kit, collect_seldom
@@ -28,6 +30,7 @@ from blindpair.net import http
 from blindpair.net.folder import Folder
 from blindpair.net.links import split_address
 from blindpair.net.listeners import shared_listeners
+from blindpair.net.logs import Event, log
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.net.metrics import until_next
 from blindpair.protocol import ohttp
@@ -39,6 +42,10 @@ from blindpair.protocol.notices import Stall
 MAX_FRONTS = 32
 _FRONTS_START_S = 90.0
 _LEDGER_GATHER_S = 0.02  # halves what the ledger costs a busy desk
+
+
+class SteppedAside(Event):
+    """It has lost the ledger, and another gateway has not."""
 
 
 class Settings(MemberSettings, kw_only=True):
@@ -72,6 +79,7 @@ async def _serve(settings: Settings) -> None:
             else _own_front(settings, gateway.reception, member, key),
             belong(member, settings.metrics_listen),
             background(till.run(), gateway.keep_ticking(), gateway.keep_advancing()),
+            background(gateway.keep_watch(till)),
         ):
             await gateway.keep_posting(store)
 
@@ -138,6 +146,16 @@ class Gateway:
             await asyncio.sleep(ADVANCE_EVERY_S)
             self.desk.advance(time.monotonic())
             self._carry_out()
+
+    async def keep_watch(self, till: Till) -> None:
+        relief = self.reception.relief
+        while True:
+            renewals, ends_at_s = till.renewals, time.monotonic() + LOOK_EVERY_S
+            is_ready = not relief.has_ledger and await is_another_ready(self._member, LOOK_EVERY_S)
+            await asyncio.sleep(ends_at_s - time.monotonic())
+            if relief.look(has_ledger=till.renewals > renewals, is_another_ready=is_ready):
+                log(SteppedAside())
+                self.reception.drop_all()
 
     async def keep_posting(self, store: Store) -> None:
         last_hour, desk = LastHour(), self.desk

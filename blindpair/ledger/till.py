@@ -34,6 +34,7 @@ class Till:
         self._lease = os.urandom(16)
         self._lease_key = records.lease_key(self._lease)
         self._renewal: asyncio.Task[bool] | None = None
+        self.renewals = 0  # that the ledger has acknowledged
         self._held: set[TokenId] = set()
         self._asking: Counter[TokenId] = Counter()
         self._owed: dict[TokenId, tuple[Move, Crew | None]] = {}
@@ -145,6 +146,7 @@ class Till:
             renewal = Change({}, {self._lease_key: b""})
             self._renewal = asyncio.create_task(self._store.commit(renewal))
         await asyncio.shield(self._renewal)
+        self.renewals += 1
 
     async def _tidy(self) -> None:
         """Repeat the charges that went unanswered, and free the holds that nobody here wants."""

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import Refused
 from blindpair.client.events import Accepted, Failed
+from blindpair.gateway.core.relief import Relief
 from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.beats import Ask, Beat, Decline, Submit
 from blindpair.protocol.roster import Roster
@@ -115,3 +116,24 @@ def test_a_standby_that_had_lost_every_volunteer_takes_their_leases_again() -> N
     world.finish()
     assert person.is_answered
     assert len(person.attempts) == 2
+
+
+@pytest.mark.parametrize(
+    ("looks", "expected"),
+    [
+        ("R" * 20, "." * 7 + "A" * 13),
+        ("RR" + "-" * 20 + "RRRLLL", "." * 28),  # an outage, which the other feels at other moments
+        (("R" * 7 + "L") * 3, "." * 24),
+        ("R" * 8 + "L" * 9, "." * 7 + "A" * 8 + ".."),
+        ("R" * 8 + "-" * 9, "." * 7 + "A" * 8 + ".."),
+    ],
+)
+def test_a_gateway_steps_aside_slowly_and_for_long_enough_that_all_leave(
+    looks: str, expected: str
+) -> None:
+    """It has the ledger (L), or another is ready (R), or neither."""
+    relief, seen = Relief(), ""
+    for look in looks:
+        relief.look(has_ledger=look == "L", is_another_ready=look == "R")
+        seen += "A" if relief.is_aside else "."
+    assert seen == expected

@@ -4,7 +4,7 @@ import pytest
 
 from blindpair.base.errors import Refused
 from blindpair.client.events import Accepted, Failed
-from tests.support.rehearsal import Person, Rehearsal
+from tests.support.rehearsal import STEP_S, Person, Rehearsal
 
 
 def hold_up(world: Rehearsal, for_s: int, *, is_frozen: bool, kept: int | None = None) -> Person:
@@ -14,12 +14,15 @@ def hold_up(world: Rehearsal, for_s: int, *, is_frozen: bool, kept: int | None =
     for _ in range(for_s):
         unread.append((person.asking.beat(key, world.now_s), person.asking.sequence))
         world.run(1)
-    person.is_present, person.line.next_at_s, world.down = True, world.now_s, set()
+    world.down = set()
     for beat, sequence in unread[:kept]:
         assert beat
         reply = world.say(beat)
         if kept:  # and it hears the reply, so it never says `ask` again
             person.asking.hear(key, sequence, reply)
+        elif not sequence:
+            world.run(2 * STEP_S)  # for the hold to be saved
+    person.is_present, person.line.next_at_s = True, world.now_s
     world.finish()
     return person
 

@@ -57,6 +57,12 @@ def test_a_standby_that_has_just_been_out_can_still_take_over() -> None:
     assert tally["retries"] >= 8
 
 
+def test_a_gateway_without_the_ledger_steps_aside_only_for_one_that_has_it() -> None:
+    """In two schedules all three finish, one after a takeover. In two the first is left alone."""
+    tally = play(staged.the_open_gateway_loses_the_ledger, 4)
+    assert (tally["finished"], tally["retries"], tally["refused"]) == (2 * 3 + 2, 2, 2 * 2)
+
+
 def test_answers_go_on_after_everything_has_lost_power() -> None:
     assert play(staged.everything_loses_power, 4)["finished"] == 4
 

@@ -9,6 +9,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from blindpair.gateway.core.desk import Desk
+from blindpair.gateway.core.effects import RequestName
 from blindpair.judge import node as judge
 from blindpair.lab.cheating.cheaters import Cheater, flipped
 from blindpair.lab.cheating.orders import SIGNED_TRICKS, Trick
@@ -131,6 +132,22 @@ def the_standby_suffers_first(schedule: Schedule) -> Schedule:
     substitute(Troubles, _candidates=aim)
     plain = _with_one_ask(schedule, outage, loss)
     return dataclasses.replace(plain, asks=[(1.0, Ask("question", 120, schedule.seed, 0))])
+
+
+def the_open_gateway_loses_the_ledger(schedule: Schedule) -> Schedule:
+    """In mid-answer, and two more ask later. For odd seeds, the standby loses it too."""
+    held, desks = Desk.held, set[Desk]()
+
+    def check_takeover(desk: Desk, name: RequestName, attempts: int | None, now_s: float) -> None:
+        desks.add(desk)
+        assert not any(other._shared.running for other in desks - {desk}), "work is done twice"
+        held(desk, name, attempts, now_s)
+
+    substitute(Desk, held=check_takeover)
+    cuts = [Trouble(5, Harm.CUT, "gateway", _LONG_S, "ledger")] * (1 + schedule.seed % 2)
+    plain = _with_one_ask(schedule, *cuts)
+    asks = [(1.0, Ask("question", 200, 0, 0)), *((at_s, plain.asks[0][1]) for at_s in (16.0, 30.0))]
+    return dataclasses.replace(plain, asks=asks)
 
 
 def everything_loses_power(schedule: Schedule) -> Schedule:

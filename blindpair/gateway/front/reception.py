@@ -10,10 +10,12 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.gateway.core.desk import Desk
 from blindpair.gateway.core.effects import Send
+from blindpair.gateway.core.relief import Relief
 from blindpair.gateway.front import slips
 from blindpair.net.follower import Follower
 from blindpair.net.logs import log_bug
 from blindpair.protocol.charter import Role
+from blindpair.protocol.gateways import READY
 
 
 @dataclass(eq=False, repr=False)
@@ -36,6 +38,7 @@ class Reception:
     ) -> None:
         self._desk, self._follower, self._tasks, self._carry_out = desk, follower, tasks, carry_out
         self._links: dict[bytes, tuple[Hatch, int]] = {}
+        self.relief = Relief()
 
     def take(self, hatch: Hatch, batch: Iterable[slips.ToDesk]) -> None:
         now_s = time.monotonic()
@@ -55,6 +58,11 @@ class Reception:
         for volunteer in list(hatch.volunteers.values()):
             self._drop(volunteer)
 
+    def drop_all(self) -> None:
+        """Volunteers then give up our work, as for a dead gateway, and dial again."""
+        for volunteer in list(self._links):
+            self._drop(volunteer)
+
     def _take(self, hatch: Hatch, slip: slips.ToDesk, now_s: float) -> None:
         if isinstance(slip, slips.Heard):
             if volunteer := hatch.volunteers.get(slip.link):
@@ -63,7 +71,7 @@ class Reception:
         elif isinstance(slip, slips.Spoke):
             hatch.post(slips.Answer(slip.beat, encode(self._desk.beat(slip.said, now_s))))
         elif isinstance(slip, slips.Pulse):
-            hatch.post(slips.Echo(self._desk.headcount.crowd))
+            hatch.post(slips.Echo(self._desk.headcount.crowd, self.relief.is_aside))
         elif isinstance(slip, slips.Knocked):
             self._tasks.create_task(self._decide(hatch, slip))
         elif isinstance(slip, slips.Linked):
@@ -74,10 +82,13 @@ class Reception:
             self._drop(volunteer)
 
     async def _decide(self, hatch: Hatch, knock: slips.Knocked) -> None:
-        is_volunteer = False
+        role = None
         with contextlib.suppress(Unavailable):
-            is_volunteer = (await self._follower.identify(knock.peer)).role is Role.VOLUNTEER
-        hatch.post(slips.Admit(knock.link) if is_volunteer else slips.Dismiss(knock.link))
+            role = (await self._follower.identify(knock.peer)).role
+        is_ready = self.relief.has_ledger and not self.relief.is_aside and self._links
+        if role is Role.GATEWAY and is_ready:
+            hatch.post(slips.Post(knock.link, READY))
+        hatch.post(slips.Admit(knock.link) if role is Role.VOLUNTEER else slips.Dismiss(knock.link))
 
     def _drop(self, volunteer: bytes) -> None:
         self._desk.lose(volunteer)

@@ -52,7 +52,7 @@ class Front:
         self._numbers = itertools.count()
         self._replies: dict[int, bytes] = {}  # one for each beat that the server has in hand
         self._visits: dict[int, _Visit] = {}
-        self._crowd = Crowd()
+        self._crowd, self._is_aside = Crowd(), False
         self._unechoed = 0
         self._desk_keeps_up = asyncio.Event()
         self._desk_keeps_up.set()
@@ -91,7 +91,7 @@ class Front:
             if slip.beat in self._replies:
                 self._replies[slip.beat] = slip.reply
         elif isinstance(slip, slips.Echo):
-            self._crowd = slip.crowd
+            self._crowd, self._is_aside = slip.crowd, slip.is_aside
             self._count_pulses(-1)
         elif visit := self._visits.get(slip.link):
             _attend(visit, slip)
@@ -128,8 +128,8 @@ class Front:
 
         Without a desk every beat fails unread, idle or not, so that all clients move alike.
         """
-        if not self._desk_keeps_up.is_set():
-            raise Unavailable("the gateway is not keeping up")
+        if self._is_aside or not self._desk_keeps_up.is_set():
+            raise Unavailable("the gateway is not keeping up, or has stepped aside")
         is_due = asyncio.Event()
         asyncio.get_running_loop().call_later(REPLY_AFTER_S, is_due.set)
         return is_due

@@ -42,6 +42,7 @@ class Unlinked(Message, tag="unlinked"):
 
 class Echo(Message, tag="echo"):
     crowd: Crowd
+    is_aside: bool = False  # so every beat is to be turned away
 
 
 class Answer(Message, tag="answer"):

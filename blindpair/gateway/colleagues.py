@@ -1,0 +1,25 @@
+"""Asks the other gateways whether they could take our clients. The asking is to open a link."""
+
+import asyncio
+import contextlib
+
+from blindpair.base.errors import BlindpairError
+from blindpair.net.member import Member
+from blindpair.protocol.charter import Role
+from blindpair.protocol.gateways import READY
+from blindpair.protocol.roster import Machine
+
+
+async def is_another_ready(member: Member, within_s: float) -> bool:
+    directory = member.follower.directory
+    gateways = directory.newest.serving(Role.GATEWAY) if directory.rosters else []
+    others = (each for each in gateways if each.key != member.signer.public)
+    return any(await asyncio.gather(*(_is_ready(member, each, within_s) for each in others)))
+
+
+async def _is_ready(member: Member, gateway: Machine, within_s: float) -> bool:
+    with contextlib.suppress(BlindpairError, TimeoutError):
+        async with asyncio.timeout(within_s):
+            with await member.links.dial(gateway.address, gateway.key) as link:
+                return await link.receive(within_s, len(READY)) == READY
+    return False
