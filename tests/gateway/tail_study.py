@@ -1,0 +1,288 @@
+"""Reruns the figures of journal/the-slowest-answers.md: `python -m tests.gateway.tail_study`.
+
+One real desk, of four, on a made-up clock. Its pairs keep the pace that real ones kept on machines
+which lost as much time. Nothing is signed or sealed, and a client beats only when it has to.
+"""
+
+import heapq
+import itertools
+import json
+import math
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, field, replace
+from functools import partial
+from pathlib import Path
+from random import Random
+from typing import Annotated
+from unittest import mock
+
+import numpy as np
+import typer
+
+from blindpair.gateway.core.desk import ADVANCE_EVERY_S, Desk
+from blindpair.gateway.core.effects import Hold, Record, Send
+from blindpair.gateway.core.vetting import Delivery, Said
+from blindpair.ledger.records import TokenId
+from blindpair.protocol import beats
+from blindpair.protocol.beats import Offer, Progress, Submit, Word
+from blindpair.protocol.crews import Crew, candidates
+from blindpair.protocol.dispatch import Cancel, Ended, Lease, Outcome, Run
+from blindpair.protocol.question import Manifest, Question, Seat, Terms
+from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
+from blindpair.shares.job import Job
+from tests.support.rehearsal import Rehearsal, issuer_key
+from tests.support.tokens import mint
+
+# For each machine of two runs, a letter for each 5 s: "a" lost nothing, "b" 2% of its time, ...
+_STOLEN: dict[str, list[str]] = json.loads(Path(__file__).with_name("stolen_time.json").read_text())
+_PAIRS, _GATEWAYS, _SEATS = 1150, 4, 12
+_WARM_UP_S, _NEW_EPOCH_S, _LAST_ASK_S = 60, 270, 355
+_PREFILL_S, _REPLY_S, _DELIVERY_S = 0.9, 0.23, 2.0
+_FAULTS_PER_S = 0.0002  # for each attempt
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """`fit` gives seconds a token from 1, the batch, the shares that the worse and the better
+    host's machines lose, and the square of the first. It is by least squares, on `record`'s run."""
+
+    rate: float = 165
+    record: str = "165"
+    fit: tuple[float, ...] = (0.1395, 0.00099, 0.0653, 0.1069, 0.1493)
+    noise: float = 0.022  # among pairs, and again from one delivery to the next
+    pauses_per_s: float = 0.001  # of 2 s
+    harshness: float = 1.0  # machines lose so many times as much, in spells so many times shorter
+    wire: float = 1.0  # the round trip, in units of 20 ms
+    tokens: int = 300
+    colluders: float = 0.0
+    dawdling: float = 1.0  # a colluder slows a crew by so much, unless they can read its question
+
+
+_PEAK = Scenario(300, "300", (0.1448, 0.00136, 0.1807, 0.1947, -0.0977), 0.05, 0.005)
+SCENARIOS = {
+    "165": Scenario(),
+    "120": Scenario(120),
+    "120-harsh": Scenario(120, harshness=2),
+    "300": _PEAK,
+    "homes": Scenario(120, wire=2.5, tokens=200),
+    "colluders": Scenario(colluders=0.1),
+    "colluders-slow": Scenario(colluders=0.1, dawdling=1.45),
+    "colluders-crawl": Scenario(colluders=0.1, dawdling=2.5),
+}
+
+
+@dataclass(eq=False)
+class _Asker:
+    holder: bytes
+    asked_at_s: float
+    missing: int
+    epoch: int
+    sequence: int = 0
+    step: beats.Step | None = None
+    crews: list[Crew] = field(default_factory=list)
+    job: "_Job | None" = None
+    took_s: float = math.inf
+
+
+@dataclass(eq=False)
+class _Job:
+    manifest: Manifest
+    name: bytes
+    at_s: float
+    done: float = 1.0
+    sent: list[int] = field(default_factory=lambda: [0, 0])
+    is_running: bool = True
+
+
+class Model:
+    def __init__(self, scenario: Scenario, seed: int) -> None:
+        self._scenario, self._random = scenario, Random(seed)
+        self._world = world = Rehearsal(2 * _PAIRS, _SEATS, max_pairs=_PAIRS, tick_s=1.65)
+        self.desk, self._now_s = world.desk, world.now_s
+        self._token = mint(issuer_key()).token
+        self._machines = dict(zip(world.volunteers, itertools.cycle(_STOLEN[scenario.record])))
+        colluders = round(scenario.colluders * len(world.volunteers))
+        self._colluders = set(self._random.sample(list(world.volunteers), colluders))
+        self._loads: Counter[tuple[bytes, bytes]] = Counter()
+        self._events: list[tuple[float, int, Callable[[], object]]] = []
+        self._order = itertools.count()
+        self._askers: dict[bytes, _Asker] = {}
+        self._jobs: dict[bytes, _Job] = {}
+
+    def run(self) -> dict[str, float]:
+        end_s = _LAST_ASK_S + self._world.rules.deadline_s
+        periods = {self._lease: 1.0, self._advance: ADVANCE_EVERY_S, self._tick: 1.65}
+        for act, period_s in periods.items():
+            for at_s in np.arange(self._now_s, end_s, period_s):
+                self._at(float(at_s), act)
+        for _ in range(round(_LAST_ASK_S * self._scenario.rate / _GATEWAYS)):
+            self._at(self._random.uniform(self._now_s + 1, _LAST_ASK_S), self._ask)
+        self._at(_NEW_EPOCH_S, self._redraw)
+        with (
+            mock.patch.object(Desk, "_verify", lambda _, holder, ask: TokenId(0, holder)),
+            mock.patch.object(Question, "check", lambda *_: None),
+        ):
+            while self._events:
+                self._now_s, _, act = heapq.heappop(self._events)
+                act()
+                self._carry_out()
+        return self._figures()
+
+    def _figures(self) -> dict[str, float]:
+        asked = [each for each in self._askers.values() if each.asked_at_s > _WARM_UP_S]
+        times_s = np.array([min(each.took_s, 90) for each in asked if each.crews])
+        mishaps = {mishap.name: count for mishap, count in self.desk.mishaps.items()}
+        moves = mishaps.get("SLOW", 0) + mishaps.get("BEHIND", 0)
+        return {
+            **{f"p{rank}": float(np.percentile(times_s, rank)) for rank in (50, 99, 99.9)},
+            "over 60 s, %": 100 * float(np.mean(times_s > 60)),
+            "moved, %": 100 * moves / len(self._askers),
+            "unanswered, %": 100 * sum(each.took_s > 90 for each in asked) / len(asked),
+            "read, %": 100 * sum(any(map(self._is_read, a.crews)) for a in asked) / len(asked),
+        }
+
+    def _is_read(self, crew: Crew) -> bool:
+        hosts = len(self._colluders.intersection(crew.hosts))
+        return hosts > 0 and len(self._colluders.intersection(crew.members)) > 1
+
+    # Clients
+
+    def _ask(self) -> None:
+        epoch, tokens = self._world.directory.newest.epoch, self._scenario.tokens
+        asker = _Asker(self._random.randbytes(32), self._now_s, tokens, epoch)
+        asker.step = beats.Ask(self._token, epoch, Job(640, tokens))
+        self._askers[asker.holder] = asker
+        self._beat(asker)
+
+    def _beat(self, asker: _Asker) -> None:
+        job = asker.job
+        is_quiet = job and job.is_running and not asker.step and asker.sequence % 5
+        asker.sequence += 1
+        if not is_quiet:
+            word = Word(bytes(16), asker.sequence, asker.missing, asker.step)
+            reply = self.desk.beat(Said(asker.holder, word), self._now_s)
+            if not isinstance(reply, Progress):
+                return
+            self._hear(asker, reply)
+        self._at(self._now_s + 1, partial(self._beat, asker))
+
+    def _hear(self, asker: _Asker, progress: Progress) -> None:
+        if progress.stream:
+            asker.missing -= len(progress.stream.sealed[0]) // SEALED_TOKEN_BYTES
+        if not asker.missing:
+            asker.took_s = min(asker.took_s, self._now_s + _REPLY_S - asker.asked_at_s)
+        asker.step = self._submit(asker, progress.offer) if progress.offer else None
+
+    def _submit(self, asker: _Asker, offer: Offer) -> Submit:
+        crews = candidates(self._world.directory.rosters[asker.epoch], asker.holder)
+        asker.crews.append(crew := next(itertools.islice(crews, offer.place, None)))
+        job = Job(640 + self._scenario.tokens - asker.missing, asker.missing)
+        terms = Terms(self._world.model.digest, asker.epoch, job, crew, offer.stamps)
+        manifest = Manifest(terms, asker.holder, (bytes(32),) * 2, self._random.randbytes(32))
+        return Submit(offer.number, Question(manifest, bytes(64), (b"", b"", b"", b""), b""))
+
+    # Crews
+
+    def _start(self, manifest: Manifest) -> None:
+        job = _Job(manifest, manifest.id(), self._now_s + _PREFILL_S)
+        self._jobs[job.name] = self._askers[manifest.holder].job = job
+        self._loads[manifest.terms.crew.hosts] += 1
+        for side in (0, 1):
+            self._at(job.at_s, partial(self._deliver, job, side))
+
+    def _stop(self, job: _Job) -> None:
+        del self._jobs[job.name]
+        job.is_running = False
+        self._loads[job.manifest.terms.crew.hosts] -= 1
+
+    def _deliver(self, job: _Job, side: int) -> None:
+        if not job.is_running:
+            return
+        terms, pace_s = job.manifest.terms, self._pace_s(job.manifest.terms.crew)
+        length, host, elapsed_s = terms.job.answer_length, terms.crew.hosts[side], 0.0
+        if self._now_s > job.at_s:
+            elapsed_s, job.at_s = self._now_s - job.at_s, self._now_s
+        job.done += elapsed_s / pace_s
+        if self._random.random() < self._scenario.pauses_per_s * elapsed_s:
+            job.at_s += 2
+        if self._random.random() < _FAULTS_PER_S * elapsed_s:
+            self.desk.hear(host, Ended(job.name, Outcome.FULL), self._now_s)
+            return
+        start, job.sent[side] = job.sent[side], min(length, int(job.done))
+        if count := job.sent[side] - start:
+            sealed, marks = bytes(count * SEALED_TOKEN_BYTES), bytes(count * 32)
+            self.desk.hear(host, Delivery(job.name, start, sealed, True, marks, b""), self._now_s)
+        if min(job.sent) == length:
+            self._stop(job)
+        elif job.sent[side] < length:
+            wait_s = _DELIVERY_S if start else self._random.uniform(0, _DELIVERY_S)
+            wait_s = min(wait_s, max(0, length - job.done) * pace_s + 0.02)
+            self._at(self._now_s + wait_s, partial(self._deliver, job, side))
+
+    def _pace_s(self, crew: Crew) -> float:
+        scenario = self._scenario
+        better, worse = sorted(map(self._stolen, crew.hosts))
+        others = scenario.rate * 50 / _PAIRS * (1 - 1 / _GATEWAYS)
+        factors = (scenario.wire, self._loads[crew.hosts] + others, worse, better, worse**2)
+        pace_s = sum(a * b for a, b in zip(scenario.fit, factors, strict=True))
+        own = (crew.hosts[0][0] + crew.hosts[1][0] - 255) / 104  # fixed, with a deviation of 1
+        pace_s *= 1 + scenario.noise * (own + self._random.gauss(0, 2))
+        is_held_up = not self._colluders.isdisjoint(crew.members) and not self._is_read(crew)
+        return pace_s * (scenario.dawdling if is_held_up else 1)
+
+    def _stolen(self, host: bytes) -> float:
+        letters, harshness = self._machines[host], self._scenario.harshness
+        return harshness * (ord(letters[int(harshness * self._now_s / 5) % len(letters)]) - 97) / 50
+
+    # The gateway's shell
+
+    def _lease(self) -> None:
+        lease = Lease(bytes(8), _SEATS, _SEATS, round(20 * self._scenario.wire))
+        for key in self._machines:
+            self.desk.hear(key, lease, self._now_s)
+
+    def _advance(self) -> None:
+        self.desk.advance(self._now_s)
+
+    def _tick(self) -> None:
+        self.desk.tick(self._now_s)
+
+    def _redraw(self) -> None:
+        self._world.directory.add_roster(self._world.federation.roster(2).signed)
+
+    def _carry_out(self) -> None:
+        for effect in self.desk.take_effects():
+            message = effect.message if isinstance(effect, Send) else None
+            if isinstance(message, Run) and message.part.seat is Seat.HOST_A:
+                self._start(message.part.manifest)
+            elif isinstance(message, Cancel) and message.manifest in self._jobs:
+                self._stop(self._jobs[message.manifest])
+            elif isinstance(effect, Hold):
+                self.desk.held(effect.request, 0, self._now_s)
+            elif isinstance(effect, Record):
+                self.desk.recorded(effect.request)
+
+    def _at(self, at_s: float, act: Callable[[], object]) -> None:
+        heapq.heappush(self._events, (at_s, next(self._order), act))
+
+
+def play(name: str, seed: int) -> dict[str, float]:
+    return Model(SCENARIOS[name], seed).run()
+
+
+def main(
+    names: Annotated[list[str], typer.Argument(help=", ".join(SCENARIOS))],
+    runs: int = 3,
+    cores: int = 2,
+) -> None:
+    with ProcessPoolExecutor(cores) as pool:
+        for name in names:
+            results = list(pool.map(partial(play, name), range(runs)))
+            rows = (f"{key} {' '.join(f'{r[key]:.2f}' for r in results)}" for key in results[0])
+            typer.echo(f"{name}: {'; '.join(rows)}")
+
+
+if __name__ == "__main__":
+    typer.run(main)
