@@ -4,14 +4,15 @@ One real desk, of four, on a made-up clock. Its pairs keep the pace that real on
 which lost as much time. Nothing is signed or sealed, and a client beats only when it has to.
 """
 
+import contextlib
 import heapq
 import itertools
 import json
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -21,8 +22,13 @@ from unittest import mock
 import numpy as np
 import typer
 
+from blindpair.gateway.core.attempt import Attempt
 from blindpair.gateway.core.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.core.effects import Hold, Record, Send
+from blindpair.gateway.core.moves import Moves, Standing
+from blindpair.gateway.core.placement import START_S, Option
+from blindpair.gateway.core.slots import Slots
+from blindpair.gateway.core.timetable import Timetable
 from blindpair.gateway.core.vetting import Delivery, Said
 from blindpair.ledger.records import TokenId
 from blindpair.protocol import beats
@@ -58,6 +64,7 @@ class Scenario:
     tokens: int = 300
     colluders: float = 0.0
     dawdling: float = 1.0  # a colluder slows a crew by so much, unless they can read its question
+    haste: float = 1.0  # a pair with a colluder in it is so much faster
 
 
 _PEAK = Scenario(300, "300", (0.1448, 0.00136, 0.1807, 0.1947, -0.0977), 0.05, 0.005)
@@ -67,9 +74,10 @@ SCENARIOS = {
     "120-harsh": Scenario(120, harshness=2),
     "300": _PEAK,
     "homes": Scenario(120, wire=2.5, tokens=200),
-    "colluders": Scenario(colluders=0.1),
-    "colluders-slow": Scenario(colluders=0.1, dawdling=1.45),
-    "colluders-crawl": Scenario(colluders=0.1, dawdling=2.5),
+    "colluders": Scenario(120, colluders=0.1),
+    "colluders-fast": Scenario(120, harshness=2, colluders=0.1, haste=1.3),
+    "colluders-slow": Scenario(120, colluders=0.1, dawdling=1.45),
+    "colluders-crawl": Scenario(120, colluders=0.1, dawdling=2.5),
 }
 
 
@@ -113,6 +121,7 @@ class Model:
 
     def run(self) -> dict[str, float]:
         end_s = _LAST_ASK_S + self._world.rules.deadline_s
+        periods: dict[Callable[[], object], float]
         periods = {self._lease: 1.0, self._advance: ADVANCE_EVERY_S, self._tick: 1.65}
         for act, period_s in periods.items():
             for at_s in np.arange(self._now_s, end_s, period_s):
@@ -122,7 +131,7 @@ class Model:
         self._at(_NEW_EPOCH_S, self._redraw)
         with (
             mock.patch.object(Desk, "_verify", lambda _, holder, ask: TokenId(0, holder)),
-            mock.patch.object(Question, "check", lambda *_: None),
+            mock.patch.object(Question, "check"),
         ):
             while self._events:
                 self._now_s, _, act = heapq.heappop(self._events)
@@ -135,12 +144,14 @@ class Model:
         times_s = np.array([min(each.took_s, 90) for each in asked if each.crews])
         mishaps = {mishap.name: count for mishap, count in self.desk.mishaps.items()}
         moves = mishaps.get("SLOW", 0) + mishaps.get("BEHIND", 0)
+        read = sum(any(map(self._is_read, each.crews)) for each in asked)
+        drawn = sum(self._is_read(next(self._candidates(each))) for each in asked)
         return {
             **{f"p{rank}": float(np.percentile(times_s, rank)) for rank in (50, 99, 99.9)},
             "over 60 s, %": 100 * float(np.mean(times_s > 60)),
             "moved, %": 100 * moves / len(self._askers),
             "unanswered, %": 100 * sum(each.took_s > 90 for each in asked) / len(asked),
-            "read, %": 100 * sum(any(map(self._is_read, a.crews)) for a in asked) / len(asked),
+            "read, times the first candidates": read / max(1, drawn),
         }
 
     def _is_read(self, crew: Crew) -> bool:
@@ -158,7 +169,7 @@ class Model:
 
     def _beat(self, asker: _Asker) -> None:
         job = asker.job
-        is_quiet = job and job.is_running and not asker.step and asker.sequence % 5
+        is_quiet = job and job.is_running and not asker.step and asker.sequence % 4
         asker.sequence += 1
         if not is_quiet:
             word = Word(bytes(16), asker.sequence, asker.missing, asker.step)
@@ -175,9 +186,12 @@ class Model:
             asker.took_s = min(asker.took_s, self._now_s + _REPLY_S - asker.asked_at_s)
         asker.step = self._submit(asker, progress.offer) if progress.offer else None
 
+    def _candidates(self, asker: _Asker) -> Iterator[Crew]:
+        return candidates(self._world.directory.rosters[asker.epoch], asker.holder)
+
     def _submit(self, asker: _Asker, offer: Offer) -> Submit:
-        crews = candidates(self._world.directory.rosters[asker.epoch], asker.holder)
-        asker.crews.append(crew := next(itertools.islice(crews, offer.place, None)))
+        crew = next(itertools.islice(self._candidates(asker), offer.place, None))
+        asker.crews.append(crew)
         job = Job(640 + self._scenario.tokens - asker.missing, asker.missing)
         terms = Terms(self._world.model.digest, asker.epoch, job, crew, offer.stamps)
         manifest = Manifest(terms, asker.holder, (bytes(32),) * 2, self._random.randbytes(32))
@@ -229,6 +243,7 @@ class Model:
         pace_s = sum(a * b for a, b in zip(scenario.fit, factors, strict=True))
         own = (crew.hosts[0][0] + crew.hosts[1][0] - 255) / 104  # fixed, with a deviation of 1
         pace_s *= 1 + scenario.noise * (own + self._random.gauss(0, 2))
+        pace_s /= 1 if self._colluders.isdisjoint(crew.hosts) else scenario.haste
         is_held_up = not self._colluders.isdisjoint(crew.members) and not self._is_read(crew)
         return pace_s * (scenario.dawdling if is_held_up else 1)
 
@@ -268,8 +283,33 @@ class Model:
         heapq.heappush(self._events, (at_s, next(self._order), act))
 
 
+def _is_ever_in_reach(moves: Moves, attempt: Attempt, times: Timetable, _: float) -> bool:
+    return times.opened_at_s + START_S + attempt.length * (moves._usual_s or 0) < times.aim_s
+
+
+def _unless_slow(
+    moves: Moves, option: Option, real: Callable[[Moves, Option], Standing] = Moves.standing
+) -> Standing:
+    return Standing.SLOW if real(moves, option) is Standing.SLOW else Standing.KEEPS_UP
+
+
+POLICIES: dict[str, list[tuple[type, str, Callable[..., object]]]] = {
+    "both": [],
+    "avoid": [(Moves, "_may_move", lambda *_: False)],
+    "unproven": [(Moves, "standing", _unless_slow)],
+    "move": [(Slots, "note_lag", lambda *_: None)],
+    "neither": [(Moves, "tick", lambda *_: None)],
+    "late": [(Moves, "_is_in_reach", _is_ever_in_reach)],
+    "always": [(Moves, "_is_in_reach", lambda *_: True)],
+}
+
+
 def play(name: str, seed: int) -> dict[str, float]:
-    return Model(SCENARIOS[name], seed).run()
+    scenario, _, policy = name.partition(":")
+    with contextlib.ExitStack() as patches:
+        for patch in POLICIES[policy or "both"]:
+            patches.enter_context(mock.patch.object(*patch))
+        return Model(SCENARIOS[scenario], seed).run()
 
 
 def main(

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from blindpair.base.errors import PeerFault
 from blindpair.gateway.core.effects import Prosecute, Send
+from blindpair.gateway.core.laps import Laps
 from blindpair.gateway.core.placement import Option
 from blindpair.gateway.core.slots import DOUBTFUL_AFTER_S, LOST_AFTER_S, Pace
 from blindpair.gateway.core.sworn import Sworn
@@ -77,6 +78,7 @@ class Attempt:
         self.advanced_at_s = 0.0
         self.desertion: Complaint | None = None  # counts only if nobody says why
         self.awaits_complaint = False  # a host has been shown tokens that its partner did not sign
+        self.laps = Laps()
         self._loads = 0  # the pair's, summed over the tokens
         self._sworn = Sworn(self.length)
         self._sent_at_s = [0.0, 0.0]
@@ -94,6 +96,7 @@ class Attempt:
             self._lag_s = min(now_s - self._sent_at_s[behind], LEASE_INTERVAL_S)
             self._first = self._first or (self.count, now_s - self._lag_s)
             self.advanced_at_s = now_s
+            self.laps.note(self.count, now_s - self._lag_s)
             self._loads += (self.count - before) * self.booking.tenancies[Seat.HOST_A].hosted
 
     def stream(self, missing: int, most: int) -> Stream:
@@ -165,6 +168,7 @@ class Attempt:
 
     def excuse(self, pause_s: float) -> None:
         self.advanced_at_s += pause_s
+        self.laps = Laps()
         if self._first:
             self._first = (self._first[0], self._first[1] + pause_s)
 
@@ -189,9 +193,13 @@ class Attempt:
         pace_s = self.pace_s()
         return Pace(pace_s, max(1, self._loads / self.count), now_s) if pace_s else None
 
+    @property
+    def tokens_left(self) -> int:
+        return self.length - self.count
+
     def time_left_s(self) -> float:
         """At its pace so far. Zero while that is not known."""
-        return (self.length - self.count) * (self.pace_s() or 0)
+        return self.tokens_left * (self.pace_s() or 0)
 
     def will_miss(self, deadline_s: float) -> bool:
         """Judged over some seconds, so that one hiccup condemns nobody."""

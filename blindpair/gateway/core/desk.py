@@ -133,6 +133,7 @@ class Desk:
         self._shared.random.shuffle(queued)
         waits_s = [now_s - each.times.ready_at_s for each in queued if each.release(now_s)]
         self.longest_batch_wait_s = max([self.longest_batch_wait_s, *waits_s])
+        self._shared.moves.tick(len(waits_s), len(pairs))
         self.headcount.tick(len(waits_s), is_busy=self.slots.is_half_full(pairs))
 
     def advance(self, now_s: float) -> None:

@@ -19,8 +19,6 @@ IN_NEED_AFTER_S = 5.0
 _HEADROOM = 1.25
 """A busy pair must have room for this much more than it has, since retries come unasked."""
 
-_MUCH_FASTER = 1.5
-
 Drawbacks = tuple[int, ...]  # the gravest first
 
 
@@ -104,7 +102,11 @@ def for_newcomer(
 
 
 def for_retry(
-    among: Iterable[Option], tokens: int, time_s: float, tried: Collection[Crew]
+    among: Iterable[Option],
+    tokens: int,
+    time_s: float,
+    tried: Collection[Crew],
+    standing: Callable[[Option], int],
 ) -> Option | None:
     """The best there is, since an accepted request is never turned away."""
 
@@ -117,15 +119,10 @@ def for_retry(
             option.has_suspect,
             not option.has_room,
             option.lacks_judge,
+            standing(option),
         )
 
     return _best(among, drawbacks)
-
-
-def much_faster(among: Iterable[Option], crew: Crew, pace_s: float | None) -> Iterator[Crew]:
-    """Those worth a move, for a request that `crew` runs at `pace_s`."""
-    limit_s = (pace_s or 0) / _MUCH_FASTER
-    return (option.crew for option in among if option.crew != crew and option.pace_s < limit_s)
 
 
 def _best(among: Iterable[Option], drawbacks: Callable[[Option], Drawbacks]) -> Option | None:

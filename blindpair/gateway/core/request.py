@@ -15,6 +15,7 @@ from blindpair.base.errors import ClientFault
 from blindpair.gateway.core import placement
 from blindpair.gateway.core.attempt import Attempt, Booking
 from blindpair.gateway.core.effects import RequestName
+from blindpair.gateway.core.moves import Course
 from blindpair.gateway.core.payment import Payment
 from blindpair.gateway.core.shared import Shared
 from blindpair.gateway.core.stages import NEXT_STAGES, Mishap, Stage
@@ -149,6 +150,7 @@ class Request:
         self._move(Stage.QUEUED)
         self._attempt, self.times.ready_at_s = Attempt(booking, question), now_s
         self._tried.append(booking.crew)
+        self._tab.note_question()
         self._is_accepted = self._payment.is_held
 
     def _doubt(self, attempt: Attempt, step: Doubt | Expose, now_s: float) -> None:
@@ -173,7 +175,9 @@ class Request:
         in_need = self._is_accepted and now_s >= self._offer_from_s + placement.IN_NEED_AFTER_S
         options, same_options = tee(self._options(now_s, in_need=in_need))
         if self._is_accepted:
-            option = placement.for_retry(options, self._missing, time_s, self._tried)
+            option = placement.for_retry(
+                options, self._missing, time_s, self._tried, shared.moves.standing
+            )
         else:
             in_tick = partial(shared.spread.drawbacks, now_s=now_s)
             option = placement.for_newcomer(options, self._missing, time_s, in_tick)
@@ -204,8 +208,12 @@ class Request:
             self._offer_from_s = self._shared.spread.retry_from_s(now_s)
         self._dismiss_crew()
         self._move(Stage.WAITING)
-        if self._earlier_attempts + len(self._tried) >= self._rules.attempt_cap:
+        if self._attempts_left <= 0:
             self._fail(now_s)
+
+    @property
+    def _attempts_left(self) -> int:
+        return self._rules.attempt_cap - self._earlier_attempts - len(self._tried)
 
     def _dismiss_crew(self) -> None:
         booking, self._booking = self._booking, None
@@ -363,13 +371,8 @@ class Request:
             return Mishap.STALLED
         # Now, or a pair that is too slow to finish anything would seem fast.
         self._shared.oversight.note_pace(attempt, now_s)
-        is_doomed = attempt.will_miss(self.times.deadline_s)
-        return Mishap.SLOW if is_doomed and self._has_faster_crew(attempt, now_s) else None
-
-    def _has_faster_crew(self, attempt: Attempt, now_s: float) -> bool:
-        """When all are slow, a move only adds to the load. So we trust a guess only once."""
-        faster = placement.much_faster(self._options(now_s), attempt.booking.crew, attempt.pace_s())
-        return any(not self._was_moved or self._shared.slots.is_measured(crew) for crew in faster)
+        course = Course(self.times, self._tried, self._attempts_left, self._was_moved)
+        return self._shared.moves.review(attempt, course, self._options(now_s), now_s)
 
     def excuse(self, pause_s: float) -> None:
         self.times.excuse(pause_s)

@@ -6,6 +6,7 @@ from random import Random
 
 from blindpair.gateway.core import placement
 from blindpair.gateway.core.effects import Effect, RequestName
+from blindpair.gateway.core.moves import Moves
 from blindpair.gateway.core.oversight import Oversight
 from blindpair.gateway.core.slots import Slots
 from blindpair.gateway.core.spread import Spread
@@ -30,6 +31,7 @@ class Shared:
 
     def __post_init__(self) -> None:
         self.oversight = Oversight(self.slots, self.effects)
+        self.moves = Moves(self.slots)
 
     def refusal(self, ending: Ending, fits: int = 0) -> End:
         return End(ending, self.random.randint(*_RETRY_HINT_S), fits)

@@ -13,6 +13,7 @@ DOUBTFUL_AFTER_S = 2 * LEASE_INTERVAL_S  # it is offered no more work
 LOST_AFTER_S = 3 * LEASE_INTERVAL_S  # its work goes to others
 
 _PACE_LIFE_S = 30.0  # or one slow spell would bar a pair from the work that could clear its name
+_LAG_LIFE_S = 120.0  # slow spells last minutes, and this bars nobody
 _PACE_WEIGHT = 0.25
 _LETDOWNS_TO_REST = 3
 _LETDOWN_S = 5.0  # those that come closer together may have one cause
@@ -33,7 +34,7 @@ class Pace(NamedTuple):
 
 class Strain(NamedTuple):
     load: int  # how many of our requests the pair has
-    token_s: float  # 0 unless it was measured lately
+    token_s: float  # see `Slots.known_pace_s`
 
 
 @dataclass(eq=False, slots=True)
@@ -80,6 +81,7 @@ class Slots:
         self.only_silent: set[Couple] = set()  # of those: perhaps just starved of processor time
         self._suspected_until_s: dict[bytes, float] = {}
         self._paces: dict[Couple, Pace] = {}
+        self._lagging_until_s: dict[bytes, float] = {}  # by host, to outlast the epoch
         self._letdowns: dict[bytes, tuple[int, float]] = {}  # how many in a row, and the last
 
     def __len__(self) -> int:
@@ -117,10 +119,19 @@ class Slots:
 
     def strains(self, pairs: Iterable[Hosts]) -> dict[Hosts, Strain]:
         linked = ((pair, self._tenancies.get(pair[0])) for pair in pairs)
-        paced = ((pair, host, self._paces.get(frozenset(pair))) for pair, host in linked if host)
-        return {
-            pair: Strain(host.hosted, pace.token_s if pace else 0) for pair, host, pace in paced
-        }
+        return {pair: Strain(host.hosted, self.known_pace_s(pair)) for pair, host in linked if host}
+
+    def note_lag(self, crew: Crew, now_s: float) -> None:
+        self._lagging_until_s |= dict.fromkeys(crew.hosts, now_s + _LAG_LIFE_S)
+
+    def known_pace_s(self, pair: Hosts) -> float:
+        """As lately measured. Else it is endless if either has fallen behind before, and else 0."""
+        if measured := self._paces.get(frozenset(pair)):
+            return measured.token_s
+        return 0.0 if self._lagging_until_s.keys().isdisjoint(pair) else math.inf
+
+    def measured_paces_s(self) -> list[float]:
+        return [pace.token_s for pace in self._paces.values()]
 
     def shun(self, members: Iterable[bytes], now_s: float, *, for_silence: bool = False) -> None:
         couple = frozenset(members)
@@ -204,6 +215,8 @@ class Slots:
         suspected = self._suspected_until_s.items()
         self._suspected_until_s = {key: until for key, until in suspected if until > now_s}
         self._paces = {c: p for c, p in self._paces.items() if now_s - p.at_s < _PACE_LIFE_S}
+        lagging = self._lagging_until_s.items()
+        self._lagging_until_s = {key: until for key, until in lagging if until > now_s}
         self._letdowns = {
             key: each for key, each in self._letdowns.items() if now_s - each[1] < self._shun_s
         }

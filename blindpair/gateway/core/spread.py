@@ -16,11 +16,12 @@ from blindpair.protocol.crews import Crew
 LONGEST_WAIT_S = 1.9
 """For a tick. The rest of the 2 s that are promised is for a timer that rings late."""
 
+SLOW = 1.1  # times the median pace
+
 _EARLY_S = 0.25  # a first beat waits for its connection, so the second may follow this much sooner
 _LATE_SHARE = 0.2  # of that, which is kept for a second beat that comes late
 _TICKS_REMEMBERED = 4
 _PAIRS_PER_NEWCOMER = 3  # with fewer at work, a tick's last askers would often find none unused
-_SLOW = 1.1  # times the median pace
 
 
 class Spread:
@@ -97,8 +98,8 @@ def _most_strained(strains: Mapping[Hosts, Strain]) -> list[Hosts]:
     if not strains:
         return []
     usual_load = sorted(each.load for each in strains.values())[len(strains) // 2]
-    paces_s = sorted(each.token_s for each in strains.values() if each.token_s) or [0.0]
-    slow_s = _SLOW * paces_s[len(paces_s) // 2]
+    paces_s = sorted(s for _, s in strains.values() if 0 < s < math.inf) or [0.0]
+    slow_s = SLOW * paces_s[len(paces_s) // 2]
     ranks = {pair: (each.token_s > slow_s, each.load) for pair, each in strains.items()}
     strained = [pair for pair, rank in ranks.items() if rank > (False, usual_load)]
     return sorted(strained, key=ranks.__getitem__, reverse=True)

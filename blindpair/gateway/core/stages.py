@@ -35,6 +35,7 @@ class Mishap(enum.Enum):
     MEMBER_QUIT = enum.auto()
     BAD_ENVELOPE = enum.auto()
     STALLED = enum.auto()
-    SLOW = enum.auto()
+    SLOW = enum.auto()  # for the deadline
+    BEHIND = enum.auto()  # for the aim
     DOUBTED = enum.auto()
     EXPOSED = enum.auto()

@@ -17,6 +17,7 @@ _MARKS_TO_FORFEIT = 2
 class Tab:
     has_been_sent: bool = False  # tokens, here or perhaps by a gateway that died
     has_taken: bool = False  # by its own word
+    _is_unsettled: bool = False  # we took away a crew that would have finished, and it has no other
     _marks: int = 0
     _lapses: int = 0
     _delay_s: float = 0.0
@@ -27,13 +28,17 @@ class Tab:
 
     def note(self, mishap: Mishap) -> None:
         self._marks += _MARKS.get(mishap, 0)
-        self._lapses += mishap in _LAPSES
+        self._lapses += mishap in _LAPSES and not self._is_unsettled
+        self._is_unsettled |= mishap is Mishap.BEHIND
+
+    def note_question(self) -> None:
+        self._is_unsettled = False
 
     def note_delay(self, delay_s: float) -> None:
         self._delay_s += max(0.0, delay_s)
 
     def note_hang_up(self) -> None:
-        if self.has_been_sent:
+        if self.has_been_sent and not self._is_unsettled:
             self.forfeit()
 
     def note_shortfall(self, shortfall_s: float) -> None:

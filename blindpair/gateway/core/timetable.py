@@ -37,9 +37,14 @@ class Timetable:
         self.opened_at_s = self._heard_at_s = self._word_due_at_s = now_s
         self.ready_at_s = now_s  # for the tick: with both its question and its hold
         self._allowed_s = rules.deadline_s - _LAST_WORD_BEATS * self._beat_s
+        self._aim_before_s = self._allowed_s - rules.aim_s
         self.deadline_s = self._full_deadline_s = now_s + self._allowed_s
         self._excused_s = freeze.cost_s(now_s - waited_s, now_s, self._beat_s)
         self.note_wait(waited_s, now_s)
+
+    @property
+    def aim_s(self) -> float:
+        return self.deadline_s - self._aim_before_s
 
     @property
     def is_too_late_for_a_newcomer(self) -> bool:

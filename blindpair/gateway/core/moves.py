@@ -1,0 +1,109 @@
+"""When an answer is moved from a crew that works, but too slowly.
+
+For the aim, a crew is held against the median pair, and never against the fastest. So where all are
+slow nothing moves, and no pair can draw another's work by being fast.
+"""
+
+import enum
+import math
+from collections.abc import Iterable, Sequence
+from statistics import median_high
+from typing import NamedTuple
+
+from blindpair.gateway.core import placement
+from blindpair.gateway.core.attempt import Attempt
+from blindpair.gateway.core.placement import Option
+from blindpair.gateway.core.slots import Slots
+from blindpair.gateway.core.spread import SLOW
+from blindpair.gateway.core.stages import Mishap
+from blindpair.gateway.core.timetable import Timetable
+from blindpair.protocol.crews import Crew
+
+_MOVE_S = 4.5  # without a token: an offer, a question, a tick and a prefill
+_FETCH_S = 2.0  # a beat to fetch the last token, and as much for our error
+_WORTH_S = 2.0
+_FEWEST_MEASURED, _MEASURED_SHARE = 3, 1 / 3  # of the pairs, or a few friends could be the median
+_SHARE = 0.1  # of the questions that leave
+_ALLOWANCE_FIRST, _ALLOWANCE_MOST = 4.0, 64.0
+_ATTEMPTS_FOR_FAULTS = 3
+_MUCH_FASTER = 1.5
+
+
+class Standing(enum.IntEnum):
+    """A pair's, beside the median. To be faster still earns it nothing."""
+
+    KEEPS_UP = 0
+    UNKNOWN = 1
+    SLOW = 2
+
+
+class Course(NamedTuple):
+    """How a request has gone so far."""
+
+    times: Timetable
+    tried: Sequence[Crew]
+    attempts_left: int
+    was_rescued: bool
+
+
+class Moves:
+    def __init__(self, slots: Slots) -> None:
+        self._slots = slots
+        self._usual_s: float | None = None  # a token, on the median pair
+        self._allowance = _ALLOWANCE_FIRST
+
+    def tick(self, released: int, pairs: int) -> None:
+        paces_s = self._slots.measured_paces_s()
+        is_known = len(paces_s) >= max(_FEWEST_MEASURED, _MEASURED_SHARE * pairs)
+        self._usual_s = median_high(paces_s) if is_known else None
+        self._allowance = min(_ALLOWANCE_MOST, self._allowance + _SHARE * released)
+
+    def standing(self, option: Option) -> Standing:
+        if self._usual_s is None:
+            return Standing.KEEPS_UP
+        known_s = self._slots.known_pace_s(option.crew.hosts)
+        if (known_s or option.pace_s) > SLOW * self._usual_s:
+            return Standing.SLOW
+        return Standing.KEEPS_UP if known_s else Standing.UNKNOWN
+
+    def review(
+        self, attempt: Attempt, course: Course, among: Iterable[Option], now_s: float
+    ) -> Mishap | None:
+        if attempt.will_miss(course.times.deadline_s):
+            return Mishap.SLOW if self._can_rescue(attempt, course, among) else None
+        if not self._is_behind(attempt, course.times, now_s):
+            return None
+        self._slots.note_lag(attempt.booking.crew, now_s)
+        if not self._may_move(attempt, course, among):
+            return None
+        self._allowance -= 1
+        return Mishap.BEHIND
+
+    def _is_behind(self, attempt: Attempt, times: Timetable, now_s: float) -> bool:
+        """Whether it will miss the aim, and a usual pair would make it with time saved."""
+        if not self._usual_s or not (pace_s := attempt.laps.pace_s):
+            return False
+        staying_s = attempt.advanced_at_s + attempt.tokens_left * pace_s
+        moving_s = now_s + _MOVE_S + attempt.tokens_left * self._usual_s
+        is_late = staying_s > max(times.aim_s - _FETCH_S, moving_s + _WORTH_S)
+        return is_late and self._is_in_reach(attempt, times, moving_s)
+
+    def _is_in_reach(self, attempt: Attempt, times: Timetable, moving_s: float) -> bool:
+        return moving_s < times.aim_s
+
+    def _may_move(self, attempt: Attempt, course: Course, among: Iterable[Option]) -> bool:
+        """It takes neither the attempts nor the spare seats that faults need."""
+        if self._allowance < 1 or course.attempts_left <= _ATTEMPTS_FOR_FAULTS:
+            return False
+        best = placement.for_retry(
+            among, attempt.tokens_left, math.inf, course.tried, self.standing
+        )
+        if best is None or self.standing(best) is Standing.SLOW:
+            return False
+        return best.has_room and all(best.crew.hosts != crew.hosts for crew in course.tried)
+
+    def _can_rescue(self, attempt: Attempt, course: Course, among: Iterable[Option]) -> bool:
+        """When all are slow, a move only adds to the load. So we trust a guess only once."""
+        crew, limit_s = attempt.booking.crew, (attempt.pace_s() or 0) / _MUCH_FASTER
+        faster = (each.crew for each in among if each.crew != crew and each.pace_s < limit_s)
+        return any(not course.was_rescued or self._slots.is_measured(each) for each in faster)

@@ -1,0 +1,148 @@
+"""A gateway aims at 60 s: it moves what a usual pair would finish by then, and nothing else."""
+
+import math
+from dataclasses import replace
+from typing import Any
+
+import pytest
+
+from blindpair.gateway.core.laps import Laps
+from blindpair.gateway.core.stages import Mishap
+from blindpair.protocol.beats import Progress, Reply
+from tests.support.rehearsal import Person, Rehearsal
+
+_USUAL_S, _SLOW_S = 0.15, 0.22  # a token; 300 take 48 s and 69 s in all
+
+
+def busy_world(pace_s: float = _USUAL_S, people: int = 6, **rules: Any) -> Rehearsal:
+    """Most of its 12 pairs are idle, and enough are at work for a median."""
+    world = Rehearsal(24, 8, 1, **rules)
+    for volunteer in world.volunteers.values():
+        volunteer.pace_s = pace_s
+    for _ in range(people):
+        world.ask()
+    world.run(2)
+    return world
+
+
+def slow_down(world: Rehearsal, person: Person, pace_s: float = _SLOW_S) -> None:
+    """Its present attempt alone, which a host that also deals would not."""
+    work = world.work[world.desk][person.attempts[-1].manifest]
+    work.crew[0] = replace(work.crew[0], pace_s=pace_s)
+
+
+def moves(world: Rehearsal) -> int:
+    return world.desk.mishaps[Mishap.BEHIND]
+
+
+@pytest.mark.parametrize(("after_s", "pace_s"), [(2, _SLOW_S), (20, 0.28)])
+def test_an_answer_that_falls_behind_is_moved_in_time(after_s: float, pace_s: float) -> None:
+    world = busy_world()
+    world.run(after_s)
+    slow_down(world, world.people[0], pace_s)
+    world.finish()
+    assert all(person.is_answered and person.took_s <= 60 for person in world.people)
+    assert world.desk.mishaps == {Mishap.BEHIND: 1}
+    assert len(world.ledger.charges) == len(world.people)
+
+
+@pytest.mark.parametrize(
+    ("usual_s", "own_s", "rules"),
+    [
+        pytest.param(_USUAL_S, 0.175, {}, id="it is in time"),
+        pytest.param(_USUAL_S, _SLOW_S, {"aim_s": 75.0}, id="the charter aims lower"),
+        pytest.param(0.2, 0.26, {}, id="no usual pair would be in time"),
+        pytest.param(_USUAL_S, _SLOW_S, {"attempt_cap": 4}, id="faults need the attempts"),
+    ],
+)
+def test_a_slow_answer_stays(usual_s: float, own_s: float, rules: dict[str, Any]) -> None:
+    world = busy_world(usual_s, **rules)
+    world.run(2)
+    slow_down(world, world.people[0], own_s)
+    world.finish()
+    assert all(person.is_answered for person in world.people)
+    assert not world.desk.mishaps
+
+
+def test_a_fast_pair_draws_no_work_from_the_usual_ones() -> None:
+    world = busy_world(_SLOW_S)
+    world.run(2)
+    work = world.work[world.desk][world.people[0].attempts[0].manifest]
+    work.crew = [replace(each, pace_s=0.1) for each in work.crew]
+    world.finish()
+    assert world.people[0].took_s < 40
+    assert not world.desk.mishaps
+
+
+def test_a_moved_answer_goes_to_a_pair_that_is_known_to_keep_up() -> None:
+    world = busy_world(people=4 + (slowed := 2))
+    world.run(2)
+    for person in world.people[:slowed]:
+        slow_down(world, person)
+    world.finish()
+    proven = {person.attempts[0].crew.hosts for person in world.people[slowed:]}
+    assert {person.attempts[1].crew.hosts for person in world.people[:slowed]} <= proven
+
+
+def test_hosts_that_fell_behind_rest_for_longer_than_their_pace_is_kept() -> None:
+    world = busy_world()
+    world.run(2)
+    slow_down(world, world.people[0])
+    world.finish()
+    world.run(5)
+    lagged = world.people[0].attempts[0].crew.hosts
+    for _ in range(20):
+        world.ask(16)
+        world.run(2)
+    assert all(person.attempts[0].crew.hosts != lagged for person in world.people[1:-1])
+    assert world.desk.slots.known_pace_s((lagged[0], bytes(32))) == math.inf
+    world.run(40)
+    assert not world.desk.slots.known_pace_s(lagged)
+
+
+def test_moves_are_a_small_share_of_the_questions() -> None:
+    world = busy_world(people=40)
+    world.run(2)
+    pairs = world.roster.pairs[:4]
+    slowed = [person for person in world.people if person.attempts[0].crew.hosts in pairs]
+    for person in slowed:
+        slow_down(world, person)
+    world.finish()
+    assert all(person.is_answered for person in world.people)
+    assert moves(world) == 8 < len(slowed)
+
+
+@pytest.mark.parametrize("is_silent", [True, False])
+def test_a_move_costs_no_charge_to_a_client_that_cannot_follow_it(is_silent: bool) -> None:
+    def without_offers(reply: Reply) -> Reply | None:
+        return None if isinstance(reply, Progress) and reply.offer else reply
+
+    world = busy_world()
+    world.run(2)
+    slow_down(world, person := world.people[0])
+    world.run_until(lambda: moves(world))
+    person.is_present, person.alter_reply = not is_silent, without_offers
+    world.finish()
+    assert person.asking.text
+    assert not person.is_answered
+    assert len(world.ledger.charges) == len(world.people) - 1
+
+
+def test_a_client_that_hangs_up_after_it_has_followed_a_move_pays() -> None:
+    world = busy_world()
+    world.run(2)
+    slow_down(world, person := world.people[0])
+    world.run_until(lambda: len(person.attempts) == 2)
+    world.run(10)
+    person.is_present = False
+    world.kill(world.crew_of(person)[0])
+    world.finish()
+    assert len(world.ledger.charges) == len(world.people)
+
+
+def test_one_pause_is_no_slow_pace() -> None:
+    laps, paces_s = Laps(), []
+    for second in range(30):
+        laps.note(7 * second, second + 3 * (second > 13))
+        paces_s.append(laps.pace_s)
+    assert set(paces_s) == {None, 1 / 7}
