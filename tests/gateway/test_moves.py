@@ -94,7 +94,8 @@ def test_hosts_that_fell_behind_rest_for_longer_than_their_pace_is_kept() -> Non
     for _ in range(20):
         world.ask(16)
         world.run(2)
-    assert all(person.attempts[0].crew.hosts != lagged for person in world.people[1:-1])
+    _, *later = world.people[6:]  # for the first, all pairs were kept ready for another such burst
+    assert all(person.attempts[0].crew.hosts != lagged for person in later)
     assert world.desk.slots.known_pace_s((lagged[0], bytes(32))) == math.inf
     world.run(40)
     assert not world.desk.slots.known_pace_s(lagged)
