@@ -34,7 +34,6 @@ HANDSHAKE_BURST = 100
 
 _SO_MAX_PACING_RATE, _MOST_PACED = 47, 2**31  # Python has no name for it; it takes a C int
 _HEADER_BYTES = 4
-_HEAD_BYTES = RECORD_BYTES - _HEADER_BYTES  # of a frame, in the same record as its header
 
 
 class Link:
@@ -73,10 +72,10 @@ class Link:
         if self._stream.unsent_bytes > backlog_bytes:
             raise self._fail(Unavailable("the peer does not keep up"))
         header, body = len(frame).to_bytes(_HEADER_BYTES), memoryview(bytes(frame))
-        if len(body) <= _HEAD_BYTES:
+        if _HEADER_BYTES + len(body) <= RECORD_BYTES:
             self._stream.write(memoryview(header + body))
-        else:
-            self._stream.write(memoryview(header + body[:_HEAD_BYTES]), body[_HEAD_BYTES:])
+        else:  # from the first packet, the peer knows how much it can sleep through
+            self._stream.write(memoryview(header), body)
 
     async def send(self, frame: Buffer, timeout_s: float = IDLE_TIMEOUT_S) -> None:
         """Send, and wait while the peer is behind."""

@@ -17,7 +17,9 @@ BEHIND_BYTES = 2**16
 
 _LINGER_S = 2.0
 _RECORDS_A_TURN = 128
-_MOST_AWAITED_BYTES = 2**19
+_MOST_AWAITED_BYTES = 2**21
+_PACKET_BYTES = 1200  # nearly any path carries this much in one
+_WRAPPING_BYTES = 22  # the least that TLS adds to a record
 _CRUMB_BYTES = 1024  # a smaller piece joins the next, or tiny records would multiply our memory
 _MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
@@ -35,7 +37,7 @@ class Stream:
         self._arrival: asyncio.Future[None] | None = None
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at_s = self._deadline_s = math.inf
-        self._is_writing = self._is_closing = False
+        self._is_writing = self._is_closing = self._may_be_amid_record = False
         self.can_write = True
         self.writable = asyncio.Event()  # also set at the end, so that nobody waits in vain
         self.writable.set()
@@ -48,6 +50,7 @@ class Stream:
         if self._held_bytes < size and not self._is_closing:
             self._wanted_bytes, self._arrival = size, self._loop.create_future()
             self._wake_by(deadline_s)
+            self._expect_the_rest()
             self._when_readable(self._read)
             await self._arrival
         return self._held_bytes >= size
@@ -110,14 +113,18 @@ class Stream:
             return
         try:
             self._read_records()
-            self._expect(self._wanted_bytes - self._held_bytes)
+        except _MUST_WAIT:
+            self._may_be_amid_record = True
         except OSError:
             self.abort()
+        if not self._arrival.done():
+            self._expect_the_rest()
 
-    def _expect(self, size: int) -> None:
-        """Have the kernel wake us once most of it is there, and not for every packet."""
-        # OpenSSL may have taken a part of the next record already.
-        low_water_bytes = max(1, min(size - 2 * RECORD_BYTES, _MOST_AWAITED_BYTES))
+    def _expect_the_rest(self) -> None:
+        """Have the kernel wake us once it is all there, and not for every packet."""
+        size = self._wanted_bytes - self._held_bytes - self._may_be_amid_record * RECORD_BYTES
+        on_the_wire = size + math.ceil(size / RECORD_BYTES) * _WRAPPING_BYTES
+        low_water_bytes = min(on_the_wire, _MOST_AWAITED_BYTES) if size > _PACKET_BYTES else 1
         if low_water_bytes != self._low_water_bytes:
             self._low_water_bytes = low_water_bytes
             with contextlib.suppress(OSError):  # not every system has it
@@ -125,10 +132,8 @@ class Stream:
 
     def _read_records(self) -> None:
         for _ in range(_RECORDS_A_TURN):
-            try:
-                self._hold(self.connection.read(RECORD_BYTES))
-            except _MUST_WAIT:
-                return
+            self._hold(self.connection.read(RECORD_BYTES))
+            self._may_be_amid_record = False
             if self._held_bytes >= self._wanted_bytes:
                 self._wake()
                 return

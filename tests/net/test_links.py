@@ -278,3 +278,34 @@ async def test_a_large_frame_that_trickles_in_arrives_and_so_does_a_small_one_af
                 await asyncio.sleep(0.001)
             assert await asyncio.wait_for(received.get(), 30) == sent
         writer.close()
+
+
+@pytest.mark.parametrize("size", [1300, 16_380, 16_381, 32_768, 32_769, 200_000])
+async def test_the_last_byte_of_a_frame_wakes_its_reader_wherever_records_were_cut(
+    size: int,
+) -> None:
+    """Each cancelled wait starts anew, perhaps with part of a record inside OpenSSL."""
+    frame, cuts = os.urandom(size), random.Random(size)
+
+    async def dribble(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer):
+            while data := await reader.read(cuts.choice([1, 700, 1400, 20_000])):
+                writer.write(data)
+                await asyncio.sleep(0.001)
+
+    async def forward(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        far_reader, far_writer = await asyncio.open_connection(*split_address(address))
+        await asyncio.gather(dribble(reader, far_writer), dribble(far_reader, writer))
+
+    async def receive_impatiently(link: Link) -> bytes:
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0.003):
+                    return await link.receive()
+
+    async with serving(echo) as address, await asyncio.start_server(forward, "127.0.0.1") as proxy:
+        with await dial(f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}") as link:
+            await link.receive()
+            for receive in (Link.receive, receive_impatiently) * 2:
+                link.post(frame)
+                assert await asyncio.wait_for(receive(link), 30) == frame
