@@ -88,10 +88,13 @@ class Node:
     async def _trim_heap(self) -> None:
         """The GNU C library keeps freed tape for itself, unless it is told to give it back."""
         trim = getattr(ctypes.CDLL(None), "malloc_trim", None)
+        most_requests = 0
         while trim:
             await asyncio.sleep(_TRIM_EVERY_S)
-            if self.core.is_idle:
+            most_requests = max(most_requests, requests := self.core.open_requests)
+            if requests <= most_requests // 2:  # pages that are given back are dear to take again
                 trim(0)
+                most_requests = requests
 
     async def _drain(self) -> None:
         self.member.follower.draining = True
