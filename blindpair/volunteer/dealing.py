@@ -115,7 +115,10 @@ class Dealing:
         deal = self._deals[request.id] = self._deals.pop(request.id)
         chunk = next(deal.chunks, None)
         deal.sent, deal.is_complete = deal.sent + 1, chunk is None
-        return None if chunk is None else Tape(request.id, chunk)
+        if chunk is None:
+            return None
+        self._context.watch.spare_ping(deal.host)
+        return Tape(request.id, chunk)
 
     def lose(self, channel: Channel, outcome: Outcome) -> None:
         if channel.peer is Peer.GATEWAY:

@@ -49,6 +49,7 @@ class Hosted:
 
     def ask_dealer(self) -> None:
         self._context.outbox.send(self.dealer, Want(self.request.id, self._chunks_asked))
+        self._context.watch.spare_ping(self.dealer)
 
     def count_chunk(self) -> None:
         self._chunks_fed += 1

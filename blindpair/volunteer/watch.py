@@ -44,6 +44,11 @@ class Watch:
         elif isinstance(message, Pong):
             line.round_trips_ms.append((self._now_ms() - message.sent_at_ms) % _WRAP_MS)
 
+    def spare_ping(self, channel: Channel) -> None:
+        """Tape, or a request for it, has just gone that way, and shows as well that we live."""
+        if line := self._lines.get(channel):
+            line.pinged_at_s = self._clock.now_s()
+
     def round_trip_ms(self, channel: Channel) -> int:
         """The least of the last few, since the rest is queueing. 0 if there is none yet."""
         line = self._lines.get(channel)

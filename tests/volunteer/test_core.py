@@ -17,7 +17,7 @@ from blindpair.protocol.dispatch import (
     decode_from_volunteer,
 )
 from blindpair.protocol.question import Seat
-from blindpair.protocol.teamwork import SILENCE_S, Stop, Tape, Want
+from blindpair.protocol.teamwork import SILENCE_S, Ping, Stop, Tape, Want
 from blindpair.shares.agreement import CHUNKS_AHEAD
 from blindpair.shares.dealer import Chunk, Dealer
 from blindpair.shares.job import Side
@@ -115,6 +115,22 @@ def test_an_idle_dealer_stalls_only_its_own_request(rig: Rig) -> None:
     rig.until(stalled.has_ended)
     assert stalled.report(Seat.HOST_B) == (Outcome.SILENT, Seat.DEALER_B)
     assert stalled.report(Seat.HOST_A) == (Outcome.ABANDONED, Seat.HOST_B)
+
+
+def test_tape_and_wants_take_the_place_of_pings_only_while_they_flow(rig: Rig) -> None:
+    def pings() -> list[int]:
+        ends = (rig.member(Seat.DEALER_A), Peer.FED_HOST), (rig.member(Seat.HOST_A), Peer.DEALER)
+        return [sum(c.peer is to and type(m) is Ping for c, m in end.sent) for end, to in ends]
+
+    asking = rig.ask(length=LONG)
+    rig.until(asking.text)
+    before = pings()
+    rig.until(lambda: len(asking.text()) > LONG // 2)
+    assert pings() == before
+    rig.until(asking.is_answered)
+    before = pings()
+    rig.wait(2)
+    assert pings() == [count + 2 for count in before]
 
 
 def test_a_dealer_runs_no_further_ahead_than_asked(rig: Rig) -> None:
