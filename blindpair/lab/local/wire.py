@@ -7,6 +7,7 @@ is treated like everything else. See journal/local-network.md.
 
 import asyncio
 import contextlib
+import ctypes
 import socket
 import struct
 from collections import deque
@@ -27,6 +28,7 @@ from blindpair.lab.local.uplink import SEGMENT_BYTES, Flow, Uplink
 IN_FLIGHT_BYTES = 4 << 20
 _BACKLOG = 4096
 _CLOSED = b""
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _KEPT_BYTES = -1, -3, 32 << 20
 _NETLINK_SOCK_DIAG, _SOCK_DIAG_BY_FAMILY, _INODE_OFFSET = 4, 20, 84
 
 
@@ -303,5 +305,13 @@ def _caller_socket(connection: _Connection) -> str:
     return f"socket:[{struct.unpack_from('I', answer, _INODE_OFFSET)[0]}]"
 
 
+def _keep_freed_memory() -> None:
+    """Or the GNU C library would take new pages from the kernel for most of what is in flight."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_TRIM_THRESHOLD, _KEPT_BYTES)
+        mallopt(_M_MMAP_THRESHOLD, IN_FLIGHT_BYTES)
+
+
 def main() -> None:
+    _keep_freed_memory()
     uvloop.run(helper.serve(Wire().obey))
