@@ -22,9 +22,9 @@ ROUND_TRIP_MAX_MS = 10_000
 FULL_COVER_FLOOR = Rules("", bytes(32)).cover_floor
 COVER_FLOOR_MAX = 30
 
-# The runs behind these are in journal/a-volunteers-overhead.md.
-_VOLUNTEERS_PER_CORE = 0.75  # with no delay; the rest is for the federation and the clients
-_VOLUNTEERS_PER_CORE_AND_MS = 0.1  # a host that waits for its frames leaves its core to others
+# The runs behind these are in journal/a-volunteers-overhead.md and journal/the-other-half.md.
+_VOLUNTEERS_PER_CORE = 1.0  # with no delay; the federation and the clients fill their waits
+_VOLUNTEERS_PER_CORE_AND_MS = 0.09  # a host that waits for its frames leaves its core to others
 _VOLUNTEERS_PER_CORE_MAX = 2.75
 _ANSWERS_PER_CORE = 38  # usual ones, at once
 _IDLE_CORES = 0.6  # what the federation's own nodes take
