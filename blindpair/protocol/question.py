@@ -43,13 +43,8 @@ class Seat(enum.IntEnum):
     DEALER_A = 2
     DEALER_B = 3
 
-    @property
-    def side(self) -> Side:
-        return Side(self % 2)
-
-    @property
-    def is_host(self) -> bool:
-        return self < Seat.DEALER_A
+    def __init__(self, number: int) -> None:
+        self.side, self.is_host = Side(number % 2), number < len(Side)
 
 
 class Terms(Message):

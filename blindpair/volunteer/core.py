@@ -23,7 +23,7 @@ from blindpair.protocol.dispatch import (
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.gateways import places_in_line
 from blindpair.protocol.notices import Accusation, attest
-from blindpair.protocol.question import Part, Seat, open_as_dealer, open_as_host
+from blindpair.protocol.question import Seat, open_as_dealer, open_as_host
 from blindpair.volunteer.admission import is_lawful, standing_channels
 from blindpair.volunteer.capacity import Capacity, seats_for
 from blindpair.volunteer.channels import Channel, Outbox, Peer
@@ -203,17 +203,16 @@ class Volunteer:
                 self._hosting.challenge(channel, tokens)
             case dispatch.Summons(manifest):
                 self._dealing.answer_summons(channel, manifest)
-            case dispatch.Run(part):
-                self._run(channel, part)
+            case dispatch.Run():
+                self._run(channel, message)
             case dispatch.Cancel(manifest):
                 self._dealing.drop_alarm(channel, manifest)
                 if (request := self._requests.get(manifest)) and request.gateway == channel:
                     self._release(request)
 
-    def _run(self, gateway: Channel, part: Part) -> None:
-        request = Request(
-            part.manifest.id(), part.manifest, part.seat, gateway, self._clock.now_s()
-        )
+    def _run(self, gateway: Channel, run: dispatch.Run) -> None:
+        part, manifest, now_s = run.part, run.part.manifest, self._clock.now_s()
+        request = Request(manifest.id(), manifest, part.seat, gateway, now_s, run.is_unhurried)
         if (refusal := self._refusal(request)) is not None:
             self._outbox.send(gateway, Ended(request.id, refusal))
             return

@@ -1,10 +1,11 @@
 """The host's half: a `Pair` for each partner, fed by each request's own dealer."""
 
-from blindpair.protocol.dispatch import Outcome, Tokens
+from blindpair.protocol.dispatch import UNHURRIED_INTERVAL_S, Outcome, Tokens
 from blindpair.protocol.question import HostSecrets
 from blindpair.protocol.teamwork import Alarm, Contradiction, Frame, Ready, Tape
 from blindpair.shares.events import Disputed, Dropped, Event, Finished, Released, TapeDisputed
 from blindpair.volunteer.channels import Channel
+from blindpair.volunteer.clock import TICK_S
 from blindpair.volunteer.context import Context, Request
 from blindpair.volunteer.dealing import LINGER_S
 from blindpair.volunteer.hosted import Hosted
@@ -22,6 +23,7 @@ class Hosting:
         self._hosted: dict[bytes, Hosted] = {}
         self._ended: Recent[Hosted] = Recent(seats)
         self._dealer_needed_at_s: dict[Channel, float] = {}
+        self._unhurried_until_s: dict[Channel, float] = {}  # by gateway
 
     def channels(self) -> set[Channel]:
         return {*self._dealer_needed_at_s, *(hosted.partner for hosted in self._hosted.values())}
@@ -54,6 +56,11 @@ class Hosting:
 
     def take_tokens(self, gateway: Channel) -> list[Tokens]:
         its_own = (hosted for hosted in self._hosted.values() if hosted.request.gateway == gateway)
+        now_s = self._context.clock.now_s()
+        if now_s < self._unhurried_until_s.get(gateway, now_s):
+            its_own = (hosted for hosted in its_own if not hosted.request.is_unhurried)
+        else:
+            self._unhurried_until_s[gateway] = now_s + UNHURRIED_INTERVAL_S - 2 * TICK_S
         drafts = [draft for hosted in its_own if (draft := hosted.take_tokens())]
         return Tokens.signed_together(self._context.signer, drafts)
 
@@ -82,6 +89,7 @@ class Hosting:
 
     def lose(self, channel: Channel, outcome: Outcome) -> None:
         self._pairs.pop(channel, None)
+        self._unhurried_until_s.pop(channel, None)
         for hosted in list(self._hosted.values()):
             if channel == hosted.partner:
                 self._context.end(hosted.request, outcome, hosted.request.partner_seat)

@@ -59,3 +59,13 @@ def test_those_who_lose_a_pair_together_start_again_together(after_s: float) -> 
     again_at_s = [at_s for at_s in runs_at_s if at_s > lost_at_s]
     assert len(again_at_s) > 4 * len(Seat)
     assert len(set(again_at_s)) == 1
+
+
+def test_only_a_crowded_desk_asks_hosts_for_fewer_messages(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("blindpair.gateway.core.attempt.CROWDED_FROM", 3)
+    world = Rehearsal()
+    people = [world.ask() for _ in range(4)]
+    world.finish()
+    runs = [send.message for _, send in world.sent if isinstance(send.message, Run)]
+    assert [run.is_unhurried for run in runs[:: len(Seat)]] == [False, False, True, True]
+    assert all(person.is_answered for person in people)

@@ -319,3 +319,13 @@ def test_a_busy_volunteer_sends_a_gateway_one_bundle_a_second(
     rig.wait(2.0)
     frames = [decode_from_volunteer(encode(sent)) for to, sent in host.sent if to == gateway]
     assert [list(map(type, frame)) for frame in frames] == 2 * [[Tokens, Tokens, Lease]]
+
+
+def test_a_crowded_gateway_is_sent_tokens_less_often(rig: Rig) -> None:
+    asking = rig.seal(length=300)
+    for seat in Seat:
+        rig.tell(asking.crew.members[seat], Run(asking.run(seat).part, is_unhurried=True))
+    rig.wait(1.0)
+    before = len(asking.tokens[0])
+    rig.wait(3.0)
+    assert len(asking.tokens[0]) - before == 2

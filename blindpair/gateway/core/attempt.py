@@ -14,6 +14,7 @@ from blindpair.protocol.beats import Offer, Stream
 from blindpair.protocol.canary import Canary, Expose, check_consent
 from blindpair.protocol.dispatch import (
     LEASE_INTERVAL_S,
+    UNHURRIED_INTERVAL_S,
     Cancel,
     Challenge,
     Complaint,
@@ -29,7 +30,8 @@ from blindpair.shares.job import Side
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
 _NEXT_TOKEN_WITHIN_S = 8.0
-_REVIEW_PACE_S = 1.25  # out of step with the tick, so that reviews do not bunch up
+_INTERVALS_PER_REVIEW = 1.25  # out of step with the tick, so that reviews do not bunch up
+CROWDED_FROM = 2500  # running attempts. Then hosts are asked for fewer messages
 _MEASURABLE_TOKENS = 16
 _MEASURABLE_S = 3.0
 _CONDEMNABLE_S = 5.0  # by when the pairs that began with it have been measured too
@@ -82,6 +84,7 @@ class Attempt:
         self._loads = 0  # the pair's, summed over the tokens
         self._sworn = Sworn(self.length)
         self._sent_at_s = [0.0, 0.0]
+        self._interval_s = LEASE_INTERVAL_S  # between a host's messages, at most
         self._lag_s = 0.0  # the hosts send at their own moments, so `count` is this old at first
         self._first: tuple[int, float] | None = None  # the count when tokens first came, and when
 
@@ -93,7 +96,7 @@ class Attempt:
         self._sent_at_s[seat] = now_s
         behind = int(self._sworn.count(Side.B) < self._sworn.count(Side.A))
         if self.count > before:
-            self._lag_s = min(now_s - self._sent_at_s[behind], LEASE_INTERVAL_S)
+            self._lag_s = min(now_s - self._sent_at_s[behind], self._interval_s)
             self._first = self._first or (self.count, now_s - self._lag_s)
             self.advanced_at_s = now_s
             self.laps.note(self.count, now_s - self._lag_s)
@@ -104,9 +107,12 @@ class Attempt:
         index = max(0, self.length - missing)
         return Stream(self.manifest, index, self._sworn.sealed(index, index + most))
 
-    def runs(self) -> Iterator[Send]:
-        members = self.booking.crew.members
-        return (Send(members[seat], Run(self.question.part(seat))) for seat in Seat)
+    def start(self, running: int, now_s: float) -> Iterator[Send]:
+        """Beside so many others. Few messages spare a desk, but more is lost with a crew."""
+        members, is_crowded = self.booking.crew.members, running >= CROWDED_FROM
+        self.advanced_at_s = now_s
+        self._interval_s = UNHURRIED_INTERVAL_S if is_crowded else LEASE_INTERVAL_S
+        return (Send(members[seat], Run(self.question.part(seat), is_crowded)) for seat in Seat)
 
     def cancellations(self) -> list[Send]:
         members = self.booking.crew.members
@@ -179,7 +185,8 @@ class Attempt:
 
     def calm_until_s(self, now_s: float) -> float:
         """Only a dropped link, or a member's own word, can end the attempt before then."""
-        return min(now_s + _REVIEW_PACE_S, self.stalls_at_s(), self.booking.lapses_at_s())
+        review_at_s = now_s + _INTERVALS_PER_REVIEW * self._interval_s
+        return min(review_at_s, self.stalls_at_s(), self.booking.lapses_at_s())
 
     def pace_s(self) -> float | None:
         """Seconds a token, once there is enough to go by."""

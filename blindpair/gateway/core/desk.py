@@ -147,10 +147,9 @@ class Desk:
             request.rouse_if_served_by(self._lost)
         self._lost.clear()
         start = len(self._shared.effects)
-        due = [each for each in self._requests.items() if each[1].calm_until_s <= now_s]
-        for name, request in due:
+        for request in [each for each in self._requests.values() if each.calm_until_s <= now_s]:
             request.advance(now_s)
-            self._retire_if_closed(name, request)
+            self._retire_if_closed(request)
         self._keep_for_the_tick(start)
 
     def _lose_the_evicted(self) -> None:
@@ -169,7 +168,7 @@ class Desk:
     def _answer(self, name: RequestName, word: Word, end: End | None, now_s: float) -> Reply:
         if request := self._requests.get(name):
             reply = request.end or request.hear(word, now_s)
-            self._retire_if_closed(name, request)
+            self._retire_if_closed(request)
             return reply
         if isinstance(word.step, Ask) and (end is None or end.ending.is_refusal):
             return self._admit(name, word, word.step, now_s)
@@ -227,11 +226,11 @@ class Desk:
         request = self._requests.get(name)
         return request if request and not request.end else None
 
-    def _retire_if_closed(self, name: RequestName, request: Request) -> None:
+    def _retire_if_closed(self, request: Request) -> None:
         if request.end:
-            del self._requests[name]
+            del self._requests[request.name]
             self._holders.remove(request.holder)
-            self._remember(name, request.end)
+            self._remember(request.name, request.end)
             if request.end.ending is Ending.DONE:
                 self.durations[duration_class(self._awake_at_s - request.times.opened_at_s)] += 1
 

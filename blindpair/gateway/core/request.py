@@ -37,7 +37,7 @@ _TOKENS_AFTER_DOUBT = 16
 class Request:
     def __init__(self, shared: Shared, name: RequestName, token: TokenId, ask: Ask, now_s: float):
         self._shared, self._rules = shared, shared.directory.charter.rules
-        self._name, self.holder, self.token, self._ask = name, name[0], token, ask
+        self.name, self.holder, self.token, self._ask = name, name[0], token, ask
         self.stage, self.calm_until_s = Stage.WAITING, -math.inf
         self.end: End | None = None
         self.times = Timetable(self._rules, ask.waited_s, now_s, shared.freeze)
@@ -59,6 +59,8 @@ class Request:
         self._missing = min(self._missing, word.missing)
         self._tab.has_taken |= self._missing < self._ask.job.answer_length
         late_s = self.times.hear(now_s, has_offer=self._offer is not None)
+        if now_s < self.calm_until_s and word.step is None and word.missing:
+            return self._progress(word.missing, now_s)  # It is running, and this is a mere fetch.
         if self.stage in (Stage.WAITING, Stage.OFFERED):
             self._tab.note_delay(late_s)
         self.advance(now_s)
@@ -132,11 +134,12 @@ class Request:
         # The next crew will make these again, so the last one's are not to be had as well.
         missing = max(missing, self._missing_at_offer) if offer else missing
         is_late = self.times.is_near_deadline(now_s)
-        may_stream = self._is_answered or (self._payment.is_recorded and not is_late)
+        is_answered = self._is_answered
+        may_stream = is_answered or (self._payment.is_recorded and not is_late)
         most = self._tokens_per_reply if may_stream else 0
         stream = self._attempt.stream(missing, most) if self._attempt else None
         self._tab.has_been_sent |= bool(stream and stream.sealed[0])
-        self._has_sent_all |= self._is_answered and missing <= most
+        self._has_sent_all |= is_answered and missing <= most
         return Progress(self._is_accepted, offer, stream)
 
     def _queue(self, booking: Booking, question: Question, now_s: float) -> None:
@@ -308,9 +311,8 @@ class Request:
         if len(self._tried) == 1 and shared.spread.is_early(offered_at_s, ready_at_s, now_s):
             return False
         self._move(Stage.RUNNING)
-        attempt.advanced_at_s = now_s
-        shared.running[attempt.manifest] = self._name
-        shared.effects.extend(attempt.runs())
+        shared.running[attempt.manifest] = self.name
+        shared.effects.extend(attempt.start(len(shared.running), now_s))
         self._payment.record(attempt.booking.crew.members)
         return True
 

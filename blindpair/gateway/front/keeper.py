@@ -13,7 +13,7 @@ import msgspec
 from blindpair.base.errors import Unavailable
 from blindpair.gateway.front import slips
 from blindpair.gateway.front.pipe import Pipe
-from blindpair.gateway.front.process import Kit
+from blindpair.gateway.front.process import GATHER_S, Kit
 from blindpair.gateway.front.reception import Hatch, Reception
 from blindpair.gateway.front.server import REPLY_AFTER_S
 from blindpair.net.bursts import BURST_EVERY_S
@@ -23,7 +23,7 @@ from blindpair.net.member import background
 # A fresh interpreter, since a fork would copy the ledger's threads and all that the desk knows.
 COMMAND = (sys.executable, "-P", "-c", "from blindpair.gateway.front.process import main; main()")
 
-_STALE_S = REPLY_AFTER_S - 4 * BURST_EVERY_S  # the rest is spent at the front, and coming back
+_STALE_S = REPLY_AFTER_S - GATHER_S - 2 * BURST_EVERY_S  # the rest is spent at the front
 _START_S = 60.0
 _SILENCE_S = 5.0
 _REPLACE_AFTER_S = 0.25

@@ -16,7 +16,7 @@ _BACKLOG_BYTES = 2**28  # a last resort: each end stops sending long before, by 
 
 
 class Pipe(Generic[T]):
-    """A slip waits up to `gather_s` for others, since each batch costs both ends a wake-up."""
+    """Slips leave at multiples of `gather_s`, so all fronts' batches cost the desk one wake-up."""
 
     def __init__(
         self,
@@ -37,7 +37,8 @@ class Pipe(Generic[T]):
 
     def post(self, slip: object) -> None:
         if not self._batch:
-            asyncio.get_running_loop().call_later(self._gather_s, self._flush)
+            wait_s = self._gather_s and -time.monotonic() % self._gather_s
+            asyncio.get_running_loop().call_later(wait_s, self._flush)
         self._batch.append(slip)
 
     async def receive(self) -> tuple[float, list[T]]:

@@ -22,7 +22,7 @@ from blindpair.net.member import background
 from blindpair.protocol.charter import decode_charter
 from blindpair.protocol.ohttp import GatewayKey
 
-_GATHER_S = 0.005
+GATHER_S = 0.02  # It divides a beat's period, so that a client's beats are all held up alike.
 _OBJECTS_PER_COLLECTION = 20_000
 
 
@@ -57,7 +57,7 @@ async def _serve(kit: Kit) -> None:
     folder, rules = Folder(kit.dir), decode_charter(read_file(kit.charter)).rules
     signer, key = folder.signer(), GatewayKey(folder.secret("ohttp"))
     end = socket.socket(fileno=sys.stdin.fileno()).dup()  # the loop will close no standard stream
-    pipe = await Pipe.over(end, slips.decode_for_front, _GATHER_S)
+    pipe = await Pipe.over(end, slips.decode_for_front, GATHER_S)
     front = Front(rules, signer.public, key, pipe.post)
     collect_seldom()
     async with (
