@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from typing import Protocol
 
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.gateway.core.effects import Charge, Entry, Hold, Record, RequestName
@@ -26,21 +26,28 @@ _ENDINGS: dict[type[BlindpairError], Ending] = {
 }
 
 
-class Books:
-    """`on_held` is told what `Desk.held` takes."""
+class Listener(Protocol):
+    """It is told what the desk's methods of the same names take."""
 
-    def __init__(
-        self,
-        till: Till,
-        tasks: asyncio.TaskGroup,
-        on_held: Callable[[RequestName, int | None], None],
-        on_not_held: Callable[[RequestName, Ending], None],
-        on_recorded: Callable[[RequestName, Ending | None], None],
-    ) -> None:
-        self._till, self._tasks = till, tasks
-        self._on_held, self._on_not_held, self._on_recorded = on_held, on_not_held, on_recorded
+    def held(self, name: RequestName, earlier_attempts: int | None) -> None: ...
+    def not_held(self, name: RequestName, ending: Ending) -> None: ...
+    def recorded(self, name: RequestName, obstacle: Ending | None) -> None: ...
+
+
+class Books:
+    """Keep `run` running."""
+
+    def __init__(self, till: Till, tasks: asyncio.TaskGroup, listener: Listener) -> None:
+        self._till, self._tasks, self._listener = till, tasks, listener
         self._latest: dict[TokenId, asyncio.Task[None]] = {}
         self._pausing = 0
+
+    @property
+    def renewals(self) -> int:
+        return self._till.renewals
+
+    async def run(self) -> None:
+        await self._till.run()
 
     def enter(self, entry: Entry) -> None:
         earlier = self._latest.get(entry.token)
@@ -71,7 +78,7 @@ class Books:
         """Until a later entry replaces it: if we die, a hold that names no crew is freed."""
         while True:
             with contextlib.suppress(Unavailable):
-                self._on_recorded(record.request, await self._name_crew(record))
+                self._listener.recorded(record.request, await self._name_crew(record))
                 return
             if self._latest[record.token] is not asyncio.current_task():
                 return
@@ -95,9 +102,9 @@ class Books:
             else:
                 await self._till.hold(hold.token, inherits=False)
         except BlindpairError as error:
-            self._on_not_held(hold.request, _ENDINGS.get(type(error), Ending.NO_LEDGER))
+            self._listener.not_held(hold.request, _ENDINGS.get(type(error), Ending.NO_LEDGER))
         else:
-            self._on_held(hold.request, attempts)
+            self._listener.held(hold.request, attempts)
 
     async def _outwait(self, token: TokenId) -> int | None:
         waited_s = 0.0

@@ -4,22 +4,25 @@ import asyncio
 import contextlib
 import random
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
+from functools import partial
 from typing import Annotated
 
 import msgspec
 from prometheus_client import REGISTRY
 
-from blindpair.base.errors import BlindpairError, Unavailable
-from blindpair.gateway.books import Books
+from blindpair.base.errors import BadInput, BlindpairError, Unavailable
+from blindpair.gateway.books import Books, Listener
+from blindpair.gateway.clerk import Clerk
 from blindpair.gateway.colleagues import is_another_ready
 from blindpair.gateway.core.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.core.effects import Confirm, Prosecute, RequestName, Send
 from blindpair.gateway.core.last_hour import LastHour
 from blindpair.gateway.core.relief import LOOK_EVERY_S
 from blindpair.gateway.courier import Courier
+from blindpair.gateway.front.child import collect_seldom
 from blindpair.gateway.front.keeper import Keeper
-from blindpair.gateway.front.process import Kit, collect_seldom
+from blindpair.gateway.front.process import Kit
 from blindpair.gateway.front.reception import Hatch, Reception
 from blindpair.gateway.front.server import Front
 from blindpair.gateway.metrics import DeskCollector
@@ -56,6 +59,11 @@ class Settings(MemberSettings, kw_only=True):
     store: StoreSettings
     tls: str = ""  # a PEM file with the private key and its chain
     fronts: Annotated[int, msgspec.Meta(ge=0, le=MAX_FRONTS)] = 0  # processes besides the desk's
+    clerk: bool = False  # whether one more process deals with the ledger
+
+    def __post_init__(self) -> None:
+        if self.clerk and not self.fronts:
+            raise BadInput("a gateway that needs a clerk needs fronts too")
 
 
 async def run(settings: Settings) -> None:
@@ -70,16 +78,17 @@ async def _serve(settings: Settings) -> None:
     member = make_member(settings, Role.GATEWAY, url=settings.url, ohttp_config=key.config.encode())
     gather_s = _LEDGER_GATHER_S if settings.fronts else 0.0
     async with Store(settings.store, gather_s) as store, asyncio.TaskGroup() as tasks:
-        till = Till(store)
-        gateway = Gateway(member, till, tasks)
+        in_process = partial(Books, Till(store), tasks)
+        books = partial(Clerk, settings.store) if settings.clerk else in_process
+        gateway = Gateway(member, books, tasks)
         REGISTRY.register(DeskCollector(gateway.desk))
         async with (
+            background(gateway.books.run()),
             _many_fronts(settings, gateway.reception)
             if settings.fronts
             else _own_front(settings, gateway.reception, member, key),
             belong(member, settings.metrics_listen),
-            background(till.run(), gateway.keep_ticking(), gateway.keep_advancing()),
-            background(gateway.keep_watch(till)),
+            background(gateway.keep_ticking(), gateway.keep_advancing(), gateway.keep_watch()),
         ):
             await gateway.keep_posting(store)
 
@@ -127,12 +136,17 @@ async def _until_started(keepers: list[Keeper]) -> None:
 
 
 class Gateway:
-    def __init__(self, member: Member, till: Till, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self,
+        member: Member,
+        open_books: Callable[[Listener], Books | Clerk],
+        tasks: asyncio.TaskGroup,
+    ) -> None:
         self._member, self._tasks = member, tasks
         self._rules = member.charter.rules
         self.desk = Desk(member.follower.directory, random.SystemRandom(), time.monotonic())
         self.reception = Reception(self.desk, member.follower, tasks, self._carry_out)
-        self._books = Books(till, tasks, self._held, self._not_held, self._recorded)
+        self.books = open_books(self)
         self._courier = Courier(member)
 
     async def keep_ticking(self) -> None:
@@ -147,13 +161,13 @@ class Gateway:
             self.desk.advance(time.monotonic())
             self._carry_out()
 
-    async def keep_watch(self, till: Till) -> None:
-        relief = self.reception.relief
+    async def keep_watch(self) -> None:
+        relief, books = self.reception.relief, self.books
         while True:
-            renewals, ends_at_s = till.renewals, time.monotonic() + LOOK_EVERY_S
+            renewals, ends_at_s = books.renewals, time.monotonic() + LOOK_EVERY_S
             is_ready = not relief.has_ledger and await is_another_ready(self._member, LOOK_EVERY_S)
             await asyncio.sleep(ends_at_s - time.monotonic())
-            if relief.look(has_ledger=till.renewals > renewals, is_another_ready=is_ready):
+            if relief.look(has_ledger=books.renewals > renewals, is_another_ready=is_ready):
                 log(SteppedAside())
                 self.reception.drop_all()
 
@@ -165,14 +179,14 @@ class Gateway:
             with contextlib.suppress(Unavailable):
                 await bulletins.post_bulletin(store, self._member.signer.public, bulletin)
 
-    def _held(self, name: RequestName, earlier_attempts: int | None) -> None:
+    def held(self, name: RequestName, earlier_attempts: int | None) -> None:
         self.desk.held(name, earlier_attempts, time.monotonic())
 
-    def _not_held(self, name: RequestName, ending: Ending) -> None:
+    def not_held(self, name: RequestName, ending: Ending) -> None:
         self.desk.not_held(name, ending)
         self._carry_out()
 
-    def _recorded(self, name: RequestName, obstacle: Ending | None) -> None:
+    def recorded(self, name: RequestName, obstacle: Ending | None) -> None:
         self.desk.recorded(name, obstacle)
         self._carry_out()
 
@@ -185,7 +199,7 @@ class Gateway:
             elif isinstance(effect, Prosecute):
                 self._tasks.create_task(self._courier.carry(effect))
             else:
-                self._books.enter(effect)
+                self.books.enter(effect)
 
     async def _confirm(self, complaint: Complaint) -> None:
         accusation = complaint.accusation

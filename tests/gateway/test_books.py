@@ -15,7 +15,7 @@ CREW = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
 
 async def _enter(till: Till, *entries: Entry) -> None:
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
-        books = Books(till, tasks, mock.Mock(), mock.Mock(), mock.Mock())
+        books = Books(till, tasks, mock.Mock())
         for entry in entries:
             books.enter(entry)
 

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from blindpair.base.codec import Message
 from blindpair.ledger.records import Crew, TokenId
 from blindpair.protocol.canary import Canary, Deposition
 from blindpair.protocol.dispatch import Complaint, FromGateway
@@ -16,8 +17,7 @@ class Send:
     message: FromGateway
 
 
-@dataclass(frozen=True, repr=False)
-class Hold:
+class Hold(Message, tag="hold"):
     """Answered with `Desk.held` or `Desk.not_held`. With `wait`, outwait a dead owner's lease."""
 
     token: TokenId
@@ -25,8 +25,7 @@ class Hold:
     wait: bool
 
 
-@dataclass(frozen=True, repr=False)
-class Record:
+class Record(Message, tag="record"):
     """Name the crew at work, so that it is paid even if this gateway dies.
 
     Answered with `Desk.recorded`. No token goes to the client before the first such answer.
@@ -37,8 +36,7 @@ class Record:
     request: RequestName
 
 
-@dataclass(frozen=True, repr=False)
-class Charge:
+class Charge(Message, tag="charge"):
     """A forfeit is for a client that left, or spoilt its attempts, before it had its answer."""
 
     token: TokenId
@@ -46,8 +44,7 @@ class Charge:
     is_forfeit: bool = False
 
 
-@dataclass(frozen=True, repr=False)
-class Free:
+class Free(Message, tag="free"):
     token: TokenId
 
 

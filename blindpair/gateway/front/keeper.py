@@ -2,28 +2,23 @@
 
 import asyncio
 import contextlib
-import os
 import socket
-import subprocess
-import sys
-from collections.abc import Iterator
 
 import msgspec
 
 from blindpair.base.errors import Unavailable
-from blindpair.gateway.front import slips
+from blindpair.gateway.front import child, slips
 from blindpair.gateway.front.pipe import Pipe
-from blindpair.gateway.front.process import GATHER_S, Kit
+from blindpair.gateway.front.process import Kit
 from blindpair.gateway.front.reception import Hatch, Reception
 from blindpair.gateway.front.server import REPLY_AFTER_S
 from blindpair.net.bursts import BURST_EVERY_S
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 
-# A fresh interpreter, since a fork would copy the ledger's threads and all that the desk knows.
-COMMAND = (sys.executable, "-P", "-c", "from blindpair.gateway.front.process import main; main()")
+COMMAND = child.command(Kit.__module__)
 
-_STALE_S = REPLY_AFTER_S - GATHER_S - 2 * BURST_EVERY_S  # the rest is spent at the front
+_STALE_S = REPLY_AFTER_S - slips.GATHER_S - 2 * BURST_EVERY_S  # the rest is the front's
 _START_S = 60.0
 _SILENCE_S = 5.0
 _REPLACE_AFTER_S = 0.25
@@ -44,25 +39,11 @@ class Keeper:
     async def run(self) -> None:
         while True:
             ours, theirs = socket.socketpair()
-            with ours, self._process(theirs) as process:
+            words = (*COMMAND, msgspec.json.encode(self._kit).decode())
+            with ours, child.running(words, theirs, (self._kit.beats, self._kit.links)) as process:
                 await self._attend(await Pipe.over(ours.dup(), slips.decode_for_desk, 0))
             log(FrontLost(process.returncode))
             await asyncio.sleep(_REPLACE_AFTER_S)
-
-    @contextlib.contextmanager
-    def _process(self, end: socket.socket) -> Iterator[subprocess.Popen[bytes]]:
-        with end:
-            process = subprocess.Popen(
-                (*COMMAND, msgspec.json.encode(self._kit)),
-                stdin=end.fileno(),
-                pass_fds=(self._kit.beats, self._kit.links),
-                env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-            )
-        try:
-            yield process
-        finally:
-            process.kill()
-            process.wait()
 
     async def _attend(self, pipe: Pipe[slips.ToDesk]) -> None:
         hatch, self._patience_s = Hatch(pipe.post), _START_S

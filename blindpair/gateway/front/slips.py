@@ -8,6 +8,7 @@ from blindpair.gateway.core.vetting import Said, Vetted
 from blindpair.protocol.crowd import Crowd
 
 PULSE_S = 0.25
+GATHER_S = 0.02  # It divides a beat's period, so that a client's beats are all held up alike.
 
 
 class Pulse(Message, tag="pulse"):

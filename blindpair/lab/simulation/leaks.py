@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from blindpair.gateway.books import Books
 from blindpair.gateway.node import Gateway
 from blindpair.lab.simulation.world import World
 from blindpair.ledger import records
@@ -24,9 +25,10 @@ def leaks(world: World) -> Iterator[tuple[str, str]]:
 
 
 def _at_gateway(gateway: Gateway) -> dict[str, int]:
-    desk, till = gateway.desk, gateway._books._till
+    desk, books = gateway.desk, gateway.books
+    assert isinstance(books, Books)
     return {
-        "unsettled tokens": len(till._held) + len(till._owed) + len(gateway._books._latest),
+        "unsettled tokens": len(books._till._held) + len(books._till._owed) + len(books._latest),
         "requests": desk.open_requests,
         "holders": len(desk._holders),
         "attempts": len(desk._shared.running),

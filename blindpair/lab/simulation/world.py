@@ -21,6 +21,7 @@ from blindpair.federation import sites
 from blindpair.federation.office import COVER_ACCOUNT
 from blindpair.federation.roles import module_of
 from blindpair.federation.sites import PORTS, Port, Site
+from blindpair.gateway.books import Books
 from blindpair.gateway.node import Gateway
 from blindpair.issuer import folder as issuer_folder
 from blindpair.lab.cheating.cheaters import Cheater
@@ -164,7 +165,8 @@ class World:
 
     def _note_unwritten(self, gateway: Gateway) -> None:
         """The holds that it had decided to free."""
-        till = gateway._books._till
+        assert isinstance(gateway.books, Books)
+        till = gateway.books._till
         for token, record in self.etcd.audit().tokens.items():
             is_its_hold = record.state is State.HELD and record.owner == till._lease
             if is_its_hold and token not in till._held and token not in till._owed:
