@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -40,6 +41,19 @@ class Step(NamedTuple):
     corrections: Words
 
 
+class _Exchanged(NamedTuple):
+    """The words of one step."""
+
+    number: int
+    openings: Sequence[slice]
+    by_side: tuple[Words, ...]  # (rows, words) each
+
+    def marks(self, manifest: bytes) -> bytes:
+        row_bytes, sides = 8 * len(self.by_side[0]), [words.T.tobytes() for words in self.by_side]
+        cuts = [slice(row_bytes * at.start, row_bytes * at.stop) for at in self.openings]
+        return trail.mark([side[cut] for cut in cuts for side in sides], manifest, self.number)
+
+
 @dataclass(frozen=True, repr=False)
 class Outcome:
     """A step that has run, and waits for its check."""
@@ -49,8 +63,17 @@ class Outcome:
     differences: bytes
     salt: bytes
     token: tuple[int, int] | None  # its index in the answer, and its masked value
-    marks: bytes  # with a token: its part of the trail
+    exchanged: Sequence[_Exchanged]  # with a token: the steps since the one before
     is_last: bool
+
+    @cached_property
+    def marks(self) -> bytes:
+        """The token's part of the trail. No frame needs it, so it can wait until one is flying."""
+        if not self.token:
+            return b""
+        view = self.attempt.assignment
+        marks = b"".join([step.marks(view.manifest) for step in self.exchanged])
+        return trail.blind(marks, view.blinder, view.manifest, self.token[0])
 
 
 class Attempt:
@@ -62,6 +85,7 @@ class Attempt:
         self._inputs = by_position(assignment.job, *masked, *keys)
         script = engine.host_script(side, self.chunks[0].form)
         self._memory = np.zeros(script.words[Region.MEMORY], np.uint64)
+        self._masks = seeds.Masks(assignment.seed, assignment.job)
         self._plots = engine.plots(self.chunks)
         self._grower = Grower(
             engine.kernel.bins, side, assignment.seed, seeds.bin_key(self.manifest)
@@ -71,7 +95,7 @@ class Attempt:
         self.sent: list[bytes] = []  # by step: what a judge needs to replay the partner
         self.vouchers: list[Voucher] = []  # that have not yet gone into the trail
         self._prepared: Rows | None = None
-        self._marks = b""  # of the steps since the last token
+        self._exchanged: list[_Exchanged] = []  # since the last token
         self._engine, self._side = engine, side
         # A dealer knows every mask, so it could test guesses at the prompt against a bare hash.
         self._chains = (check.EMPTY, assignment.blinder, assignment.blinder)
@@ -121,11 +145,11 @@ class Attempt:
         return self.waiting.popleft(), rows
 
     def _rows(self, step: Step) -> Rows:
-        span, random, seed = step.span, RANDOM[self._side], self.assignment.seed
+        span, random = step.span, RANDOM[self._side]
         words = self._engine.host_script(self._side, span.form).words
         return {
             Region.INPUT: self._inputs[span.start : span.start + span.rows],
-            random: seeds.rows_randomness(seed, span.positions, words[random]),
+            random: self._masks.rows(span.positions, words[random]),
             Region.TAPE: step.tape,
             Region.CORRECTIONS: step.corrections,
             Region.SPROUTS: self._grower.take(span.rows, words[Region.SPROUTS]),
@@ -133,7 +157,12 @@ class Attempt:
         }
 
     def record(
-        self, step: Step, sent: Words, received: Words, differences: Words, marks: bytes
+        self,
+        step: Step,
+        openings: Sequence[slice],
+        sent: Words,
+        received: Words,
+        differences: Words,
     ) -> Outcome:
         number, span = len(self.sent), step.span
         self.sent.append(sent.tobytes())
@@ -149,22 +178,22 @@ class Attempt:
         commitment = check.commit(self.manifest, self._side, number, hashed, salt)
         statement = check.Statement(self.manifest, self._side, number, *self._chains, commitment)
 
-        token = None
-        self._marks, marks = self._marks + marks, b""
+        by_side = (sent, received)[:: 1 if self._side == Side.A else -1]
+        self._exchanged.append(_Exchanged(number, openings, by_side))
+        token, exchanged = None, []
         if span.form.source != Source.CLIENT:
             index = span.start - self.assignment.job.input_length
             token = index, (int(sent[0, 0]) + int(received[0, 0])) % 256
-            marks = trail.blind(self._marks, self.assignment.blinder, self.manifest, index)
-            self._marks = b""
+            exchanged, self._exchanged = self._exchanged, []
         is_last = span.form.source == Source.FINAL
-        return Outcome(self, statement, hashed, salt, token, marks, is_last)
+        return Outcome(self, statement, hashed, salt, token, exchanged, is_last)
 
 
 class Cohort:
     """The next step of several attempts, all of one form, as one run of its script."""
 
     def __init__(self, engine: Engine, side: Side, form: Form, attempts: Sequence[Attempt]) -> None:
-        self._side, self._script = side, engine.host_script(side, form)
+        self._script = engine.host_script(side, form)
         begun, rows = zip(*(attempt.begin_step() for attempt in attempts), strict=True)
         self._members: list[tuple[Attempt, Step]] = list(zip(attempts, begun, strict=True))
         self._run = engine.kernel.start(self._script, rows)
@@ -185,17 +214,9 @@ class Cohort:
         return [] if self._openings else self._outcomes()
 
     def _outcomes(self) -> list[Outcome]:
-        by_side = (self._sent, self._received)[:: 1 if self._side == Side.A else -1]
-        halves = [
-            (words[:, at].tobytes(), 8 * (at.stop - at.start))
-            for at in self._script.openings
-            for words in by_side
-        ]
         outcomes, end = [], 0
         for attempt, step in self._members:
             start, end = end, end + step.span.rows
-            its_halves = [half[start * size : end * size] for half, size in halves]
-            marks = trail.mark(its_halves, attempt.manifest, len(attempt.sent))
             own = self._sent[start:end], self._received[start:end], self._differences[start:end]
-            outcomes.append(attempt.record(step, *own, marks))
+            outcomes.append(attempt.record(step, self._script.openings, *own))
         return outcomes

@@ -105,6 +105,7 @@ def deal_in_parts(
     engine = engine_for(model)
     chunks = engine.chunks(job)
     host_seeds = [seeds.host_seed(master, side) for side in Side]
+    masks = [seeds.Masks(seed, job) for seed in host_seeds]
     alpha = sum(map(seeds.mac_key_share, host_seeds)) % 2**64
     inputs = by_position(
         job, *seeds.input_masks(master, job), alpha, seeds.tree_keys(manifest, job)
@@ -116,8 +117,8 @@ def deal_in_parts(
         """A function, so that a request that waits for its turn keeps none of this in memory."""
         script = engine.dealer_script(span.form)
         rows = {Region.INPUT: inputs[span.start :][: span.rows], Region.MEMORY: memory}
-        for region, seed in zip(RANDOM, host_seeds, strict=True):
-            rows[region] = seeds.rows_randomness(seed, span.positions, script.words[region])
+        for region, own in zip(RANDOM, masks, strict=True):
+            rows[region] = own.rows(span.positions, script.words[region])
         run = engine.kernel.start(script, [rows])
         run.advance()
         base = b"" if span.start else sower.correction.tobytes()

@@ -138,7 +138,9 @@ class Host:
         return encode(self._sent)
 
     def idle(self) -> None:
-        """Get a little ahead on the next pass. It is best called while a frame is in flight."""
+        """Work that no frame waits for. It is best called while one is in flight."""
+        for outcome in self._ran:
+            _ = outcome.marks
         for _ in range(min(len(self._unprepared), len(self) // _IDLES_A_PASS + 1)):
             if self._is_ready(attempt := self._unprepared.pop()):
                 attempt.prepare()

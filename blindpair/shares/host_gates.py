@@ -4,7 +4,7 @@ from blindpair.shares.job import Side
 from blindpair.shares.kernel.layout import SPROUT_NODES, Layout, Words
 from blindpair.shares.kernel.script import Operation, Region
 from blindpair.shares.recording import Cells, Recorder, concatenate, einsum
-from blindpair.shares.wires import Masked, Opened, Shared, flatten, unflatten
+from blindpair.shares.wires import Masked, Opened, Shared, flatten, unflatten, words
 
 RANDOM = (Region.RANDOM_A, Region.RANDOM_B)  # by side
 
@@ -52,7 +52,8 @@ class HostGates:
         return Shared(first - second, drifts=True)
 
     def look_up(self, table: Layout, x: Masked) -> Shared:
-        return Shared(self._climb(Operation.LOOK_UP, table, x, lanes=1, outputs=1)[..., 0])
+        above = self._climb(Operation.LOOK_UP, table.lowered, x, lanes=1, outputs=1)[..., 0]
+        return Shared(above) + self.constant(words(table.floor).reshape([1] * len(x.shape)))
 
     def look_up_times(self, table: Layout, x: Masked, factors: Masked) -> tuple[Shared, Shared]:
         count = 1 + factors.shape[-1]

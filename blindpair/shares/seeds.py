@@ -4,6 +4,7 @@ The client and both dealers hold the master seed. A host holds only its own seed
 """
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, CipherContext, algorithms, modes
 
 from blindpair.base.errors import ClientFault
 from blindpair.base.hashing import digest, expand
@@ -22,19 +23,36 @@ def mac_key_share(seed: bytes) -> int:
     return int.from_bytes(expand("mac key", seed, size=8), "little")
 
 
-def row_randomness(seed: bytes, position: int, words: int) -> bytes:
-    """A host's masks for one position. No position runs twice in an attempt."""
-    return expand("row", seed, position.to_bytes(4, "little"), size=8 * words)
+class Masks:
+    """A host's random words, from AES-256 in counter mode. No position runs twice in an attempt."""
+
+    def __init__(self, seed: bytes, job: Job) -> None:
+        self._seed, self._first_sampled = seed, job.input_length
+        self._stream = _stream(digest("masks", seed))
+
+    def rows(self, positions: range, words: int) -> Words:
+        """Rows of one length lie end to end in a stream of their own."""
+        block, skipped = divmod(positions.start * words, 2)
+        self._stream.reset_nonce(words.to_bytes(8) + block.to_bytes(8))
+        drawn = np.empty(skipped + len(positions) * words, np.uint64)
+        self._stream.update_into(bytes(drawn.nbytes), drawn.data.cast("B"))
+        rows = drawn[skipped:].reshape(len(positions), words)
+        for position in range(max(positions.start, self._first_sampled), positions.stop):
+            rows[position - positions.start, 0] = _token_word(self._seed, position)
+        return rows
 
 
-def rows_randomness(seed: bytes, positions: range, words: int) -> Words:
-    stream = b"".join([row_randomness(seed, position, words) for position in positions])
-    return np.frombuffer(stream, np.uint64).reshape(len(positions), words)
+def _stream(key: bytes) -> CipherContext:
+    return Cipher(algorithms.AES(key), modes.CTR(bytes(16))).encryptor()
+
+
+def _token_word(seed: bytes, position: int) -> int:
+    """A sampled token is its row's first opening. Its mask needs no AES, for a client's sake."""
+    return int.from_bytes(expand("row", seed, position.to_bytes(4, "little"), size=8), "little")
 
 
 def token_mask(master: bytes, position: int) -> int:
-    """The token at `position` is that row's first opening, so it takes the row's first word."""
-    return sum(row_randomness(host_seed(master, side), position, 1)[0] for side in Side) % 256
+    return sum(_token_word(host_seed(master, side), position) for side in Side) % 256
 
 
 def check_salt(seed: bytes, blinder: bytes, step: int) -> bytes:
@@ -60,7 +78,8 @@ def offset_share(seed: bytes, side: Side) -> Words:
 
 
 def base_share(seed: bytes, nodes: int) -> Words:
-    return np.frombuffer(expand("base", seed, size=16 * nodes), np.uint64).reshape(nodes, 2)
+    stream = _stream(digest("base", seed)).update(bytes(16 * nodes))
+    return np.frombuffer(stream, np.uint64).reshape(nodes, 2)
 
 
 def base_bits(master: bytes, count: int) -> Octets:

@@ -6,10 +6,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from blindpair.shares.kernel.layout import Layout
 from blindpair.shares.kernel.native import run as native
-from blindpair.shares.kernel.plain.trees import PlainTrees
+from blindpair.shares.kernel.plain.trees import Hasher, PlainTrees, halves, joined
 from tests.shares import fuzz_kernel
 from tests.support.scale import AtScale
 from tests.support.trees import ScriptedTrees, places_of, plant
@@ -25,6 +26,19 @@ def test_every_path_equals_the_plain_trees(path: str) -> None:
         assert (
             fuzz_kernel.exercise(ScriptedTrees(native.NativeKernel(path)), layout, case) == expected
         )
+
+
+def test_a_nodes_hash_is_the_published_one_in_another_basis() -> None:
+    """Guo et al.'s `AES(s(x)) ^ s(x)`, for a node that is kept as `s(x)`."""
+
+    def mixed(block: int) -> int:
+        low, high = halves(block)
+        return joined((high, low ^ high))
+
+    key, node = os.urandom(16), int.from_bytes(os.urandom(16))
+    aes = Cipher(algorithms.AES(key), modes.ECB()).encryptor()
+    published = int.from_bytes(aes.update(mixed(node).to_bytes(16, "little")), "little")
+    assert Hasher(key).node(mixed(node)) == mixed(published ^ mixed(node))
 
 
 def _splits(bits: int) -> list[tuple[int, ...]]:

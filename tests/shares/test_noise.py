@@ -15,7 +15,7 @@ from blindpair.shares.attempt import Cohort
 from blindpair.shares.dealer import Chunk
 from blindpair.shares.host import decode_frame
 from blindpair.shares.host_gates import RANDOM
-from blindpair.shares.job import Side
+from blindpair.shares.job import Job, Side
 from blindpair.shares.kernel.layout import Words
 from blindpair.shares.kernel.script import View as Operand
 from tests.support.engine import TINY
@@ -56,7 +56,7 @@ def _own_masks(cohort: Cohort, side: Side) -> Words:
     views = [view for step in stage for view in step.operands if isinstance(view, Operand)]
     start = max(view.offset for view in views if view.region == region) - count
     ((attempt, step),) = cohort._members
-    own = seeds.rows_randomness(attempt.assignment.seed, step.span.positions, script.words[region])
+    own = attempt._masks.rows(step.span.positions, script.words[region])
     return own[:, start : start + count]
 
 
@@ -136,20 +136,35 @@ def test_a_hosts_view_is_noise(side: Side, at_scale: AtScale) -> None:
     assert chance_of_guessing_so_well(views) > SIGNIFICANCE
 
 
+def test_rows_share_no_mask_however_they_are_cut() -> None:
+    """A dealer draws a chunk's rows at once, and a host one by one. Forms differ in length."""
+    masks = seeds.Masks(bytes(32), Job(6, 6))
+    spans = [(range(3), 4), (range(3, 8), 3), (range(8, 12), 1)]
+    whole = np.hstack([masks.rows(*span).ravel() for span in spans])
+    singly = [masks.rows(range(at, at + 1), words)[0] for span, words in spans for at in span]
+    assert np.array_equal(whole, np.hstack(singly))
+    assert len(set(whole)) == len(whole)
+
+
 @pytest.mark.parametrize("across", ["positions", "attempts", "all of one host's words"])
 def test_reused_masks_are_caught(across: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    fresh = seeds.row_randomness
+    fresh = seeds.Masks
     sides: dict[bytes, int] = {}
 
-    def reused(seed: bytes, position: int, words: int) -> bytes:
+    def reused(seed: bytes, job: Job, position: int, words: int) -> Words:
         if across == "positions":
-            return fresh(seed, position // 2, words)
+            position //= 2
         side = sides.setdefault(seed, len(sides) % 2)  # A's seed is always used first
-        if across == "attempts":
-            return fresh(bytes([side]) if position == 20 else seed, position, words)
-        return bytes(8 * words) if side == Side.B else fresh(seed, position, words)
+        if across == "attempts" and position == 20:
+            seed = bytes([side])
+        row = fresh(seed, job).rows(range(position, position + 1), words)
+        return 0 * row if across == "all of one host's words" and side == Side.B else row
 
-    monkeypatch.setattr(seeds, "row_randomness", reused)
+    class Reused:
+        def __init__(self, seed: bytes, job: Job) -> None:
+            self.rows = lambda at, words: np.vstack([reused(seed, job, p, words) for p in at])
+
+    monkeypatch.setattr(seeds, "Masks", Reused)
     views = gather(Side.A, 48)
     assert "two opened words are close" in uniformity_failures(views)
     assert chance_of_guessing_so_well(views) < SIGNIFICANCE

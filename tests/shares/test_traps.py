@@ -374,10 +374,10 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
     ("name", "path", "pinned"),
     [
         *(
-            ("tiny", path, "7 6fb54d4b3a6b7862b9c20cb388192a5d")
+            ("tiny", path, "8 888393364207361f9d3c112617c51ab5")
             for path in native.supported_paths()
         ),
-        ("small", None, "7 29aae1d1b45e8b60dd72faf66dcc38e8"),
+        ("small", None, "8 213252ad57f1807492f282cddfff4203"),
     ],
 )
 def test_tape_and_shares_are_the_same_on_every_processor(

@@ -1,6 +1,6 @@
 """The shape of a lookup's tree."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -73,6 +73,17 @@ class Layout:
     def borrows(self) -> Integers:
         """What a borrow from the low bits adds to each entry: zero where the table is flat."""
         return np.roll(self.entries, 1) - self.entries
+
+    @cached_property
+    def floor(self) -> int:
+        """The commonest entry."""
+        entries, counts = np.unique(self.entries, return_counts=True)
+        return int(entries[counts.argmax()])
+
+    @cached_property
+    def lowered(self) -> "Layout":
+        """The table less its `floor`. It reads the same tape, and its zeros cost no hashing."""
+        return replace(self, entries=self.entries - self.floor)
 
     def tape_words(self, lanes: int) -> int:
         """For one tree: a correction of two words for each level, and for each payload."""

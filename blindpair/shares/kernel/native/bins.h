@@ -14,14 +14,13 @@ INLINE void prepare_bin(const cipher *c, uint64_t number, block root, const bloc
     vector counter = repeat((block){number, 1});
     for (int i = 0; i < WIDTH; i++) counter[2 * i + 1] += i;
     for (size_t i = 0; i < BIN_NODES * TAPS; i += 8 * WIDTH, counter += repeat((block){0, WIDTH})) {
-        vector taps =
-            hash(c, counter, (vector){0}, (vector){0}) & (0x0001000100010001 * (BASE_NODES - 1));
+        vector taps = hash_node(c, counter) & (0x0001000100010001 * (BASE_NODES - 1));
         memcpy(work->taps + i, &taps, sizeof taps);
     }
 }
 
 INLINE block bin_root(const cipher *c, uint64_t number, block offset) {
-    vector salt = hash(c, repeat((block){number, 0}), (vector){0}, (vector){0});
+    vector salt = hash_node(c, repeat((block){number, 0}));
     return xor_if(offset, 1, (block){salt[0] & ~(uint64_t)1, salt[1]});
 }
 
@@ -32,11 +31,9 @@ TARGET void ON_PATH(grow)(const bins *b, const block *levels, const uint8_t *fli
     set_key(&c, b->key);
     for (size_t bin = 0; bin < b->count; bin++, levels += BIN_BITS, flips += BIN_NODES / 8) {
         prepare_bin(&c, b->first + bin, bin_root(&c, b->first + bin, b->offset), levels, &work);
-        for (size_t i = 0; i < BIN_NODES; i++) {
-            pair node =
-                encoded(&work, b->base, i) ^ when(flips[i / 8] >> i % 8 & 1, as_pair(&b->offset));
-            memcpy(nodes++, &node, sizeof node);
-        }
+        for (size_t i = 0; i < BIN_NODES; i++)
+            put(nodes++,
+                encoded(&work, b->base, i) ^ when(flips[i / 8] >> i % 8 & 1, as_pair(&b->offset)));
     }
 }
 
@@ -71,7 +68,7 @@ TARGET void ON_PATH(sow)(const bins *b, const block *delta, const uint8_t *secre
             }
             memcpy(flips, &flipped, SPROUT_NODES / 8);
             flips += SPROUT_NODES / 8;
-            marked[0] = (block){kept[0], kept[1]};
+            put(marked, kept);
             marked[1] = xor_if(marked[0], 1, *delta);
         }
     }

@@ -18,6 +18,7 @@ static const uint64_t BIT_31 = 1u << 31;
 typedef struct {
     uint64_t top_bits, grouped_bits, stub, group_count, group_bits[MAX_GROUPS];
     uint64_t step_count, top_total;
+    uint64_t first_weighty, weighty_count; /* all other top weights are zero, and need no hash */
     const uint64_t *steps;     /* the table's indices at which it steps */
     const block *step_weights; /* what a borrow adds there. Both are padded to whole vectors */
     const block *top_weights;  /* the table, reversed and repeated once */
@@ -127,6 +128,8 @@ static inline pair as_pair(const block *from) {
     memcpy(&x, from, sizeof x);
     return x;
 }
+
+static inline void put(block *to, pair x) { memcpy(to, &x, sizeof x); }
 
 static inline pair when(uint64_t bit, pair x) { return x & -bit; }
 

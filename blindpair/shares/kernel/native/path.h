@@ -9,7 +9,7 @@
 #define set_key ON_PATH(set_key)
 #define hash ON_PATH(hash)
 #define times ON_PATH(times)
-#define mixed_up ON_PATH(mixed_up)
+#define hash_node ON_PATH(hash_node)
 
 #if WIDTH == 1
 #define EACH_BLOCK(part, a, b) part(0, a, b)
@@ -61,18 +61,20 @@ INLINE void set_key(cipher *c, const uint8_t *key) {
  * seven. */
 INLINE vector times(vector x, vector y) { return (vector)TIMES(x, y); }
 
-INLINE vector mixed_up(vector x) { return SHUFFLE(x, 1, 0) ^ (x & repeat((block){0, UINT64_MAX})); }
-
-/* H(x ^ tweak) ^ pad, where H(x) = AES(s) ^ s and s = (hi, lo ^ hi): circular correlation robust
- * (Guo et al. 2020). `s` is linear in `x`, so the tweak and the pad ride on the outer round keys.
+/* H(x ^ tweak) ^ pad, where H(x) = AES(x) ^ x. The tweak and the pad ride on the outer round keys.
  */
 INLINE vector hash(const cipher *c, vector x, vector tweak, vector pad) {
-    vector first = c->round_keys[0] ^ mixed_up(tweak),
-           last = c->round_keys[AES_ROUNDS] ^ mixed_up(tweak) ^ pad;
-    vector s = mixed_up(x), state = s ^ first;
+    vector first = c->round_keys[0] ^ tweak, last = c->round_keys[AES_ROUNDS] ^ tweak ^ pad;
+    vector state = x ^ first;
 #pragma GCC unroll 9
     for (int i = 1; i < AES_ROUNDS; i++) state = (vector)ROUND(state, c->round_keys[i]);
-    return (vector)LAST_ROUND(state, s ^ last);
+    return (vector)LAST_ROUND(state, x ^ last);
+}
+
+/* What a node's children are made of; `plain/trees.py` says why it is mixed. */
+INLINE vector hash_node(const cipher *c, vector x) {
+    vector hashed = hash(c, x, (vector){0}, (vector){0});
+    return SHUFFLE(hashed, 1, 0) ^ (hashed & repeat((block){0, UINT64_MAX}));
 }
 
 #include "trees.h"

@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from blindpair.model.shapes import READABLE_BITS
+from blindpair.model.tables import Integers
 from blindpair.shares.kernel.layout import SPROUT_NODES, Layout, Words
 from blindpair.shares.kernel.native.bins import NativeBins
 from blindpair.shares.kernel.script import AXES, Instruction, Operation, Region, Rows, Script, View
@@ -31,6 +32,8 @@ class _Plan(ctypes.Structure):
         ("group_bits", _Size * READABLE_BITS),
         ("step_count", _Size),
         ("top_total", _Size),
+        ("first_weighty", _Size),
+        ("weighty_count", _Size),
         ("steps", _Address),
         ("step_weights", _Address),
         ("top_weights", _Address),
@@ -69,8 +72,16 @@ class _Prepared:
             (_Size * READABLE_BITS)(*layout.groups),
             step_count,
             int(layout.entries.sum()) % 2**64,
+            *_nonzero_span(top_weights[: len(layout.entries)]),
             *(array.ctypes.data for array in self._arrays),
         )
+
+
+def _nonzero_span(ring: Integers) -> tuple[int, int]:
+    """The start and the length of the shortest arc that holds all but zeros."""
+    places = np.flatnonzero(ring) if ring.any() else np.zeros(1, int)
+    gaps = np.diff(places, prepend=places[-1] - len(ring))
+    return int(places[gaps.argmax()]), len(ring) + 1 - int(gaps.max())
 
 
 _prepare = lru_cache(maxsize=256)(_Prepared)

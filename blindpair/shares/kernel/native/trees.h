@@ -1,6 +1,5 @@
 /* Point-function trees. Included once for each PATH, from `path.h`; see `plain/trees.py`. */
 
-#define hash_all ON_PATH(hash_all)
 #define when_marked ON_PATH(when_marked)
 #define split ON_PATH(split)
 #define weigh ON_PATH(weigh)
@@ -20,24 +19,25 @@ INLINE void split(const cipher *c, const block *nodes, size_t count, block corre
                   block *right) {
     vector word = repeat(correction);
     for (size_t i = 0; i < count; i += WIDTH) {
-        vector node = load(nodes + i), child = hash(c, node, (vector){0}, when_marked(node, word));
+        vector node = load(nodes + i), child = hash_node(c, node) ^ when_marked(node, word);
         store(left + i, child);
         store(right + i, child ^ node);
     }
 }
 
 /* The weighted sum of one lane's payloads, over `runs` runs of `run` nodes that share `weights`.
+ * A run begins at node `first`, and its indices `wrap` round.
  *
  * A payload is a hash, plus the correction if its node is marked. The correction is multiplied
  * once, at the end. Flipping bit 31 makes a hash's low half signed, and 2^31 less: so the sum comes
  * out short by 2^31 times the total of the weights. */
-INLINE block weigh(const cipher *c, const block *nodes, size_t runs, size_t run,
-                   const block *weights, size_t lane, block correction) {
+INLINE block weigh(const cipher *c, const block *nodes, size_t runs, size_t run, size_t first,
+                   size_t wrap, const block *weights, size_t lane, block correction) {
     vector tweak = repeat(payload_tweak(lane)), flip = repeat((block){BIT_31, BIT_31});
     vector low = {0}, high = {0}, marked = {0};
     for (; runs; runs--, nodes += run)
-        for (size_t i = 0; i < run; i += WIDTH) {
-            vector node = load(nodes + i), weight = load(weights + i),
+        for (size_t i = first; i < first + run; i += WIDTH) {
+            vector node = load(nodes + (i & wrap)), weight = load(weights + (i & wrap)),
                    hashed = hash(c, node, tweak, flip);
             low += times(hashed, weight);
             high += times(hashed >> 32, weight);
@@ -80,15 +80,15 @@ INLINE void descend(const cipher *c, const plan *p, size_t lanes, uint64_t opene
         }
         size_t with_path = above != is_high(digits, bit);
         for (size_t lane = 0; lane < lanes; lane++, tape++) {
-            block sum = weigh(c, path + run * !with_path, near + with_path, run, p->step_weights,
-                              lane, *tape);
+            block sum = weigh(c, path + run * !with_path, near + with_path, run, 0, SIZE_MAX,
+                              p->step_weights, lane, *tape);
             sums[lane] = plus(sums[lane], negate_if(!above, sum));
         }
     }
     if (!p->stub || opened & 1) return;
     for (size_t lane = 0; lane < lanes; lane++)
-        sums[lane] =
-            plus(sums[lane], weigh(c, path, 1, run, p->step_weights, lanes + lane, *tape++));
+        sums[lane] = plus(sums[lane], weigh(c, path, 1, run, 0, SIZE_MAX, p->step_weights,
+                                            lanes + lane, *tape++));
 }
 
 /* `sums` is (trees, lanes). `nodes` and `path` are scratch. */
@@ -96,6 +96,7 @@ ENTRY void look_up(const plan *p, const forest *f, uint64_t side, const block *s
                    const uint64_t *opened, block *sums, block *nodes, block *path) {
     size_t size = (size_t)1 << p->top_bits, lanes = f->lanes, stride = tree_blocks(p, f);
     size_t run = (p->step_count + WIDTH - 1) / WIDTH * WIDTH;
+    size_t weighty = p->weighty_count + WIDTH < size ? p->weighty_count + WIDTH - 1 : size;
     block short_by = {BIT_31 * p->top_total, BIT_31 * p->top_total}, padded[WIDTH] = {{0, 0}};
     cipher c;
     set_key(&c, f->key);
@@ -109,8 +110,10 @@ ENTRY void look_up(const plan *p, const forest *f, uint64_t side, const block *s
         if (size < WIDTH) weights = memcpy(padded, weights, size * sizeof(block));
         expand_top(&c, p, sprouts, tape, nodes);
         tape += top_levels(p);
+        size_t first = (p->first_weighty + borrowed) & (size - 1) & -WIDTH;
         for (size_t lane = 0; lane < lanes; lane++)
-            sums[lane] = plus(short_by, weigh(&c, nodes, 1, size, weights, lane, *tape++));
+            sums[lane] = plus(
+                short_by, weigh(&c, nodes, 1, weighty, first, size - 1, weights, lane, *tape++));
         for (size_t i = 0; i < run; i++) path[i] = nodes[(top - p->steps[i]) & (size - 1)];
         descend(&c, p, lanes, opened[tree], tape, path, run, sums);
         for (size_t lane = 0; lane < lanes; lane++) sums[lane] = negate_if(side, sums[lane]);
@@ -136,22 +139,18 @@ ENTRY void spread(const plan *p, const forest *f, uint64_t side, const block *sp
     }
 }
 
-INLINE void hash_all(const cipher *c, const block *nodes, size_t count, block tweak,
-                     block *hashes) {
-    for (size_t i = 0; i < count; i += WIDTH)
-        store(hashes + i, hash(c, load(nodes + i), repeat(tweak), (vector){0}));
-}
-
 /* One level of all a row's trees. `nodes` holds each tree's two nodes on the mask's path. */
 INLINE void deal_level(const cipher *c, size_t trees, const uint64_t *masks, size_t bit,
                        block *nodes, block *hashes, block *tape, size_t stride) {
-    hash_all(c, nodes, 2 * trees, (block){0, 0}, hashes);
+    for (size_t i = 0; i < 2 * trees; i += WIDTH) store(hashes + i, hash_node(c, load(nodes + i)));
     for (size_t tree = 0; tree < trees; tree++, nodes += 2, hashes += 2, tape += stride) {
         uint64_t turn = masks[tree] >> bit & 1;
-        *tape = xor_if(xor_if(hashes[0], 1, hashes[1]), turn ^ 1, xor_if(nodes[0], 1, nodes[1]));
+        pair hashed[2] = {as_pair(hashes), as_pair(hashes + 1)};
+        pair word = hashed[0] ^ hashed[1] ^ when(turn ^ 1, as_pair(nodes) ^ as_pair(nodes + 1));
         for (int side = 0; side < 2; side++)
-            nodes[side] =
-                xor_if(xor_if(hashes[side], nodes[side].lo & 1, *tape), turn, nodes[side]);
+            put(nodes + side,
+                hashed[side] ^ when(nodes[side].lo & 1, word) ^ when(turn, as_pair(nodes + side)));
+        put(tape, word);
     }
 }
 
@@ -160,7 +159,9 @@ INLINE void deal_payloads(const cipher *c, const forest *f, const block *wanted,
                           const uint64_t *masks, const block *nodes, block *hashes, block *tape,
                           size_t stride) {
     for (size_t lane = 0; lane < f->lanes; lane++) {
-        hash_all(c, nodes, 2 * f->trees, payload_tweak(masks ? f->lanes + lane : lane), hashes);
+        vector tweak = repeat(payload_tweak(masks ? f->lanes + lane : lane));
+        for (size_t i = 0; i < 2 * f->trees; i += WIDTH)
+            store(hashes + i, hash(c, load(nodes + i), tweak, (vector){0}));
         for (size_t tree = 0; tree < f->trees; tree++) {
             block goal =
                 xor_if((block){0, 0}, masks ? masks[tree] & 1 : 1, wanted[tree * f->lanes + lane]);

@@ -23,14 +23,20 @@ class Hasher:
         self._aes = Cipher(algorithms.AES(key), modes.ECB()).encryptor()
 
     def node(self, node: int) -> int:
-        """Circular correlation robust, if AES is a random permutation (Guo et al. 2020)."""
-        low, high = halves(node)
-        mixed = joined((high, low ^ high))
-        return int.from_bytes(self._aes.update(mixed.to_bytes(16, "little")), "little") ^ mixed
+        """`s(AES(x) ^ x)`, where `s(low, high) = (high, low ^ high)`.
+
+        Guo et al. (2020) show `AES(s(x)) ^ s(x)` to be circular correlation robust. This is that
+        hash with every node, and the offset, kept as `s` of itself: so a payload needs no `s`.
+        """
+        low, high = halves(self._hash(node))
+        return joined((high, low ^ high))
 
     def payload(self, node: int, lane: int) -> Pair:
         """Apart from `node`: with one hash for both, the tape would show the mask's bits."""
-        return halves(self.node(node ^ (lane + 1) * WORD))
+        return halves(self._hash(node ^ (lane + 1) * WORD))
+
+    def _hash(self, block: int) -> int:
+        return int.from_bytes(self._aes.update(block.to_bytes(16, "little")), "little") ^ block
 
     def child(self, node: int, correction: int, turn: int) -> int:
         return self.node(node) ^ correction * (node & 1) ^ node * turn
