@@ -34,6 +34,7 @@ replays the marks too. That made them part of the engine's version, so we also s
 
 In 24 schedules each, liars that went free, before and after: a wrong token and death, 2 and 0; a wrong tag and death, 2 and 0; a
 wrong token that nobody reads, 24 and 0. The checkers lost two excuses: a hang-up, and a token read late.
+Among real processes on one machine, 7 such quitters of 7 were evicted, 0.2 to 0.4 s after the lie.
 
 No view reaches a judge that one host could not have sent there before, and none for a crash. An honest host is still convicted by nothing
 but a replay of its own view. Its asker is better off: a wrong token no longer costs it the two marks of a doubt, nor shows when it beats.
