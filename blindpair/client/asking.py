@@ -1,7 +1,7 @@
 """The client's core for one ask: replies and the time go in; beats and the answer come out.
 
 The gateway is trusted with nothing. Whatever it says, `text` only ever grows by tokens that two
-hosts of a candidate crew authenticated, and the ask is over before its deadline.
+hosts of a candidate crew authenticated, and the ask has its outcome before its deadline.
 
 The answer is followed by padding, which is fetched like the rest. It is not worth a second crew or
 a missed deadline, so then the client says that it has everything, and pays.
@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from blindpair.base.errors import BlindpairError, PeerFault, Refused
 from blindpair.client.attempt import Attempt, Query
 from blindpair.client.events import Accepted, Attempting, Event, Failed, Reconnecting, error_for
+from blindpair.client.line import OVERTIME_S
 from blindpair.protocol import beats
 from blindpair.protocol.beats import Beat, End, Ending, Offer, Progress, Word
 from blindpair.protocol.crews import Crew, candidates, check_crew, may_move_on
@@ -30,19 +31,23 @@ _PADDING_MARGIN_BEATS = 5  # a gateway gives up three beats before the deadline
 _UNREACHABLE_RETRY_S = 10
 # From another gateway, these suggest that the one that has our question is still alive.
 _SENDS_HOME = (Ending.TOKEN_IN_USE, Ending.TOKEN_SPENT, Ending.NO_LEDGER)
+# These may come from a gateway that has only just restarted.
+_SETTLES_NOTHING = (Ending.UNKNOWN, Ending.NO_LEDGER, Ending.OLD_ROSTER)
 
 
 class Stage(enum.Enum):
     SEEKING = enum.auto()  # admission
     ACCEPTED = enum.auto()
     ANSWERED = enum.auto()  # and telling the gateway so
+    LAPSED = enum.auto()  # it has failed, and is looking for a gateway that will free the token
     OVER = enum.auto()
 
 
 _NEXT_STAGES = {
-    Stage.SEEKING: {Stage.ACCEPTED, Stage.OVER},
-    Stage.ACCEPTED: {Stage.ANSWERED, Stage.OVER},
+    Stage.SEEKING: {Stage.ACCEPTED, Stage.LAPSED, Stage.OVER},
+    Stage.ACCEPTED: {Stage.ANSWERED, Stage.LAPSED, Stage.OVER},
     Stage.ANSWERED: {Stage.OVER},
+    Stage.LAPSED: {Stage.OVER},
     Stage.OVER: set(),
 }
 
@@ -137,7 +142,7 @@ class Asking:
         self._heard, self.is_stranded = sequence, False
         if isinstance(reply, End):
             return self._take_end(reply)
-        if self.stage is not Stage.ANSWERED:
+        if self.stage in (Stage.SEEKING, Stage.ACCEPTED):
             self._take_progress(reply)
         return None
 
@@ -151,7 +156,7 @@ class Asking:
             self._greet(self._gateway)
 
     def abandon(self) -> None:
-        if not self._is_whole:
+        if not self._is_whole and self.stage is not Stage.LAPSED:
             self._end(Failed("the ask was abandoned"))
 
     def _check_time(self, now_s: float) -> None:
@@ -163,10 +168,19 @@ class Asking:
             self._acknowledgements += 1
             if self._acknowledgements > _ACKNOWLEDGEMENTS:
                 self._end(None)
+        elif self.stage is Stage.LAPSED:
+            if now_s - self._started_at_s > self._rules.deadline_s + OVERTIME_S:
+                self._move(Stage.OVER)
         elif not self._attempts and beats_gone > min(_ADMISSION_BEATS, beats_allowed):
             self._end(Refused("no gateway took the question", _UNREACHABLE_RETRY_S))
-        elif beats_gone > beats_allowed:
-            self._end(Failed(f"the answer did not finish within {self._rules.deadline_s:.0f} s"))
+        elif beats_gone > beats_allowed and self.stage is not Stage.OVER:
+            self._lapse()
+
+    def _lapse(self) -> None:
+        """If our gateway has died, the token will be charged unless another takes it over."""
+        self.error = Failed(f"the answer did not finish within {self._rules.deadline_s:.0f} s")
+        self._move(Stage.OVER if self.is_unspent else Stage.LAPSED)
+        self._gateway = None  # so that the next is greeted
 
     def _forgo_padding(self) -> None:
         if self.stage is Stage.ACCEPTED and self._is_whole:
@@ -176,7 +190,7 @@ class Asking:
     def _greet(self, gateway: bytes) -> None:
         self._forgo_padding()
         has_moved = self._gateway not in (None, gateway)
-        if has_moved and self.missing:
+        if has_moved and self.missing and not self.error:
             self._events.append(Reconnecting())
         job = self._query.job(len(self._tokens))
         resumed = has_moved or bool(self._attempts)
@@ -190,6 +204,10 @@ class Asking:
         self._forgo_padding()
         if self.stage is Stage.ANSWERED:
             self._end(None)
+        elif self.stage is Stage.LAPSED:
+            self.is_unspent = end.ending is Ending.FAILED
+            if end.ending not in _SETTLES_NOTHING:
+                self._move(Stage.OVER)
         elif self._is_away and end.ending in _SENDS_HOME:
             return self._home
         elif end.ending is Ending.OLD_ROSTER and self._attempts:

@@ -5,8 +5,8 @@
             async for piece in client.ask("May my landlord ...", seed=1, max_tokens=300):
                 show(piece.text)
 
-Leaving a client's block waits until its beats end, up to two minutes after the last question.
-Stopping sooner would tell the relay when the answer ended.
+Leaving a client's block waits until its beats end, up to two minutes after the last question, or
+three in an outage. Stopping sooner would tell the relay when the answer ended.
 """
 
 import asyncio
@@ -17,7 +17,7 @@ from collections.abc import AsyncGenerator, Callable, Sequence
 from typing import Self
 
 from blindpair.base.errors import Refused
-from blindpair.client.asking import Asking, agreed
+from blindpair.client.asking import Asking, Stage, agreed
 from blindpair.client.attempt import Query
 from blindpair.client.beater import Beater
 from blindpair.client.events import Company, Event, Failed, OldRoster, Piece, TokenInUse
@@ -44,6 +44,7 @@ class Client:
         rules = mirror.charter.rules
         self._model = catalogue.load_exactly(rules.model_name, rules.model_digest)
         self._beaters: list[Beater] = []
+        self._reclaiming: set[asyncio.Task[None]] = set()
 
     async def __aenter__(self) -> Self:
         return self
@@ -52,7 +53,8 @@ class Client:
         if error and not isinstance(error, Exception):
             self.hang_up()
         # Cancelling this wait cancels the beats too.
-        ends = await asyncio.gather(*(b.task for b in self._beaters), return_exceptions=True)
+        tasks = [*(beater.task for beater in self._beaters), *self._reclaiming]
+        ends = await asyncio.gather(*tasks, return_exceptions=True)
         if bug := next((end for end in ends if isinstance(end, Exception)), None):
             raise bug
 
@@ -103,9 +105,19 @@ class Client:
             while piece := await self._next_piece(ask):
                 yield piece
         finally:
+            for asking, beater in zip(ask.askings, ask.beaters, strict=False):
+                if asking.stage is Stage.LAPSED:
+                    self._reclaiming.add(task := asyncio.create_task(self._reclaim(asking, beater)))
+                    task.add_done_callback(self._reclaiming.discard)
             stuck = [each.credit for each in ask.askings if isinstance(each.error, TokenInUse)]
             for credit in ask.stop() if ask.askings else taken:
                 await self._wallet.give_back(credit, is_stuck=credit in stuck)
+
+    async def _reclaim(self, asking: Asking, beater: Beater) -> None:
+        while asking.stage is Stage.LAPSED and not beater.task.done():
+            await asyncio.wait([beater.task], timeout=self._mirror.charter.rules.beat_period_s)
+        if asking.is_unspent:
+            await self._wallet.give_back(asking.credit)
 
     async def _take_credits(self, count: int) -> list[Credit]:
         async with contextlib.AsyncExitStack() as undo:

@@ -12,6 +12,10 @@ from blindpair.protocol.charter import Role
 from blindpair.protocol.gateways import places_in_line
 from blindpair.protocol.roster import Machine, Roster
 
+OVERTIME_S = 60
+"""The most that a line goes on beyond its end, while it finds no gateway that answers."""
+
+_SETTLING_BEATS = 15  # at a new gateway: time for it to take a token over, and free it
 _OVERDUE_BEATS = 2  # and one fewer after a miss: a late reply by any relay still counts
 _MISSES_PER_GATEWAY = 3  # each by another relay, if there are that many
 
@@ -34,7 +38,7 @@ class Line:
         self._misses = self._unanswered = 0
         first = roster.machine(gateway) or self._pick(roster, Role.GATEWAY)
         self._route = Route(self._pick(roster, Role.RELAY), first)
-        self.next_at_s = self.ends_at_s = now_s
+        self.next_at_s = self.ends_at_s = self._due_end_s = now_s
         self.prolong(now_s)
 
     @property
@@ -47,8 +51,8 @@ class Line:
 
     def prolong(self, now_s: float) -> None:
         """Go on until after the answer to a question asked now, however long it might take."""
-        latest_s = now_s + self._rules.deadline_s + self._rules.beat_period_s
-        self.ends_at_s = max(self.ends_at_s, next_multiple(latest_s, self._rules.beat_boundary_s))
+        self._due_end_s = now_s + self._rules.deadline_s + self._rules.beat_period_s
+        self._last_beyond(self._due_end_s)
 
     def depart(self, roster: Roster, now_s: float) -> Route:
         """The route of the beat due at `next_at_s`. Beats that a pause made late are skipped."""
@@ -73,11 +77,16 @@ class Line:
         if self._misses >= _MISSES_PER_GATEWAY:
             self._failed.add(gateway.key)
             gateway, self._misses = self._pick(roster, Role.GATEWAY, gateway), 0
+            settled_at_s = self.next_at_s + _SETTLING_BEATS * self._rules.beat_period_s
+            self._last_beyond(min(settled_at_s, self._due_end_s + OVERTIME_S))
         self._route = Route(self._pick(roster, Role.RELAY, route.relay), gateway)
         self._unanswered = 0
 
     def return_to(self, gateway: Machine) -> None:
         self._route, self._misses, self._unanswered = Route(self._route.relay, gateway), 0, 0
+
+    def _last_beyond(self, at_s: float) -> None:
+        self.ends_at_s = max(self.ends_at_s, next_multiple(at_s, self._rules.beat_boundary_s))
 
     def _pick(self, roster: Roster, role: Role, present: Machine | None = None) -> Machine:
         """At random among the most promising, so that a lost machine's clients spread out."""

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import Refused, Unavailable
 from blindpair.client.client import Client
-from blindpair.client.events import Attempting, Company, Event
+from blindpair.client.events import Attempting, Company, Event, Failed
 from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
 from blindpair.lab.simulation.sketch import continuation
@@ -154,6 +154,27 @@ async def test_an_old_roster_is_replaced_without_troubling_the_asker(front: Fron
         await asyncio.sleep(1)  # a mirror is not asked twice in a second
         assert await answer(client, []) == ANSWER
         client.hang_up()
+
+
+async def test_a_token_that_is_freed_after_the_deadline_returns_to_the_wallet(
+    front: Front, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    charter, say, failures = front.federation.charter, front.world.say, list[Failed]()
+    front.federation.charter = replace(charter, rules=replace(charter.rules, deadline_s=5.0))
+
+    def say_late(beat: beats.Beat) -> beats.Reply | None:
+        if failures:
+            return beats.End(beats.Ending.FAILED)
+        return None if front.world.sent else say(beat)
+
+    monkeypatch.setattr(front.world, "say", say_late)
+    async with await front.client(tokens=1) as client:
+        with pytest.raises(Failed, match="did not finish") as caught:
+            await answer(client, [])
+        assert await front.wallet.count() == 0
+        failures.append(caught.value)
+        client.idle()
+    assert await front.wallet.count() == 1
 
 
 async def test_a_roster_without_a_majority_is_not_used(front: Front) -> None:

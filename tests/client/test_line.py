@@ -29,6 +29,17 @@ def test_clients_that_began_apart_stop_together_and_after_any_answer(roster: Ros
     )
 
 
+@pytest.mark.parametrize(("outage_s", "ends_at_s"), [(60, 105), (100, 120), (999, 165)])
+def test_a_line_outlasts_an_outage_within_limits(
+    roster: Roster, outage_s: float, ends_at_s: float
+) -> None:
+    line = Line(roster, Random(1), 0)
+    while not line.is_over:
+        route = line.depart(roster, line.next_at_s)
+        line.missed(roster, route) if line.next_at_s < outage_s else line.answered(route)
+    assert line.ends_at_s == ends_at_s
+
+
 def test_the_pace_is_steady_through_misses_and_a_pause_brings_no_burst(roster: Roster) -> None:
     line, times = Line(roster, Random(1), 0.25), []
     for pause_s in (0, 0, 0, 0, 3.2, 0, 0):

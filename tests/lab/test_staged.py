@@ -67,5 +67,9 @@ def test_answers_go_on_after_everything_has_lost_power() -> None:
     assert play(staged.everything_loses_power, 4)["finished"] == 4
 
 
+def test_an_ask_that_the_outage_outlasts_is_not_charged() -> None:
+    assert play(staged.everything_loses_power_until_after_the_deadline, 2)["failed"] == 2
+
+
 def test_they_go_on_even_if_the_next_roster_was_half_made() -> None:
     assert play(staged.everything_loses_power_as_an_epoch_is_drawn, 4)["finished"] == 4

@@ -15,9 +15,10 @@ from blindpair.lab.cheating.cheaters import Cheater, flipped
 from blindpair.lab.cheating.orders import SIGNED_TRICKS, Trick
 from blindpair.lab.simulation.schedule import Harm, Schedule, Trouble
 from blindpair.lab.simulation.seams import substitute
+from blindpair.lab.simulation.story import Story
 from blindpair.lab.simulation.troubles import Troubles
 from blindpair.lab.simulation.world import Machine, World
-from blindpair.lab.trial.history import Corruption
+from blindpair.lab.trial.history import Corruption, Record
 from blindpair.lab.workloads.workload import Ask
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.sealed_tokens import ReplyKey, seal_tokens
@@ -150,14 +151,24 @@ def the_open_gateway_loses_the_ledger(schedule: Schedule) -> Schedule:
     return dataclasses.replace(plain, asks=asks)
 
 
-def everything_loses_power(schedule: Schedule) -> Schedule:
+def everything_loses_power(schedule: Schedule, for_s: float = 8) -> Schedule:
     """In mid-answer, and after the epoch in which it was asked."""
     at_s = Random(schedule.seed).uniform(18, 22)
     counts = {"registry": schedule.registries, "gateway": 2, "relay": 2, "issuer": 1, "judge": 5}
     roles = [role for role, count in (counts | {"crew": 6}).items() for _ in range(count)]
-    cuts = (Trouble(at_s, Harm.POWER_CUT, role, 8) for role in roles)
-    plain = _with_one_ask(schedule, Trouble(at_s, Harm.NO_MAJORITY, "ledger", 10), *cuts)
+    cuts = (Trouble(at_s, Harm.POWER_CUT, role, for_s) for role in roles)
+    plain = _with_one_ask(schedule, Trouble(at_s, Harm.NO_MAJORITY, "ledger", for_s + 2), *cuts)
     return dataclasses.replace(plain, epoch_s=15.0, asks=[(1.0, Ask("question", 120, 0, 0))])
+
+
+def everything_loses_power_until_after_the_deadline(schedule: Schedule) -> Schedule:
+    """And after the line was due to end. No excuse is allowed for charging the failure."""
+
+    def unfairness(story: Story, record: Record) -> str | None:
+        return "was charged" if record.token in story._books[-1].payees_by_charge else None
+
+    substitute(Story, _unfairness=unfairness)
+    return everything_loses_power(schedule, for_s=95)
 
 
 def everything_loses_power_as_an_epoch_is_drawn(schedule: Schedule) -> Schedule:

@@ -217,6 +217,18 @@ def _silent(scene: Scene) -> None:
         scene.turn(None)
 
 
+def _lapsed(ending: Ending) -> Callable[[Scene], None]:
+    def play(scene: Scene) -> None:
+        scene.now_s += 90
+        scene.turn(End(Ending.UNKNOWN))
+        scene.gateway = 1
+        scene.turn(Progress(True))
+        scene.turn(End(ending))
+        scene.turn(None)
+
+    return play
+
+
 def _lied_to(lie: Alter) -> Callable[[Scene], None]:
     def play(scene: Scene) -> None:
         scene.begin()
@@ -239,6 +251,8 @@ def _scenes(world: World) -> Iterator[tuple[str, Scene]]:
         "stranded, and the mirror is behind": [_stranded(2, -10)],
         "silence from the start": [_silent],
         "silence in mid-answer": [Scene.begin, _silent],
+        "a token that is freed after the deadline": [Scene.begin, _lapsed(Ending.FAILED)],
+        "a token that is not": [Scene.begin, _lapsed(Ending.TOKEN_SPENT)],
         "silence after the answer": [Scene.begin, lambda scene: scene.stream(4, 16), _silent],
         "silence in the padding": [_reach_padding, _silent],
         "a new crew for the padding": [_reach_padding, lambda scene: scene.offer(1), _silent],

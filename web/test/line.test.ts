@@ -14,6 +14,19 @@ test("beats end on the shared boundary, after any answer could", () => {
   }
 });
 
+test("a line outlasts an outage, within limits", () => {
+  const endsAtS = [60, 100, 999].map((outageS) => {
+    const line = new Line(roster, 0);
+    while (!line.isOver) {
+      const route = line.depart(roster, line.nextAtS);
+      if (line.nextAtS < outageS) line.missed(roster, route);
+      else line.answered(route);
+    }
+    return line.endsAtS;
+  });
+  assert.deepEqual(endsAtS, [105, 120, 165]);
+});
+
 test("beats that a pause made late are skipped, and the rhythm is kept", () => {
   const line = new Line(roster, 100.25);
   line.depart(roster, 100.1);

@@ -255,7 +255,7 @@ class Request:
         if is_taken_over:
             self.times.excuse_wait()
         elif self.times.is_too_late_for_a_newcomer:
-            self._refuse(Ending.BUSY)
+            self._refuse(Ending.BUSY if now_s < self.times.deadline_s else Ending.FAILED)
 
     def recorded(self, obstacle: Ending | None) -> None:
         """Once tokens may have gone out, it goes on: its client may have come back to finish."""

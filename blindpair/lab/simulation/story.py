@@ -135,13 +135,13 @@ class Story:
         ):
             await asker.done.wait()
             await asyncio.sleep(_LAST_BEATS_S)
-            if asker.record.outcome == "finished":
-                await _until(self._has_read_its_padding, checker.DEADLINE_S)
+            if asker.record.outcome in ("finished", "failed"):
+                await _until(self._has_said_all, checker.DEADLINE_S)
 
-    def _has_read_its_padding(self) -> bool:
-        """A real client beats on, and reports a lie there. Only its idle beats are left out."""
+    def _has_said_all(self) -> bool:
+        """A real client reads its padding, or has its token freed. Only idle beats are left out."""
         askings = self._askings[self._world.scheduler.current.name]
-        return all(asking.stage is not Stage.ACCEPTED for asking in askings)
+        return all(asking.stage not in (Stage.ACCEPTED, Stage.LAPSED) for asking in askings)
 
     async def _strike(self, origin_s: float, trouble: Trouble) -> None:
         await asyncio.sleep(origin_s + trouble.at_s - self._world.now_s)

@@ -2,7 +2,7 @@
  * The client's core for one ask: replies and the time go in; beats and the answer come out.
  *
  * The gateway is trusted with nothing. Whatever it says, `text` only ever grows by tokens that two
- * hosts of a candidate crew authenticated, and the ask is over before its deadline.
+ * hosts of a candidate crew authenticated, and the ask has its outcome before its deadline.
  *
  * The answer is followed by padding, which is fetched like the rest. It is not worth a second crew
  * or a missed deadline, so then the client says that it has everything, and pays.
@@ -21,6 +21,7 @@ import { type Credit, tokenId } from "../protocol/tokens.ts";
 import { jobOf, type Query } from "../shares/asker.ts";
 import { Attempt } from "./attempt.ts";
 import { Disagreed, type Event, errorFor, Failed } from "./events.ts";
+import { OVERTIME_S } from "./line.ts";
 
 const ADMISSION_BEATS = 25;
 const ACKNOWLEDGEMENTS = 5;
@@ -29,12 +30,15 @@ const PADDING_MARGIN_BEATS = 5; // a gateway gives up three beats before the dea
 const UNREACHABLE_RETRY_S = 10;
 // From another gateway, these suggest that the one that has our question is still alive.
 const SENDS_HOME: Ending[] = [Ending.TOKEN_IN_USE, Ending.TOKEN_SPENT, Ending.NO_LEDGER];
+// These may come from a gateway that has only just restarted.
+const SETTLES_NOTHING: Ending[] = [Ending.UNKNOWN, Ending.NO_LEDGER, Ending.OLD_ROSTER];
 
-type Stage = "seeking" | "accepted" | "answered" | "over";
+type Stage = "seeking" | "accepted" | "answered" | "lapsed" | "over";
 const NEXT_STAGES: Record<Stage, Stage[]> = {
-  seeking: ["accepted", "over"],
-  accepted: ["answered", "over"],
+  seeking: ["accepted", "lapsed", "over"],
+  accepted: ["answered", "lapsed", "over"],
   answered: ["over"], // once the gateway has been told
+  lapsed: ["over"], // it has failed, and is looking for a gateway that will free the token
   over: [],
 };
 
@@ -125,7 +129,7 @@ export class Asking {
     this.#heard = sequence;
     this.isStranded = false;
     if (reply.tag === "end") return this.#takeEnd(gateway, reply);
-    if (this.stage !== "answered") this.#takeProgress(reply);
+    if (this.stage === "seeking" || this.stage === "accepted") this.#takeProgress(reply);
     return null;
   }
 
@@ -142,7 +146,7 @@ export class Asking {
   }
 
   abandon(): void {
-    if (!this.#isWhole) this.#end(new Failed("the ask was abandoned"));
+    if (!this.#isWhole && this.stage !== "lapsed") this.#end(new Failed("the ask was abandoned"));
   }
 
   #checkTime(nowS: number): void {
@@ -152,11 +156,18 @@ export class Asking {
     if (beatsGone > beatsAllowed - PADDING_MARGIN_BEATS) this.#forgoPadding();
     if (this.stage === "answered") {
       if (++this.#acknowledgements > ACKNOWLEDGEMENTS) this.#end(null);
+    } else if (this.stage === "lapsed") {
+      if (nowS - this.#occasion.startedAtS > deadlineS + OVERTIME_S) this.#move("over");
     } else if (!this.#attempts.size && beatsGone > Math.min(ADMISSION_BEATS, beatsAllowed)) {
       this.#end(new Refused("no gateway took the question", UNREACHABLE_RETRY_S));
-    } else if (beatsGone > beatsAllowed) {
-      this.#end(new Failed(`the answer did not finish within ${deadlineS} s`));
-    }
+    } else if (beatsGone > beatsAllowed && this.stage !== "over") this.#lapse(deadlineS);
+  }
+
+  /** If our gateway has died, the ledger will charge the token unless another takes it over. */
+  #lapse(deadlineS: number): void {
+    this.error = new Failed(`the answer did not finish within ${deadlineS} s`);
+    this.#move(this.isUnspent ? "over" : "lapsed");
+    this.#gateway = null; // so that the next is greeted
   }
 
   #forgoPadding(): void {
@@ -168,7 +179,7 @@ export class Asking {
   #greet(gateway: Id): void {
     this.#forgoPadding();
     const hasMoved = this.#gateway !== null && this.#gateway !== gateway;
-    if (hasMoved && this.missing) this.#events.push("reconnecting");
+    if (hasMoved && this.missing && !this.error) this.#events.push("reconnecting");
     const { query, roster } = this.#occasion;
     const [job, resumed] = [jobOf(query, this.#tokens.length), hasMoved || this.#attempts.size > 0];
     this.#gateway = gateway;
@@ -182,7 +193,10 @@ export class Asking {
     if (end.ending === Ending.REPLAYED) return null;
     this.#forgoPadding();
     if (this.stage === "answered") this.#end(null);
-    else if (isAway && SENDS_HOME.includes(end.ending)) return this.#home;
+    else if (this.stage === "lapsed") {
+      this.isUnspent = end.ending === Ending.FAILED;
+      if (!SETTLES_NOTHING.includes(end.ending)) this.#move("over");
+    } else if (isAway && SENDS_HOME.includes(end.ending)) return this.#home;
     else if (end.ending === Ending.OLD_ROSTER && this.#attempts.size) {
       this.isStranded = true;
       this.#greet(gateway);

@@ -72,7 +72,17 @@ export class Client {
         ask.stop(),
         stuck.map(({ credit }) => credit),
       );
+      this.#reclaim(ask);
     }
+  }
+
+  /** The tokens of a failed ask come back as gateways free them. */
+  #reclaim(ask: Ask): void {
+    const lapsed = new Set(ask.askings.filter(({ stage }) => stage === "lapsed"));
+    ask.wake = () => {
+      const freed = [...lapsed].filter((asking) => asking.isUnspent && lapsed.delete(asking));
+      for (const { credit } of freed) this.#wallet.giveBack([credit], []);
+    };
   }
 
   #freeBeater(): Beater {

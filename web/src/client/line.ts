@@ -12,6 +12,10 @@ import { placesInLine } from "../protocol/gateways.ts";
 import type { Machine, Roster } from "../protocol/roster.ts";
 import { shuffled } from "./chance.ts";
 
+/** The most that a line goes on beyond its end, while it finds no gateway that answers. */
+export const OVERTIME_S = 60;
+
+const SETTLING_BEATS = 15; // at a new gateway: time for it to take a token over, and free it
 const OVERDUE_BEATS = 2; // and one fewer after a miss: a late reply by any relay still counts
 const MISSES_PER_GATEWAY = 3; // each by another relay, if there are that many
 
@@ -26,6 +30,7 @@ export class Line {
   readonly #failed = new Set<Id>();
   #misses = 0;
   #unanswered = 0;
+  #dueEndS = 0;
   #route: Route;
   nextAtS: number;
   endsAtS = 0;
@@ -43,9 +48,8 @@ export class Line {
 
   /** Go on until after the answer to a question asked now, however long it might take. */
   prolong(nowS: number): void {
-    const { deadlineS, beatPeriodS, beatBoundaryS } = this.#rules;
-    const latestS = nowS + deadlineS + beatPeriodS;
-    this.endsAtS = Math.max(this.endsAtS, nextMultiple(latestS, beatBoundaryS));
+    this.#dueEndS = nowS + this.#rules.deadlineS + this.#rules.beatPeriodS;
+    this.#lastBeyond(this.#dueEndS);
   }
 
   /** The route of the beat due at `nextAtS`. Beats that a pause made late are skipped. */
@@ -73,6 +77,8 @@ export class Line {
       this.#failed.add(gateway.key);
       gateway = this.#pick(roster, "gateway", gateway);
       this.#misses = 0;
+      const settledAtS = this.nextAtS + SETTLING_BEATS * this.#rules.beatPeriodS;
+      this.#lastBeyond(Math.min(settledAtS, this.#dueEndS + OVERTIME_S));
     }
     this.#route = { relay: this.#pick(roster, "relay", route.relay), gateway };
     this.#unanswered = 0;
@@ -81,6 +87,10 @@ export class Line {
   returnTo(gateway: Machine): void {
     this.#route = { relay: this.#route.relay, gateway };
     this.#misses = this.#unanswered = 0;
+  }
+
+  #lastBeyond(atS: number): void {
+    this.endsAtS = Math.max(this.endsAtS, nextMultiple(atS, this.#rules.beatBoundaryS));
   }
 
   /** At random among the most promising, so that a lost machine's clients spread out. */
