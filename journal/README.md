@@ -28,6 +28,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 
 - [Agreeing on the roster](agreeing-on-the-roster.md), and why there are four registries.
 - [Candidate crews](candidate-crews.md): why 16. [Stranded asks](stranded-asks.md): when 16 are too few.
+- [Pairs that wear away](pairs-that-wear-away.md): a reserve, against six other cures.
 - [Judging](judging.md), [charges that wait](charges-that-wait.md), and [substitutes](substitutes.md) for a lost judge or gateway.
 - [Liars that quit](liars-that-quit.md): a race of 2 ms, and tokens that a gateway can compare.
 - [Canaries](canaries.md): evidence against two colluders.

@@ -45,6 +45,32 @@ only two things wrong.
 Nor does it answer early. Every read and write passes through the log, and the helper can acknowledge
 an entry only once it has all before it. So the first commit shows that it has caught up.
 
+## A second try at that vote
+
+The rule is that a node with an old or empty disk catches up before it votes. So we asked again whether the helper could be given the best
+one's state while every etcd is stopped. Three plain etcd 3.4.23 on loopback took about 450 writes a second, and were all killed at once, 20 times.
+We then searched the furthest replica's database for each acknowledged key.
+
+| Way | What happened |
+|---|---|
+| Restore all three from that database, as `etcdctl snapshot restore` does | It lacked 5 to 46 acknowledged writes, in every run. They were only in the log |
+| First let that replica replay its log alone | It still lacked 1 or 2, in every run. Nor would it answer a client without a leader (tried once) |
+| Copy its whole folder to the helper | Both then have one member's id, and nothing commits (tried once) |
+| Copy the database, and keep the helper's log | On paper: votes go by the log, so the helper is as far behind as before |
+| Add the helper as a learner | On paper: that is an entry, which needs a majority |
+| Let a throwaway etcd cast the second vote | On paper: it is an empty voter by another name, and what it acknowledged is thrown away with it |
+| Apply the log's tail to the snapshot ourselves | On paper: a second copy of etcd's state machine, and a new cluster, whose logs cannot be compared with those of a disk rewound to the old one |
+| Wait for an operator unless two logs are equal | On paper: it keeps the letter of the rule by staying down, and the operator has no better tool |
+
+**A wrong guess** was that the second way would do for a leader's disk. But etcd writes down that an entry is committed only later, with another, so
+even the leader's disk does not know that its last acknowledged write is saved. Only an election settles that. Every way that avoids the
+helper's vote must therefore drop the tail or forge it, and would lose a saved entry without any further crash. We built none.
+
+The gap is narrower than we had written. A helper whose log is level with the best has nothing to catch up on, and in all 20 runs the two
+furthest were level; with delay between replicas, expect it to lag by the entries in flight. A wiped or rewound disk beside two sound ones
+is passed over, and joins as a learner. It votes early only if a second replica is worse off still: further behind, halfway through
+joining, unable to start, or written off.
+
 ## Measurements
 
 Each fault 20 times, on two cores, while two gateways race for up to 400 tokens a second and offer spent
