@@ -22,6 +22,7 @@ from tests.support.stand_ins import Volunteer
 
 TIMINGS_FILE = Path(__file__).with_name("host_timings.json")
 _ROUND_TRIP_MS = 20  # as in the recorded run
+_SLOWER = 1.4  # enough to miss the aim, and not the deadline
 _PAUSE_S = 2.0  # too short for anyone to give the crew up
 
 
@@ -72,6 +73,7 @@ class Crews:
         self._latest: dict[bytes, Stint] = {}
         self.firsts: dict[bytes, Stint] = {}
         self._holders: dict[bytes, bytes] = {}  # by manifest
+        self.slow: set[tuple[bytes, bytes]] = set()
 
     def lease(self, now_s: float) -> None:
         for desk, (key, lease) in itertools.product(self._desks.values(), self._leases.items()):
@@ -132,14 +134,15 @@ class Crews:
         if self.firsts.setdefault(holder, stint) is not stint:
             self._latest[holder].retry = stint
         hosts = [self._volunteers[key] for key in terms.crew.hosts]
-        due = deque(self._replay(at_s, terms.job.answer_length))
+        stretch = _SLOWER if terms.crew.hosts in self.slow else 1
+        due = deque(self._replay(at_s, terms.job.answer_length, stretch))
         self._latest[holder], self._running[holder] = stint, _Running(manifest, hosts, stint, due)
         self._holders[manifest] = holder
 
-    def _replay(self, at_s: float, tokens: int) -> Iterator[Packet]:
+    def _replay(self, at_s: float, tokens: int, stretch: float) -> Iterator[Packet]:
         first, *rest = self._random.choice(_recordings())
         for gap_ms, count in itertools.chain([first], itertools.cycle(rest)):
-            at_s += gap_ms / 1000
+            at_s += stretch * gap_ms / 1000
             yield Packet(at_s, min(count, tokens))
             if (tokens := tokens - count) <= 0:
                 return

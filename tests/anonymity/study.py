@@ -43,6 +43,7 @@ def unmended(scenario: Scenario) -> Scenario:
 STUDIES = {  # with the number of runs
     "peak": (PEAK, 8),
     "peak-struck": (struck(PEAK), 2),
+    "peak-slow": (replace(PEAK, slow_share=0.1), 3),
     "peak-800": (replace(PEAK, pairs=800), 3),
     "peak-800-reserve": (replace(PEAK, pairs=800, reserve=266), 3),
     "peak-long-tick": (replace(PEAK, tick_s=1.75), 3),

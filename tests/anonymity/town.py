@@ -62,6 +62,7 @@ class Scenario:
     gateways: int = 3
     tick_s: float = _RULES.tick_s
     strike_every_s: float = 0.0  # for each pair; half of the strikes pause it, and half cut it
+    slow_share: float = 0.0  # of the pairs
     is_typed: bool = False  # the client beats for a while before it asks, as a page does
     tick: bool = True
     equal_beats: bool = True
@@ -108,6 +109,8 @@ class Town:
         world.now_s = self._now_s
         self._desks = {key: world.new_desk() for key in world.desks}
         self._crews = Crews(world.volunteers, self._desks, self._random, self._jitter_s)
+        pairs = world.roster.pairs
+        self._crews.slow = set(pairs[: round(scenario.slow_share * len(pairs))])
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._order = itertools.count()
         self._asks = generate(Traffic(scenario.rate, scenario.seconds), seed).asks
@@ -229,7 +232,7 @@ class Town:
         """A beat only idles, to save time. Not if that shows, nor where retries are many: they
         would start late."""
         is_hidden = self.scenario.equal_beats or not caller.visit
-        is_unseen = is_hidden and not self.scenario.strike_every_s
+        is_unseen = is_hidden and not (self.scenario.strike_every_s or self.scenario.slow_share)
         is_quiet = is_unseen and self._crews.is_working(caller.asking._holder.public)
         return is_quiet and int(caller.line.next_at_s) % _SKIPPED_BEATS != 0
 
