@@ -4,7 +4,6 @@ One real desk, of four, on a made-up clock. Its pairs keep the pace that real on
 which lost as much time. Nothing is signed or sealed, and a client beats only when it has to.
 """
 
-import contextlib
 import heapq
 import itertools
 import json
@@ -22,13 +21,8 @@ from unittest import mock
 import numpy as np
 import typer
 
-from blindpair.gateway.core.attempt import Attempt
 from blindpair.gateway.core.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.core.effects import Hold, Record, Send
-from blindpair.gateway.core.moves import Moves, Standing
-from blindpair.gateway.core.placement import START_S, Option
-from blindpair.gateway.core.slots import Slots
-from blindpair.gateway.core.timetable import Timetable
 from blindpair.gateway.core.vetting import Delivery, Said
 from blindpair.ledger.records import TokenId
 from blindpair.protocol import beats
@@ -283,33 +277,8 @@ class Model:
         heapq.heappush(self._events, (at_s, next(self._order), act))
 
 
-def _is_ever_in_reach(moves: Moves, attempt: Attempt, times: Timetable, _: float) -> bool:
-    return times.opened_at_s + START_S + attempt.length * (moves._usual_s or 0) < times.aim_s
-
-
-def _unless_slow(
-    moves: Moves, option: Option, real: Callable[[Moves, Option], Standing] = Moves.standing
-) -> Standing:
-    return Standing.SLOW if real(moves, option) is Standing.SLOW else Standing.KEEPS_UP
-
-
-POLICIES: dict[str, list[tuple[type, str, Callable[..., object]]]] = {
-    "both": [],
-    "avoid": [(Moves, "_may_move", lambda *_: False)],
-    "unproven": [(Moves, "standing", _unless_slow)],
-    "move": [(Slots, "note_lag", lambda *_: None)],
-    "neither": [(Moves, "tick", lambda *_: None)],
-    "late": [(Moves, "_is_in_reach", _is_ever_in_reach)],
-    "always": [(Moves, "_is_in_reach", lambda *_: True)],
-}
-
-
 def play(name: str, seed: int) -> dict[str, float]:
-    scenario, _, policy = name.partition(":")
-    with contextlib.ExitStack() as patches:
-        for patch in POLICIES[policy or "both"]:
-            patches.enter_context(mock.patch.object(*patch))
-        return Model(SCENARIOS[scenario], seed).run()
+    return Model(SCENARIOS[name], seed).run()
 
 
 def main(

@@ -1,4 +1,4 @@
-"""A gateway aims at 60 s: it moves what a usual pair would finish by then, and nothing else."""
+"""A gateway aims at 60 s: where usual pairs make that, it moves answers off those that do not."""
 
 import math
 from dataclasses import replace
@@ -44,6 +44,14 @@ def test_an_answer_that_falls_behind_is_moved_in_time(after_s: float, pace_s: fl
     assert all(person.is_answered and person.took_s <= 60 for person in world.people)
     assert world.desk.mishaps == {Mishap.BEHIND: 1}
     assert len(world.ledger.charges) == len(world.people)
+
+
+def test_an_answer_that_slows_too_late_for_the_aim_is_still_saved_time() -> None:
+    world = busy_world(0.18)
+    world.run(25)
+    slow_down(world, world.people[0], 0.33)  # to end at 80 s
+    world.finish()
+    assert 60 < world.people[0].took_s < 68
 
 
 @pytest.mark.parametrize(

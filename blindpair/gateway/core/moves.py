@@ -7,8 +7,8 @@ slow nothing moves, and no pair can draw another's work by being fast.
 import enum
 import math
 from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from statistics import median_high
-from typing import NamedTuple
 
 from blindpair.gateway.core import placement
 from blindpair.gateway.core.attempt import Attempt
@@ -37,18 +37,24 @@ class Standing(enum.IntEnum):
     SLOW = 2
 
 
-class Course(NamedTuple):
+@dataclass(slots=True)
+class Course:
     """How a request has gone so far."""
 
     times: Timetable
+    answer_length: int
     tried: Sequence[Crew]
-    attempts_left: int
-    was_rescued: bool
+    earlier_attempts: int = 0  # at a gateway that died
+    was_rescued: bool = False  # from missing its deadline
+
+    @property
+    def attempts(self) -> int:
+        return self.earlier_attempts + len(self.tried)
 
 
 class Moves:
-    def __init__(self, slots: Slots) -> None:
-        self._slots = slots
+    def __init__(self, slots: Slots, attempt_cap: int) -> None:
+        self._slots, self._most_attempts = slots, attempt_cap - _ATTEMPTS_FOR_FAULTS
         self._usual_s: float | None = None  # a token, on the median pair
         self._allowance = _ALLOWANCE_FIRST
 
@@ -70,8 +76,8 @@ class Moves:
         self, attempt: Attempt, course: Course, among: Iterable[Option], now_s: float
     ) -> Mishap | None:
         if attempt.will_miss(course.times.deadline_s):
-            return Mishap.SLOW if self._can_rescue(attempt, course, among) else None
-        if not self._is_behind(attempt, course.times, now_s):
+            return self._rescue(attempt, course, among)
+        if not self._is_behind(attempt, course, now_s):
             return None
         self._slots.note_lag(attempt.booking.crew, now_s)
         if not self._may_move(attempt, course, among):
@@ -79,21 +85,21 @@ class Moves:
         self._allowance -= 1
         return Mishap.BEHIND
 
-    def _is_behind(self, attempt: Attempt, times: Timetable, now_s: float) -> bool:
-        """Whether it will miss the aim, and a usual pair would make it with time saved."""
+    def _is_behind(self, attempt: Attempt, course: Course, now_s: float) -> bool:
+        """Whether it will miss an aim that usual pairs make, and one of them would save it time."""
         if not self._usual_s or not (pace_s := attempt.laps.pace_s):
             return False
-        staying_s = attempt.advanced_at_s + attempt.tokens_left * pace_s
-        moving_s = now_s + _MOVE_S + attempt.tokens_left * self._usual_s
-        is_late = staying_s > max(times.aim_s - _FETCH_S, moving_s + _WORTH_S)
-        return is_late and self._is_in_reach(attempt, times, moving_s)
-
-    def _is_in_reach(self, attempt: Attempt, times: Timetable, moving_s: float) -> bool:
-        return moving_s < times.aim_s
+        times, tokens = course.times, attempt.tokens_left
+        usual_s = times.opened_at_s + placement.START_S + course.answer_length * self._usual_s
+        staying_s = attempt.advanced_at_s + tokens * pace_s
+        moving_s = now_s + _MOVE_S + tokens * self._usual_s
+        return usual_s < times.aim_s and staying_s > max(
+            times.aim_s - _FETCH_S, moving_s + _WORTH_S
+        )
 
     def _may_move(self, attempt: Attempt, course: Course, among: Iterable[Option]) -> bool:
         """It takes neither the attempts nor the spare seats that faults need."""
-        if self._allowance < 1 or course.attempts_left <= _ATTEMPTS_FOR_FAULTS:
+        if self._allowance < 1 or course.attempts >= self._most_attempts:
             return False
         best = placement.for_retry(
             among, attempt.tokens_left, math.inf, course.tried, self.standing
@@ -102,8 +108,11 @@ class Moves:
             return False
         return best.has_room and all(best.crew.hosts != crew.hosts for crew in course.tried)
 
-    def _can_rescue(self, attempt: Attempt, course: Course, among: Iterable[Option]) -> bool:
+    def _rescue(self, attempt: Attempt, course: Course, among: Iterable[Option]) -> Mishap | None:
         """When all are slow, a move only adds to the load. So we trust a guess only once."""
         crew, limit_s = attempt.booking.crew, (attempt.pace_s() or 0) / _MUCH_FASTER
         faster = (each.crew for each in among if each.crew != crew and each.pace_s < limit_s)
-        return any(not course.was_rescued or self._slots.is_measured(each) for each in faster)
+        if not any(not course.was_rescued or self._slots.is_measured(each) for each in faster):
+            return None
+        course.was_rescued = True
+        return Mishap.SLOW

@@ -48,10 +48,9 @@ class Request:
         self._booking: Booking | None = None
         self._attempt: Attempt | None = None  # the last; it outlives its booking, to be fetched
         self._tried: list[Crew] = []
-        self._earlier_attempts = 0  # at a gateway that died
+        self._course = Course(self.times, ask.job.answer_length, self._tried)
         self._offer_from_s = now_s
         self._declined: frozenset[int] = frozenset()  # places among the candidates
-        self._was_moved = False  # from a crew that was too slow
 
     # The client
 
@@ -91,7 +90,7 @@ class Request:
 
     @property
     def _owes_for_work(self) -> bool:
-        has_had_a_crew = bool(self._tried or self._earlier_attempts)
+        has_had_a_crew = self._course.attempts > 0
         return self._is_accepted and has_had_a_crew and self.stage is not Stage.CLOSED
 
     def _take_step(self, step: beats.Step | None, now_s: float) -> None:
@@ -201,7 +200,6 @@ class Request:
 
     def _recrew(self, mishap: Mishap, now_s: float) -> None:
         self._shared.mishaps[mishap] += 1
-        self._was_moved |= mishap is Mishap.SLOW
         if self._is_accepted:
             self._tab.note(mishap)
         if self.stage in (Stage.QUEUED, Stage.RUNNING):
@@ -211,12 +209,8 @@ class Request:
             self._offer_from_s = self._shared.spread.retry_from_s(now_s)
         self._dismiss_crew()
         self._move(Stage.WAITING)
-        if self._attempts_left <= 0:
+        if self._course.attempts >= self._rules.attempt_cap:
             self._fail(now_s)
-
-    @property
-    def _attempts_left(self) -> int:
-        return self._rules.attempt_cap - self._earlier_attempts - len(self._tried)
 
     def _dismiss_crew(self) -> None:
         booking, self._booking = self._booking, None
@@ -250,8 +244,8 @@ class Request:
         self._payment.is_held, self.times.ready_at_s = True, now_s
         is_taken_over = self._ask.resumed and earlier_attempts is not None
         self._is_accepted = is_taken_over or self.stage is Stage.QUEUED
-        self._earlier_attempts = (earlier_attempts or 0) if is_taken_over else 0
-        self._payment.is_recorded = self._tab.has_been_sent = self._earlier_attempts > 0
+        self._course.earlier_attempts = (earlier_attempts or 0) if is_taken_over else 0
+        self._payment.is_recorded = self._tab.has_been_sent = self._course.earlier_attempts > 0
         if is_taken_over:
             self.times.excuse_wait()
         elif self.times.is_too_late_for_a_newcomer:
@@ -373,8 +367,7 @@ class Request:
             return Mishap.STALLED
         # Now, or a pair that is too slow to finish anything would seem fast.
         self._shared.oversight.note_pace(attempt, now_s)
-        course = Course(self.times, self._tried, self._attempts_left, self._was_moved)
-        return self._shared.moves.review(attempt, course, self._options(now_s), now_s)
+        return self._shared.moves.review(attempt, self._course, self._options(now_s), now_s)
 
     def excuse(self, pause_s: float) -> None:
         self.times.excuse(pause_s)

@@ -31,7 +31,7 @@ class Shared:
 
     def __post_init__(self) -> None:
         self.oversight = Oversight(self.slots, self.effects)
-        self.moves = Moves(self.slots)
+        self.moves = Moves(self.slots, self.directory.charter.rules.attempt_cap)
 
     def refusal(self, ending: Ending, fits: int = 0) -> End:
         return End(ending, self.random.randint(*_RETRY_HINT_S), fits)

@@ -17,7 +17,7 @@ _MARKS_TO_FORFEIT = 2
 class Tab:
     has_been_sent: bool = False  # tokens, here or perhaps by a gateway that died
     has_taken: bool = False  # by its own word
-    _is_unsettled: bool = False  # we took away a crew that would have finished, and it has no other
+    _is_unsettled: bool = False  # we took its crew for the aim's sake, and it has no other yet
     _marks: int = 0
     _lapses: int = 0
     _delay_s: float = 0.0
