@@ -43,6 +43,7 @@ def test_a_pair_of_the_reserve_gets_newcomers_only_once_it_replaces_another() ->
     world = Rehearsal(volunteers=80, seats=16, max_pairs=12)
 
     def pairs_given_work() -> set[Hosts]:
+        world.run(2 * RULES.tick_s)  # a gateway decides on its ticks who rests
         people = []
         for _ in range(160):
             people.append(world.ask(4))
@@ -55,7 +56,6 @@ def test_a_pair_of_the_reserve_gets_newcomers_only_once_it_replaces_another() ->
     assert pairs_given_work() == set(working)
     evicted = {pair[0]: Strike.EVICTED for pair in working[:3]}
     world.directory.add_roster(world.federation.sign(world.listing, evicted))
-    world.run(2 * RULES.tick_s)
     assert pairs_given_work() == {*working[3:], *reserve[:3]}
 
 
