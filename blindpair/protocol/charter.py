@@ -88,7 +88,7 @@ class Registry(Message):
     operator: Name
 
 
-class Charter(Message):
+class Charter(Message, cache_hash=True):
     name: str
     registries: tuple[Registry, ...]
     groups: tuple[Group, ...]

@@ -105,10 +105,11 @@ def reveals_for(
     charter: Charter, opening: Opening, reveals: Iterable[Signed[Reveal] | None]
 ) -> tuple[Signed[Reveal], ...]:
     promised = {call.registry: call.claim.commitment for call in opening.calls}
+    opening_digest = opening.digest()
     return tuple(
         reveal
         for reveal in _genuine(charter, reveals)
-        if reveal.claim.opening_digest == opening.digest()
+        if reveal.claim.opening_digest == opening_digest
         and promised.get(reveal.registry) == commit_to(reveal.claim.secret)
     )
 
@@ -116,8 +117,8 @@ def reveals_for(
 def opinions_for(
     charter: Charter, opening: Opening, opinions: Iterable[Signed[Opinion] | None]
 ) -> tuple[Signed[Opinion], ...]:
-    genuine = _genuine(charter, opinions)
-    return tuple(each for each in genuine if each.claim.opening_digest == opening.digest())
+    genuine, opening_digest = _genuine(charter, opinions), opening.digest()
+    return tuple(each for each in genuine if each.claim.opening_digest == opening_digest)
 
 
 def is_justified(charter: Charter, agenda: Agenda) -> bool:

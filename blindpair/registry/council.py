@@ -8,6 +8,7 @@ move the shared agenda on, by compare-and-set, so each (epoch, version) has one 
 
 from collections.abc import Callable, Sequence
 from functools import lru_cache
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -57,6 +58,13 @@ class Memory(Message):
 decode_memory: Decoder[Memory] = Decoder(Memory)
 
 
+class _Drawn(NamedTuple):
+    randomness: bytes
+    listing: Listing
+    encoded: bytes
+    digest: bytes
+
+
 class Council:
     """Each round: `read`, supply the `wanted_rolls`, `speak`, then offer the `motion`, if any."""
 
@@ -68,7 +76,7 @@ class Council:
         self.rolls: dict[bytes, Roll | None] = {}  # by digest; None for one that is no good
         self._statements: Sequence[Statement] = ()
         self._secret: tuple[int, bytes] | None = None  # for which epoch; dropped once revealed
-        self._drawn: tuple[bytes, Listing, bytes] | None = None  # randomness, listing, encoded
+        self._drawn: _Drawn | None = None
         self._settled: Agenda | None = None  # the last that we saw a majority vote for
         self._since_s: dict[str, tuple[object, float]] = {}
         self._now_s = 0.0
@@ -125,7 +133,7 @@ class Council:
         if edition := self._edition():
             assert self._drawn
             self._vote(edition)
-            strikes = agendas.gravest(dict(edition.strikes), judge(self._drawn[1].machines))
+            strikes = agendas.gravest(dict(edition.strikes), judge(self._drawn.listing.machines))
             opinion = self._sign(Opinion(self.agenda.opening.digest(), tuple(strikes.items())))
             self.statement = replace(self.statement, opinion=opinion)
 
@@ -153,7 +161,7 @@ class Council:
         if len(signatures) < self._charter.majority:
             return None
         self._settled = self.agenda
-        return SignedRoster(self._drawn[2], Certificate(edition, signatures))
+        return SignedRoster(self._drawn.encoded, Certificate(edition, signatures))
 
     def _is_current(self, agenda: Agenda) -> bool:
         """Whoever could undo a settled agenda would get the new draw that a stuck one brings."""
@@ -202,13 +210,12 @@ class Council:
         agenda, rolls = self.agenda, self._opened_rolls()
         if not agenda or not agenda.reveals or rolls is None:
             return None
-        if not self._drawn or self._drawn[0] != agenda.randomness():
+        if not self._drawn or self._drawn.randomness != agenda.randomness():
             listing = derive_listing(self._charter, agenda, rolls)
-            self._drawn = (agenda.randomness(), listing, encode(listing))
+            encoded = encode(listing)
+            self._drawn = _Drawn(agenda.randomness(), listing, encoded, listing_digest(encoded))
         strikes = tuple(agendas.agreed_strikes(self._charter, agenda.opinions).items())
-        return Edition(
-            agenda.opening.epoch, agenda.version, listing_digest(self._drawn[2]), strikes
-        )
+        return Edition(agenda.opening.epoch, agenda.version, self._drawn.digest, strikes)
 
     def _recall(self, vote: Certificate | None) -> None:
         """After a wipe or a rewind, the ledger knows of a later vote of ours than we do."""
