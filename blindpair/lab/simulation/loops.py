@@ -106,8 +106,10 @@ class _Loop:
         self._scheduler.set_timer(at_s, call := Call(self, function, arguments, context))
         return call
 
-    def call_later(self, wait_s: float, function: Any, *arguments: Any, context: Any = None) -> Any:
-        return self.call_at(self._scheduler.now_s + wait_s, function, *arguments, context=context)
+    def call_later(self: Any, wait_s: Any, function: Any, *rest: Any, context: Any = None) -> Any:
+        call = Call(self, function, rest, context)
+        self._scheduler.set_timer(self._scheduler.now_s + wait_s, call)
+        return call
 
     def create_future(self: Any) -> Any:
         return asyncio.Future(loop=self)

@@ -6,7 +6,6 @@ A cut delays what crosses it until it heals. So a request can arrive long after 
 import asyncio
 import contextlib
 import math
-import zlib
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
@@ -64,7 +63,7 @@ class Wires:
                 delay_s += condition.delay_s
             elif condition.covers(source, target):
                 at_s = max(at_s, condition.until_s)
-        self.fingerprint = zlib.crc32(f"{source}{target}{at_s}".encode(), self.fingerprint)
+        self.fingerprint = hash((self.fingerprint, source, target, at_s))
         return at_s + delay_s
 
     def carry(self, source: str, target: str, deliver: Callable[..., None], *load: Any) -> None:

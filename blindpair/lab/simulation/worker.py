@@ -4,6 +4,7 @@ A fork starts from the same state whatever ran before it, and takes what it repl
 """
 
 import gc
+import itertools
 import os
 import pkgutil
 import signal
@@ -24,7 +25,8 @@ from blindpair.lab.simulation.story import Story
 from blindpair.lab.simulation.world import MODEL, token_key
 from blindpair.model import catalogue
 from blindpair.shares.dealer import deal
-from blindpair.shares.job import Job
+from blindpair.shares.job import Job, Side
+from blindpair.shares.schedule import engine_for
 
 _PROCESSOR_LIMIT_S = 120  # for one seed, in case it loops without ever waiting
 _RESULT_FILE = "result.json"
@@ -48,7 +50,11 @@ def _warm_up() -> None:
     for role in PORTS:
         module_of(role)
     token_key()
-    list(deal(catalogue.load(MODEL), Job(64, 8), bytes(32), bytes(32)))
+    model, job = catalogue.load(MODEL), Job(64, 8)
+    list(deal(model, job, bytes(32), bytes(32)))
+    engine = engine_for(model)
+    for side, span in itertools.product(Side, engine.chunks(job)):
+        engine.host_script(side, span.form)
     gc.freeze()
 
 
