@@ -29,6 +29,11 @@ _START_S = 60.0
 _CLERK_SILENCE_S = 10.0
 
 
+class _Brief(msgspec.Struct):
+    store: StoreSettings
+    gateway: bytes
+
+
 class _Held(Message, tag="held"):
     request: RequestName
     earlier_attempts: int | None
@@ -58,8 +63,8 @@ _decode_for_desk: Decoder[tuple[float, list[_ToDesk]]] = Decoder(tuple[float, li
 class Clerk:
     """The desk's side. It stands in for `Books`, once `run` has begun."""
 
-    def __init__(self, store: StoreSettings, listener: Listener) -> None:
-        self._store, self._listener = store, listener
+    def __init__(self, store: StoreSettings, listener: Listener, gateway: bytes = b"") -> None:
+        self._brief, self._listener = _Brief(store, gateway), listener
         self._pipe: Pipe[_ToDesk] | None = None
         self._patience_s = _START_S
         self.renewals = 0
@@ -71,7 +76,7 @@ class Clerk:
     async def run(self) -> None:
         """Raises `Unavailable` if the clerk is lost."""
         ours, theirs = socket.socketpair()
-        words = (*_COMMAND, msgspec.json.encode(self._store).decode())
+        words = (*_COMMAND, msgspec.json.encode(self._brief).decode())
         with ours, child.running(words, theirs):
             self._pipe = pipe = await Pipe.over(ours.dup(), _decode_for_desk, 0)
             try:
@@ -102,14 +107,14 @@ class Clerk:
 
 
 def main() -> None:
-    child.serve(_keep_books, StoreSettings)
+    child.serve(_keep_books, _Brief)
 
 
-async def _keep_books(settings: StoreSettings, end: socket.socket) -> None:
+async def _keep_books(brief: _Brief, end: socket.socket) -> None:
     pipe = await Pipe.over(end, _decode_for_clerk, GATHER_S)
-    async with Store(settings, GATHER_S) as store, asyncio.TaskGroup() as tasks:
+    async with Store(brief.store, GATHER_S) as store, asyncio.TaskGroup() as tasks:
         desk = _Desk(pipe, end.fileno())
-        books = Books(Till(store), tasks, desk)
+        books = Books(Till(store, brief.gateway), tasks, desk)
         tasks.create_task(books.run())
         tasks.create_task(desk.stop_while_frozen())
         await desk.attend(books)

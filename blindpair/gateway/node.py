@@ -78,9 +78,9 @@ async def _serve(settings: Settings) -> None:
     member = make_member(settings, Role.GATEWAY, url=settings.url, ohttp_config=key.config.encode())
     gather_s = _LEDGER_GATHER_S if settings.fronts else 0.0
     async with Store(settings.store, gather_s) as store, asyncio.TaskGroup() as tasks:
-        in_process = partial(Books, Till(store), tasks)
-        books = partial(Clerk, settings.store) if settings.clerk else in_process
-        gateway = Gateway(member, books, tasks)
+        in_process = partial(Books, Till(store, member.signer.public), tasks)
+        apart = partial(Clerk, settings.store, gateway=member.signer.public)
+        gateway = Gateway(member, apart if settings.clerk else in_process, tasks)
         REGISTRY.register(DeskCollector(gateway.desk))
         async with (
             background(gateway.books.run()),

@@ -16,6 +16,7 @@ from blindpair.ledger.store import PRESENT, Change, Store, Transaction
 
 RENEW_EVERY_S = 0.5
 _TIDY_EVERY_S = 2.0
+_NAME_BYTES = 8  # the start of a lease, which all of one gateway's have in common
 _MAX_TIDY_TOKENS = 1024
 _MAX_OPEN_TOKENS = 100_000
 
@@ -27,11 +28,14 @@ class Hold(NamedTuple):
 
 
 class Till:
-    """Keep `run` running. Every successful `hold` must be followed by `charge` or `free`."""
+    """Keep `run` running. Every successful `hold` must be followed by `charge` or `free`.
 
-    def __init__(self, store: Store) -> None:
+    `gateway` is its key, which only one process has at a time.
+    """
+
+    def __init__(self, store: Store, gateway: bytes = b"") -> None:
         self._store = store
-        self._lease = os.urandom(16)
+        self._lease = (gateway[:_NAME_BYTES] or os.urandom(_NAME_BYTES)) + os.urandom(8)
         self._lease_key = records.lease_key(self._lease)
         self._renewal: asyncio.Task[bool] | None = None
         self.renewals = 0  # that the ledger has acknowledged
@@ -44,6 +48,7 @@ class Till:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_repeat(self._renew, RENEW_EVERY_S))
             tasks.create_task(_repeat(self._tidy, _TIDY_EVERY_S))
+            tasks.create_task(self._end_former_leases())
 
     async def hold(
         self, token: TokenId, crew: Crew | None = None, *, inherits: bool = True
@@ -147,6 +152,16 @@ class Till:
             self._renewal = asyncio.create_task(self._store.commit(renewal))
         await asyncio.shield(self._renewal)
         self.renewals += 1
+
+    async def _end_former_leases(self) -> None:
+        """We know that we died. Left to lapse, they would let newcomers go before our clients."""
+        while True:
+            with contextlib.suppress(Unavailable):
+                leases = await self._store.list(records.lease_key(self._lease[:_NAME_BYTES]))
+                for key in leases.keys() - {self._lease_key}:
+                    await self._store.compare_and_set(key, leases[key].version, None)
+                return
+            await asyncio.sleep(RENEW_EVERY_S)
 
     async def _tidy(self) -> None:
         """Repeat the charges that went unanswered, and free the holds that nobody here wants."""

@@ -67,6 +67,10 @@ def test_answers_go_on_after_everything_has_lost_power() -> None:
     assert play(staged.everything_loses_power, 4)["finished"] == 4
 
 
+def test_a_gateway_that_restarts_does_not_wait_for_its_former_lease() -> None:
+    assert play(staged.everything_loses_power_and_no_lease_lapses, 2)["finished"] == 2
+
+
 def test_an_ask_that_the_outage_outlasts_is_not_charged() -> None:
     assert play(staged.everything_loses_power_until_after_the_deadline, 2)["failed"] == 2
 

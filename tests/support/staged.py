@@ -20,6 +20,7 @@ from blindpair.lab.simulation.troubles import Troubles
 from blindpair.lab.simulation.world import Machine, World
 from blindpair.lab.trial.history import Corruption, Record
 from blindpair.lab.workloads.workload import Ask
+from blindpair.ledger import sweeper
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.sealed_tokens import ReplyKey, seal_tokens
 from blindpair.registry.agenda import Opening
@@ -159,6 +160,12 @@ def everything_loses_power(schedule: Schedule, for_s: float = 8) -> Schedule:
     cuts = (Trouble(at_s, Harm.POWER_CUT, role, for_s) for role in roles)
     plain = _with_one_ask(schedule, Trouble(at_s, Harm.NO_MAJORITY, "ledger", for_s + 2), *cuts)
     return dataclasses.replace(plain, epoch_s=15.0, asks=[(1.0, Ask("question", 120, 0, 0))])
+
+
+def everything_loses_power_and_no_lease_lapses(schedule: Schedule) -> Schedule:
+    """So an answer goes on only if its gateway, once it is back, ends its former lease."""
+    substitute(sweeper, LEASE_S=1000.0)
+    return everything_loses_power(schedule)
 
 
 def everything_loses_power_until_after_the_deadline(schedule: Schedule) -> Schedule:
