@@ -168,9 +168,10 @@ class Model:
         if not is_quiet:
             word = Word(bytes(16), asker.sequence, asker.missing, asker.step)
             reply = self.desk.beat(Said(asker.holder, word), self._now_s)
-            if not isinstance(reply, Progress):
+            if isinstance(reply, Progress):
+                self._hear(asker, reply)
+            elif reply.ending is not beats.Ending.OLD_ROSTER or not asker.crews:
                 return
-            self._hear(asker, reply)
         self._at(self._now_s + 1, partial(self._beat, asker))
 
     def _hear(self, asker: _Asker, progress: Progress) -> None:

@@ -9,7 +9,7 @@ import pytest
 from blindpair.gateway.core.laps import Laps
 from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.beats import Progress, Reply
-from tests.support.rehearsal import Person, Rehearsal
+from tests.support.rehearsal import Person, Rehearsal, midway
 
 _USUAL_S, _SLOW_S = 0.15, 0.22  # a token; 300 take 48 s and 69 s in all
 
@@ -155,3 +155,24 @@ def test_one_pause_is_no_slow_pace() -> None:
         laps.note(7 * second, second + 3 * (second > 13))
         paces_s.append(laps.pace_s)
     assert set(paces_s) == {None, 1 / 7}
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.5, 1.0])
+def test_a_retry_that_only_waits_for_its_tick_is_not_sent_for_a_new_roster(after_s: float) -> None:
+    """Its client would fetch one out of turn, which an issuer sees."""
+
+    def note(reply: Reply) -> Reply:
+        replies.append(reply)
+        return reply
+
+    world, replies = Rehearsal(24), list[Reply]()
+    person = midway(world)
+    person.alter_reply = note
+    world.directory.add_roster(world.federation.roster(2).signed)
+    for _ in range(3):
+        world.crew_of(person)[0].pace_s = 1e9  # so that the client has fetched all there is
+        world.run(1 + after_s)
+        world.kill(world.crew_of(person)[0])
+        world.run(3.5)
+    assert len(person.attempts) == 4
+    assert all(isinstance(reply, Progress) for reply in replies)

@@ -71,9 +71,10 @@ class Request:
         if word.missing == 0 and self._owes_for_work:
             self._close(End(Ending.DONE), pays=True)
         # An offer is made only now, when it can be told, so that no slot waits for a beat.
-        if self.stage is Stage.WAITING and now_s >= self._offer_from_s:
+        if is_due := self.stage is Stage.WAITING and now_s >= self._offer_from_s:
             self._place(now_s)
-        return self.end or self._stranding(word.missing) or self._progress(word.missing, now_s)
+        stranding = self._stranding(word.missing) if is_due else None
+        return self.end or stranding or self._progress(word.missing, now_s)
 
     def _stranding(self, missing: int) -> End | None:
         """It stays open, for the client to come back with the newer epoch."""
