@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from blindpair.federation.roles import read_settings, run_until_signalled
 from blindpair.federation.sites import SETTINGS_FILE
 from blindpair.lab.local.program import Program
-from blindpair.lab.simulation.sketch import continuation, sketch_engine
+from blindpair.lab.simulation.sketch import Likeness, continuation, sketch_engine
 from blindpair.lab.trial.references import is_valid
 from blindpair.lab.workloads.workload import Ask
 from blindpair.model import reference, tokenizer
@@ -30,7 +30,8 @@ from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.watch import Watch
 
 # So that an answer takes as long as a real one at 20 ms under load, and leaves as long a trail.
-_TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.3
+_TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.32
+_CATCH_UP_S = 0.28
 _ROUND_TRIP_MS = 20  # whatever it really is, or gateways would put that pace down to load
 _MARKS = bytes(13 * 2 * MARK_BYTES)
 _TOKENS_PER_VOUCHER = 9
@@ -78,7 +79,7 @@ async def _live(member: StandIn) -> None:
     await asyncio.sleep(member.joins_at_unix_s - time.time())
     settings = read_settings(member.folder / SETTINGS_FILE, volunteer.Settings)
     paths = {each: str(member.folder / getattr(settings, each)) for each in _PATHS}
-    engine = sketch_engine(_TOKENS_PER_EXCHANGE, _EXCHANGE_S, _trail)
+    engine = sketch_engine(_TOKENS_PER_EXCHANGE, Likeness(_EXCHANGE_S, _CATCH_UP_S, _trail))
     node = volunteer.Node(replace(settings, **paths), engine)
     with patch.object(node, "_drain", lambda: asyncio.sleep(0)), contextlib.suppress(TimeoutError):
         async with asyncio.timeout(member.dies_at_unix_s - time.time()):

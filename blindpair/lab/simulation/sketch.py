@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
+from typing import NamedTuple
 
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.signing import SIGNATURE_BYTES
@@ -45,15 +46,16 @@ def _masked_answer(job: Job, masked_input: bytes, master: bytes) -> bytes:
     return bytes((token + seeds.token_mask(master, position)) % 256 for position, token in answer)
 
 
-TrailOf = Callable[[bytes, int], Trail]  # by a manifest and a token's index
+class Likeness(NamedTuple):
+    """To a real host, for those who measure what it costs others."""
+
+    exchange_s: float = EXCHANGE_S
+    catch_up_s: float = 0.0  # of an exchange's lateness, since only some event can set one off
+    trail_of: Callable[[bytes, int], Trail] = lambda _manifest, _index: Trail()
 
 
-def sketch_engine(
-    tokens_per_exchange: int,
-    exchange_s: float = EXCHANGE_S,
-    trail_of: TrailOf = lambda _manifest, _index: Trail(),
-) -> Engine:
-    return Engine(partial(_Host, tokens_per_exchange, exchange_s, trail_of), _Dealer)
+def sketch_engine(tokens_per_exchange: int, likeness: Likeness | None = None) -> Engine:
+    return Engine(partial(_Host, tokens_per_exchange, likeness or Likeness()), _Dealer)
 
 
 class _Frame(Message):
@@ -85,12 +87,12 @@ class _Dealer(Dealer):
 
 
 class _Host(Host):
-    def __init__(self, stride: int, exchange_s: float, trail_of: TrailOf, *_: object) -> None:
-        self._stride, self._exchange_s, self._trail_of = stride, exchange_s, trail_of
+    def __init__(self, stride: int, likeness: Likeness, *_: object) -> None:
+        self._stride, self._likeness = stride, likeness
         self._runs: dict[bytes, _Run] = {}
         self._drops = []
         self._mine: _Frame | None = None
-        self._due_at_s = 0.0
+        self._due_at_s, self._is_woken = 0.0, False
 
     def __len__(self) -> int:
         return len(self._runs)
@@ -116,10 +118,10 @@ class _Host(Host):
             self._drops.append(manifest)
 
     def wake(self) -> None:
-        self._due_at_s = -math.inf
+        self._is_woken = True
 
     def send(self) -> bytes | None:
-        is_due = self._due_at_s == -math.inf or (self._runs and time.monotonic() >= self._due_at_s)
+        is_due = self._is_woken or (self._runs and time.monotonic() >= self._due_at_s)
         if self._mine or not is_due:
             return None
         fed = {manifest: run.chunks_fed for manifest, run in self._runs.items()}
@@ -132,7 +134,9 @@ class _Host(Host):
     def receive(self, data: bytes) -> list[Event]:
         mine, theirs = self._mine, _decode_frame(data)
         assert mine
-        self._mine, self._due_at_s = None, time.monotonic() + self._exchange_s
+        now_s, self._mine, self._is_woken = time.monotonic(), None, False
+        began_at_s = min(now_s, max(self._due_at_s, now_s - self._likeness.catch_up_s))
+        self._due_at_s = began_at_s + self._likeness.exchange_s
         dropped = (each for each in mine.dropped + theirs.dropped if self._runs.pop(each, None))
         events: list[Event] = [Dropped(manifest) for manifest in dropped]
         self.begun = list(self._runs)
@@ -146,7 +150,8 @@ class _Host(Host):
         length = run.assignment.job.answer_length
         for index in range(run.released, min(run.released + self._stride, limit, length)):
             run.released += 1
-            yield Released(manifest, index, run.answer[index], self._trail_of(manifest, index))
+            trail = self._likeness.trail_of(manifest, index)
+            yield Released(manifest, index, run.answer[index], trail)
         if run.released == length:
             del self._runs[manifest]
             yield Finished(manifest)
