@@ -3,7 +3,7 @@ import os
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -132,6 +132,7 @@ def test_hosts_catch_a_false_commitment(commitment: str, monkeypatch: pytest.Mon
 RUN = encode(Run(seal().question.part(Seat.HOST_A)))
 
 
+@example(len(RUN) - 1, 1)
 @given(st.integers(0, len(RUN) - 1), st.integers(1, 255))
 def test_no_altered_part_opens(position: int, change: int) -> None:
     altered = bytearray(RUN)
@@ -140,7 +141,7 @@ def test_no_altered_part_opens(position: int, change: int) -> None:
         message = decode_from_gateway(altered)
         assert isinstance(message, Run)
         open_as_host(message.part, SECRETS[Seat.HOST_A])
-        assert encode(message) == RUN
+        assert encode(Run(message.part)) == RUN  # `is_unhurried` is the gateway's own word
 
 
 @given(st.binary(max_size=200))
