@@ -66,3 +66,4 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [A review of the network](what-a-review-of-the-network-found.md): one malicious machine in each role.
 - [A second attack on the cryptography](a-second-attack-on-the-cryptography.md): a liar that quits, and why sprouts stay.
 - [A review of the tests](a-review-of-the-tests.md): checks that had grown weaker, and why the suite is slow.
+- [A shorter suite](a-shorter-suite.md): little to save, and a worker that only fills idle time.
