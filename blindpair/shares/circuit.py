@@ -1,13 +1,14 @@
 """The transformer on shares. Written once; run by the dealers, the hosts and the judges.
 
 It is written for one position, a *row*, and what it does is recorded as a script.
-Each `party.open(...)` is one exchange between the hosts. A token of `tiny` takes 13:
+Each opening is one exchange between the hosts. A token of `tiny` takes 11:
 
     1        the first layer's keys, values and query, with the last token for the client
-    2 to 4   scores; their exponentials; the weighted sum with the reciprocal
-    5, 6     the residual stream; its DyT
-    7 to 11  the same five, for the second layer
-    12, 13   sampling: which group of tokens; which token in it
+    2, 3     scores; their exponentials
+    4        the weighted sum, its reciprocal, and with them the residual stream
+    5        its DyT
+    6 to 9   the same four, for the second layer
+    10, 11   sampling: which group of tokens; which token in it
 """
 
 import enum
@@ -15,10 +16,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from blindpair.model.shapes import BIAS_SLOTS
-from blindpair.model.tables import Table
 from blindpair.model.tokenizer import ALPHABET, INPUT_TOKENS
 from blindpair.model.weights import Block, Model
+from blindpair.shares.attention import Attention, Scored, optional
 from blindpair.shares.kernel.layout import Layout, Words
 from blindpair.shares.memory import Memory
 from blindpair.shares.recording import Cells
@@ -54,35 +54,21 @@ class Row(NamedTuple):
     draw: Masked
 
 
-def _optional(table: Table | None) -> Layout | None:
-    return Layout.of(table) if table else None
-
-
 class _Block:
     """A block's weights in the ring, and its tables as trees."""
 
-    def __init__(self, block: Block) -> None:
-        self.layer = block.layer
-        self.projection, self.output = words(block.projection), words(block.output)
+    def __init__(self, number: int, block: Block) -> None:
+        self.layer, self.attention = block.layer, Attention(block, number)
+        self.projection = words(block.projection)
         self.up, self.down = words(block.up), words(block.down * block.layer.mlp_gain)
-        self.norm, self.exponential = Layout.of(block.norm), Layout.of(block.exponential)
-        self.reciprocal, self.gelu = Layout.of(block.reciprocal), Layout.of(block.gelu)
-        self.narrow_projection = _optional(block.narrow_projection)
-        self.narrow_sum = _optional(block.narrow_sum)
-        self.narrow_mix = _optional(block.narrow_mix)
-        slot = np.arange(block.layer.window)
-        self.bias = words(
-            np.outer(block.layer.slopes, BIAS_SLOTS // 2 - np.minimum(slot, BIAS_SLOTS))
-        )
-        self.distances = words(block.layer.stride * slot)
-        # The first n of these add up to the gain for n slots.
-        self.gain_steps = words(np.diff([0, *map(block.layer.sum_gain, (slot + 1).tolist())]))
+        self.norm, self.gelu = Layout.of(block.norm), Layout.of(block.gelu)
+        self.narrow_projection = optional(block.narrow_projection)
 
 
 class Circuit:
     def __init__(self, model: Model) -> None:
         self.shape = model.shape
-        self._blocks = [_Block(block) for block in model.blocks]
+        self._blocks = [_Block(n, block) for n, block in enumerate(model.blocks)]
         self._norms = [*(block.norm for block in self._blocks[1:]), Layout.of(model.final_norm)]
         self._unembedding = words(model.unembedding)
         self._sampler = Sampler(model.logit_exponential, model.shape.draw_bits)
@@ -97,9 +83,9 @@ class Circuit:
             return
         projected, stream = self._enter(party, memory, form, row)
         for n, slots in enumerate(form.slots):
-            stream += self._attend(party, memory, row.position, n, slots, projected)
-            (opened,) = party.open(stream)
-            (normed,) = party.open(party.look_up(self._norms[n], opened.masked))
+            scored = self._score(party, memory, row, n, slots, projected)
+            stream, masked = self._blocks[n].attention.add_to(party, stream, scored)
+            (normed,) = party.open(party.look_up(self._norms[n], masked))
             if n + 1 == len(self._blocks):
                 logits = normed.masked @ self._unembedding
                 memory.keep_sampled(self._sampler.sample(party, logits, row.draw))
@@ -130,38 +116,12 @@ class Circuit:
         (projected,) = party.open(party.look_up(block.narrow_projection, normed.masked @ matrix))
         return projected
 
-    def _attend(
-        self, party: Party, memory: Memory, position: Cells, n: int, slots: int, projected: Opened
-    ) -> Shared:
-        block, heads, width = self._blocks[n], self.shape.heads, self.shape.width
-        memory.remember(n, position, projected[: 2 * width])
-        query = projected[2 * width :].reshape(heads, -1)
-
-        # A slot from before the start reads the row's own position, and is given no weight.
-        real = position >= block.distances[:slots]
-        seen = position - real * block.distances[:slots]
-        gains = real * real.dot(block.gain_steps[:slots])
-
-        keys = memory.keys(n, seen).reshape(slots, heads, -1)
-        (scores,) = party.open(party.multiply("hd,shd->hs", query, keys))
-        biased = party.offset(scores.masked, block.bias[:, :slots])
-        (weights,) = party.open(party.look_up(block.exponential, biased))
-        weights *= gains
-
-        values = memory.values(n, seen).reshape(slots, heads, -1)
-        summed = party.multiply("hs,shd->hd", weights, values)
-        summed = _narrow(party, block.narrow_sum, summed) or party.settle(summed)
-        factors = party.open(party.look_up(block.reciprocal, weights.masked.sum(-1)), summed)
-        mixed = party.multiply("h,hd->hd", *factors)
-        mixed = _narrow(party, block.narrow_mix, mixed) or mixed
-        return mixed.reshape(width) @ block.output
-
-
-def _narrow(party: Party, table: Layout | None, wire: Shared) -> Shared | None:
-    if table is None:
-        return None
-    (opened,) = party.open(wire)
-    return party.look_up(table, opened.masked)
+    def _score(
+        self, party: Party, memory: Memory, row: Row, n: int, slots: int, projected: Opened
+    ) -> Scored:
+        cut = 2 * self.shape.width
+        memory.remember(n, row.position, projected[:cut])
+        return self._blocks[n].attention.score(party, memory, row.position, slots, projected[cut:])
 
 
 def _entry_table(model: Model) -> Words:

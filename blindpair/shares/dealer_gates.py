@@ -19,10 +19,18 @@ class DealerGates:
         self._forests: list[tuple[Layout, tuple[Cells, ...]]] = []
 
     def open(self, *wires: Shared) -> list[Opened]:
-        drift = flatten(wires)
-        fresh = self._random_sum(drift.size)
+        return self.open_under(self.pad(sum(wire.size for wire in wires)), *wires)
+
+    def pad(self, count: int) -> Opened:
+        fresh = self._random_sum(count)
         self._deal(fresh * self._alpha)
-        return unflatten(drift + fresh, wires)
+        return Opened(fresh[None])
+
+    def open_under(self, pad: Opened, *wires: Shared) -> list[Opened]:
+        return unflatten(flatten(wires) + pad.planes, wires)
+
+    def share(self, wire: Opened) -> Shared:
+        return self._steady(*wire.shape)
 
     def settle(self, wire: Shared) -> Shared:
         self._deal(self._one[:, None] * wire.reshape(-1).planes)

@@ -20,12 +20,16 @@ class HostGates:
         self._one = concatenate([recorder.cells(int(side == Side.A))[None], alpha[None]], 0)
 
     def open(self, *wires: Shared) -> list[Opened]:
-        shares = flatten(wires)
-        count = shares.shape[1]
+        return self.open_under(self.pad(sum(wire.size for wire in wires)), *wires)
+
+    def pad(self, count: int) -> Opened:
         planes = self._recorder.empty(self.OPENED_PLANES, count)
-        planes[1] = self._random(count)
-        planes[2] = self._dealt(count)
-        difference = self._recorder.take(Region.DIFFERENCES, count)
+        planes[0], planes[1], planes[2] = 0, self._random(count), self._dealt(count)
+        return Opened(planes)
+
+    def open_under(self, pad: Opened, *wires: Shared) -> list[Opened]:
+        shares, planes = flatten(wires), pad.planes
+        difference = self._recorder.take(Region.DIFFERENCES, pad.size)
         difference[:] = shares[1] + planes[2]
 
         mine, theirs = self._recorder.exchange(shares[0] + planes[1])
@@ -33,6 +37,9 @@ class HostGates:
         due = planes[0] * self._alpha
         difference[:] = due - difference if self._side == Side.B else difference - due
         return unflatten(planes, wires)
+
+    def share(self, wire: Opened) -> Shared:
+        return Shared(self.constant(wire.factor[0]).planes - wire.factor[1:])
 
     def settle(self, wire: Shared) -> Shared:
         return Shared(wire.planes - self._dealt(*wire.planes.shape))
@@ -46,8 +53,7 @@ class HostGates:
     def multiply(self, subscripts: str, x: Opened, y: Opened) -> Shared:
         """`x (y + s) - (x + r) s` is `x y`, with a drift of `-r s`."""
         left, right, result = subscripts.replace("->", ",").split(",")
-        x_shares = self.constant(x.factor[0]).planes - x.factor[1:]
-        first = einsum(f"P{left},{right}->P{result}", x_shares, y.factor[0])
+        first = einsum(f"P{left},{right}->P{result}", self.share(x).planes, y.factor[0])
         second = einsum(f"{left},P{right}->P{result}", x.factor[0], y.factor[1:])
         return Shared(first - second, drifts=True)
 

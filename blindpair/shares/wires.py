@@ -36,6 +36,10 @@ class Wire:
     def shape(self) -> tuple[int, ...]:
         return self.planes.shape[1:]
 
+    @property
+    def size(self) -> int:
+        return self.planes[0].size
+
     def map(self, linear: Callable[[Cells], Cells]) -> Self:
         """Apply a public linear map. It must leave the first axis, the planes, alone."""
         return type(self)(linear(self.planes), self.drifts)
@@ -100,13 +104,22 @@ class Opened(Wire):
 
 
 class Party(Protocol):
-    """The gates. Only `open` needs an exchange. All parties must call them in the same order."""
+    """The gates. Only openings need exchanges. All parties must call them in the same order."""
 
     SHARED_PLANES: int
     OPENED_PLANES: int
 
     def open(self, *wires: Shared) -> list[Opened]:
         """Exchange all of `wires` at once, each word under a fresh mask."""
+
+    def pad(self, count: int) -> Opened:
+        """Fresh masks `r` for a later opening. Until then it is a wire of `-r`, opened as zero."""
+
+    def open_under(self, pad: Opened, *wires: Shared) -> list[Opened]:
+        """`open`, with masks that were drawn before. This spends the pad."""
+
+    def share(self, wire: Opened) -> Shared:
+        """The same value. It must not have drifted."""
 
     def settle(self, wire: Shared) -> Shared:
         """Remove a product's drift."""
@@ -140,7 +153,7 @@ def flatten(wires: Sequence[Shared]) -> Cells:
 def unflatten(planes: Cells, like: Sequence[Wire]) -> list[Opened]:
     opened, start = [], 0
     for wire in like:
-        end = start + wire.planes[0].size
+        end = start + wire.size
         opened.append(Opened(planes[:, start:end], wire.drifts).reshape(*wire.shape))
         start = end
     return opened

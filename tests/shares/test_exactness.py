@@ -98,9 +98,9 @@ def test_the_benchmark_keeps_its_budgets() -> None:
     report = engine_bench.measure(TINY, batch=1)
     assert report["exact"] is True
     for name, most in (
-        ("exchanges_per_token", 16),
+        ("exchanges_per_token", 11.05),
         ("tape_mb", 45),
-        ("all_mb", 62),
+        ("all_mb", 68),
         ("online_mb", 6),
     ):
         assert 0 < float(str(report[name])) <= most

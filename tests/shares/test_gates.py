@@ -19,7 +19,7 @@ from blindpair.shares.kernel.native.run import NativeKernel
 from blindpair.shares.kernel.script import Region, Rows, Run, Script
 from blindpair.shares.recording import Recorder
 from blindpair.shares.sampling import Sampler
-from blindpair.shares.wires import Party, Shared, words
+from blindpair.shares.wires import Masked, Party, Shared, words
 from tests.support.trees import plant
 
 Gate = Callable[[Party, Shared], Shared]
@@ -146,6 +146,22 @@ def test_a_lookup_times_a_wire_is_exact_for_every_five_bit_pair() -> None:
 
     expected = table(pairs[:, :1]) * np.insert(pairs, 0, 1, axis=1)
     assert np.array_equal(evaluate(gate, pairs), words(expected))
+
+
+def test_a_product_can_be_opened_along_with_its_factors() -> None:
+    """As attention does it. Each factor's lookup carries the other's mask."""
+    table, pairs = Table(0, np.arange(32) ** 2), _pairs(range(32))
+
+    def gate(party: Party, pair: Shared) -> Shared:
+        (opened,) = party.open(pair)
+        pad, layout = party.pad(3), Layout.of(table)
+        x, minus_b_x = party.look_up_times(layout, opened.masked[0], pad.masked[1:2])
+        y, minus_a_y = party.look_up_times(layout, opened.masked[1], pad.masked[:1])
+        x_, y_, rest = party.open_under(pad, x, y, (minus_b_x + minus_a_y)[0])
+        product = rest.masked + Masked(x_.masked.planes * y_.masked.planes)
+        return party.look_up(Layout(np.arange(256)), product)
+
+    assert np.array_equal(evaluate(gate, pairs), table(pairs).prod(1) % 256)
 
 
 def test_every_byte_has_its_one_hot_vector() -> None:

@@ -19,7 +19,7 @@ from blindpair.shares.host import decode_frame
 from blindpair.shares.job import Job, Side
 from blindpair.shares.replay import BadEvidence, deviated
 from tests.support import engine
-from tests.support.engine import TINY, convicts, run_until
+from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, convicts, run_until
 
 
 @given(st.binary(max_size=200))
@@ -29,7 +29,12 @@ def test_junk_is_no_frame(data: bytes) -> None:
 
 
 @settings(max_examples=80, deadline=None)
-@given(st.integers(0, 23), st.integers(-200, 8), st.binary(max_size=3), st.integers(0, 3))
+@given(
+    st.integers(0, FIRST_TOKEN_EXCHANGE + 2),
+    st.integers(-200, 8),
+    st.binary(max_size=3),
+    st.integers(0, 3),
+)
 def test_a_damaged_frame_blames_the_partner(exchange: int, at: int, junk: bytes, cut: int) -> None:
     crew = Crew(TINY, 1)
     request = crew.ask("help", 1, 1)

@@ -1,6 +1,7 @@
 """One host's whole view is noise. The same tests must catch a planted reuse of masks."""
 
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 import pytest
@@ -50,11 +51,11 @@ class View:
 
 
 def _own_masks(cohort: Cohort, side: Side) -> Words:
-    """An opening takes its masks, then their MACs, last of all the random words of its stage."""
+    """An opening's pad is its masks and then their MACs: the last such random words so far."""
     script, region, count = cohort._script, RANDOM[side], cohort.outgoing.shape[1]
-    stage = script.stages[script.openings.index(cohort._openings[0])]
-    views = [view for step in stage for view in step.operands if isinstance(view, Operand)]
-    start = max(view.offset for view in views if view.region == region) - count
+    steps = chain(*script.stages[: script.openings.index(cohort._openings[0]) + 1])
+    views = [view for step in steps for view in step.operands if isinstance(view, Operand)]
+    start = max(v.offset for v in views if v.region == region and v.shape[-1] == count) - count
     ((attempt, step),) = cohort._members
     own = attempt._masks.rows(step.span.positions, script.words[region])
     return own[:, start : start + count]

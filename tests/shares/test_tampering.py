@@ -23,7 +23,7 @@ from tests.support.scale import AtScale
 
 TOKENS = 2
 CHUNKS = 5
-LAST_OPENING = engine.FIRST_TOKEN_EXCHANGE + 13
+LAST_OPENING = engine.FIRST_TOKEN_EXCHANGE + 11
 
 
 @dataclass

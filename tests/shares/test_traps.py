@@ -374,10 +374,10 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
     ("name", "path", "pinned"),
     [
         *(
-            ("tiny", path, "8 888393364207361f9d3c112617c51ab5")
+            ("tiny", path, "9 e3efd192676d12112a92a6e78ca32609")
             for path in native.supported_paths()
         ),
-        ("small", None, "8 213252ad57f1807492f282cddfff4203"),
+        ("small", None, "9 213252ad57f1807492f282cddfff4203"),
     ],
 )
 def test_tape_and_shares_are_the_same_on_every_processor(

@@ -16,8 +16,8 @@ from blindpair.shares.replay import Evidence, deviated
 
 TINY = catalogue.load("tiny")
 
-FIRST_TOKEN_EXCHANGE = 21
-"""For a prompt of up to 64 bytes: after one to agree on tape, 7 of prefill and 13 to sample."""
+FIRST_TOKEN_EXCHANGE = 18
+"""For a prompt of up to 64 bytes: after one to agree on tape, 6 of prefill and 11 to sample."""
 
 
 def random_text(rng: random.Random, length: int) -> str:

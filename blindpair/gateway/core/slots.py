@@ -18,7 +18,7 @@ _PACE_WEIGHT = 0.25
 _LETDOWNS_TO_REST = 3
 _LETDOWN_S = 5.0  # those that come closer together may have one cause
 _REST_S = 60.0
-_HALF_TRIPS_PER_TOKEN = 14  # 13 exchanges, and one more for the computing between them
+_HALF_TRIPS_PER_TOKEN = 14  # 11 exchanges, and three more for the computing between them
 _UNMEASURED_MARGIN = 15 / 14  # what pairs take once they have work (journal/ordinary-homes.md)
 _JITTER_SHARE = 1 / 3  # of a round trip, since hosts report the least that they have seen
 

@@ -33,7 +33,7 @@ from blindpair.volunteer.watch import Watch
 _TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.32
 _CATCH_UP_S = 0.28
 _ROUND_TRIP_MS = 20  # whatever it really is, or gateways would put that pace down to load
-_MARKS = bytes(13 * 2 * MARK_BYTES)
+_MARKS = bytes(11 * 2 * MARK_BYTES)
 _TOKENS_PER_VOUCHER = 9
 _PATHS = ("dir", "charter", "credential")  # of the settings, which start at the node's folder
 

@@ -31,6 +31,13 @@ typedef struct {
     block *tape;
 } forest;
 
+/* `runs` runs of `run` nodes that share `weights`. A run begins at node `first`, and its indices
+ * are masked with `wrap`. */
+typedef struct {
+    const block *nodes, *weights;
+    size_t runs, run, first, wrap;
+} scales;
+
 /* These follow `script.py` and `native/run.py`. */
 enum { AXES = 4, OPERANDS = 5, REGIONS = 13 };
 enum {

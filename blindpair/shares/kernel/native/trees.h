@@ -2,6 +2,7 @@
 
 #define when_marked ON_PATH(when_marked)
 #define split ON_PATH(split)
+#define weigh_lane ON_PATH(weigh_lane)
 #define weigh ON_PATH(weigh)
 #define expand_top ON_PATH(expand_top)
 #define descend ON_PATH(descend)
@@ -25,32 +26,40 @@ INLINE void split(const cipher *c, const block *nodes, size_t count, block corre
     }
 }
 
-/* The weighted sum of one lane's payloads, over `runs` runs of `run` nodes that share `weights`.
- * A run begins at node `first`, and its indices `wrap` round.
- *
- * A payload is a hash, plus the correction if its node is marked. The correction is multiplied
- * once, at the end. Flipping bit 31 makes a hash's low half signed, and 2^31 less: so the sum comes
- * out short by 2^31 times the total of the weights. */
-INLINE block weigh(const cipher *c, const block *nodes, size_t runs, size_t run, size_t first,
-                   size_t wrap, const block *weights, size_t lane, block correction) {
+/* The weighted sum of one lane's hashes, and of the nodes' `marks` if they are asked for. Flipping
+ * bit 31 makes a hash's low half signed, and 2^31 less: so the sum comes out short by 2^31 times
+ * the total of the weights. */
+INLINE block weigh_lane(const cipher *c, scales s, size_t lane, uint64_t *marks) {
     vector tweak = repeat(payload_tweak(lane)), flip = repeat((block){BIT_31, BIT_31});
     vector low = {0}, high = {0}, marked = {0};
-    for (; runs; runs--, nodes += run)
-        for (size_t i = first; i < first + run; i += WIDTH) {
-            vector node = load(nodes + (i & wrap)), weight = load(weights + (i & wrap)),
+    for (; s.runs; s.runs--, s.nodes += s.run)
+        for (size_t i = s.first; i < s.first + s.run; i += WIDTH) {
+            vector node = load(s.nodes + (i & s.wrap)), weight = load(s.weights + (i & s.wrap)),
                    hashed = hash(c, node, tweak, flip);
             low += times(hashed, weight);
             high += times(hashed >> 32, weight);
             marked += times(node & 1, weight);
         }
     block sum = {0, 0};
-    uint64_t marks = 0;
     low += high << 32;
     for (int i = 0; i < WIDTH; i++) {
         sum = plus(sum, (block){low[2 * i], low[2 * i + 1]});
-        marks += marked[2 * i];
+        if (marks) *marks += marked[2 * i];
     }
-    return plus(sum, (block){marks * correction.lo, marks * correction.hi});
+    return sum;
+}
+
+/* Adds the weighted payloads of `lanes` lanes from `first_lane` on to `sums`, or takes them off.
+ * A payload is a hash, plus the lane's word of `tape` if its node is marked. */
+INLINE void weigh(const cipher *c, scales s, size_t first_lane, size_t lanes, const block *tape,
+                  uint64_t negated, block *sums) {
+    uint64_t marks = 0;
+    for (size_t lane = 0; lane < lanes; lane++) {
+        block sum = lane ? weigh_lane(c, s, first_lane + lane, NULL)
+                         : weigh_lane(c, s, first_lane, &marks);
+        sum = plus(sum, (block){marks * tape[lane].lo, marks * tape[lane].hi});
+        sums[lane] = plus(sums[lane], negate_if(negated, sum));
+    }
 }
 
 /* Leaves all nodes at depth `top_bits` in `nodes`, in order. */
@@ -79,16 +88,12 @@ INLINE void descend(const cipher *c, const plan *p, size_t lanes, uint64_t opene
             near = 2 * near + (turn != above);
         }
         size_t with_path = above != is_high(digits, bit);
-        for (size_t lane = 0; lane < lanes; lane++, tape++) {
-            block sum = weigh(c, path + run * !with_path, near + with_path, run, 0, SIZE_MAX,
-                              p->step_weights, lane, *tape);
-            sums[lane] = plus(sums[lane], negate_if(!above, sum));
-        }
+        scales nearer = {path + run * !with_path, p->step_weights, near + with_path, run, 0, -1};
+        weigh(c, nearer, 0, lanes, tape, !above, sums);
+        tape += lanes;
     }
-    if (!p->stub || opened & 1) return;
-    for (size_t lane = 0; lane < lanes; lane++)
-        sums[lane] = plus(sums[lane], weigh(c, path, 1, run, 0, SIZE_MAX, p->step_weights,
-                                            lanes + lane, *tape++));
+    if (p->stub && !(opened & 1))
+        weigh(c, (scales){path, p->step_weights, 1, run, 0, -1}, lanes, lanes, tape, 0, sums);
 }
 
 /* `sums` is (trees, lanes). `nodes` and `path` are scratch. */
@@ -111,11 +116,10 @@ ENTRY void look_up(const plan *p, const forest *f, uint64_t side, const block *s
         expand_top(&c, p, sprouts, tape, nodes);
         tape += top_levels(p);
         size_t first = (p->first_weighty + borrowed) & (size - 1) & -WIDTH;
-        for (size_t lane = 0; lane < lanes; lane++)
-            sums[lane] = plus(
-                short_by, weigh(&c, nodes, 1, weighty, first, size - 1, weights, lane, *tape++));
+        for (size_t lane = 0; lane < lanes; lane++) sums[lane] = short_by;
+        weigh(&c, (scales){nodes, weights, 1, weighty, first, size - 1}, 0, lanes, tape, 0, sums);
         for (size_t i = 0; i < run; i++) path[i] = nodes[(top - p->steps[i]) & (size - 1)];
-        descend(&c, p, lanes, opened[tree], tape, path, run, sums);
+        descend(&c, p, lanes, opened[tree], tape + lanes, path, run, sums);
         for (size_t lane = 0; lane < lanes; lane++) sums[lane] = negate_if(side, sums[lane]);
     }
 }
