@@ -80,6 +80,9 @@ class Attempt:
         self.advanced_at_s = 0.0
         self.desertion: Complaint | None = None  # counts only if nobody says why
         self.awaits_complaint = False  # a host has been shown tokens that its partner did not sign
+        # These words cost others far more than they cost a host, so each is heard only once.
+        self.deserted: set[Seat] = set()  # they have said that their partner left
+        self.heard_out: set[Seat] = set()  # they have raised a dispute, or their tokens have
         self.laps = Laps()
         self._loads = 0  # the pair's, summed over the tokens
         self._sworn = Sworn(self.length)

@@ -36,8 +36,10 @@ class Oversight:
             attempt.booking.vacate(seat)
         elif message.outcome is not Outcome.ABANDONED:
             return self._take_trouble(attempt, seat, message, now_s)
-        elif message.complaint and attempt.bears_out(seat, message.complaint.accusation):
-            attempt.desertion = message.complaint
+        elif message.complaint and seat not in attempt.deserted:
+            attempt.deserted.add(seat)
+            if attempt.bears_out(seat, message.complaint.accusation):
+                attempt.desertion = message.complaint
         return None
 
     def note_dismissal(self, attempt: Attempt) -> None:
@@ -55,7 +57,7 @@ class Oversight:
         """A liar can quit before its partner's word has come. It is judged all the same."""
         attempt, _ = self._dismissed.get(message.manifest, (None, 0))
         seat = attempt.booking.seats.get(member) if attempt else None
-        if attempt is None or seat is None or not seat.is_host:
+        if attempt is None or seat is None or not seat.is_host or seat in attempt.heard_out:
             return
         if isinstance(message, Delivery):
             self._take_tokens(attempt, seat, message, now_s)
@@ -64,11 +66,15 @@ class Oversight:
 
     def _take_late_end(self, attempt: Attempt, host: Seat, ended: Ended) -> None:
         if ended.outcome is Outcome.DISPUTED:
-            self._effects.extend(attempt.summonses())
+            self._summon(attempt, host)
         complaint = ended.complaint if attempt.awaits_complaint else None
         if complaint and attempt.bears_out(host, complaint.accusation):
             attempt.awaits_complaint = False
             self._effects.append(Confirm(complaint))
+
+    def _summon(self, attempt: Attempt, host: Seat) -> None:
+        attempt.heard_out.add(host)
+        self._effects.extend(attempt.summonses())
 
     def note_stall(self, attempt: Attempt, now_s: float) -> None:
         """No token came for too long, and no member said why."""
@@ -96,6 +102,7 @@ class Oversight:
         return None
 
     def _pursue(self, attempt: Attempt, seat: Seat, tokens: Delivery, fault: PeerFault) -> None:
+        attempt.heard_out.add(seat)
         if isinstance(fault, Discord):
             self._effects.extend([*attempt.challenges(fault.index), *attempt.summonses()])
         elif isinstance(fault, Unsigned):
@@ -107,7 +114,7 @@ class Oversight:
         if ended.outcome is Outcome.FULL:
             attempt.booking.tenancies[seat].said_full = True
         if ended.outcome is Outcome.DISPUTED and seat.is_host:
-            self._effects.extend(attempt.summonses())
+            self._summon(attempt, seat)
         if ended.outcome in _STALLS and attempt.is_stall(ended.suspect, now_s):
             is_silence = ended.outcome is Outcome.SILENT
             self._slots.shun(attempt.couple(seat, ended.suspect), now_s, for_silence=is_silence)

@@ -353,7 +353,7 @@ class Request:
             self._recrew(mishap, now_s)
 
     def _mishap(self, booking: Booking, now_s: float) -> Mishap | None:
-        if booking.has_lost_a_member(now_s):
+        if booking.has_lost_a_member(now_s) or self._shared.has_convict(booking.crew):
             return Mishap.MEMBER_LOST
         if self._attempt and self.stage is Stage.RUNNING:
             return self._mishap_at_work(self._attempt, now_s)

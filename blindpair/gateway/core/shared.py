@@ -13,6 +13,7 @@ from blindpair.gateway.core.spread import Spread
 from blindpair.gateway.core.stages import Mishap
 from blindpair.gateway.core.timetable import Freeze
 from blindpair.protocol.beats import End, Ending
+from blindpair.protocol.crews import Crew
 from blindpair.protocol.directory import Directory
 
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
@@ -42,6 +43,10 @@ class Shared:
         if fits is not None and fits < tokens:
             return self.refusal(Ending.TOO_LONG, fits)
         return self.refusal(Ending.BUSY)
+
+    def has_convict(self, crew: Crew) -> bool:
+        """By its key, since one that says that it has finished is no longer missed."""
+        return not self.directory.verdicts.keys().isdisjoint(crew.members)
 
     def may_work(self, option: placement.Option, epoch: int) -> bool:
         in_need = option.is_last_resort
