@@ -1,14 +1,18 @@
 """Judges records against the promises in docs/promises.md: outside_check.py RECORD.jsonl ...
 
 It takes only the plaintext reference from Blindpair, and excuses nothing because of a fault.
-Besides what record.py writes, a record may say when no two ledger replicas could meet:
-{"is": "outage", "at": FROM, "until": TO}.
+Besides what record.py writes, a record may say when no two ledger replicas could meet, and when a
+group's only code was revoked:
+{"is": "outage", "at": FROM, "until": TO}
+{"is": "revoked", "at": TIME, "group": NAME}
 """
 
 import json
+import math
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +21,8 @@ from blindpair.model.reference import answer
 
 DEADLINE_S = 90
 EXCLUSION_S = 30
+WORK_IN_HAND_S = 10
+REVOCATION_S = 5
 HELD, FREED, CHARGED = 1, 2, 3
 
 Line = dict[str, Any]
@@ -28,7 +34,7 @@ class Ask:
         self.lines, self.sent, self.name = lines, lines[0], f"ask {lines[0]['ask']}"
         self.end = self.first("end")
         self.outcome = self.end.get("outcome", "unended")
-        self.token = self.first("token").get("token")
+        self.tokens = [line["token"] for line in self.every("token")]  # two for a second opinion
         self.was_served = self.outcome in ("answered", "left")
 
     def every(self, kind: str) -> list[Line]:
@@ -90,7 +96,8 @@ def endings(record: Record) -> Iterator[str]:
 def charges(record: Record) -> Iterator[str]:
     by_token, charged = defaultdict(list), record.charged()
     for ask in record.asks:
-        by_token[ask.token].append(ask)
+        for token in ask.tokens or [None]:
+            by_token[token].append(ask)
     for token, asks in by_token.items():
         answered = [ask for ask in asks if ask.was_served]
         crews = [sorted(line["crew"]) for ask in asks for line in ask.every("attempt")]
@@ -114,8 +121,8 @@ def debts(record: Record) -> Iterator[str]:
         known |= {key.split("/")[-1]: entry for key, entry in line["changed"].items()}
         while waiting and _first_piece_at(waiting[0]) < line["began"]:
             ask = waiting.pop(0)
-            entry = known.get(ask.token or "")
-            if not entry or (entry[0] != FREED and not entry[3]):
+            entries = [known.get(token) for token in ask.tokens or [""]]
+            if any(not entry or (entry[0] != FREED and not entry[3]) for entry in entries):
                 yield f"debt: {ask.name} was sent tokens before the ledger named a crew"
 
 
@@ -137,11 +144,27 @@ def durability(record: Record) -> Iterator[str]:
 
 def credit(record: Record) -> Iterator[str]:
     groups = [entry for key, entry in record.ledger.items() if key.startswith("group/")]
-    used = record.charged() | {ask.token for ask in record.asks if ask.token}
+    used = record.charged() | {token for ask in record.asks for token in ask.tokens}
     if len(used) > sum(drawn for _, drawn in groups):
         yield "credit: more tokens exist than were paid for"
     if any(drawn > granted for granted, drawn in groups):
         yield "credit: a group is overdrawn"
+
+
+def opinions(record: Record) -> Iterator[str]:
+    for ask in record.asks:
+        entries = [record.tokens.get(token) for token in ask.tokens if ask.was_served]
+        paid = [member for entry in entries if entry and entry[0] == CHARGED for member in entry[3]]
+        if len(set(paid)) < len(paid):
+            yield f"opinion: the crews of {ask.name} share a machine"
+
+
+def revocations(record: Record) -> Iterator[str]:
+    for revoked in record.of["revoked"]:
+        key = f"group/{revoked['group']}"
+        for before, line in pairwise(record.of["ledger"]):
+            if key in line["changed"] and before["began"] > revoked["at"] + REVOCATION_S:
+                yield f"revocation: {key} changed after its code was revoked"
 
 
 def majority(record: Record) -> Iterator[str]:
@@ -172,6 +195,26 @@ def evicted_at(record: Record) -> dict[str, float]:
     return dict(reversed(seen))
 
 
+def evicted_work(record: Record) -> Iterator[str]:
+    for name, lasted_s in work_in_hand_s(record).items():
+        if lasted_s > WORK_IN_HAND_S:
+            yield f"eviction: {name} had tokens from a machine {lasted_s:.1f} s after its eviction"
+
+
+def work_in_hand_s(record: Record) -> dict[str, float]:
+    """The record does not say which crew gave a piece of a second opinion."""
+    lasted_s: dict[str, float] = {}
+    evicted = evicted_at(record)
+    for ask in (each for each in record.asks if len(each.tokens) == 1):
+        since = math.inf
+        for line in ask.lines:
+            if line["is"] == "attempt":
+                since = min(evicted.get(member, math.inf) for member in line["crew"])
+            elif line["is"] == "piece" and line["at"] > since:
+                lasted_s[ask.name] = max(lasted_s.get(ask.name, 0), line["at"] - since)
+    return lasted_s
+
+
 def _evicted(roster: Line) -> list[str]:
     return [machine for machine, strike in roster["struck"].items() if strike == "evicted"]
 
@@ -196,15 +239,16 @@ def substance(record: Record) -> Iterator[str]:
 
 
 def judge(record: Record, reference: Reference) -> list[str]:
-    checks = (substance, endings, charges, debts, durability, credit, majority, cheaters, rosters)
+    accounts = (charges, debts, durability, credit, opinions, revocations, majority)
+    checks = (substance, endings, *accounts, cheaters, evicted_work, rosters)
     return [*answers(record, reference), *(found for check in checks for found in check(record))]
 
 
 def figures(record: Record) -> dict[str, object]:
     accepted = [ask for ask in record.asks if ask.first("accepted") and ask.end]
     waits_s = [ask.end["at"] - ask.first("accepted")["at"] for ask in accepted]
-    served = {ask.token for ask in record.asks if ask.was_served}
-    failed = {ask.token for ask in accepted if ask.outcome == "failed"}
+    served = {token for ask in record.asks if ask.was_served for token in ask.tokens}
+    failed = {token for ask in accepted if ask.outcome == "failed" for token in ask.tokens}
     return {
         "outcomes": Counter(ask.outcome for ask in record.asks),
         "said": Counter(line["said"].split("; try")[0] for line in record.of["end"]),
@@ -215,6 +259,7 @@ def figures(record: Record) -> dict[str, object]:
         "failures_charged": len((failed - served) & record.charged()),
         "attempts_by_gateway": Counter(line["gateway"][:8] for line in record.of["attempt"]),
         "seen_evicted": len(evicted_at(record)),
+        "work_in_hand_s": round(max(work_in_hand_s(record).values(), default=0), 1),
         "lies": len(record.of["lie"]),
         "work_after_lying_s": [round(each, 1) for each in work_after_lying_s(record).values()],
     }

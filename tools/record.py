@@ -52,6 +52,7 @@ _HANG_UP_SHARE = 0.05
 _PATIENCE_S = 120
 _LOOK_EVERY_S = 1.0
 _QUIT_AFTER_S = 0.02  # for its last message to leave
+_STALLING_TRICKS = (Trick.UNSIGNED, Trick.ACCUSATION, Trick.DESERTION)
 
 app = typer.Typer(help=__doc__)
 
@@ -64,15 +65,16 @@ def note(kind: str, **fields: object) -> None:
 class _Asker(Wallet):
     """The real wallet, which notes each token, and at times hands out a spent one instead."""
 
-    def __init__(self, code: str, caller: Caller, path: Path, random: Random) -> None:
+    def __init__(self, code: str, caller: Caller, path: Path, random: Random, twice: bool) -> None:
         super().__init__(code, caller, path)
-        self._random = random
+        self._random, self._asks_twice = random, twice
         self._spent: list[Credit] = []
         self._notes: dict[object, Callable[..., None]] = {}
         self._taken: dict[object, Credit] = {}
 
     async def take(self, roster: Roster) -> Credit:
-        is_replay = bool(self._spent) and self._random.random() < _REPLAY_SHARE
+        may_replay = bool(self._spent) and not self._asks_twice
+        is_replay = may_replay and self._random.random() < _REPLAY_SHARE
         credit = self._random.choice(self._spent) if is_replay else await super().take(roster)
         self._taken[asyncio.current_task()] = credit
         self._notes[asyncio.current_task()]("token", token=credit.token.id.hex(), replay=is_replay)
@@ -88,7 +90,10 @@ class _Asker(Wallet):
         seed, length = self._random.randrange(1 << 30), self._random.randint(1, 300)
         tell("sent", prompt=prompt, seed=seed, max_tokens=length)
         hangs_up = self._random.random() < _HANG_UP_SHARE
-        pieces = client.ask(prompt, seed=seed, max_tokens=length, on_progress=partial(_hear, tell))
+        hear, twice = partial(_hear, tell), self._asks_twice
+        pieces = client.ask(
+            prompt, seed=seed, max_tokens=length, on_progress=hear, second_opinion=twice
+        )
         try:
             async for piece in pieces:
                 tell("piece", index=piece.index, text=piece.text)
@@ -127,16 +132,23 @@ def _note_doubts() -> None:
 
 
 @app.command()
-def asks(folder: Path, rate: float = 1.0, seconds: float = 60.0, seed: int = 0) -> None:
+def asks(
+    folder: Path, rate: float = 1.0, seconds: float = 60.0, seed: int = 0, twice: bool = False
+) -> None:
+    """With --twice, each is for a second opinion."""
     _note_doubts()
-    asyncio.run(_ask_for(settings.load(folder / settings.SETTINGS_FILE), rate, seconds, seed))
+    member = settings.load(folder / settings.SETTINGS_FILE)
+    asyncio.run(_ask_for(member, rate, seconds, seed, twice))
 
 
-async def _ask_for(member: settings.Settings, rate: float, seconds: float, seed: int) -> None:
+async def _ask_for(
+    member: settings.Settings, rate: float, seconds: float, seed: int, twice: bool
+) -> None:
     charter = decode_charter(await asyncio.to_thread(Path(member.charter).read_bytes))
     arrivals, ends_at_s, tasks = Random(seed), time.monotonic() + seconds, []
     async with Caller() as caller, follow(charter, member.mirrors, caller) as mirror:
-        asker = _Asker(member.code, caller, Path(member.dir) / settings.WALLET_FILE, Random(~seed))
+        wallet_file = Path(member.dir) / settings.WALLET_FILE
+        asker = _Asker(member.code, caller, wallet_file, Random(~seed), twice)
         client = Client(mirror, asker, caller)
         while time.monotonic() < ends_at_s:
             tasks.append(asyncio.create_task(asker.ask(client)))
@@ -211,13 +223,20 @@ def _note_roster(signed: bytes) -> None:
 
 
 @app.command()
-def cheat(settings_file: Path, after: float = 0.0, one_in: int = 4, quits: bool = False) -> None:
-    """One that quits sends a wrong token, and dies before the client can report it."""
-    tricks = (Trick.OUTPUT,) if quits else SIGNED_TRICKS
+def cheat(
+    settings_file: Path,
+    after: float = 0.0,
+    one_in: int = 4,
+    quits: bool = False,
+    stalls: bool = False,
+) -> None:
+    """One that quits dies as it sends a wrong token. One that stalls signs nothing false."""
+    tricks = _STALLING_TRICKS if stalls else (Trick.OUTPUT,) if quits else SIGNED_TRICKS
+    kind = "stall" if stalls else "lie"
 
     async def run(loaded: volunteer.Settings) -> None:
         def on_lie(manifest: bytes) -> None:
-            note("lie", machine=node.member.signer.public.hex(), manifest=manifest.hex())
+            note(kind, machine=node.member.signer.public.hex(), manifest=manifest.hex())
             if quits:
                 _die_after_sending(manifest)
 

@@ -9,6 +9,8 @@ from tools.outside_check import CHARGED, FREED, HELD, Record, judge
 CREW = ["a", "b", "c", "d"]
 PAID = [CHARGED, "lease", 1, CREW]
 UNNAMED = [HELD, "lease", 0, None]
+SECOND = {"is": "token", "at": 100, "ask": "1", "token": "t3"}
+REVOKED = {"is": "revoked", "at": 143, "group": "g"}
 ACCOUNTS = {"token/0/t1": PAID, "group/g": [9, 2]}
 ROSTER = {"edition": [1, 1], "listing": "x", "struck": {"a": "evicted", "b": "gone"}}
 QUESTION = {"prompt": "why?", "seed": 1, "max_tokens": 4}
@@ -57,6 +59,11 @@ PLANTS: list[tuple[str, dict[str, dict[str, Any] | None]]] = [
     ("went back", {"reread": {"changed": {"group/g": [8, 2]}}}),
     ("more tokens exist", {"read": {"changed": {"token/0/t1": PAID, "group/g": [9, 1]}}}),
     ("overdrawn", {"reread": {"changed": {"group/g": [9, 10]}}}),
+    ("t3 bought an answer for nothing", {"second": SECOND}),
+    ("before the ledger named", {"second": SECOND}),
+    ("share a machine", {"second": SECOND, "reread": {"changed": {"token/0/t3": PAID}}}),
+    ("code was revoked", {"revoked": REVOKED, "reread": {"changed": {"group/g": [9, 3]}}}),
+    ("10.1 s after its eviction", {"rest": {"at": 120.1}}),
     ("ledger had none", {"outage": {"at": 99}}),
     ("got work 31.0 s", {"lie": {"at": 71}}),
     ("never lied", {"roster": {"edition": [1, 0], "struck": {"b": "evicted"}}}),
