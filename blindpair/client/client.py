@@ -16,7 +16,7 @@ import time
 from collections.abc import AsyncGenerator, Callable, Sequence
 from typing import Self
 
-from blindpair.base.errors import Refused
+from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client.asking import Asking, Stage, agreed
 from blindpair.client.attempt import Query
 from blindpair.client.beater import Beater
@@ -189,12 +189,19 @@ class _Ask:
             if text := agreed([asking.text[self._given :] for asking in self.askings]):
                 self._given += len(text)
                 return Piece(self._given - len(text), text)
-            if error := next((asking.error for asking in self.askings if asking.error), None):
-                is_free = all(asking.is_unspent for asking in self.askings)
-                raise Failed(str(error)) if isinstance(error, Refused) and not is_free else error
+            if error := self._error():
+                raise error
             self._changed.clear()
             await self._changed.wait()
         return None
+
+    def _error(self) -> BlindpairError | None:
+        """Half a second opinion may end for free, but the other half is then hung up on."""
+        if not (ended := next((asking for asking in self.askings if asking.error), None)):
+            return None
+        if ended.is_unspent and not all(asking.is_unspent for asking in self.askings):
+            return Failed("one of the two opinions could not be had; the other may be charged")
+        return ended.error
 
     def stop(self) -> list[Credit]:
         """Returns the tokens that may be used again."""

@@ -207,3 +207,23 @@ async def test_a_token_that_some_gateway_sits_on_does_not_block_the_wallet(front
     assert "".join([p.text async for p in client.ask("why", seed=1, max_tokens=100)]) == ANSWER
     assert await front.wallet.count() == 1
     client.hang_up()
+
+
+@pytest.mark.parametrize("ending", [beats.Ending.FAILED, beats.Ending.BUSY])
+async def test_half_a_second_opinion_is_not_called_free(
+    front: Front, monkeypatch: pytest.MonkeyPatch, ending: beats.Ending
+) -> None:
+    say, holders = front.world.say, list[bytes]()
+
+    def fail_one(beat: beats.Beat) -> beats.Reply | None:
+        holders.append(beat.holder)
+        if beat.holder == holders[0]:
+            return say(beat)
+        return beats.End(ending, 1) if front.world.sent else None
+
+    monkeypatch.setattr(front.world, "say", fail_one)
+    client = await front.client(tokens=2)
+    with pytest.raises(Failed, match="the other may be charged"):
+        await answer(client, [], second_opinion=True)
+    assert await front.wallet.count() == 1
+    client.hang_up()
