@@ -92,10 +92,11 @@ def test_a_moved_answer_goes_to_a_pair_that_is_known_to_keep_up() -> None:
     assert {person.attempts[1].crew.hosts for person in world.people[:slowed]} <= proven
 
 
-def test_hosts_that_fell_behind_rest_for_longer_than_their_pace_is_kept() -> None:
+@pytest.mark.parametrize("pace_s", [_SLOW_S, 0.5])
+def test_hosts_that_fell_behind_rest_for_longer_than_their_pace_is_kept(pace_s: float) -> None:
     world = busy_world()
     world.run(2)
-    slow_down(world, world.people[0])
+    slow_down(world, world.people[0], pace_s)
     world.finish()
     world.run(5)
     lagged = world.people[0].attempts[0].crew.hosts

@@ -76,7 +76,7 @@ class Moves:
         self, attempt: Attempt, course: Course, among: Iterable[Option], now_s: float
     ) -> Mishap | None:
         if attempt.will_miss(course.times.deadline_s):
-            return self._rescue(attempt, course, among)
+            return self._rescue(attempt, course, among, now_s)
         if not self._is_behind(attempt, course, now_s):
             return None
         self._slots.note_lag(attempt.booking.crew, now_s)
@@ -93,26 +93,26 @@ class Moves:
         usual_s = times.opened_at_s + placement.START_S + course.answer_length * self._usual_s
         staying_s = attempt.advanced_at_s + tokens * pace_s
         moving_s = now_s + _MOVE_S + tokens * self._usual_s
-        return usual_s < times.aim_s and staying_s > max(
-            times.aim_s - _FETCH_S, moving_s + _WORTH_S
-        )
+        is_late = staying_s + _FETCH_S > times.aim_s > usual_s
+        return is_late and moving_s + _WORTH_S < staying_s
 
     def _may_move(self, attempt: Attempt, course: Course, among: Iterable[Option]) -> bool:
         """It takes neither the attempts nor the spare seats that faults need."""
         if self._allowance < 1 or course.attempts >= self._most_attempts:
             return False
-        best = placement.for_retry(
-            among, attempt.tokens_left, math.inf, course.tried, self.standing
-        )
+        best = placement.for_retry(among, 0, math.inf, course.tried, self.standing)
         if best is None or self.standing(best) is Standing.SLOW:
             return False
         return best.has_room and all(best.crew.hosts != crew.hosts for crew in course.tried)
 
-    def _rescue(self, attempt: Attempt, course: Course, among: Iterable[Option]) -> Mishap | None:
+    def _rescue(
+        self, attempt: Attempt, course: Course, among: Iterable[Option], now_s: float
+    ) -> Mishap | None:
         """When all are slow, a move only adds to the load. So we trust a guess only once."""
         crew, limit_s = attempt.booking.crew, (attempt.pace_s() or 0) / _MUCH_FASTER
         faster = (each.crew for each in among if each.crew != crew and each.pace_s < limit_s)
         if not any(not course.was_rescued or self._slots.is_measured(each) for each in faster):
             return None
         course.was_rescued = True
+        self._slots.note_lag(crew, now_s)
         return Mishap.SLOW
