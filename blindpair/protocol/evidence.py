@@ -20,7 +20,7 @@ from blindpair.shares.check import SignedStatement
 from blindpair.shares.dealer import Voucher
 from blindpair.shares.job import MAX_POSITIONS, Side
 
-MAX_OPENING_BYTES = 2**16
+MAX_OPENING_BYTES = 2**17  # a `Referral` with the longest trail, and the most machines spared
 MAX_TRANSCRIPT_BYTES = 64 * 2**20
 PLEA_S = 60.0
 """From dialling a judge until the last exhibit has gone, the wait for a turn included."""

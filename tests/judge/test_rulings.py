@@ -19,9 +19,18 @@ from blindpair.lab.cheating.cheaters import Cheater, flipped
 from blindpair.lab.cheating.orders import Orders, Trick
 from blindpair.protocol import evidence, pulse
 from blindpair.protocol.charter import Role
-from blindpair.protocol.dispatch import Cancel, Challenge, Hail, Outcome, Summons, Tokens
+from blindpair.protocol.dispatch import (
+    MAX_FROM_GATEWAY_BYTES,
+    Cancel,
+    Challenge,
+    Draft,
+    Hail,
+    Outcome,
+    Summons,
+    Tokens,
+)
 from blindpair.protocol.evidence import HostCharge, Referral, TapeCharge, Transcript, View
-from blindpair.protocol.notices import Verdict, attest, convict, siblings
+from blindpair.protocol.notices import MAX_SPARED, Verdict, attest, convict, siblings
 from blindpair.protocol.question import Seat
 from blindpair.protocol.sealed_tokens import TokensDiffer
 from blindpair.protocol.teamwork import Alarm, Contradiction, Tape
@@ -353,3 +362,35 @@ def test_no_operator_is_too_large_to_convict(doubted: Doubted, machines: int) ->
     assert evidence.decode_opening(referral)
     assert pulse.decode_request(report)
     assert machines > 575 or sum(map(conviction.bars, federation.machines)) == 1
+
+
+def test_a_large_operator_cannot_pad_its_trail_until_no_seconder_takes_the_case(
+    doubted: Doubted,
+) -> None:
+    charge = doubted[2][Side.A].charge
+    padded = Tokens(bytes(32), 0, bytes(6), bytes(64), Trail((bytes(MAX_FROM_GATEWAY_BYTES),)))
+    referral = Referral(replace(charge, tokens=padded), (bytes(32),) * MAX_SPARED)
+    assert len(encode(referral)) <= evidence.MAX_OPENING_BYTES
+
+
+def test_nothing_spliced_from_an_honest_bundle_frames_its_signer() -> None:
+    """The gateway, the asker and the partner try it together."""
+    rig = Rig()
+    askings = [rig.ask(length=16) for _ in range(3)]
+    rig.until(lambda: all(asking.has_ended() for asking in askings))
+    doubt(rig, asking := askings[0], 15)
+    true, host = dossiers(rig, asking)[Side.A], asking.crew.hosts[Side.A]
+    said = [tokens for each in askings for tokens in each.tokens[Side.A]]
+    drafts = [Draft(each.manifest, each.index, each.sealed, each.trail) for each in said]
+    bundle = Tokens.signed_together(rig.federation.signers[host], drafts)
+    spliced = {
+        replace(own, **{field: getattr(other, field)})
+        for own in bundle
+        for other in (*bundle, *said, own.bare(), replace(own, trail=Trail(), siblings=()))
+        for field in Tokens.__struct_fields__
+    }
+    signed = {tokens for tokens in spliced if tokens.is_from(host)}
+    assert {tokens.bare() for tokens in signed} == {tokens.bare() for tokens in bundle}
+    for tokens in (each for each in signed if each.manifest == asking.id):
+        charge = replace(true.charge, tokens=tokens)
+        assert Dossier(charge, true.transcript, true.seed, true.tape).rule() is None
