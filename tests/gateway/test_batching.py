@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from blindpair.protocol.dispatch import Cancel, Challenge, Run
+from blindpair.protocol.dispatch import Cancel, Challenge, Run, Summons
 from blindpair.protocol.question import Seat
 from tests.support.rehearsal import STEP_S, Rehearsal
 
@@ -41,6 +41,25 @@ def test_a_crew_that_makes_trouble_hears_of_it_on_the_tick_and_not_on_its_askers
     assert person.is_answered
     assert any(isinstance(send.message, news) for _, send in world.sent)
     assert all(at_s % world.rules.tick_s == 0 for at_s, _ in world.sent)
+
+
+def test_hosts_that_differ_hear_of_it_at_once_whenever_their_asker_beats() -> None:
+    """Their own message sets the moment. All that the asker sets off still waits for the tick."""
+
+    def told_off_the_tick(phase_s: float) -> tuple[tuple[float, type], ...]:
+        world = Rehearsal()
+        person = world.ask()
+        world.run_until(lambda: person.attempts)
+        world.crew_of(person)[0].alters_a_token = True
+        world.run_until(lambda: person.asking.text)
+        person.line.next_at_s += phase_s
+        world.finish()
+        assert person.is_answered
+        return tuple((s, type(send.message)) for s, send in world.sent if s % world.rules.tick_s)
+
+    [told] = {told_off_the_tick(phase_s) for phase_s in (0, 0.25, 0.5, 0.75)}
+    assert {news for _, news in told} == {Challenge, Summons, Cancel}
+    assert len({at_s for at_s, _ in told}) == 1
 
 
 @pytest.mark.parametrize("after_s", [step * STEP_S for step in range(6)])

@@ -19,6 +19,8 @@ from blindpair.protocol.notices import Accusation, attest
 from blindpair.protocol.question import Seat
 from tests.support.rehearsal import Person, Rehearsal, midway
 
+EITHER_LIE = pytest.mark.parametrize("lie", ["garbles", "alters_a_token"])
+
 
 def complain(world: Rehearsal, person: Person, accused: bytes, epoch: int = 1) -> None:
     accuser = world.crew_of(person)[0]
@@ -52,12 +54,13 @@ def test_a_complaint_that_the_gateway_did_not_witness_is_not_confirmed(flaw: str
     assert not world.complaints
 
 
-def test_a_wrong_token_is_never_taken_and_each_host_is_shown_the_others() -> None:
+@EITHER_LIE
+def test_a_wrong_token_is_never_taken_and_each_host_is_shown_the_others(lie: str) -> None:
     world = Rehearsal()
     person = world.ask()
     world.run_until(lambda: person.attempts)
     hosts = world.crew_of(person)[:2]
-    hosts[1].garbles = True
+    setattr(hosts[1], lie, True)
     world.finish()
     shown = {
         s.volunteer: s.message.tokens for _, s in world.sent if isinstance(s.message, Challenge)
@@ -132,13 +135,14 @@ def complaint_of(world: Rehearsal, person: Person) -> Complaint:
     return Complaint(accusation, attest(world.federation.signers[accuser], enrolment, accusation))
 
 
+@EITHER_LIE
 @pytest.mark.parametrize("is_signed", [True, False])
-def test_a_wrong_token_that_its_host_did_not_sign_is_a_stall(is_signed: bool) -> None:
+def test_a_wrong_token_that_its_host_did_not_sign_is_a_stall(is_signed: bool, lie: str) -> None:
     world = Rehearsal()
     person = world.ask()
     world.run_until(lambda: person.attempts)
     accuser, liar, *_ = world.crew_of(person)
-    liar.garbles = True
+    setattr(liar, lie, True)
     if not is_signed:
         liar.alter = lambda sent: Tokens(sent.manifest, sent.index, sent.sealed, bytes(64))
     world.run_until(lambda: accuser.key in challenged(world))

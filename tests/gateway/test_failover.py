@@ -141,16 +141,18 @@ def test_a_stranger_cannot_end_an_attempt() -> None:
     assert len(person.attempts) == 1
 
 
+@pytest.mark.parametrize("lie", ["garbles", "alters_a_token"])
 @pytest.mark.parametrize("seed", range(6))
 def test_under_random_faults_all_that_is_accepted_ends_in_time_and_is_charged_once(
-    seed: int,
+    seed: int, lie: str
 ) -> None:
     world, dice = Rehearsal(volunteers=16, gateways=3), Random(seed)
     volunteers = list(world.volunteers.values())
     for second in range(25):
         world.ask(dice.randint(1, 200)).alter_reply = lambda r: r if dice.random() > 0.2 else None
         victim = dice.choice(volunteers)
-        victim.is_awake, victim.garbles = dice.random() > 0.3, dice.random() < 0.1
+        victim.is_awake = dice.random() > 0.3
+        setattr(victim, lie, dice.random() < 0.1)
         world.ledger.is_up = dice.random() > 0.1
         if second == 12:
             world.down.add(dice.choice(list(world.desks.values())))

@@ -1,7 +1,7 @@
 """Which worker runs which file in `make test` (journal/a-shorter-suite.md).
 
 Tests on real nodes leave the processor idle for much of their time, yet fail if they must queue for
-it. So one more worker, at the lowest priority, fills those gaps with the tests that only compute.
+it. So one more worker, at a low priority, fills those gaps with the tests that only compute.
 """
 
 import contextlib
@@ -14,7 +14,7 @@ from xdist.scheduler import LoadFileScheduling
 from xdist.workermanage import WorkerController
 
 # Both lists have the longest first, so that the workers end together.
-PATIENT = (  # These meet no real clock, so they pass however long they wait.
+PATIENT = (  # These meet no real clock but their time limit.
     "tests/lab/test_simulation.py",
     "tests/lab/test_staged.py",
     "tests/anonymity/test_linking.py",
@@ -50,7 +50,8 @@ LONG = (
 )
 
 _FILLER = "gw0"
-_LOWEST_PRIORITY = 19
+# Not 19: where another program keeps the cores busy, that leaves 3% of one, and tests time out.
+_LOW_PRIORITY = 10
 
 
 def next_file(waiting: list[str], is_filler: bool) -> str | None:
@@ -93,7 +94,7 @@ def pytest_collection_finish(session: pytest.Session) -> None:
 
 def _give_way() -> None:
     """Linux may share the processor among sessions first, and each network starts its own."""
-    os.nice(_LOWEST_PRIORITY)
+    os.nice(_LOW_PRIORITY)
     os.setsid()
     with contextlib.suppress(OSError):
-        Path("/proc/self/autogroup").write_text(str(_LOWEST_PRIORITY))
+        Path("/proc/self/autogroup").write_text(str(_LOW_PRIORITY))
