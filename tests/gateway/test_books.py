@@ -1,11 +1,14 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from blindpair.base.errors import Unavailable
 from blindpair.gateway.books import Books
 from blindpair.gateway.core.effects import Entry, Free, Hold, Record
 from blindpair.ledger.holds import HeldElsewhere
 from blindpair.ledger.records import TokenId
+from blindpair.ledger.till import Hold as Held
 from blindpair.ledger.till import Till
 
 TOKEN = TokenId(0, bytes(32))
@@ -13,11 +16,26 @@ NAME = (bytes(32), bytes(16))
 CREW = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
 
 
-async def _enter(till: Till, *entries: Entry) -> None:
+async def _enter(till: Till, *entries: Entry) -> mock.Mock:
     async with asyncio.timeout(60), asyncio.TaskGroup() as tasks:
-        books = Books(till, tasks, mock.Mock())
+        books = Books(till, tasks, listener := mock.Mock())
         for entry in entries:
             books.enter(entry)
+    return listener
+
+
+@pytest.mark.parametrize(
+    ("held", "earlier_attempts"),
+    [(Held(2, True, True), 2), (Held(2, False, True), 0), (Held(2, False, False), None)],
+)
+async def test_only_a_token_that_a_dead_gateway_left_is_taken_over(
+    held: Held, earlier_attempts: int | None
+) -> None:
+    """Or a newcomer could pass for an accepted ask just by saying so, and never be refused."""
+    till = mock.create_autospec(Till, instance=True)
+    till.hold.return_value = held
+    listener = await _enter(till, Hold(TOKEN, NAME, wait=True))
+    listener.held.assert_called_once_with(NAME, earlier_attempts)
 
 
 async def test_the_crew_is_recorded_once_the_ledger_is_back() -> None:

@@ -30,10 +30,12 @@ NAME, CREW = (b"h" * 32, b"a" * 16), (b"1" * 32, b"2" * 32, b"3" * 32, b"4" * 32
 
 
 @contextlib.asynccontextmanager
-async def holding(ledger: LocalLedger) -> AsyncIterator[tuple[Clerk, mock.Mock, TokenId, Process]]:
+async def holding(
+    ledger: LocalLedger, gateway: bytes = b""
+) -> AsyncIterator[tuple[Clerk, mock.Mock, TokenId, Process]]:
     await ledger.leader()
     before, token = set(Process.this().descendants()), TokenId(0, os.urandom(32))
-    clerk = Clerk(ledger.settings, listener := mock.Mock())
+    clerk = Clerk(ledger.settings, listener := mock.Mock(), gateway)
     async with background(clerk.run()):
         await eventually(lambda: clerk.renewals, PATIENCE_S)
         clerk.enter(Hold(token, NAME, wait=False))
@@ -56,6 +58,26 @@ async def test_a_token_is_held_recorded_and_charged_once(ledger: LocalLedger) ->
     async with Store(ledger.settings) as store:
         assert (stored := await store.get(records.token_key(token)))
     assert records.decode_token(stored.value).state is State.CHARGED
+
+
+async def test_a_new_clerk_inherits_from_the_last_and_tells_of_what_is_in_the_way(
+    ledger: LocalLedger,
+) -> None:
+    gateway = os.urandom(32)
+    async with holding(ledger, gateway) as (clerk, listener, token, _):
+        clerk.enter(Record(token, CREW, NAME))
+        await eventually(lambda: listener.recorded.called)
+    async with Store(ledger.settings) as store:
+        assert (stored := await store.get(records.token_key(token)))
+    assert records.decode_token(stored.value).owner.startswith(gateway[:8])
+    async with holding(ledger, gateway) as (clerk, listener, _, _):
+        for entry in (Hold(token, NAME, True), Charge(token, CREW), Record(token, CREW, NAME)):
+            clerk.enter(entry)
+        await eventually(lambda: listener.recorded.called)
+    assert listener.mock_calls[1:] == [
+        mock.call.held(NAME, 1),
+        mock.call.recorded(NAME, Ending.TOKEN_SPENT),
+    ]
 
 
 async def test_a_frozen_desks_lease_lapses_although_its_clerk_lives(ledger: LocalLedger) -> None:

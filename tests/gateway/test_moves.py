@@ -72,6 +72,29 @@ def test_a_slow_answer_stays(usual_s: float, own_s: float, rules: dict[str, Any]
     assert not world.desk.mishaps
 
 
+def test_a_move_takes_no_seat_that_is_kept_for_faults() -> None:
+    world = busy_world()
+    world.run(2)
+    slow_down(world, world.people[0])
+    for volunteer in world.volunteers.values():
+        volunteer.seats = 0
+    world.finish()
+    assert all(person.is_answered for person in world.people)
+    assert not world.desk.mishaps
+
+
+def test_an_answer_is_not_moved_when_only_slow_pairs_would_take_it() -> None:
+    world = busy_world()
+    world.run(2)
+    at_work = {host for person in world.people for host in person.attempts[0].crew.hosts}
+    for key, volunteer in world.volunteers.items():
+        volunteer.is_leaving, volunteer.round_trip_ms = key in at_work, 30 * (key not in at_work)
+    slow_down(world, world.people[0])
+    world.finish()
+    assert all(person.is_answered for person in world.people)
+    assert not world.desk.mishaps
+
+
 def test_a_fast_pair_draws_no_work_from_the_usual_ones() -> None:
     world = busy_world(_SLOW_S)
     world.run(2)
@@ -110,7 +133,11 @@ def test_hosts_that_fell_behind_rest_for_longer_than_their_pace_is_kept(pace_s: 
     assert not world.desk.slots.known_pace_s(lagged)
 
 
-def test_moves_are_a_small_share_of_the_questions() -> None:
+@pytest.mark.parametrize(("saved_up", "allowed"), [(64, 8), (5, 5)])
+def test_moves_are_a_small_share_of_the_questions(
+    monkeypatch: pytest.MonkeyPatch, saved_up: int, allowed: int
+) -> None:
+    monkeypatch.setattr("blindpair.gateway.core.moves._ALLOWANCE_MOST", saved_up)
     world = busy_world(people=40)
     world.run(2)
     pairs = world.roster.pairs[:4]
@@ -119,7 +146,7 @@ def test_moves_are_a_small_share_of_the_questions() -> None:
         slow_down(world, person)
     world.finish()
     assert all(person.is_answered for person in world.people)
-    assert moves(world) == 8 < len(slowed)
+    assert moves(world) == allowed < len(slowed)
 
 
 @pytest.mark.parametrize("is_silent", [True, False])

@@ -1,5 +1,9 @@
 """What an outside check saw fail, or saw charged, after everything had lost power."""
 
+from functools import partial
+from typing import Any
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -31,6 +35,28 @@ def test_an_accepted_ask_is_taken_over_even_if_no_crew_was_named() -> None:
     assert len(world.ledger.charges) == 1
 
 
+def test_a_takeover_that_inherits_no_crew_sends_no_token_until_it_has_named_one() -> None:
+    world = Rehearsal()
+    world.run_until(lambda: world.now_s % 3 == 2)
+    person = world.ask()
+    world.run_until(lambda: Accepted() in person.events)
+    restart_gateway(world, after_s=6)
+    with mock.patch.object(world.desk, "recorded"):
+        world.run(20)
+    assert len(person.attempts) == 2
+    assert not person.asking.text
+
+
+def test_a_newcomer_cannot_pass_for_a_takeover() -> None:
+    """Or it could come with little time left, cut its own answer short, and not pay for it."""
+    world = Rehearsal()
+    person = world.ask()
+    person.alter_beat = partial(claiming, person, resumed=True, waited_s=60)
+    world.finish()
+    assert isinstance(person.asking.error, Refused)
+    assert not world.sent
+
+
 def test_newcomers_do_not_take_the_seats_of_takeovers_that_wait_for_a_lease() -> None:
     world = Rehearsal(volunteers=4, seats=2)
     under_way = [world.ask() for _ in range(4)]
@@ -56,10 +82,10 @@ def test_a_takeover_with_no_time_left_frees_the_token_before_it_says_so() -> Non
     assert not world.ledger.charges
 
 
-def claiming(person: Person, gateway: bytes, beat: Beat, waited_s: int) -> Beat:
+def claiming(person: Person, gateway: bytes, beat: Beat, **claims: Any) -> Beat:
     word = beat.open(gateway)
     if isinstance(word.step, Ask):
-        word = replace(word, step=replace(word.step, waited_s=waited_s))
+        word = replace(word, step=replace(word.step, **claims))
     return Beat.signed(person.asking.credit.holder, gateway, word)
 
 

@@ -53,6 +53,7 @@ def test_a_pair_of_the_reserve_gets_newcomers_only_once_it_replaces_another() ->
         return {attempt.crew.hosts for person in people for attempt in person.attempts}
 
     working, reserve = world.roster.working_pairs(), world.roster.reserve_pairs()
+    assert world.roster.seats == 16 * len(working)  # or more gateways would open than are needed
     assert pairs_given_work() == set(working)
     evicted = {pair[0]: Strike.EVICTED for pair in working[:3]}
     world.directory.add_roster(world.federation.sign(world.listing, evicted))

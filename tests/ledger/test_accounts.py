@@ -365,3 +365,13 @@ async def test_a_fold_stops_with_the_floor_that_it_began_on(
     monkeypatch.setattr(Transaction, "read", stale_read)
     await fold_retired_epoch(store)
     assert (await take_audit(store)).folded == records.Totals()
+
+
+async def test_a_gateway_that_restarts_ends_its_own_former_lease_and_no_other(store: Store) -> None:
+    ours, theirs = new_token(), new_token()
+    await Till(store, b"g" * 32).hold(ours)
+    await Till(store, b"h" * 32).hold(theirs)
+    await (till := Till(store, b"g" * 32))._end_former_leases()
+    assert (await till.hold(ours)).was_orphaned
+    with pytest.raises(HeldElsewhere):
+        await till.hold(theirs)

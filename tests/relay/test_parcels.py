@@ -16,6 +16,7 @@ from blindpair.net.calls import Caller
 from blindpair.protocol import beats, ohttp, parcels
 from blindpair.protocol.beats import Beat, End, Ending, Word
 from blindpair.protocol.charter import Role, Rules
+from blindpair.relay.parcelling import Parcelling
 from blindpair.relay.service import PARCELS_FROM_IN_FLIGHT, Relay
 from tests.support.federation import Federation
 from tests.support.web import PATIENCE_S, raw_reply, recorder
@@ -108,3 +109,21 @@ async def test_a_parcel_of_another_size_is_refused(count: float) -> None:
         url = f"http://127.0.0.1:{port}{parcels.PATH}"
         with pytest.raises(BlindpairError):
             await caller.post(url, parcels.TYPE, body, timeout_s=PATIENCE_S, max_bytes=2**20)
+
+
+async def test_a_parcel_under_way_takes_no_more_and_outlasts_a_client_that_left() -> None:
+    posted, answers = asyncio.Queue[list[bytes]](), asyncio.Event()
+
+    async def post(parcel: list[bytes]) -> list[bytes]:
+        posted.put_nowait(sent := list(parcel))
+        await answers.wait()
+        return [beat.upper() for beat in sent]
+
+    parcelling = Parcelling(post)
+    async with asyncio.timeout(PATIENCE_S):
+        leaves, stays = parcelling.send(b"a"), parcelling.send(b"b")
+        assert await posted.get() == [b"a", b"b"]
+        late = parcelling.send(b"c")
+        leaves.cancel()
+        answers.set()
+        assert (await stays, await late) == (b"B", b"C")
