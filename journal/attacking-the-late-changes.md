@@ -1,12 +1,14 @@
 # Attacking the late changes
 
 Much that privacy and evictions rest on changed at once: the common pad, replayed marks, one signature for a bundle, parcels, stepping aside, moves, and
-the kernel's hash. An independent review attacked the result. The cryptography held. What broke was the gateway's new patience, and two limits that no longer fitted each other.
+the kernel's hash. An independent review attacked the result. The cryptography held. What broke was the gateway's new patience, two limits that no longer fitted each other,
+and a relay's blindness to what a beat holds.
 
 ## What worked
 
 | Attack | What it got | Now |
 |---|---|---|
+| A relay sends a parcel of 32 copies of one beat, and times another call meanwhile | A real beat held that call up 4 ms longer than an idle one, and was the slower in 95% of pairings. So a relay alone saw when its client asked | 48%, which is chance; [a little remains](../docs/threat-model.md#attacks-that-remain-open) |
 | A host sends unsigned tokens, again and again, for a dismissed attempt | 100 messages became 100 challenges to its partner, and 100 stalls for the registries. It could also take the one complaint for itself | Closed |
 | It repeats `DISPUTED` | 100 became 200 summonses to honest dealers | Closed |
 | It repeats a complaint of desertion. This one was old | 100 cost the desk 400 signature checks | Closed |
@@ -16,8 +18,12 @@ the kernel's hash. An independent review attacked the result. The cryptography h
 | A friend in the crew slows an answer near its end, and the client hangs up at the move | 286 tokens of 300, free | Open |
 | A liar first draws a charge that fails | Its wrong tag is never judged | [Open](../docs/protocol/disputes.md#what-is-not-convicted) |
 
-The first two had one cause. A fault used to end an attempt, and with it the listening. Once the gateway listened for 30 s more, whatever a fault set off could be set off
-at the link's full rate. Now each host gets one such word. The attacks are kept in `tests/gateway/test_last_words.py` and `tests/judge/test_rulings.py`.
+**The relay's clock.** These are 20 beats of each kind, on loopback, at a front with no other work. The leak was older than parcels, since 256 single replays gave 80%, and our tests of timing had
+only honest relays. A dummy signature check for idle beats would not do: with replays unlimited, any difference shows in the end. A time in each beat would end replays for good, but changes
+both clients and trusts their clocks. So a front remembers the beats that it has opened, in 4 MB, at places that a relay cannot work out.
+
+**The floods** had one cause. A fault used to end an attempt, and with it the listening. Once the gateway listened for 30 s more, whatever a fault set off could be set off
+at the link's full rate. Now each host gets one such word. The attacks are kept in `tests/gateway/test_last_words.py`, `tests/relay/test_parcels.py` and `tests/judge/test_rulings.py`.
 
 **Why the rest stay open.** The registries could be asked whether the ledger is up. But a gateway's certificate can do anything to the ledger, and a flood of the open
 gateway moves its clients just as well, so that would close little. Charging for a hang-up at a move would charge honest clients for our own choice, and a friend who

@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF, HKDFExpand
 
 from blindpair.base.codec import Bytes32, Message
 from blindpair.base.errors import ClientFault, PeerFault
+from blindpair.base.hashing import digest
 from blindpair.protocol import hpke
 
 REQUEST_TYPE = "message/ohttp-req"
@@ -78,6 +79,10 @@ class Exchange:
     def __init__(self, context: hpke.Context) -> None:
         self.enc = context.enc
         self._secret = context.export(b"message/bhttp response", _RESPONSE_NONCE_BYTES)
+
+    def name(self) -> bytes:
+        """The same for a replay, and known only to the two ends."""
+        return digest("exchange", self._secret)
 
     def seal_response(self, plaintext: bytes) -> bytes:
         response_nonce = os.urandom(_RESPONSE_NONCE_BYTES)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
+from unittest.mock import patch
 
 import pytest
 
@@ -98,6 +99,18 @@ async def test_a_parcel_waits_as_a_beat_does_and_fails_unread_without_a_desk(
     front._count_pulses(100)
     with pytest.raises(Unavailable):
         await front._serve_parcel(request)
+
+
+@pytest.mark.parametrize("number", [None, 1])
+async def test_copies_of_a_beat_are_not_read_so_their_cost_shows_a_relay_nothing(
+    number: int | None,
+) -> None:
+    front, (body, exchange) = numbering_front(), sealed(number)
+    with patch.object(beats, "unpack_beat", wraps=beats.unpack_beat) as read:
+        await front._serve_parcel(http.Request(parcels.PATH, parcels.MAX_BEATS * body, ""))
+        reply = await front._serve_beat(http.Request(ohttp.GATEWAY_PATH, body, ""))
+    assert read.call_count == 1
+    assert beats.unpack_reply(exchange.open_response(reply.body)) == End(Ending.REPLAYED)
 
 
 @pytest.mark.parametrize("count", [0, 1.5, parcels.MAX_BEATS + 1])

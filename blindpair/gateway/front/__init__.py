@@ -1,6 +1,6 @@
 """A gateway's fronts: they end HTTP and the volunteers' links, open beats and check signatures.
 
-at a front      server.py, which process.py runs in a process of its own
+at a front      server.py and replays.py, which process.py runs in a process of its own
 between them    slips.py are the messages, and pipe.py carries them
 at the desk     reception.py takes the slips; keeper.py keeps one front's process alive
 at both ends    child.py starts a process, and is its life

@@ -13,6 +13,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, ClientFault, PeerFault, Unavailable
 from blindpair.gateway.core.vetting import vet, vet_beat
 from blindpair.gateway.front import slips
+from blindpair.gateway.front.replays import Replays
 from blindpair.net import http
 from blindpair.net.links import Link
 from blindpair.net.ration import Ration
@@ -26,6 +27,7 @@ REPLY_AFTER_S = 0.15
 """Every reply leaves this long after its beat came. If the desk is later, it leaves empty."""
 
 _MALFORMED = encode(End(Ending.MALFORMED))
+_REPLAYED = encode(End(Ending.REPLAYED))
 _PULSES_BEHIND = 4  # counted, not timed, so that a pause of our own is not held against the desk
 _VOLUNTEER_FRAME_BYTES = MAX_TRAIL_BYTES + 16_384
 _VOLUNTEER_SILENCE_S = 30.0
@@ -51,6 +53,7 @@ class Front:
         self._rules, self._gateway, self._key, self._tell = rules, gateway, key, tell
         self._numbers = itertools.count()
         self._replies: dict[int, bytes] = {}  # one for each beat that the server has in hand
+        self._replays = Replays()
         self._visits: dict[int, _Visit] = {}
         self._crowd, self._is_aside = Crowd(), False
         self._unechoed = 0
@@ -144,8 +147,11 @@ class Front:
         numbers = [next(self._numbers) for _ in opened]
         self._replies |= dict.fromkeys(numbers, b"")
         try:
-            for number, (plaintext, _) in zip(numbers, opened, strict=True):
-                self._pass_on(number, plaintext)
+            for number, (plaintext, exchange) in zip(numbers, opened, strict=True):
+                if self._replays.is_new(exchange):
+                    self._pass_on(number, plaintext)
+                else:
+                    self._replies[number] = _REPLAYED
             await is_due.wait()
         finally:
             replies = list(map(self._replies.pop, numbers))
