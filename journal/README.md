@@ -37,7 +37,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 
 - [Admission and settlement](admission-and-settlement.md): whom to take, and who pays.
 - [Who pays](who-pays.md) when something fails, and a second answer that we could not prevent.
-- [After a total power loss](after-a-power-loss.md): the rosters that everyone forgot.
+- [After a total power loss](after-a-power-loss.md): the rosters that everyone forgot, and newcomers who went first.
 - [A last resort](a-last-resort.md), when every pair has been shunned.
 - [Stepping aside](stepping-aside.md): a gateway that has lost the ledger.
 - [Slow pairs](slow-pairs.md): refusing in time.

@@ -43,4 +43,4 @@ a core, and the trials last as long as their faults do. We kept two workers, and
 
 The starved trials broke no promise, but one showed a cliff. Fifty questions' first tokens took over 15 s, so the gateway
 shunned every busy pair for an epoch, and 41 accepted asks waited on an idle network until they failed. Using a shunned
-pair as a last resort would cure that, but would hand work back to a staller, so it is left as it is.
+pair as a last resort would cure that, but would hand work back to a staller, so it was left as it is, [until later](a-last-resort.md).

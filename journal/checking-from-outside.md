@@ -52,4 +52,5 @@ It added fronts, five judges, hang-ups and liars that quit. [The promises](../do
 - **Two false alarms.** The search found its mark in cheaters' memory, because they run the recorder's source; it now seeks the mark with the space
   that follows it in a prompt. And holds seemed stuck in a record that ended 4 s before the ledger was due to settle them.
 - **Left as it is.** An open gateway that is cut off from the ledger refuses everyone, and clients do not try the one that stands by: 68 refusals in 20 s.
-  And 20 of 127 answers failed after a total power loss under overload, most after four or more crews. We do not know why.
+  And 20 of 127 answers failed after a total power loss under overload, most after four or more crews. We did not know why.
+  Both were taken up later: [the first](stepping-aside.md), and [the second](after-a-power-loss.md#under-overload).

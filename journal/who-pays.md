@@ -74,3 +74,27 @@ taking the whole freeze off the deadline of whatever is read just after it. A fr
 
 Staged, a newcomer that was held up for 5 s was refused before, and is now answered, whichever the cause. Three near misses at a frozen gateway
 that had only the first beat are now free. We have not measured how many this saves at the peak.
+
+## Two that were charged
+
+The second outside check had 24 failures, and two were charged. Reading their ledger entries showed a third way to lose a token.
+
+| What the record shows | Why | Now |
+|---|---|---|
+| One had 286 of its 288 tokens when everything lost power, and its deadline passed in the outage. It was charged 134 s later | Its hold named a crew, and nobody came back for it | The client comes back, though it has failed |
+| One was told that it had forfeited. It had sealed 6 questions, of which the ledger counted 3 | Crews were lost before their questions went out, so the client reached its cap before the gateway did. It then had to decline every offer, and two declines are a forfeit. The record has no beats; staged, this gives the same ending | Declining every crew is no mark. A cheat could already do that once, and fail for free |
+| Ten were freed in the ledger, but gave up without hearing so, and threw their tokens away | `waited_s` was rounded down. If a line beat in the second half of its second, its last beat fell on the gateway's deadline itself | It is rounded to the nearest, which leaves one beat after the deadline. A client also asks on until it hears |
+
+For the first we had these choices.
+
+| Option | Why not |
+|---|---|
+| The ledger frees what nobody comes back for | an answer that was finished in an outage would be free, and its crew unpaid |
+| Keep the token, and spend it on the next question | the hold is settled in two minutes, and after that the next question would fail as spent |
+| **After its deadline the client goes on asking, and the gateway that takes the token over frees it** | chosen. A cheat could always take a hold over with no time left, so the old rule charged only the honest |
+
+The line in the record was due to end about a second before the gateways were back. So a line that has just given up a gateway now
+goes on for 15 more beats, up to a minute beyond its end. An idle line does the same, or the relay would see who had asked.
+A longer outage still costs the token.
+
+Writing the test found one more: a takeover that came with no time left was told that nothing was charged before anyone had taken its hold, which was charged later.

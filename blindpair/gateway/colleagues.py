@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 from blindpair.base.errors import BlindpairError
+from blindpair.net.links import Links
 from blindpair.net.member import Member
 from blindpair.protocol.charter import Role
 from blindpair.protocol.gateways import READY
@@ -14,12 +15,12 @@ async def is_another_ready(member: Member, within_s: float) -> bool:
     directory = member.follower.directory
     gateways = directory.newest.serving(Role.GATEWAY) if directory.rosters else []
     others = (each for each in gateways if each.key != member.signer.public)
-    return any(await asyncio.gather(*(_is_ready(member, each, within_s) for each in others)))
+    return any(await asyncio.gather(*(_is_ready(member.links, one, within_s) for one in others)))
 
 
-async def _is_ready(member: Member, gateway: Machine, within_s: float) -> bool:
+async def _is_ready(links: Links, gateway: Machine, within_s: float) -> bool:
     with contextlib.suppress(BlindpairError, TimeoutError):
         async with asyncio.timeout(within_s):
-            with await member.links.dial(gateway.address, gateway.key) as link:
+            with await links.dial(gateway.address, gateway.key) as link:
                 return await link.receive(within_s, len(READY)) == READY
     return False

@@ -20,10 +20,11 @@ from blindpair.client.detach import stop_detached
 from blindpair.client.events import Accepted, BadToken, Event
 from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
+from blindpair.gateway.colleagues import _is_ready
 from blindpair.lab.local.processes import Process
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller, Rejected
-from blindpair.net.folder import read_file
+from blindpair.net.folder import Folder, read_file
 from blindpair.net.links import Links
 from blindpair.protocol import beats, bhttp, ohttp
 from blindpair.protocol.beats import End, Ending, Progress, Reply
@@ -185,6 +186,16 @@ async def test_a_stranger_may_not_lease_slots(outsider: Outsider) -> None:
         async with asyncio.timeout(25):  # less than the silence that a volunteer is allowed
             with pytest.raises(Unavailable):
                 await link.receive()
+
+
+async def test_a_gateway_tells_another_that_it_is_ready(
+    network: LocalNetwork, outsider: Outsider
+) -> None:
+    signer = Folder(network.nodes("gateway")[0].dir).signer()
+    [other] = (each for each in outsider.gateways if each.key != signer.public)
+    async with asyncio.timeout(PATIENCE_S):
+        while not await _is_ready(Links(signer), other, PATIENCE_S):  # noqa: ASYNC110
+            await asyncio.sleep(0.5)
 
 
 async def test_a_reader_that_stops_holds_up_nothing(network: LocalNetwork) -> None:
