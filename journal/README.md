@@ -9,7 +9,8 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [The form of a lookup](lookup-form.md): ten layouts of the tree, tape against processor time.
 - [Far fewer bytes](far-fewer-bytes.md): LPN under the trees takes 76 MB to 61, and why 20 is out of reach.
 - [The cost of an exchange](cost-of-an-exchange.md): recording the circuit, and halving the trees' time.
-- [Exchanges against bytes](exchanges-against-bytes.md): four samplers, and why a token takes 13 exchanges.
+- [Exchanges against bytes](exchanges-against-bytes.md): four samplers, and why a token took 13 exchanges.
+- [Eleven exchanges](eleven-exchanges.md): opening a product along with its factors, and less hashing.
 - [One batch or several](few-batches-or-many.md): three lanes to a pair, built and taken out again.
 - [A review of the engine](what-a-review-of-the-engine-found.md): three beliefs that were false.
 
