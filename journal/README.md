@@ -50,6 +50,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure.
 - [The federation at full size](the-federation-at-full-size.md): stand-ins at 300 a second, and issuers that starved each other.
 - [The target](the-target.md): 300 a second carried, and why the slowest 1% missed.
+- [Aiming at 60 s](the-slowest-answers.md): avoiding slow pairs, and moving answers off them.
 
 ## The ledger and the federation
 

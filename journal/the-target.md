@@ -48,6 +48,6 @@ correlation with stolen time was 0.93.
 Volunteers' own machines will differ more than these did, so better machines are no answer. Not yet built:
 
 1. A gateway moves an answer only if it would miss 90 s. It knows each pair's pace, and a move costs about 4 s, so it could aim at 60 s.
-   That must not let a host draw work to its friends by being slow, nor show the attacker who moved.
+   That must not let a host draw work to its friends by being slow, nor show the attacker who moved. ([Since built](the-slowest-answers.md).)
 2. Pairing the partners of evicted machines within the epoch, by public randomness.
 3. A cheaper gateway: one signature for a host's whole bundle, and fronts on more than one machine.
