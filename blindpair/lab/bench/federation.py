@@ -46,6 +46,6 @@ def _map(address: str, traffic: Traffic, fronts: int) -> Map:
         operators=math.ceil(_OPERATORS_PER_VOLUNTEER * traffic.volunteers),
         seats=48,
         rules={"max_pairs": traffic.volunteers // 3, "cover_floor": floor},
-        options={"gateway": {"fronts": fronts}} if fronts else {},
+        options={"gateway": {"fronts": fronts, "clerk": True}} if fronts else {},
         stand_ins=_STAND_INS_PER_PROCESS,
     )
