@@ -9,6 +9,7 @@ import pytest
 from blindpair.gateway.core.laps import Laps
 from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.beats import Progress, Reply
+from blindpair.protocol.crews import candidates
 from tests.support.rehearsal import Person, Rehearsal, midway
 
 _USUAL_S, _SLOW_S = 0.15, 0.22  # a token; 300 take 48 s and 69 s in all
@@ -106,13 +107,18 @@ def test_a_fast_pair_draws_no_work_from_the_usual_ones() -> None:
 
 
 def test_a_moved_answer_goes_to_a_pair_that_is_known_to_keep_up() -> None:
+    """Unless each such crew has a machine of the slow one, which may be the cause."""
     world = busy_world(people=4 + (slowed := 2))
     world.run(2)
     for person in world.people[:slowed]:
         slow_down(world, person)
     world.finish()
     proven = {person.attempts[0].crew.hosts for person in world.people[slowed:]}
-    assert {person.attempts[1].crew.hosts for person in world.people[:slowed]} <= proven
+    for person in world.people[:slowed]:
+        slow, new = (attempt.crew for attempt in person.attempts)
+        crews = candidates(world.roster, person.asking.credit.token.id)
+        others = [crew for crew in crews if set(crew.members).isdisjoint(slow.members)]
+        assert new in ([crew for crew in others if crew.hosts in proven] or others)
 
 
 @pytest.mark.parametrize("pace_s", [_SLOW_S, 0.5])
