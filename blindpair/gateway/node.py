@@ -18,7 +18,7 @@ from blindpair.gateway.colleagues import is_another_ready
 from blindpair.gateway.core.desk import ADVANCE_EVERY_S, Desk
 from blindpair.gateway.core.effects import Confirm, Prosecute, RequestName, Send
 from blindpair.gateway.core.last_hour import LastHour
-from blindpair.gateway.core.relief import LOOK_EVERY_S
+from blindpair.gateway.core.stepping_aside import LOOK_EVERY_S
 from blindpair.gateway.courier import Courier
 from blindpair.gateway.front.child import collect_seldom
 from blindpair.gateway.front.keeper import Keeper
@@ -162,12 +162,14 @@ class Gateway:
             self._carry_out()
 
     async def keep_watch(self) -> None:
-        relief, books = self.reception.relief, self.books
+        stepping_aside, books = self.reception.stepping_aside, self.books
         while True:
             renewals, ends_at_s = books.renewals, time.monotonic() + LOOK_EVERY_S
-            is_ready = not relief.has_ledger and await is_another_ready(self._member, LOOK_EVERY_S)
+            is_ready = not stepping_aside.has_ledger and await is_another_ready(
+                self._member, LOOK_EVERY_S
+            )
             await asyncio.sleep(ends_at_s - time.monotonic())
-            if relief.look(has_ledger=books.renewals > renewals, is_another_ready=is_ready):
+            if stepping_aside.look(has_ledger=books.renewals > renewals, is_another_ready=is_ready):
                 log(SteppedAside())
                 self.reception.drop_all()
 

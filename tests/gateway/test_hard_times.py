@@ -93,7 +93,7 @@ def test_a_missing_receipt_counts_once_there_was_time_for_it(waited_s: float, qu
     person = world.ask()
     world.run_until(lambda: world.desk._shared.running)
     [request] = world.desk._requests.values()
-    attempt, hosts = request._attempt, person.attempts[0].crew.hosts
+    attempt, hosts = request.crew.attempt, person.attempts[0].crew.hosts
     assert attempt
     host_a, host_b, *_ = sorted(attempt.receipts)
     del attempt.receipts[host_b]

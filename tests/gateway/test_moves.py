@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from blindpair.gateway.core.laps import Laps
+from blindpair.gateway.core.recent_pace import RecentPace
 from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.beats import Progress, Reply
 from blindpair.protocol.crews import candidates
@@ -184,10 +184,10 @@ def test_a_client_that_hangs_up_after_it_has_followed_a_move_pays() -> None:
 
 
 def test_one_pause_is_no_slow_pace() -> None:
-    laps, paces_s = Laps(), []
+    recent, paces_s = RecentPace(), []
     for second in range(30):
-        laps.note(7 * second, second + 3 * (second > 13))
-        paces_s.append(laps.pace_s)
+        recent.note(7 * second, second + 3 * (second > 13))
+        paces_s.append(recent.token_s)
     assert set(paces_s) == {None, 1 / 7}
 
 

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import Refused
 from blindpair.client.events import Accepted, Failed
-from blindpair.gateway.core.relief import Relief
 from blindpair.gateway.core.stages import Mishap
+from blindpair.gateway.core.stepping_aside import SteppingAside
 from blindpair.protocol.beats import Ask, Beat, Decline, Submit
 from blindpair.protocol.roster import Roster
 from tests.support.rehearsal import STEP_S, Person, Rehearsal, midway
@@ -158,8 +158,8 @@ def test_a_gateway_steps_aside_slowly_and_for_long_enough_that_all_leave(
     looks: str, expected: str
 ) -> None:
     """It has the ledger (L), or another is ready (R), or neither."""
-    relief, seen = Relief(), ""
+    stepping_aside, seen = SteppingAside(), ""
     for look in looks:
-        relief.look(has_ledger=look == "L", is_another_ready=look == "R")
-        seen += "A" if relief.is_aside else "."
+        stepping_aside.look(has_ledger=look == "L", is_another_ready=look == "R")
+        seen += "A" if stepping_aside.is_aside else "."
     assert seen == expected

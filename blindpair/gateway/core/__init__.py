@@ -1,10 +1,21 @@
 """A gateway's decisions. Messages and the time go in; replies and effects come out. No I/O.
 
-the whole gateway   desk.py takes `vetting`'s messages, and gives out `effects`
-one request         request.py moves through `stages`, by its `timetable`
-one crew's go       attempt.py keeps what its hosts have `sworn`; oversight.py says who is to blame
-the choice of crew  placement.py, from the volunteers' `slots` and the tick's `spread`
-a slow crew         moves.py, by the attempt's `laps`
-who pays            tab.py decides, and payment.py tells the ledger
-what is published   headcount.py, last_hour.py
+desk.py is the whole gateway: it takes `vetting`'s messages and gives out `effects`. request.py is
+one request's life through the `stages`. Read those two first. A request's parts are:
+
+admission.py     whether it is accepted, as a newcomer or as a takeover from a dead gateway
+search.py        which crew to book, by the rules of `placement`
+current_crew.py  the crew that it has now, whose `attempt` keeps what the hosts have `sworn`
+feed.py          which tokens the client may have
+liability.py     whether the client pays for a failure; payment.py tells the ledger
+timetable.py     its deadline, and what is overdue; history.py has its former crews
+
+And these are `shared` by all requests:
+
+slots.py         each volunteer's leased seats, pace and conduct
+spread.py        how a tick's newcomers are spread over the pairs
+oversight.py     who in a crew is to blame for trouble
+moves.py         when an answer is taken from a slow crew, by its `recent_pace`
+
+headcount.py and last_hour.py make what is published. stepping_aside.py is for a lost ledger.
 """

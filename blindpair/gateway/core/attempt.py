@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 from blindpair.base.errors import PeerFault
 from blindpair.gateway.core.effects import Prosecute, Send
-from blindpair.gateway.core.laps import Laps
 from blindpair.gateway.core.placement import Option
+from blindpair.gateway.core.recent_pace import RecentPace
 from blindpair.gateway.core.slots import DOUBTFUL_AFTER_S, LOST_AFTER_S, Pace
 from blindpair.gateway.core.sworn import Sworn
 from blindpair.gateway.core.vetting import Delivery
@@ -38,7 +38,7 @@ _CONDEMNABLE_S = 5.0  # by when the pairs that began with it have been measured 
 
 
 class Booking:
-    """A crew's slots, from the offer until each member is done."""
+    """A crew's slots, from the offer until each member is done. `tokens` are to be made."""
 
     def __init__(self, option: Option, tokens: int, number: int, now_s: float) -> None:
         self.option, self.crew, self.tenancies = option, option.crew, option.tenancies
@@ -46,14 +46,14 @@ class Booking:
         self.offer = Offer(number, option.place, (a, b, c, d))
         self.seats = dict(zip(self.crew.members, Seat, strict=True))
         self.offered_at_s = now_s
-        self.working, self._tokens = set(Seat), tokens
+        self.working, self.tokens = set(Seat), tokens
         for seat in Seat:
             self.tenancies[seat].book(seat, tokens, +1)
 
     def vacate(self, *seats: Seat) -> None:
         for seat in self.working.intersection(seats):
             self.working.remove(seat)
-            self.tenancies[seat].book(seat, self._tokens, -1)
+            self.tenancies[seat].book(seat, self.tokens, -1)
 
     def has_lost_a_member(self, now_s: float) -> bool:
         return now_s >= self.lapses_at_s()
@@ -83,7 +83,7 @@ class Attempt:
         # These words cost others far more than they cost a host, so each is heard only once.
         self.deserted: set[Seat] = set()  # they have said that their partner left
         self.heard_out: set[Seat] = set()  # they have raised a dispute, or their tokens have
-        self.laps = Laps()
+        self.recent_pace = RecentPace()
         self._loads = 0  # the pair's, summed over the tokens
         self._sworn = Sworn(self.length)
         self._sent_at_s = [0.0, 0.0]
@@ -102,7 +102,7 @@ class Attempt:
             self._lag_s = min(now_s - self._sent_at_s[behind], self._interval_s)
             self._first = self._first or (self.count, now_s - self._lag_s)
             self.advanced_at_s = now_s
-            self.laps.note(self.count, now_s - self._lag_s)
+            self.recent_pace.note(self.count, now_s - self._lag_s)
             self._loads += (self.count - before) * self.booking.tenancies[Seat.HOST_A].hosted
 
     def stream(self, missing: int, most: int) -> Stream:
@@ -177,7 +177,7 @@ class Attempt:
 
     def excuse(self, pause_s: float) -> None:
         self.advanced_at_s += pause_s
-        self.laps = Laps()
+        self.recent_pace = RecentPace()
         if self._first:
             self._first = (self._first[0], self._first[1] + pause_s)
 
@@ -186,7 +186,7 @@ class Attempt:
         within_s = _NEXT_TOKEN_WITHIN_S if self._first else _FIRST_TOKEN_WITHIN_S
         return self.advanced_at_s + within_s * (2 if self.booking.option.is_last_resort else 1)
 
-    def calm_until_s(self, now_s: float) -> float:
+    def next_review_at_s(self, now_s: float) -> float:
         """Only a dropped link, or a member's own word, can end the attempt before then."""
         review_at_s = now_s + _INTERVALS_PER_REVIEW * self._interval_s
         return min(review_at_s, self.stalls_at_s(), self.booking.lapses_at_s())

@@ -144,10 +144,10 @@ class Desk:
         self._superseded_at_s = {epoch: self._superseded_at_s.get(epoch, now_s) for epoch in past}
         self._lose_the_evicted()
         for request in self._requests.values() if self._lost else ():
-            request.rouse_if_served_by(self._lost)
+            request.review_soon_if_served_by(self._lost)
         self._lost.clear()
         start = len(self._shared.effects)
-        for request in [each for each in self._requests.values() if each.calm_until_s <= now_s]:
+        for request in [r for r in self._requests.values() if r.next_review_at_s <= now_s]:
             request.advance(now_s)
             self._retire_if_closed(request)
         self._keep_for_the_tick(start)
@@ -191,7 +191,7 @@ class Desk:
             self._requests[name] = request
             self._holders.add(holder)
             self._awaiting_hold.add(holder)
-            request.ask_for_hold()
+            request.admission.ask_for_hold()
         return reply
 
     def _verify(self, holder: bytes, ask: Ask) -> TokenId | End:

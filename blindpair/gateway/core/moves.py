@@ -6,18 +6,16 @@ slow nothing moves, and no pair can draw another's work by being fast.
 
 import enum
 import math
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable
 from statistics import median_high
 
 from blindpair.gateway.core import placement
 from blindpair.gateway.core.attempt import Attempt
+from blindpair.gateway.core.history import History
 from blindpair.gateway.core.placement import Option
 from blindpair.gateway.core.slots import Slots
 from blindpair.gateway.core.spread import SLOW
 from blindpair.gateway.core.stages import Mishap
-from blindpair.gateway.core.timetable import Timetable
-from blindpair.protocol.crews import Crew
 
 _MOVE_S = 4.5  # without a token: an offer, a question, a tick and a prefill
 _FETCH_S = 2.0  # a beat to fetch the last token, and as much for our error
@@ -35,21 +33,6 @@ class Standing(enum.IntEnum):
     KEEPS_UP = 0
     UNKNOWN = 1
     SLOW = 2
-
-
-@dataclass(slots=True)
-class Course:
-    """How a request has gone so far."""
-
-    times: Timetable
-    answer_length: int
-    tried: Sequence[Crew]
-    earlier_attempts: int = 0  # at a gateway that died
-    was_rescued: bool = False  # from missing its deadline
-
-    @property
-    def attempts(self) -> int:
-        return self.earlier_attempts + len(self.tried)
 
 
 class Moves:
@@ -73,46 +56,46 @@ class Moves:
         return Standing.KEEPS_UP if known_s else Standing.UNKNOWN
 
     def review(
-        self, attempt: Attempt, course: Course, among: Iterable[Option], now_s: float
+        self, attempt: Attempt, history: History, among: Iterable[Option], now_s: float
     ) -> Mishap | None:
-        if attempt.will_miss(course.times.deadline_s):
-            return self._rescue(attempt, course, among, now_s)
-        if not self._is_behind(attempt, course, now_s):
+        if attempt.will_miss(history.times.deadline_s):
+            return self._rescue(attempt, history, among, now_s)
+        if not self._is_behind(attempt, history, now_s):
             return None
         self._slots.note_lag(attempt.booking.crew, now_s)
-        if not self._may_move(attempt, course, among):
+        if not self._may_move(attempt, history, among):
             return None
         self._allowance -= 1
         return Mishap.BEHIND
 
-    def _is_behind(self, attempt: Attempt, course: Course, now_s: float) -> bool:
+    def _is_behind(self, attempt: Attempt, history: History, now_s: float) -> bool:
         """Whether it will miss an aim that usual pairs make, and one of them would save it time."""
-        if not self._usual_s or not (pace_s := attempt.laps.pace_s):
+        if not self._usual_s or not (pace_s := attempt.recent_pace.token_s):
             return False
-        times, tokens = course.times, attempt.tokens_left
-        usual_s = times.opened_at_s + placement.START_S + course.answer_length * self._usual_s
+        times, tokens = history.times, attempt.tokens_left
+        usual_s = times.opened_at_s + placement.START_S + history.answer_length * self._usual_s
         staying_s = attempt.advanced_at_s + tokens * pace_s
         moving_s = now_s + _MOVE_S + tokens * self._usual_s
         is_late = staying_s + _FETCH_S > times.aim_s > usual_s
         return is_late and moving_s + _WORTH_S < staying_s
 
-    def _may_move(self, attempt: Attempt, course: Course, among: Iterable[Option]) -> bool:
+    def _may_move(self, attempt: Attempt, history: History, among: Iterable[Option]) -> bool:
         """It takes neither the attempts nor the spare seats that faults need."""
-        if self._allowance < 1 or course.attempts >= self._most_attempts:
+        if self._allowance < 1 or history.attempts >= self._most_attempts:
             return False
-        best = placement.for_retry(among, 0, math.inf, course.tried, self.standing)
+        best = placement.for_retry(among, 0, math.inf, history.tried, self.standing)
         if best is None or self.standing(best) is Standing.SLOW:
             return False
-        return best.has_room and all(best.crew.hosts != crew.hosts for crew in course.tried)
+        return best.has_room and all(best.crew.hosts != crew.hosts for crew in history.tried)
 
     def _rescue(
-        self, attempt: Attempt, course: Course, among: Iterable[Option], now_s: float
+        self, attempt: Attempt, history: History, among: Iterable[Option], now_s: float
     ) -> Mishap | None:
         """When all are slow, a move only adds to the load. So we trust a guess only once."""
         crew, limit_s = attempt.booking.crew, (attempt.pace_s() or 0) / _MUCH_FASTER
         faster = (each.crew for each in among if each.crew != crew and each.pace_s < limit_s)
-        if not any(not course.was_rescued or self._slots.is_measured(each) for each in faster):
+        if not any(not history.was_rescued or self._slots.is_measured(each) for each in faster):
             return None
-        course.was_rescued = True
+        history.was_rescued = True
         self._slots.note_lag(crew, now_s)
         return Mishap.SLOW

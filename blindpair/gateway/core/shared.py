@@ -4,7 +4,6 @@ from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
 
-from blindpair.gateway.core import placement
 from blindpair.gateway.core.effects import Effect, RequestName
 from blindpair.gateway.core.moves import Moves
 from blindpair.gateway.core.oversight import Oversight
@@ -37,17 +36,6 @@ class Shared:
     def refusal(self, ending: Ending, fits: int = 0) -> End:
         return End(ending, self.random.randint(*_RETRY_HINT_S), fits)
 
-    def why_no_crew(self, epoch: int, tokens: int, fits: int | None) -> End:
-        if epoch < self.directory.newest.epoch:
-            return self.refusal(Ending.OLD_ROSTER)
-        if fits is not None and fits < tokens:
-            return self.refusal(Ending.TOO_LONG, fits)
-        return self.refusal(Ending.BUSY)
-
     def has_convict(self, crew: Crew) -> bool:
         """By its key, since one that says that it has finished is no longer missed."""
         return not self.directory.verdicts.keys().isdisjoint(crew.members)
-
-    def may_work(self, option: placement.Option, epoch: int) -> bool:
-        in_need = option.is_last_resort
-        return placement.may_work(self.directory, self.slots, option.crew, epoch, in_need=in_need)

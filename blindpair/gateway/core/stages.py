@@ -1,41 +1,55 @@
-"""The stages of a request at a gateway, and what sends it back for another crew."""
+"""A request's life cycle at a gateway, and the mishaps that send it back for another crew."""
 
 import enum
 
 
 class Stage(enum.Enum):
     WAITING = enum.auto()  # for a crew
-    OFFERED = enum.auto()  # waiting for the question
-    QUEUED = enum.auto()  # waiting for the tick, and for the hold
+    OFFERED = enum.auto()  # a crew is booked, and the client is to seal its question for it
+    QUEUED = enum.auto()  # the question waits for the tick, and for the ledger to hold the token
     RUNNING = enum.auto()
-    ANSWERED = enum.auto()  # waiting for the client to say that it has every token
-    PAID = enum.auto()  # it never said so, but may still come for them
+    ANSWERED = enum.auto()  # the crew has finished, and the client is to say that it has it all
+    PAID = enum.auto()  # the client never said so, but may still come for the rest
     CLOSED = enum.auto()
 
 
-NEXT_STAGES: dict[Stage, set[Stage]] = {
-    Stage.WAITING: {Stage.OFFERED, Stage.CLOSED},
-    Stage.OFFERED: {Stage.QUEUED, Stage.WAITING, Stage.CLOSED},
-    Stage.QUEUED: {Stage.RUNNING, Stage.WAITING, Stage.CLOSED},
-    Stage.RUNNING: {Stage.ANSWERED, Stage.WAITING, Stage.CLOSED},
-    Stage.ANSWERED: {Stage.PAID, Stage.WAITING, Stage.CLOSED},
-    Stage.PAID: {Stage.CLOSED},
-    Stage.CLOSED: set(),
+class Event(enum.Enum):
+    BOOKED = enum.auto()
+    SUBMITTED = enum.auto()
+    RELEASED = enum.auto()
+    FINISHED = enum.auto()
+    UNACKNOWLEDGED = enum.auto()
+    MISHAP = enum.auto()
+    ENDED = enum.auto()
+
+
+_AT_ANY_TIME = {Event.ENDED: Stage.CLOSED}
+_WITH_A_CREW = {Event.MISHAP: Stage.WAITING, **_AT_ANY_TIME}
+
+TRANSITIONS: dict[Stage, dict[Event, Stage]] = {
+    Stage.WAITING: {Event.BOOKED: Stage.OFFERED, **_AT_ANY_TIME},
+    Stage.OFFERED: {Event.SUBMITTED: Stage.QUEUED, **_WITH_A_CREW},
+    Stage.QUEUED: {Event.RELEASED: Stage.RUNNING, **_WITH_A_CREW},
+    Stage.RUNNING: {Event.FINISHED: Stage.ANSWERED, **_WITH_A_CREW},
+    Stage.ANSWERED: {Event.UNACKNOWLEDGED: Stage.PAID, **_WITH_A_CREW},
+    Stage.PAID: _AT_ANY_TIME,
+    Stage.CLOSED: {},
 }
+"""Any other event is a bug of ours."""
 
 
 class Mishap(enum.Enum):
     """Why an offer or an attempt was given up."""
 
-    UNANSWERED = enum.auto()
+    UNANSWERED = enum.auto()  # the client sent no question in time
     DECLINED = enum.auto()
     ALL_DECLINED = enum.auto()  # as an honest client must, once it has sealed its last question
-    STRUCK_OFF = enum.auto()
-    MEMBER_LOST = enum.auto()
-    MEMBER_QUIT = enum.auto()
-    BAD_ENVELOPE = enum.auto()
-    STALLED = enum.auto()
-    SLOW = enum.auto()  # for the deadline
-    BEHIND = enum.auto()  # for the aim
-    DOUBTED = enum.auto()
-    EXPOSED = enum.auto()
+    STRUCK_OFF = enum.auto()  # the crew may no longer work, or the client has a newer epoch
+    MEMBER_LOST = enum.auto()  # its link dropped, it fell silent, or it was evicted
+    MEMBER_QUIT = enum.auto()  # it reported trouble, or sent tokens that fail a check
+    BAD_ENVELOPE = enum.auto()  # a member says that it cannot open its part of the question
+    STALLED = enum.auto()  # no token came for too long
+    SLOW = enum.auto()  # the crew would miss the deadline
+    BEHIND = enum.auto()  # it would miss the charter's `aim_s`, which a usual pair would make
+    DOUBTED = enum.auto()  # the client says that a token was not authenticated by both hosts
+    EXPOSED = enum.auto()  # the client says that it asked a canary, and was answered wrongly

@@ -10,7 +10,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.gateway.core.desk import Desk
 from blindpair.gateway.core.effects import Send
-from blindpair.gateway.core.relief import Relief
+from blindpair.gateway.core.stepping_aside import SteppingAside
 from blindpair.gateway.front import slips
 from blindpair.net.follower import Follower
 from blindpair.net.logs import log_bug
@@ -38,7 +38,7 @@ class Reception:
     ) -> None:
         self._desk, self._follower, self._tasks, self._carry_out = desk, follower, tasks, carry_out
         self._links: dict[bytes, tuple[Hatch, int]] = {}
-        self.relief = Relief()
+        self.stepping_aside = SteppingAside()
 
     def take(self, hatch: Hatch, batch: Iterable[slips.ToDesk]) -> None:
         now_s = time.monotonic()
@@ -71,7 +71,7 @@ class Reception:
         elif isinstance(slip, slips.Spoke):
             hatch.post(slips.Answer(slip.beat, encode(self._desk.beat(slip.said, now_s))))
         elif isinstance(slip, slips.Pulse):
-            hatch.post(slips.Echo(self._desk.headcount.crowd, self.relief.is_aside))
+            hatch.post(slips.Echo(self._desk.headcount.crowd, self.stepping_aside.is_aside))
         elif isinstance(slip, slips.Knocked):
             self._tasks.create_task(self._decide(hatch, slip))
         elif isinstance(slip, slips.Linked):
@@ -85,7 +85,9 @@ class Reception:
         role = None
         with contextlib.suppress(Unavailable):
             role = (await self._follower.identify(knock.peer)).role
-        is_ready = self.relief.has_ledger and not self.relief.is_aside and self._links
+        is_ready = (
+            self.stepping_aside.has_ledger and not self.stepping_aside.is_aside and self._links
+        )
         if role is Role.GATEWAY and is_ready:
             hatch.post(slips.Post(knock.link, READY))
         hatch.post(slips.Admit(knock.link) if role is Role.VOLUNTEER else slips.Dismiss(knock.link))

@@ -9,7 +9,7 @@ LOOK_EVERY_S = 1.0
 _LOOKS_TO_CHANGE = 8
 
 
-class Relief:
+class SteppingAside:
     """It counts looks rather than seconds, so that a freeze of our own changes nothing."""
 
     def __init__(self) -> None:
