@@ -26,8 +26,7 @@ def draw(
     volunteers.sort(key=lambda machine: digest("draw", randomness, machine.key))
     pairs = _draw_pairs(rules, volunteers, former) or _draw_pairs(rules, volunteers, ())
     if len(pairs) > rules.max_pairs:
-        # Or the reserve would be the last region's, and hold none of a capped operator's machines.
-        pairs.sort(key=lambda pair: digest("reserve", randomness, pair[0].key))
+        pairs = _reserve_last(rules, pairs, randomness)
     hosts = {host.key for pair in pairs[: rules.max_pairs] for host in pair}
     dealers = _capped(rules, [machine for machine in volunteers if machine.key not in hosts])
     if len(dealers) < DEALERS_PER_HOST * len(hosts):
@@ -42,7 +41,7 @@ def draw(
 def _draw_pairs(rules: Rules, shuffled: list[Machine], former: Couples) -> list[Pair]:
     reachable = [machine for machine in shuffled if machine.address]
     most_pairs = rules.max_pairs + rules.max_pairs // PAIRS_PER_RESERVE
-    hosts = _capped(rules, reachable, room=2 * most_pairs)
+    hosts = _capped(rules, reachable, room=2 * most_pairs)[: 2 * most_pairs]
     regions = _regions(rules, reachable)
     by_region: dict[str, list[Machine]] = defaultdict(list)
     for host in hosts:
@@ -51,8 +50,16 @@ def _draw_pairs(rules: Rules, shuffled: list[Machine], former: Couples) -> list[
     return [pair for members in by_region.values() for pair in _pair_up(members, suit)]
 
 
+def _reserve_last(rules: Rules, pairs: list[Pair], randomness: bytes) -> list[Pair]:
+    """Shuffled, or the reserve would be one region's. The caps hold for those at work as well."""
+    shuffled = sorted(pairs, key=lambda pair: digest("reserve", randomness, pair[0].key))
+    hosts = [host for pair in shuffled for host in pair]
+    within_caps = {host.key for host in _capped(rules, hosts, room=2 * rules.max_pairs)}
+    return sorted(shuffled, key=lambda pair: any(host.key not in within_caps for host in pair))
+
+
 def _capped(rules: Rules, shuffled: list[Machine], room: int = sys.maxsize) -> list[Machine]:
-    """The first that fit in `room`, less the surplus of any operator that would hold too much.
+    """Less the surplus of any operator that would hold too much of the first `room`.
 
     A group is capped as well, since it can invite itself under any number of names.
     """
@@ -66,7 +73,7 @@ def _capped(rules: Rules, shuffled: list[Machine], room: int = sys.maxsize) -> l
             of_operator[machine.operator] += 1
             of_group[machine.group] += 1
             kept.append(machine)
-    return kept[:room]
+    return kept
 
 
 def _cap(rules: Rules, sizes: Collection[int], room: int) -> int:

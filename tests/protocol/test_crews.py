@@ -86,8 +86,9 @@ def test_an_operator_with_a_quarter_of_the_machines_gets_a_twentieth_of_the_work
         pairs, dealers = draw(RULES, machines, bytes([epoch]))
         hosts = [host for pair in pairs for host in pair]
         assert len(pairs) >= 240
-        assert not set(hosts[: 2 * RULES.max_pairs]) & set(dealers)
-        for seats in (hosts, dealers):
+        at_work = hosts[: 2 * RULES.max_pairs]
+        assert not set(at_work) & set(dealers)
+        for seats in (hosts, at_work, dealers):
             shares = Counter(machines[seat].operator for seat in seats)
             assert max(shares.values()) <= RULES.operator_share * len(seats)
 
