@@ -36,7 +36,7 @@ _SETTLES_NOTHING = (Ending.UNKNOWN, Ending.NO_LEDGER, Ending.OLD_ROSTER)
 
 
 class Stage(enum.Enum):
-    SEEKING = enum.auto()  # admission
+    SEEKING = enum.auto()  # a gateway that will accept it
     ACCEPTED = enum.auto()
     ANSWERED = enum.auto()  # and telling the gateway so
     LAPSED = enum.auto()  # it has failed, and is looking for a gateway that will free the token
@@ -75,12 +75,13 @@ class Asking:
         self.credit, self._holder = credit, credit.holder
         self._ask_id = entropy(beats.ASK_ID_BYTES)
         self._attempts: dict[bytes, Attempt] = {}  # by manifest
-        # The last that a question was sealed for, and the gateway that made it.
+        # The last offer that a question was sealed for, with the gateway that made it.
         self._offer: tuple[bytes | None, Offer] | None = None
         self._step: beats.Step | None = None
         self._gateway: bytes | None = None  # the one spoken to last
-        self._home: bytes | None = None  # the last to accept us, or the first given a question
-        self._heard = -1
+        # Our home gateway: the last to accept us, or else the first that was given a question.
+        self._home: bytes | None = None
+        self._heard = -1  # the `sequence` of the latest beat whose reply has been taken
         self._acknowledgements = 0
         self._events: list[Event] = []
         self.stage = Stage.SEEKING
@@ -88,7 +89,7 @@ class Asking:
         self._tokens = ""  # with the padding
         self._forgoes_padding = False
         self.error: BlindpairError | None = None
-        self.is_unspent = True
+        self.is_unspent = True  # the token, so that it may be used again
         self.is_stranded = False  # the gateway says that no candidate is left, so look for a roster
 
     @property
@@ -108,10 +109,11 @@ class Asking:
         return self._home not in (None, self._gateway)
 
     @property
-    def _may_gamble(self) -> bool:
-        """Sealing before a takeover saves two beats, and wastes an attempt if home is alive.
+    def _may_be_eager(self) -> bool:
+        """Whether to ask a new gateway for an offer before it has taken our token over.
 
-        So we do it once, and only if our very first beat gets through: else the line was at fault.
+        That saves two beats, but wastes an attempt if our home gateway is alive. So we do it once,
+        and only in the first beat there: if that is lost too, our own line is probably at fault.
         """
         return self._offer is None or self._offer[0] == self._home
 
@@ -125,11 +127,11 @@ class Asking:
         if self.stage is Stage.OVER:
             return None
         if is_first := gateway != self._gateway:
-            self._greet(gateway)
+            self._ask_afresh(gateway)
         if isinstance(self._step, beats.Submit):
             self.is_unspent = False
         elif isinstance(self._step, beats.Ask):
-            waited_s, eager = int(now_s - self._started_at_s + 0.5), is_first and self._may_gamble
+            waited_s, eager = int(now_s - self._started_at_s + 0.5), is_first and self._may_be_eager
             self._step = replace(self._step, waited_s=waited_s, eager=eager)
         self.sequence += 1
         word = Word(self._ask_id, self.sequence, self.missing, self._step if self.missing else None)
@@ -153,7 +155,7 @@ class Asking:
             # An offer that is already on its way names a place in the old list.
             self._roster, self._heard, self.is_stranded = roster, self.sequence, False
             self._rivals = ()  # they were of the old list
-            self._greet(self._gateway)
+            self._ask_afresh(self._gateway)
 
     def abandon(self) -> None:
         if not self._is_whole and self.stage is not Stage.LAPSED:
@@ -180,14 +182,14 @@ class Asking:
         """If our gateway has died, the token will be charged unless another takes it over."""
         self.error = Failed(f"the answer did not finish within {self._rules.deadline_s:.0f} s")
         self._move(Stage.OVER if self.is_unspent else Stage.LAPSED)
-        self._gateway = None  # so that the next is greeted
+        self._gateway = None  # so that the next beat asks afresh, at whichever gateway
 
     def _forgo_padding(self) -> None:
         if self.stage is Stage.ACCEPTED and self._is_whole:
             self._forgoes_padding = True
             self._move(Stage.ANSWERED)
 
-    def _greet(self, gateway: bytes) -> None:
+    def _ask_afresh(self, gateway: bytes) -> None:
         self._forgo_padding()
         has_moved = self._gateway not in (None, gateway)
         if has_moved and self.missing and not self.error:
@@ -212,11 +214,11 @@ class Asking:
             return self._home
         elif end.ending is Ending.OLD_ROSTER and self._attempts:
             self.is_stranded = True
-            self._greet(self._gateway)
+            self._ask_afresh(self._gateway)
         elif end.ending is Ending.UNKNOWN or (
             end.ending.is_refusal and (self._is_away or self.stage is Stage.ACCEPTED)
         ):
-            self._greet(self._gateway)
+            self._ask_afresh(self._gateway)
         else:
             self.is_unspent = end.ending.is_refusal or end.ending is Ending.FAILED
             error = error_for(end)

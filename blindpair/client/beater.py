@@ -39,14 +39,14 @@ class Beater:
 
     @property
     def crowd(self) -> Crowd | None:
-        """At our present gateway, once it has answered."""
+        """The crowd that our present gateway announces, once it has answered."""
         return self._crowds.get(self.gateway)
 
     def prolong(self) -> None:
         self._line.prolong(self._now_s())
 
     def carry(self, asking: Asking, on_change: Callable[[], None]) -> None:
-        """From the next beat on. `asking` keeps its time by `time.monotonic`."""
+        """Send its beats, from the next one on. `asking` keeps its time by `time.monotonic`."""
         self._aboard = (asking, on_change)
         self.prolong()
 

@@ -196,7 +196,7 @@ class _Ask:
         return None
 
     def _error(self) -> BlindpairError | None:
-        """Half a second opinion may end for free, but the other half is then hung up on."""
+        """If one ask of a second opinion ends for free, we abandon the other, which may pay."""
         if not (ended := next((asking for asking in self.askings if asking.error), None)):
             return None
         if ended.is_unspent and not all(asking.is_unspent for asking in self.askings):

@@ -37,7 +37,7 @@ _BUSY_RETRY_S = 5.0
 _TOP_UP_EVERY_S = 60.0
 _PATHS = {"/v1/completions": False, "/v1/chat/completions": True}  # whether it is chat
 _SILENCE = logging.Logger("aiohttp", logging.CRITICAL + 1)  # its messages quote the request
-# The first that fits.
+# An error gets the first entry that fits it.
 _ERRORS: tuple[tuple[type[BlindpairError], HTTPStatus, str], ...] = (
     (UnknownModel, HTTPStatus.NOT_FOUND, "model_not_found"),
     (BadParameter, HTTPStatus.BAD_REQUEST, "unsupported_parameter"),
@@ -133,7 +133,7 @@ async def _start(site: web.TCPSite) -> None:
 
 
 def _is_from_a_page(request: web.BaseRequest) -> bool:
-    """No page can hide these headers, nor, if it points its own name here, that name."""
+    """No web page can hide these headers. If it points its own DNS name here, `Host` tells."""
     host = request.headers.get("Host", "").partition(":")[0]
     is_browser = "Origin" in request.headers or "Sec-Fetch-Site" in request.headers
     return is_browser or host not in (_LOOPBACK, "localhost")

@@ -16,7 +16,8 @@ OVERTIME_S = 60
 """The most that a line goes on beyond its end, while it finds no gateway that answers."""
 
 _SETTLING_BEATS = 15  # at a new gateway: time for it to take a token over, and free it
-_OVERDUE_BEATS = 2  # and one fewer after a miss: a late reply by any relay still counts
+# So many beats without a reply are a miss, or one fewer after a miss. A late reply still counts.
+_OVERDUE_BEATS = 2
 _MISSES_PER_GATEWAY = 3  # each by another relay, if there are that many
 
 

@@ -41,7 +41,7 @@ class Mirror:
         return self._roster
 
     async def refresh(self) -> Roster:
-        """The newest that is to be had. Those who call at once share one download."""
+        """The newest roster that is to be had. Those who call at once share one download."""
         async with self._lock:
             if time.monotonic() - self._tried_at_s >= _LEAST_GAP_S:
                 await self._fetch_from_any()

@@ -54,11 +54,11 @@ class Pacer:
 
     def __init__(self, nodes: int, random: Random) -> None:
         self._nodes, self._random = nodes, random
-        # Two counts long, since the crowd that we hear of is that of the count before.
+        # As long as two of a gateway's headcounts, since the one that we hear of is already past.
         self._recent: deque[float] = deque(maxlen=2 * CROWD_TICKS)
 
     def count(self, crowd: Crowd, quota: Quota) -> int:
-        """For the next tick."""
+        """How many questions to ask for the next tick."""
         if crowd.is_busy:
             return 0
         others = max(0.0, crowd.size - fmean(self._recent or [quota.floor]))

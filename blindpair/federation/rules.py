@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping
 from msgspec.structs import asdict, replace
 
 from blindpair.base.errors import BadInput
+from blindpair.gateway.core.spread import LONGEST_WAIT_S
 from blindpair.ledger.audit import CREW_SIZE
 from blindpair.model import catalogue
 from blindpair.protocol.charter import Rules
@@ -14,12 +15,11 @@ from blindpair.protocol.pulse import LINK_SILENCE_S
 from blindpair.shares.job import ENGINE_VERSION
 
 MIN_OPERATORS = 100
-_LONGEST_TICK_S = 1.9  # a question is promised a wait of 2 s at most, and timers ring late
 _USUAL = Rules("", bytes(32))
 _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be positive
     "beat_request_bytes": (_USUAL.beat_request_bytes, 2**16),  # the longest question must fit
     "beat_response_bytes": (_USUAL.beat_response_bytes, 2**16),  # and so must an offer
-    "tick_s": (0.1, _LONGEST_TICK_S),
+    "tick_s": (0.1, LONGEST_WAIT_S),
     "cover_floor": (0, 1000),
     "pulse_s": (0.1, LINK_SILENCE_S / 3),
     "operator_share": (0.001, 1),

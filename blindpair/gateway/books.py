@@ -27,7 +27,7 @@ _ENDINGS: dict[type[BlindpairError], Ending] = {
 
 
 class Listener(Protocol):
-    """It is told what the desk's methods of the same names take."""
+    """Takes the ledger's answers. See the methods of `Desk` that have the same names."""
 
     def held(self, name: RequestName, earlier_attempts: int | None) -> None: ...
     def not_held(self, name: RequestName, ending: Ending) -> None: ...
@@ -75,7 +75,7 @@ class Books:
             await self._till.free(entry.token)
 
     async def _record(self, record: Record) -> None:
-        """Until a later entry replaces it: if we die, a hold that names no crew is freed."""
+        """Try until a later entry replaces it: if we die, a hold that names no crew pays nobody."""
         while True:
             with contextlib.suppress(Unavailable):
                 self._listener.recorded(record.request, await self._name_crew(record))
@@ -107,6 +107,7 @@ class Books:
             self._listener.held(hold.request, attempts)
 
     async def _outwait(self, token: TokenId) -> int | None:
+        """Take the hold over as soon as its gateway's lease has lapsed."""
         waited_s = 0.0
         while waited_s < _TAKEOVER_WAIT_S:
             with contextlib.suppress(HeldElsewhere):

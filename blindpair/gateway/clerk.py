@@ -121,7 +121,7 @@ async def _keep_books(brief: _Brief, end: socket.socket) -> None:
 
 
 class _Desk:
-    """As the clerk sees it."""
+    """The desk, as the clerk's process sees it."""
 
     def __init__(self, pipe: Pipe[_ToClerk], descriptor: int) -> None:
         self._pipe, self._descriptor = pipe, descriptor
@@ -147,7 +147,7 @@ class _Desk:
                     books.enter(slip)
 
     async def stop_while_frozen(self) -> None:
-        """The whole loop, since any write that is still being tried would renew the lease."""
+        """Block the whole event loop until the desk is heard: any write would renew the lease."""
         while True:
             await asyncio.sleep(PULSE_S)
             if time.monotonic() - self._heard_at_s > _DESK_SILENCE_S:

@@ -162,14 +162,13 @@ class Gateway:
             self._carry_out()
 
     async def keep_watch(self) -> None:
-        stepping_aside, books = self.reception.stepping_aside, self.books
+        """Step aside while we have lost the ledger and another gateway has not."""
+        aside, books = self.reception.stepping_aside, self.books
         while True:
             renewals, ends_at_s = books.renewals, time.monotonic() + LOOK_EVERY_S
-            is_ready = not stepping_aside.has_ledger and await is_another_ready(
-                self._member, LOOK_EVERY_S
-            )
+            is_ready = not aside.has_ledger and await is_another_ready(self._member, LOOK_EVERY_S)
             await asyncio.sleep(ends_at_s - time.monotonic())
-            if stepping_aside.look(has_ledger=books.renewals > renewals, is_another_ready=is_ready):
+            if aside.look(has_ledger=books.renewals > renewals, is_another_ready=is_ready):
                 log(SteppedAside())
                 self.reception.drop_all()
 

@@ -39,7 +39,7 @@ async def run(settings: Settings) -> None:
 
 
 async def _copy_codes(codes: Codes, folder: Path) -> None:
-    """All of them, and by the clock: looking one up would tell the ledger who is drawing."""
+    """Copy them all, by the clock: looking one up would tell the ledger who is drawing."""
     copied = ABSENT
     while True:
         with contextlib.suppress(Unavailable):

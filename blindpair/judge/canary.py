@@ -65,7 +65,7 @@ class _Word:
         return seal_tokens(self._key, 0, masked_answer).startswith(self._sealed)
 
     def first_wrong_chunk(self, digests: list[bytes]) -> int | None:
-        """Of those that the dealer signed. A voucher that the host made up excuses nothing."""
+        """Among those that the dealer signed. A voucher that the host made up excuses nothing."""
         wrong = (each for each in self._vouchers if digests[each.index :][:1] != [each.digest])
         signed = (v.index for v in wrong if v.manifest == self._name and v.is_from(self.dealer))
         return min(signed, default=None)

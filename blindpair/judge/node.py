@@ -64,7 +64,7 @@ class Node:
         self._model = model_to_run(rules)
         self._follower = self.member.follower
         self._seen, self._witnesses = Seen(), Witnesses()
-        # Apart, or two judges with full dockets would each wait for the other to second it.
+        # Separate dockets, or two busy judges would each wait for the other to second a verdict.
         self._charges, self._referrals = Turns(), Turns()
         self._referring = WeakValueDictionary[bytes, asyncio.Lock]()  # by manifest
         self._replayer = ThreadPoolExecutor(max_workers=1)

@@ -18,7 +18,7 @@ from blindpair.ledger.store import ABSENT, Store, Transaction
 _MAX_COUNT = 2**40
 _LOCKS = 256
 _DRAWS_AT_ONCE = 400
-_REST_TRIES = (3, 7)  # after a write, as long as so many tries take
+_REST_TRIES = (3, 7)  # after a write we rest for a random time: as long as so many tries take
 _LONGEST_TRY_S = 0.2
 
 

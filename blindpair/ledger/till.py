@@ -134,7 +134,7 @@ class Till:
         floor, stored, lease = await transaction.read(*keys)
         if lease is None:
             await self._renew()
-        transaction.expect[self._lease_key] = PRESENT  # Or a new hold would be anybody's.
+        transaction.expect[self._lease_key] = PRESENT  # Otherwise a new hold would be anybody's.
         records.require_current(token.epoch, floor)
         record = records.decode_token(stored) if stored else None
         owner_is_dead = False
@@ -154,7 +154,10 @@ class Till:
         self.renewals += 1
 
     async def _end_former_leases(self) -> None:
-        """We know that we died. Left to lapse, they would let newcomers go before our clients."""
+        """Those of this gateway's earlier processes, which must be dead.
+
+        While we waited for them to lapse, newcomers would take the seats that our old clients need.
+        """
         while True:
             with contextlib.suppress(Unavailable):
                 leases = await self._store.list(records.lease_key(self._lease[:_NAME_BYTES]))

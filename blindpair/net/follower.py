@@ -29,7 +29,7 @@ REPORT_PAUSE_S = 2.0
 FIRST_RETRY_S = 0.1
 LAST_RETRY_S = 4.0
 REFUSED_RETRY_S = 30.0
-# How long we leave a download to the registry before it in our order, for each machine listed.
+# How long one registry has for a download before we ask the next. It grows with the roster.
 TURN_S = 0.5
 TURN_S_PER_MACHINE = 0.002
 
@@ -58,11 +58,11 @@ class Session:
             self.link.close()
             raise Unavailable("the registry did not reply") from None
         except asyncio.CancelledError:
-            self.link.close()  # or the next request would get this one's reply
+            self.link.close()  # otherwise the next request would get this one's reply
             raise
 
     def end(self) -> None:
-        """Or a request under way, such as a verdict's, would wait out its whole timeout."""
+        """Fail any request under way, such as a verdict's, or it would wait out its timeout."""
         self.link.close()
         if self._replies.empty():
             self._replies.put_nowait(pulse.Ruling("the link broke"))

@@ -54,7 +54,7 @@ class Link:
         self._stream.close()
 
     def break_if_unacknowledged(self, after_s: float) -> None:
-        """For a peer that need not answer. Else TCP backs off for minutes after a partition."""
+        """For a peer that need not answer us. Otherwise TCP backs off for minutes after a cut."""
         if hasattr(socket, "TCP_USER_TIMEOUT") and self._stream.can_write:
             connection = self._stream.connection
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * after_s))
@@ -74,7 +74,7 @@ class Link:
         header, body = len(frame).to_bytes(_HEADER_BYTES), memoryview(bytes(frame))
         if _HEADER_BYTES + len(body) <= RECORD_BYTES:
             self._stream.write(memoryview(header + body))
-        else:  # from the first packet, the peer knows how much it can sleep through
+        else:  # The header goes alone, so the peer learns at once how much to wait for.
             self._stream.write(memoryview(header), body)
 
     async def send(self, frame: Buffer, timeout_s: float = IDLE_TIMEOUT_S) -> None:
@@ -220,7 +220,7 @@ async def _connect(address: str) -> socket.socket:
 
 async def _secure(connection: socket.socket, context: ssl.SSLContext) -> Stream:
     is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
-    with connection:  # which is only a husk, once it has been wrapped
+    with connection:  # TLS has taken its descriptor over, unless wrapping failed
         connection.setblocking(False)
         wrapped = context.wrap_socket(connection, is_server, do_handshake_on_connect=False)
     return await shake_hands(wrapped)

@@ -174,7 +174,7 @@ class Stream:
             self.writable.set()
 
     def _write_together(self) -> None:
-        """Or each record would go as a packet of its own, and wake the peer."""
+        """Otherwise each record would go as a packet of its own, and wake the peer."""
         self._cork(True)
         try:
             self._write_records()

@@ -33,7 +33,7 @@ Places = Annotated[tuple[Count, ...], msgspec.Meta(max_length=256)]
 
 
 class Offer(Message):
-    """Slots are taken for the crew at `place`. `number` tells this offer from earlier ones."""
+    """Seats are booked for the crew at `place`. `number` tells this offer from earlier ones."""
 
     number: Count
     place: Count

@@ -76,7 +76,7 @@ def check_consent(manifest: Manifest, consent: bytes) -> None:
 
 
 def open_canary(canary: Canary, sealing_secret: bytes) -> Secrets:
-    """Held to the manifest, so they are the very secrets that the crew worked from."""
+    """The secrets are checked against the manifest, so they are those that the crew had."""
     manifest = canary.manifest
     check_consent(manifest, canary.consent)
     contents = unseal(sealing_secret, _context(manifest.id()), canary.envelope, 2 * SECRET_BYTES)

@@ -70,7 +70,7 @@ class Directory:
         return [*self.verdicts.values(), *self.stalls.values()]
 
     def verdict_on(self, machine: Machine) -> Verdict | None:
-        """The one that keeps it out, if any. A convicted key stays out under any operator."""
+        """The verdict that keeps it out, if any. A convicted key stays out under any operator."""
         for verdict in self._by_operator.get(machine.operator, ()):
             pardons = self.newest.listing.publication.pardons if self.rosters else ()
             if verdict.conviction.bars(machine) and verdict.conviction.key not in pardons:
@@ -81,7 +81,10 @@ class Directory:
         return self.newest.is_serving(key) and not self.verdict_on(self.newest[key])
 
     def may_work(self, crew: Crew, epoch: int, waived: Container[frozenset[bytes]] = ()) -> bool:
-        """Whether a crew drawn in `epoch`, perhaps a past one, may be given new work now."""
+        """Whether a crew drawn in `epoch`, perhaps a past one, may be given new work now.
+
+        The stalls of the `waived` couples are overlooked.
+        """
         stalled = (couple for couple in crew.couples if self.has_stalled(epoch, couple))
         if any(frozenset(couple) not in waived for couple in stalled):
             return False

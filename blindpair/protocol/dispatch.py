@@ -118,7 +118,7 @@ class Tokens(Message, tag="tokens"):
         return _has_signed(host, self.signature, root_above(_TREE, leaf, self.siblings))
 
     def bare(self) -> "Tokens":
-        """Small, and still signed."""
+        """With the trail's digest in place of the trail: small, and still signed."""
         return msgspec.structs.replace(self, trail=_digest(self.trail))
 
     def whole_trail(self) -> Trail:

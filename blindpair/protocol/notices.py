@@ -16,7 +16,7 @@ from blindpair.protocol.charter import Charter, Name, Role
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
 from blindpair.protocol.roster import Machine, Roster
 
-MAX_SPARED = 1536  # or an operator could grow until no verdict against it fitted in a frame
+MAX_SPARED = 1536  # otherwise an operator could grow until no verdict against it fitted in a frame
 Spared = Annotated[tuple[Bytes32, ...], msgspec.Meta(max_length=MAX_SPARED)]
 
 
@@ -93,7 +93,7 @@ def convict(
 
 
 def siblings(culprit: Machine, rosters: Iterable[Roster]) -> tuple[bytes, ...]:
-    """The names of its operator's other machines. One at its own address is no other."""
+    """The names of its operator's other machines, leaving out any at its own address."""
     machines = (m for roster in rosters for m in roster.listed(Role.VOLUNTEER))
     names = (_names(machine) for machine in machines if machine.operator == culprit.operator)
     return tuple({name for each in names if each.isdisjoint(_names(culprit)) for name in each})

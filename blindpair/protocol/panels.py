@@ -37,7 +37,7 @@ def seconders(roster: Roster, newest: Roster, crew: Crew, view: View, first: byt
 
 
 def groups_needed(roster: Roster) -> int:
-    """With a living judge, for every crew to be able to lose any one of them."""
+    """How many groups must have a living judge, for every crew to be able to lose any one."""
     lending = {machine.group for machine in roster.listed(Role.VOLUNTEER)}
     doubling = lending & {judge.group for judge in roster.listed(Role.JUDGE)}
     barred = min(len(Seat), len(doubling)) if roster.has_many_groups else 0

@@ -27,8 +27,8 @@ class TokensDiffer(PeerFault):
 
 @dataclass(frozen=True, repr=False)
 class ReplyKey:
-    pad: bytes  # both hosts'
-    tag: bytes  # one host's
+    pad: bytes  # the same for both hosts
+    tag: bytes  # this host's own
 
 
 def reply_key(manifest_id: bytes, seed: bytes, input_key: bytes) -> ReplyKey:

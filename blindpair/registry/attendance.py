@@ -82,7 +82,7 @@ class Attendance:
         return self._presences[peer]
 
     def recall_judges(self, roll: Roll) -> None:
-        """From the roll of any registry, or a restart would make us forget a dead one we need."""
+        """From any registry's roll, or after a restart we would forget a silent judge we need."""
         for enrolment in (each for each in roll.enrolments if each.machine.role is Role.JUDGE):
             known = {self._presences[key].enrolment.machine.operator for key in self._last_judges()}
             is_needed = len(known) < self._rules.judges_per_crew
@@ -149,7 +149,7 @@ class Attendance:
         return set(list(latest.values())[: self._rules.judges_per_crew])
 
     def _fit(self) -> list[Presence]:
-        # Or a benched machine would come straight back under a new key.
+        # Otherwise a benched machine would come straight back under a new key.
         watched = {
             presence.enrolment.machine.operator
             for key in self._benched

@@ -21,7 +21,7 @@ PROBE_TIMEOUT_S = 5.0
 FIRST_REPROBE_S = 1.0
 LAST_REPROBE_S = 1200.0
 MAX_PROBES = 256
-# To volunteers, who need a new epoch at once, but read its strikes only to show their own state.
+# Volunteers need a new epoch at once, but strikes can wait: they only show them their own state.
 TIDINGS_PER_S = 500
 
 

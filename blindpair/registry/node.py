@@ -63,7 +63,7 @@ class Struck(Event):
 
 
 class Benched(Event):
-    """No strike may follow, since a new epoch can leave the machine out first."""
+    """A strike need not follow, since a new epoch can leave the machine out first."""
 
     machine: Key
 
@@ -167,7 +167,7 @@ class Node:
         return self._attendance.has_heard_all or self._attendance.knows(self._directory.newest)
 
     def _wants_new_epoch(self) -> bool:
-        """It means going through every machine, so busy rounds ask no more often than idle ones."""
+        """The answer takes a pass over every machine, so we work it out only now and then."""
         if time.monotonic() - self._weighed_s < IDLE_ROUND_S:
             return False
         self._weighed_s = time.monotonic()

@@ -20,7 +20,7 @@ class Shelf:
         self._epochs: list[int] = []
 
     def restore(self) -> None:
-        """Once the newest is known, so that an old disk is never taken for the present."""
+        """Call it once the newest is known, so that an old disk is never taken for the present."""
         for path in self._path.glob("*.roster"):
             with contextlib.suppress(PeerFault, OSError):
                 signed = decode_signed_roster(path.read_bytes())

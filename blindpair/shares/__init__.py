@@ -1,7 +1,7 @@
 """The two-party engine on authenticated shares. No I/O.
 
 one attempt's inputs   job.py, seeds.py, asker.py
-the transformer        circuit.py and sampling.py, on `wires` and `memory`
+the transformer        circuit.py, attention.py and sampling.py, on `wires` and `memory`
 what its gates mean    host_gates.py, dealer_gates.py
 running it             recording.py makes scripts, schedule.py cuts a job, kernel/ runs them
 the tape               dealer.py, sprouts.py

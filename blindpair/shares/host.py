@@ -153,7 +153,7 @@ class Host:
         theirs = decode_frame(data)
         if _sizes(theirs) != _sizes(mine):
             raise PartnerFault("the partner's frame does not fit this exchange")
-        # Most exchanges carry only words, and a host that has slept runs every line slowly.
+        # Most exchanges carry only words. We skip the rest, since caches are cold after a sleep.
         sealed = self._verify_statements(theirs) if self._ran else _NONE_SEALED
         events = self._check(theirs.salts) if theirs.salts else []
         if mine.offered or theirs.offered:

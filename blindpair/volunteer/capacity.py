@@ -29,7 +29,7 @@ class Capacity:
 
 
 def seats_for(capacity: int) -> int:
-    """More than are leased. The spare ones are for retries, and for leases still in flight."""
+    """More seats than are leased. The spare ones are for retries, and for leases in flight."""
     return capacity + min(capacity, _MOST_SPARE_SEATS)
 
 

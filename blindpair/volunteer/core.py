@@ -241,7 +241,7 @@ class Volunteer:
             self._release(request)
             self._report(request, outcome, suspect)
         elif outcome is Outcome.DISPUTED:
-            self._report(request, outcome, suspect)  # or the gateway would summon no witness
+            self._report(request, outcome, suspect)  # otherwise the gateway would summon no witness
 
     def _complain(self, request: Request, suspect: Seat) -> None:
         self._report(request, Outcome.MISBEHAVED, suspect)

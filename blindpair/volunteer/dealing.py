@@ -21,7 +21,7 @@ _HAIL_S = 5.0  # a gateway that does not answer for this long is frozen or cut o
 
 @dataclass(repr=False)
 class Secret:
-    """One view of it goes to the judges at most, and once."""
+    """A request's master seed. At most one view of it goes to the judges, and only once."""
 
     request: Request
     master: bytes
@@ -148,7 +148,7 @@ class Dealing:
         self._lost_at_s = {g: s for g, s in self._lost_at_s.items() if now_s - s < MEMORY_S}
 
     def _is_orphan(self, request: Request) -> bool:
-        """If its gateway is back, it knows nothing of it."""
+        """Whether its gateway's link has broken. If that is back, it has forgotten the request."""
         return self._lost_at_s.get(request.gateway, -math.inf) >= request.started_at_s
 
     def _untold(self, manifest: bytes) -> Secret | None:

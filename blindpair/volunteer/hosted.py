@@ -14,7 +14,7 @@ from blindpair.volunteer.testimony import accuse_partner
 # The dealer's is the shorter, so that the host it starves speaks before that host's partner does.
 TAPE_S = 5.0
 PROGRESS_S = 7.0
-STARTING_S = 6.0  # more, until the first token: a tick's prompts all fall due at once
+STARTING_S = 6.0  # added to both until the first token: a tick's prompts all fall due at once
 
 
 class Hosted:
@@ -68,7 +68,7 @@ class Hosted:
             self._context.outbox.send(self.request.gateway, tokens)
 
     def take_tokens(self) -> Draft | None:
-        """Those that the gateway has not been sent."""
+        """The tokens that the gateway has not been sent."""
         if not self._unsent:
             return None
         index, trail = self._tokens_sent, joined(self._trails)

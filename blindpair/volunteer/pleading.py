@@ -51,7 +51,7 @@ class Pleading:
             log_bug(bug)
 
     async def _insist(self, plea: Plea) -> None:
-        """A judge that sits is never passed over, or the other party could choose who hears us."""
+        """We never pass over a judge that answers, or the accused could choose who hears us."""
         terms = plea.manifest.terms
         judges = panel(await self._member.follower.roster_of(terms.epoch), terms.crew, plea.view)
         until_s = time.monotonic() + INSIST_S

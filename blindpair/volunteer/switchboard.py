@@ -162,7 +162,7 @@ class Switchboard:
             received.inc(len(data))
             self._hand_over(channel, data)
             rest_s = self._throttle.rest_after_reading(channel.peer, len(data))
-            del data  # or every dealer's link would keep its last megabyte
+            del data  # otherwise every dealer's link would keep its last megabyte
             # Buffered messages are read without yielding, so a flood would starve other links.
             if rest_s or count % _MESSAGES_A_TURN == 0:
                 await asyncio.sleep(rest_s)
@@ -191,7 +191,7 @@ class Switchboard:
 
     async def _send_in_bulk(self, link: Link, data: bytes) -> None:
         self._throttle.note_sent(len(data))
-        link.pace(self._throttle.upload_bytes_per_s)  # or our frames would queue behind it
+        link.pace(self._throttle.upload_bytes_per_s)  # otherwise our frames would queue behind it
         await link.send(data)
 
     async def _deal(self, compute: Callable[[], T]) -> T:

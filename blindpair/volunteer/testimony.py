@@ -34,7 +34,7 @@ class Plea:
 def accuse_partner(
     manifest: Manifest, secrets: HostSecrets, evidence: Evidence, tokens: Tokens | None
 ) -> Plea:
-    """Our own seed is no part of it."""
+    """The plea shows the partner's view, and nothing of our own seed."""
     charge = HostCharge(manifest, evidence.signed, tokens)
     transcript = Transcript(secrets.input_key, secrets.masked_input, evidence.received)
     return Plea(manifest, charge.view, charge, lambda _: iter([encode(transcript)]))

@@ -58,7 +58,7 @@ class Throttle:
         return max(self._processor_debt_s(), self._upload.debt_s())
 
     def rest_after_reading(self, peer: Peer, size_bytes: int) -> float:
-        """Not reading holds a dealer back; and a host sends a frame only for one that it read."""
+        """A pause in reading slows a dealer, and our partner too, since frames go in lockstep."""
         self._download.spend(size_bytes)
         if peer is Peer.DEALER:
             return self._download.debt_s()

@@ -45,7 +45,7 @@ class Watch:
             line.round_trips_ms.append((self._now_ms() - message.sent_at_ms) % _WRAP_MS)
 
     def spare_ping(self, channel: Channel) -> None:
-        """Tape, or a request for it, has just gone that way, and shows as well that we live."""
+        """Put off the next ping: tape, or a request for it, has just shown that we are alive."""
         if line := self._lines.get(channel):
             line.pinged_at_s = self._clock.now_s()
 

@@ -1,4 +1,4 @@
-"""One crew's go at a request: its slots, its question, and the tokens that it has sent."""
+"""One crew's go at a request: its seats, its question, and the tokens that it has sent."""
 
 import math
 from collections.abc import Iterator
@@ -34,11 +34,11 @@ _INTERVALS_PER_REVIEW = 1.25  # out of step with the tick, so that reviews do no
 CROWDED_FROM = 2500  # running attempts. Then hosts are asked for fewer messages
 _MEASURABLE_TOKENS = 16
 _MEASURABLE_S = 3.0
-_CONDEMNABLE_S = 5.0  # by when the pairs that began with it have been measured too
+_JUDGED_AFTER_S = 5.0  # for its pace: by then, the pairs that began with it are measured too
 
 
 class Booking:
-    """A crew's slots, from the offer until each member is done. `tokens` are to be made."""
+    """A crew's seats, from the offer until each member is done, for so many `tokens` of answer."""
 
     def __init__(self, option: Option, tokens: int, number: int, now_s: float) -> None:
         self.option, self.crew, self.tenancies = option, option.crew, option.tenancies
@@ -59,7 +59,7 @@ class Booking:
         return now_s >= self.lapses_at_s()
 
     def lapses_at_s(self) -> float:
-        """Unless every member that is still at work is heard again by then."""
+        """When a member that is still at work will count as lost, unless it is heard again."""
         heard_at_s = math.inf
         for seat in self.working:
             tenancy = self.tenancies[seat]
@@ -77,18 +77,20 @@ class Attempt:
         self.length = question.manifest.terms.job.answer_length
         self.receipts: dict[Seat, Receipt] = {}
         self.count = 0  # the tokens on which both hosts agree
-        self.advanced_at_s = 0.0
-        self.desertion: Complaint | None = None  # counts only if nobody says why
+        self.advanced_at_s = 0.0  # when `count` last rose, or else when it started
+        # A host's report that its partner left. It counts only if the attempt stalls unexplained.
+        self.desertion: Complaint | None = None
         self.awaits_complaint = False  # a host has been shown tokens that its partner did not sign
-        # These words cost others far more than they cost a host, so each is heard only once.
+        # Two kinds of message cost others far more than their sender, so each is heard only once.
         self.deserted: set[Seat] = set()  # they have said that their partner left
         self.heard_out: set[Seat] = set()  # they have raised a dispute, or their tokens have
         self.recent_pace = RecentPace()
-        self._loads = 0  # the pair's, summed over the tokens
+        self._loads = 0  # for each token, how many requests the pair had; summed, for a mean
         self._sworn = Sworn(self.length)
-        self._sent_at_s = [0.0, 0.0]
+        self._sent_at_s = [0.0, 0.0]  # when each host last sent tokens
         self._interval_s = LEASE_INTERVAL_S  # between a host's messages, at most
-        self._lag_s = 0.0  # the hosts send at their own moments, so `count` is this old at first
+        # How stale `count` was when it rose, since it waits for the later of the hosts' messages.
+        self._lag_s = 0.0
         self._first: tuple[int, float] | None = None  # the count when tokens first came, and when
 
     def add(self, seat: Seat, tokens: Delivery, now_s: float) -> None:
@@ -111,7 +113,11 @@ class Attempt:
         return Stream(self.manifest, index, self._sworn.sealed(index, index + most))
 
     def start(self, running: int, now_s: float) -> Iterator[Send]:
-        """Beside so many others. Few messages spare a desk, but more is lost with a crew."""
+        """The question's four parts. `running` counts the gateway's attempts, with this one.
+
+        A crowded gateway asks for tokens half as often. That spares its desk, but more tokens
+        must be made again when a crew is lost.
+        """
         members, is_crowded = self.booking.crew.members, running >= CROWDED_FROM
         self.advanced_at_s = now_s
         self._interval_s = UNHURRIED_INTERVAL_S if is_crowded else LEASE_INTERVAL_S
@@ -143,7 +149,7 @@ class Attempt:
         return (Send(dealer, Summons(self.manifest)) for dealer in self.booking.crew.dealers)
 
     def couple(self, seat: Seat, suspect: Seat | None = None) -> tuple[bytes, bytes]:
-        """The link on which `seat` had trouble. A member can cast doubt only on its own links."""
+        """The two ends of the link on which `seat` had trouble. It can blame only its own links."""
         crew = self.booking.crew
         if seat.is_host and (suspect is None or suspect.is_host):
             return crew.hosts
@@ -154,7 +160,10 @@ class Attempt:
         return suspect is None or self.booking.tenancies[suspect].is_heard(now_s, DOUBTFUL_AFTER_S)
 
     def quitter(self, seat: Seat, suspect: Seat | None, now_s: float) -> bytes | None:
-        """Who is to answer for the report from `seat`, where no stall can be laid to anyone."""
+        """Who has let us down, if `seat` gave up and no stall can be reported to the registries.
+
+        That is whoever gave up without naming a suspect, or had time to send a receipt and did not.
+        """
         members = self.booking.crew.members
         if suspect is None:
             return members[seat]
@@ -163,8 +172,8 @@ class Attempt:
             return members[unsigned[0] if had_time else seat]
         return None
 
-    def bears_out(self, seat: Seat, accusation: Accusation) -> bool:
-        """Whether the two served side by side here, and everyone signed for the work."""
+    def supports(self, seat: Seat, accusation: Accusation) -> bool:
+        """Whether the accused was this host's partner or dealer, and all four took the work."""
         crew, epoch = self.booking.crew, self.question.manifest.terms.epoch
         neighbours = (crew.hosts[1 - seat.side], crew.dealers[seat.side])
         receipts = (r.is_from(crew.members[signer]) for signer, r in self.receipts.items())
@@ -182,12 +191,12 @@ class Attempt:
             self._first = (self._first[0], self._first[1] + pause_s)
 
     def stalls_at_s(self) -> float:
-        """A last resort has twice as long. Every other pair is as slow, or worse."""
+        """When a token is overdue. A last resort has twice as long, as there is no better crew."""
         within_s = _NEXT_TOKEN_WITHIN_S if self._first else _FIRST_TOKEN_WITHIN_S
         return self.advanced_at_s + within_s * (2 if self.booking.option.is_last_resort else 1)
 
     def next_review_at_s(self, now_s: float) -> float:
-        """Only a dropped link, or a member's own word, can end the attempt before then."""
+        """Before then, only a dropped link or a member's own word can end the attempt."""
         review_at_s = now_s + _INTERVALS_PER_REVIEW * self._interval_s
         return min(review_at_s, self.stalls_at_s(), self.booking.lapses_at_s())
 
@@ -213,6 +222,6 @@ class Attempt:
 
     def will_miss(self, deadline_s: float) -> bool:
         """Judged over some seconds, so that one hiccup condemns nobody."""
-        if self._first is None or self.advanced_at_s - self._first[1] < _CONDEMNABLE_S:
+        if self._first is None or self.advanced_at_s - self._first[1] < _JUDGED_AFTER_S:
             return False
         return self.advanced_at_s + self.time_left_s() > deadline_s

@@ -56,7 +56,7 @@ class Desk:
         self._memories: OrderedDict[RequestName, _Memory] = OrderedDict()
         self._lost: set[bytes] = set()  # volunteers, since the last `advance`
         self._verdicts_heeded = 0
-        self._superseded_at_s: dict[int, float] = {}
+        self._superseded_at_s: dict[int, float] = {}  # by epoch
         self._awake_at_s = now_s
         self.headcount = Headcount()
         self.endings: Counter[Ending] = Counter()
@@ -107,7 +107,11 @@ class Desk:
         self._lost.add(volunteer)
 
     def held(self, name: RequestName, earlier_attempts: int | None, now_s: float) -> None:
-        """Those at a dead gateway: 0 if it had named no crew yet, and `None` if there was none."""
+        """The ledger now holds the token for us.
+
+        `earlier_attempts` is `None` unless a dead gateway had it. It then counts the attempts made
+        there, and is 0 if the ledger names no crew.
+        """
         self._awaiting_hold.discard(name[0])
         if request := self._open_request(name):
             request.held(earlier_attempts, now_s)
@@ -153,14 +157,17 @@ class Desk:
         self._keep_for_the_tick(start)
 
     def _lose_the_evicted(self) -> None:
-        """A proven liar may have a friend in any crew. It could have crashed to the same effect."""
+        """Their work moves as if they had crashed, since each may have an accomplice in a crew."""
         for volunteer in islice(self._directory.verdicts, self._verdicts_heeded, None):
             self.lose(volunteer)
         self._verdicts_heeded = len(self._directory.verdicts)
 
     def _keep_for_the_tick(self, start: int) -> None:
-        """What the effects from `start` on would tell volunteers. Sent at a beat, or at a deadline
-        that counts from one, it would show whoever troubles a crew whose link beats just then."""
+        """Hold back the messages to volunteers among the effects from `start` on.
+
+        They were set off by a beat, or by a timeout that counts from one. Sent at once, they would
+        let a member who also watches clients' links pick out the client that beat just then.
+        """
         if latest := self._shared.effects[start:]:
             self._unsent += [effect for effect in latest if isinstance(effect, Send)]
             self._shared.effects[start:] = [each for each in latest if not isinstance(each, Send)]

@@ -1,7 +1,9 @@
 """When an answer is moved from a crew that works, but too slowly.
 
-For the aim, a crew is held against the median pair, and never against the fastest. So where all are
-slow nothing moves, and no pair can draw another's work by being fast.
+An answer that would miss its deadline is *rescued*, if a much faster crew is at hand. One that
+would only miss the charter's `aim_s` is *behind*, and a few of those move too. For that, a crew is
+compared with the median pair, and never with the fastest. So where all are slow nothing moves, and
+no pair can draw another's work by being fast.
 """
 
 import enum
@@ -17,18 +19,19 @@ from blindpair.gateway.core.slots import Slots
 from blindpair.gateway.core.spread import SLOW
 from blindpair.gateway.core.stages import Mishap
 
-_MOVE_S = 4.5  # without a token: an offer, a question, a tick and a prefill
+_MOVE_S = 4.5  # in which a move yields no token: an offer, a question, a tick and a prefill
 _FETCH_S = 2.0  # a beat to fetch the last token, and as much for our error
-_WORTH_S = 2.0
+_LEAST_SAVING_S = 2.0
 _FEWEST_MEASURED, _MEASURED_SHARE = 3, 1 / 3  # of the pairs, or a few friends could be the median
-_SHARE = 0.1  # of the questions that leave
+# Each question that leaves earns this much of an allowance, and each move for the aim costs one.
+_MOVES_PER_QUESTION = 0.1
 _ALLOWANCE_FIRST, _ALLOWANCE_MOST = 4.0, 64.0
-_ATTEMPTS_FOR_FAULTS = 3
+_ATTEMPTS_FOR_FAULTS = 3  # of a request's cap, which no move for the aim may use
 _MUCH_FASTER = 1.5
 
 
 class Standing(enum.IntEnum):
-    """A pair's, beside the median. To be faster still earns it nothing."""
+    """A pair's pace beside the median. To be faster than that earns it nothing."""
 
     KEEPS_UP = 0
     UNKNOWN = 1
@@ -38,14 +41,14 @@ class Standing(enum.IntEnum):
 class Moves:
     def __init__(self, slots: Slots, attempt_cap: int) -> None:
         self._slots, self._most_attempts = slots, attempt_cap - _ATTEMPTS_FOR_FAULTS
-        self._usual_s: float | None = None  # a token, on the median pair
+        self._usual_s: float | None = None  # seconds a token, on the median pair
         self._allowance = _ALLOWANCE_FIRST
 
     def tick(self, released: int, pairs: int) -> None:
         paces_s = self._slots.measured_paces_s()
         is_known = len(paces_s) >= max(_FEWEST_MEASURED, _MEASURED_SHARE * pairs)
         self._usual_s = median_high(paces_s) if is_known else None
-        self._allowance = min(_ALLOWANCE_MOST, self._allowance + _SHARE * released)
+        self._allowance = min(_ALLOWANCE_MOST, self._allowance + _MOVES_PER_QUESTION * released)
 
     def standing(self, option: Option) -> Standing:
         if self._usual_s is None:
@@ -76,8 +79,8 @@ class Moves:
         usual_s = times.opened_at_s + placement.START_S + history.answer_length * self._usual_s
         staying_s = attempt.advanced_at_s + tokens * pace_s
         moving_s = now_s + _MOVE_S + tokens * self._usual_s
-        is_late = staying_s + _FETCH_S > times.aim_s > usual_s
-        return is_late and moving_s + _WORTH_S < staying_s
+        is_late = staying_s + _FETCH_S > times.aim_at_s > usual_s
+        return is_late and moving_s + _LEAST_SAVING_S < staying_s
 
     def _may_move(self, attempt: Attempt, history: History, among: Iterable[Option]) -> bool:
         """It takes neither the attempts nor the spare seats that faults need."""
@@ -91,7 +94,8 @@ class Moves:
     def _rescue(
         self, attempt: Attempt, history: History, among: Iterable[Option], now_s: float
     ) -> Mishap | None:
-        """When all are slow, a move only adds to the load. So we trust a guess only once."""
+        """When all are slow, a move only adds to the load. So a request is moved only once to a
+        pair whose pace is a guess from its round trip."""
         crew, limit_s = attempt.booking.crew, (attempt.pace_s() or 0) / _MUCH_FASTER
         faster = (each.crew for each in among if each.crew != crew and each.pace_s < limit_s)
         if not any(not history.was_rescued or self._slots.is_measured(each) for each in faster):

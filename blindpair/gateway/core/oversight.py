@@ -18,7 +18,7 @@ _DISMISSED_S = 30.0  # twice as long as members keep what a judge would need
 
 
 class Oversight:
-    """It adds to `effects`."""
+    """It notes members' conduct in `slots`, and adds challenges and reports to `effects`."""
 
     def __init__(self, slots: Slots, effects: list[Effect]) -> None:
         self._slots, self._effects = slots, effects
@@ -38,12 +38,12 @@ class Oversight:
             return self._take_trouble(attempt, seat, message, now_s)
         elif message.complaint and seat not in attempt.deserted:
             attempt.deserted.add(seat)
-            if attempt.bears_out(seat, message.complaint.accusation):
+            if attempt.supports(seat, message.complaint.accusation):
                 attempt.desertion = message.complaint
         return None
 
     def note_dismissal(self, attempt: Attempt) -> None:
-        """Before it had finished, so some of its crew's words may still be on their way."""
+        """For an unfinished attempt, whose hosts' last words may still be on their way."""
         self._dismissed[attempt.manifest] = attempt, self._now_s
         if len(self._dismissed) > _DISMISSED_KEPT:
             self._dismissed.popitem(last=False)
@@ -68,7 +68,7 @@ class Oversight:
         if ended.outcome is Outcome.DISPUTED:
             self._summon(attempt, host)
         complaint = ended.complaint if attempt.awaits_complaint else None
-        if complaint and attempt.bears_out(host, complaint.accusation):
+        if complaint and attempt.supports(host, complaint.accusation):
             attempt.awaits_complaint = False
             self._effects.append(Confirm(complaint))
 
@@ -118,7 +118,7 @@ class Oversight:
         if ended.outcome in _STALLS and attempt.is_stall(ended.suspect, now_s):
             is_silence = ended.outcome is Outcome.SILENT
             self._slots.shun(attempt.couple(seat, ended.suspect), now_s, for_silence=is_silence)
-            if ended.complaint and attempt.bears_out(seat, ended.complaint.accusation):
+            if ended.complaint and attempt.supports(seat, ended.complaint.accusation):
                 self._effects.append(Confirm(ended.complaint))
         suspect = ended.suspect if ended.outcome in _STALLS else None
         if quitter := attempt.quitter(seat, suspect, now_s):

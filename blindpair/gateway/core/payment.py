@@ -5,7 +5,7 @@ from blindpair.ledger.records import Crew, TokenId
 
 
 class Payment:
-    """It adds to `effects`."""
+    """It adds the ledger's entries to `effects`, and settles only a token that may be held."""
 
     def __init__(self, token: TokenId, name: RequestName, effects: list[Effect]) -> None:
         self._token, self._name, self._effects = token, name, effects

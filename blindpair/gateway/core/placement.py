@@ -14,7 +14,8 @@ START_S = 5.0
 """From an offer to the first token: a beat, a tick, the prefill, and a beat back."""
 
 IN_NEED_AFTER_S = 5.0
-"""Without a crew: time for one that is restarting to return, or for a new epoch to be fetched."""
+"""An accepted request that has had no crew for this long may be given a last resort. Until then,
+one that is restarting may return, or the client may fetch a new epoch."""
 
 _HEADROOM = 1.25
 """A busy pair must have room for this much more than it has, since retries come unasked."""
@@ -25,15 +26,15 @@ Drawbacks = tuple[int, ...]  # the gravest first
 class Option(NamedTuple):
     """A candidate that is able to work."""
 
-    place: int
+    place: int  # in the list of candidates
     crew: Crew
     tenancies: list[Tenancy]
-    pace_s: float
+    pace_s: float  # seconds a token
     loaded_pace_s: float  # once it has a newcomer too
     cautious_pace_s: float  # and the headroom
     has_suspect: bool
     lacks_judge: bool  # so that a cheater in it might go unconvicted
-    is_last_resort: bool = False
+    is_last_resort: bool = False  # it is resting, or was shunned for silence
 
     @property
     def has_room(self) -> bool:
@@ -85,15 +86,15 @@ def for_newcomer(
 ) -> Option | None:
     """Only within the leases, which leaves the volunteers' spare seats to retries.
 
-    Some candidate must have headroom. But sooner than give that one a second question in a tick,
-    which shows, we give one without headroom its first.
+    Some candidate must have headroom. But a pair with two new questions in a tick is a better guess
+    for an observer, so sooner than that we give a pair without headroom its first.
     """
     fit, same_fit = tee(each for each in among if each.admits(tokens, time_s))
     if not any(each.has_headroom(tokens, time_s) for each in same_fit):
         return None
 
     def drawbacks(option: Option) -> Drawbacks:
-        company, is_resting = in_tick(option.crew)
+        company, is_resting = in_tick(option.crew)  # company: its other newcomers of this tick
         is_tight = not option.has_headroom(tokens, time_s)
         is_overdrawn = is_tight and company > 0
         return is_overdrawn, option.has_suspect, option.lacks_judge, company, is_tight, is_resting

@@ -37,5 +37,5 @@ class Shared:
         return End(ending, self.random.randint(*_RETRY_HINT_S), fits)
 
     def has_convict(self, crew: Crew) -> bool:
-        """By its key, since one that says that it has finished is no longer missed."""
+        """Even one that says that it has finished, whose loss its booking would not notice."""
         return not self.directory.verdicts.keys().isdisjoint(crew.members)

@@ -1,4 +1,12 @@
-"""What a gateway knows of volunteers: their leases, their pace, and who has stalled with whom."""
+"""What a gateway knows of volunteers: their leases, their pace, and who has stalled with whom.
+
+It keeps four kinds of mark against them. Each is its own opinion, and lapses:
+
+shunned    two that failed on the link between them get no more work together
+suspected  a pair stalled and nobody said why, so crews without either host come first
+lagging    a host fell behind with an answer, so faster pairs come first
+let down   one that has given work up three times running gets none for a minute
+"""
 
 import math
 from collections.abc import Container, Iterable
@@ -58,7 +66,7 @@ class Tenancy:
             self.dealt += count
 
     def free(self, seat: Seat) -> int:
-        """Tokens take up the seats in proportion, if they are leased too."""
+        """If the lease also limits tokens, a share of those takes up the same share of seats."""
         leased = self.lease.hosting if seat.is_host else self.lease.dealing
         taken = self.hosted if seat.is_host else self.dealt
         if seat.is_host and (tokens := self.lease.tokens) is not None:
@@ -78,7 +86,7 @@ class Slots:
         self._shun_s = shun_s
         self._tenancies: dict[bytes, Tenancy] = {}
         self._shunned_until_s: dict[Couple, float] = {}
-        self.only_silent: set[Couple] = set()  # of those: perhaps just starved of processor time
+        self.only_silent: set[Couple] = set()  # shunned, but perhaps just short of processor time
         self._suspected_until_s: dict[bytes, float] = {}
         self._paces: dict[Couple, Pace] = {}
         self._lagging_until_s: dict[bytes, float] = {}  # by host, to outlast the epoch
@@ -108,7 +116,7 @@ class Slots:
         return able if len(able) == len(Seat) else None
 
     def is_half_full(self, pairs: Iterable[tuple[bytes, bytes]]) -> bool:
-        """Of the seats that these pairs lease us. A pair has as many as its smaller host."""
+        """Whether half of these pairs' leased seats are taken. Each has its smaller host's."""
         leased = free = 0
         for pair in pairs:
             hosts = [self._tenancies[key] for key in pair if key in self._tenancies]
@@ -125,7 +133,7 @@ class Slots:
         self._lagging_until_s |= dict.fromkeys(crew.hosts, now_s + _LAG_LIFE_S)
 
     def known_pace_s(self, pair: Hosts) -> float:
-        """As lately measured. Else it is endless if either has fallen behind before, and else 0."""
+        """Seconds a token, if lately measured. If not: infinite if a host is lagging, or else 0."""
         if measured := self._paces.get(frozenset(pair)):
             return measured.token_s
         return 0.0 if self._lagging_until_s.keys().isdisjoint(pair) else math.inf
@@ -179,10 +187,11 @@ class Slots:
         )
 
     def loaded_pace_s(self, crew: Crew, hosted: int, headroom: float = 1.0) -> float:
-        """With a newcomer beside `hosted`, if all but the round trips grows in proportion.
+        """Seconds a token that we expect, if the pair takes one more request beside `hosted`.
 
-        The first part of that may be only jitter. Multiplied up from a light load, it would rule
-        out most pairs for longer answers, which would then crowd onto the rest.
+        What it takes beyond its round trips is assumed to grow with the load. But the first part of
+        that may be only jitter, which is not scaled so. Multiplied up from a light load, it would
+        rule out most pairs for longer answers, which would then crowd onto the rest.
         """
         measured, wire_s = self._paces.get(frozenset(crew.hosts)), self._wire_pace_s(crew)
         load = 1 + math.ceil(headroom * hosted)

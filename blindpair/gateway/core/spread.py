@@ -14,7 +14,7 @@ from blindpair.protocol.charter import Rules
 from blindpair.protocol.crews import Crew
 
 LONGEST_WAIT_S = 1.9
-"""For a tick. The rest of the 2 s that are promised is for a timer that rings late."""
+"""A question's, for its tick. The rest of the promised 2 s is for a timer that rings late."""
 
 SLOW = 1.1  # times the median pace
 
@@ -45,12 +45,12 @@ class Spread:
         self._strains, self._reserve = strains, set(reserve)
 
     def drawbacks(self, crew: Crew, now_s: float) -> tuple[int, bool]:
-        """For a newcomer now: how many of its tick the pair has already, and whether it rests."""
-        self._turn(now_s)
+        """How many newcomers the pair has in the tick now being filled, and whether it rests."""
+        self._begin_count_if_due(now_s)
         return self._offers[crew.hosts], crew.hosts in self._resting
 
     def add(self, crew: Crew, now_s: float) -> None:
-        self._turn(now_s)
+        self._begin_count_if_due(now_s)
         self._offers[crew.hosts] += 1
 
     def is_early(self, offered_at_s: float, ready_at_s: float, now_s: float) -> bool:
@@ -67,7 +67,7 @@ class Spread:
         period_s = self._rules.beat_period_s
         return self._tick_at_s(lost_at_s + 2 * period_s) - self._rules.tick_s - period_s
 
-    def _turn(self, now_s: float) -> None:
+    def _begin_count_if_due(self, now_s: float) -> None:
         due_s = self._due_for(now_s)
         if due_s > self._due_s + self._rules.tick_s / 2:
             spare = len(self._strains) - _PAIRS_PER_NEWCOMER * self._offers.total()
@@ -76,6 +76,7 @@ class Spread:
             self._offers.clear()
 
     def _due_for(self, offered_at_s: float) -> float:
+        """The tick on which the question should leave, if it comes in the next beat."""
         late_s = _LATE_SHARE * self._leeway_s
         return self._tick_at_s(offered_at_s + self._rules.beat_period_s + late_s)
 
@@ -87,7 +88,7 @@ class Spread:
 def _due_a_rest(
     strains: Mapping[Hosts, Strain], reserve: Collection[Hosts], most: int
 ) -> set[Hosts]:
-    """The reserve, and then the most strained of the others. Never over half of all."""
+    """Pairs that newcomers are to avoid: the reserve, then the most strained. At most half."""
     working = {pair: strain for pair, strain in strains.items() if pair not in reserve}
     ranked = [*(pair for pair in strains if pair in reserve), *_most_strained(working)]
     return set(ranked[: max(0, min(most, len(strains) // 2))])

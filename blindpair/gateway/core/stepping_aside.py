@@ -5,7 +5,7 @@ costs running answers a takeover, so it does so only while another gateway could
 """
 
 LOOK_EVERY_S = 1.0
-# Longer than gateways differ in finding a new leader, and than it takes every client to leave.
+# Time for all gateways to find the ledger's new leader, or for every client to leave this one.
 _LOOKS_TO_CHANGE = 8
 
 
@@ -16,8 +16,13 @@ class SteppingAside:
         self.has_ledger = self.is_aside = False
         self._contrary_looks = 0
 
+    @property
+    def is_ready(self) -> bool:
+        """To take another gateway's clients."""
+        return self.has_ledger and not self.is_aside
+
     def look(self, *, has_ledger: bool, is_another_ready: bool) -> bool:
-        """Whether it has just stepped aside."""
+        """Call it every `LOOK_EVERY_S`. True if the gateway has just stepped aside."""
         self.has_ledger, should_be_aside = has_ledger, is_another_ready and not has_ledger
         self._contrary_looks = 0 if should_be_aside == self.is_aside else self._contrary_looks + 1
         if self._contrary_looks < _LOOKS_TO_CHANGE:

@@ -12,7 +12,7 @@ from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES, MAX_TRAIL_BYTES,
 from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES, hidden_tokens
 from blindpair.shares.job import Side
 
-# Or a liar could pad its trail until its partner would not take the challenge.
+# A longer message is shown without its trail, or a liar could pad it until no challenge could fit.
 _SHOWN_WHOLE_BYTES = MAX_FROM_GATEWAY_BYTES - 64
 
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from blindpair.protocol.charter import Rules
 
 _LAST_WORD_BEATS = 3  # before the client's deadline, so that it hears how its request ended
-_STALE_BEATS = 1.5  # of those, which a slow first beat may use up
+_STALE_BEATS = 1.5  # of those three, so many may be lost to a first beat that was held up
 _QUIET_BEATS = 2  # before that, so that a client that has its answer can still say so, and pay
 _OFFER_BEATS = 5
 _ADMISSION_BEATS = 15
@@ -17,17 +17,17 @@ _NEWCOMERS_WAIT_S = 25
 
 
 class Freeze(NamedTuple):
-    """The gateway's own latest, which no client can have caused."""
+    """The latest time that the gateway's own process stood still. No client can cause that."""
 
     from_s: float = -math.inf
     until_s: float = -math.inf
 
     def casts_doubt(self, now_s: float, beat_s: float) -> bool:
-        """On a beat that is read now. It may have lain here, and say that less time has gone."""
+        """Whether a beat read now may have lain here meanwhile, so that its `waited_s` is stale."""
         return now_s < self.until_s + beat_s and self.until_s - self.from_s > _STALE_BEATS * beat_s
 
     def cost_s(self, asked_at_s: float, now_s: float, beat_s: float) -> float:
-        """To a client, with the beat that was doubted and the wait for its next."""
+        """The time that it lost a client, with the beat that we turned away and the next."""
         return max(0.0, min(now_s, self.until_s + 2 * beat_s) - max(asked_at_s, self.from_s))
 
 
@@ -35,7 +35,7 @@ class Timetable:
     def __init__(self, rules: Rules, waited_s: int, now_s: float, freeze: Freeze) -> None:
         self._beat_s = rules.beat_period_s
         self.opened_at_s = self._heard_at_s = self._word_due_at_s = now_s
-        self.ready_at_s = now_s  # for the tick: with both its question and its hold
+        self.ready_at_s = now_s  # when it had both its question and its hold, and so awaited a tick
         self._allowed_s = rules.deadline_s - _LAST_WORD_BEATS * self._beat_s
         self._aim_before_s = self._allowed_s - rules.aim_s
         self.deadline_s = self._full_deadline_s = now_s + self._allowed_s
@@ -43,7 +43,7 @@ class Timetable:
         self.note_wait(waited_s, now_s)
 
     @property
-    def aim_s(self) -> float:
+    def aim_at_s(self) -> float:
         return self.deadline_s - self._aim_before_s
 
     @property
@@ -52,10 +52,11 @@ class Timetable:
 
     @property
     def wasted_s(self) -> float:
-        """By the client, for all that we know, before its request was opened."""
+        """The time that had gone before the request was opened, less what we can excuse."""
         return max(0.0, self._full_deadline_s - self.deadline_s - self._excused_s)
 
     def excuse_wait(self) -> None:
+        """For a takeover, whose earlier time was spent at the gateway that died."""
         self._excused_s = math.inf
 
     def note_wait(self, waited_s: int, now_s: float) -> None:

@@ -25,7 +25,7 @@ class Delivery(Message, tag="delivery"):
     index: Count
     sealed: bytes
     is_signed: bool  # by the volunteer that sent them
-    marks: bytes | None  # a fingerprint of each token's, unless the trail was left out
+    marks: bytes | None  # a fingerprint of each token's part of the trail, if that was sent
     encoded: bytes
 
 

@@ -1,4 +1,4 @@
-"""Slips between a front's process and the desk's, in batches over a pair of Unix sockets."""
+"""Slips between the desk's process and a front's or the clerk's, in batches over Unix sockets."""
 
 import asyncio
 import socket

@@ -82,13 +82,11 @@ class Reception:
             self._drop(volunteer)
 
     async def _decide(self, hatch: Hatch, knock: slips.Knocked) -> None:
+        """Only a volunteer is let in. Another gateway learns only if we could take its clients."""
         role = None
         with contextlib.suppress(Unavailable):
             role = (await self._follower.identify(knock.peer)).role
-        is_ready = (
-            self.stepping_aside.has_ledger and not self.stepping_aside.is_aside and self._links
-        )
-        if role is Role.GATEWAY and is_ready:
+        if role is Role.GATEWAY and self.stepping_aside.is_ready and self._links:
             hatch.post(slips.Post(knock.link, READY))
         hatch.post(slips.Admit(knock.link) if role is Role.VOLUNTEER else slips.Dismiss(knock.link))
 

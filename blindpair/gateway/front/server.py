@@ -126,8 +126,8 @@ class Front:
         return http.Reply(parcel, parcels.TYPE)
 
     def _start_timer(self) -> asyncio.Event:
-        """Before the work. The loop's clock stands still meanwhile, so a timer set afterwards for
-        the time that remains would ring early, by just as long as the work took.
+        """Call it before decrypting. The loop's clock stands still during that work, so a timer set
+        afterwards for the time that remains would ring early, by just as long as the work took.
 
         Without a desk every beat fails unread, idle or not, so that all clients move alike.
         """

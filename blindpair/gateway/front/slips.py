@@ -16,12 +16,14 @@ class Pulse(Message, tag="pulse"):
 
 
 class Spoke(Message, tag="spoke"):
+    """A client's beat. Answered with `Answer`."""
+
     beat: int
     said: Said
 
 
 class Knocked(Message, tag="knocked"):
-    """Answered with `Admit` or `Dismiss`."""
+    """A machine has opened a link. Answered with `Admit` or `Dismiss`."""
 
     link: int
     peer: Bytes32
@@ -33,6 +35,8 @@ class Linked(Message, tag="linked"):
 
 
 class Heard(Message, tag="heard"):
+    """A volunteer's messages."""
+
     link: int
     messages: list[Vetted]
 

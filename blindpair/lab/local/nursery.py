@@ -38,7 +38,7 @@ def main() -> None:
 
 
 def _fork(birth: Birth) -> Process:
-    gc.freeze()  # Or each child's collector would touch, and so copy, every shared page.
+    gc.freeze()  # Otherwise each child's collector would touch, and so copy, every shared page.
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCHLD})
     try:
         parent_pid = os.getpid()

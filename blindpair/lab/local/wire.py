@@ -245,7 +245,7 @@ class Wire:
             forward.public_port,
             backlog=_BACKLOG,
         )
-        if self.cap:  # or a paced sender would still send 64 kB at a time
+        if self.cap:  # otherwise a paced sender would still send 64 kB at a time
             server.sockets[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, SEGMENT_BYTES)
         self._servers.append(server)
 

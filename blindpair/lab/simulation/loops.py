@@ -13,7 +13,7 @@ from contextvars import Context, copy_context
 from typing import Any, Self, cast
 
 THREAD_S = 0.05  # what a job on another thread is taken to last
-_LEAST_WAIT_S = 1e-6  # or a loop that sleeps until a rounded time would never get there
+_LEAST_WAIT_S = 1e-6  # otherwise a loop that sleeps until a rounded time would never get there
 
 _task_numbers = itertools.count()
 

@@ -59,7 +59,7 @@ def _warm_up() -> None:
 
 
 def _play(order: Order, seed: int, folder: Path) -> NoReturn:
-    gc.disable()  # or a finaliser could run at a moment that the seed does not decide
+    gc.disable()  # otherwise a finaliser could run at a moment that the seed does not decide
     signal.setitimer(signal.ITIMER_PROF, _PROCESSOR_LIMIT_S)
     try:
         schedule = draw_schedule(seed)

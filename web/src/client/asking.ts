@@ -60,8 +60,8 @@ export class Asking {
   #latest: { gateway: Id | null; offer: Bytes; attempt: Attempt } | null = null;
   #step: Step | Attempt | null = null;
   #gateway: Id | null = null; // the one spoken to last
-  #home: Id | null = null; // the last to accept us, or the first given a question
-  #heard = -1;
+  #home: Id | null = null; // the last gateway to accept us, or else the first given a question
+  #heard = -1; // the `sequence` of the latest beat whose reply has been taken
   #acknowledgements = 0;
   #events: Event[] = [];
   #tokens = ""; // with the padding
@@ -95,10 +95,11 @@ export class Asking {
   }
 
   /**
-   * Sealing before a takeover saves two beats, and wastes an attempt if home is alive. So we do it
-   * once, and only if our very first beat gets through: else the line was at fault.
+   * Whether to ask a new gateway for an offer before it has taken our token over. That saves two
+   * beats, but wastes an attempt if our home gateway is alive. So we do it once, and only in the
+   * first beat there: if that is lost too, our own line is probably at fault.
    */
-  get #mayGamble(): boolean {
+  get #mayBeEager(): boolean {
     return !this.#latest || this.#latest.gateway === this.#home;
   }
 
@@ -111,11 +112,11 @@ export class Asking {
     this.#checkTime(nowS);
     if (this.stage === "over") return null;
     const isFirst = gateway !== this.#gateway;
-    if (isFirst) this.#greet(gateway);
+    if (isFirst) this.#askAfresh(gateway);
     if (this.#step instanceof Attempt) this.isUnspent = false;
     else if (this.#step?.tag === "ask") {
       const waitedS = Math.round(nowS - this.#occasion.startedAtS);
-      this.#step = { ...this.#step, waitedS, eager: isFirst && this.#mayGamble };
+      this.#step = { ...this.#step, waitedS, eager: isFirst && this.#mayBeEager };
     }
     const word = { askId: this.#askId, sequence: ++this.sequence, missing: this.missing };
     const due = this.missing ? this.#step : null;
@@ -142,7 +143,7 @@ export class Asking {
     this.#rivals = [];
     this.#heard = this.sequence; // an offer that is already on its way names a place in the old list
     this.isStranded = false;
-    this.#greet(this.#gateway);
+    this.#askAfresh(this.#gateway);
   }
 
   abandon(): void {
@@ -167,7 +168,7 @@ export class Asking {
   #lapse(deadlineS: number): void {
     this.error = new Failed(`the answer did not finish within ${deadlineS} s`);
     this.#move(this.isUnspent ? "over" : "lapsed");
-    this.#gateway = null; // so that the next is greeted
+    this.#gateway = null; // so that the next beat asks afresh, at whichever gateway
   }
 
   #forgoPadding(): void {
@@ -176,7 +177,7 @@ export class Asking {
     this.#move("answered");
   }
 
-  #greet(gateway: Id): void {
+  #askAfresh(gateway: Id): void {
     this.#forgoPadding();
     const hasMoved = this.#gateway !== null && this.#gateway !== gateway;
     if (hasMoved && this.missing && !this.error) this.#events.push("reconnecting");
@@ -199,8 +200,8 @@ export class Asking {
     } else if (isAway && SENDS_HOME.includes(end.ending)) return this.#home;
     else if (end.ending === Ending.OLD_ROSTER && this.#attempts.size) {
       this.isStranded = true;
-      this.#greet(gateway);
-    } else if (end.ending === Ending.UNKNOWN || isTooLateToRefuse) this.#greet(gateway);
+      this.#askAfresh(gateway);
+    } else if (end.ending === Ending.UNKNOWN || isTooLateToRefuse) this.#askAfresh(gateway);
     else {
       this.isUnspent = isRefusal(end.ending) || end.ending === Ending.FAILED;
       const error = errorFor(end);
