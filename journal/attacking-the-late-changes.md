@@ -34,6 +34,7 @@ is a host could always pass an answer on for nothing. And a liar that draws a fa
 - **Framing.** The manifest commits to the input key, so two honest hosts cannot be given different pads. No field spliced between the messages of an honest bundle
   gave a new signed claim, or a conviction.
 - **Spoiling a parcel.** 31,000 mangled beats and bad keys cost no parcel its replies, and the longest reply fits.
+- **The desk.** In 267 random runs, clients sent steps out of turn with extreme numbers, and members sent any report and malformed tokens. No run raised an error, or left a seat or a token held.
 - **The kernel.** Every arc of non-zero entries in tables of up to 32, which is 1,428 tables, gave the plain trees' result on all four paths, under the sanitisers.
   With every secret marked as undefined, Valgrind found no branch or address that depends on one on the AES-NI path. It did when we marked an opened value, and in the portable
   AES, as was known. It cannot run the two VAES paths, which share their source with that one.
