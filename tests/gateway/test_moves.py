@@ -171,6 +171,16 @@ def test_a_move_costs_no_charge_to_a_client_that_cannot_follow_it(is_silent: boo
     assert len(world.ledger.charges) == len(world.people) - 1
 
 
+def test_a_client_that_had_hung_up_before_a_move_pays() -> None:
+    world = busy_world()
+    world.run_until(lambda: world.people[0].asking.text)
+    world.people[0].is_present = False
+    slow_down(world, world.people[0])
+    world.finish()
+    assert moves(world) == 1
+    assert len(world.ledger.charges) == len(world.people)
+
+
 def test_a_client_that_hangs_up_after_it_has_followed_a_move_pays() -> None:
     world = busy_world()
     world.run(2)

@@ -28,10 +28,11 @@ class Liability:
         offers = self._offers_not_taken if self._feed.has_acknowledged_some else 0
         return self._marks + offers >= _MARKS_TO_FORFEIT
 
-    def note(self, mishap: Mishap) -> None:
+    def note(self, mishap: Mishap, now_s: float) -> None:
         self._marks += _MARKS.get(mishap, 0)
         self._offers_not_taken += mishap in _OFFERS_NOT_TAKEN and not self._is_being_moved
-        self._is_being_moved |= mishap is Mishap.BEHIND
+        has_left = self._times.is_acknowledgement_overdue(now_s)
+        self._is_being_moved |= mishap is Mishap.BEHIND and not has_left
 
     def note_question(self) -> None:
         self._is_being_moved = False

@@ -179,7 +179,7 @@ class Request:
     def _replace_crew(self, mishap: Mishap, now_s: float) -> None:
         self._shared.mishaps[mishap] += 1
         if self.admission.is_accepted:
-            self._liability.note(mishap)
+            self._liability.note(mishap, now_s)
         if self.stage in (Stage.QUEUED, Stage.RUNNING):
             self.times.expect_word(now_s)
         self.crew.abandon(now_s)
