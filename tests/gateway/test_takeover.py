@@ -173,3 +173,24 @@ def test_a_client_that_hangs_up_during_a_takeover_pays_the_first_crew() -> None:
     person.is_present = False
     world.finish()
     assert [crew for _, crew in world.ledger.charges] == [person.attempts[0].crew.members]
+
+
+def test_a_gateway_takes_back_a_client_that_it_had_given_up_for_silent() -> None:
+    """It had stepped aside, and the one that took the client over has died since."""
+    world = Rehearsal(gateways=2)
+    for volunteer in world.volunteers.values():
+        volunteer.pace_s = 0.15
+    person = midway(world)
+    first, second = sorted(world.desks.values(), key=lambda desk: not desk.open_requests)
+    world.down = {first}
+    for key in world.volunteers:
+        first.lose(key)
+    while first.open_requests:
+        world.run(0.25)
+        first.advance(world.now_s)
+        first.take_effects()  # the ledger ignores a forfeit of a token that another has
+    assert second.open_requests
+    world.down = {second}
+    world.finish()
+    assert person.is_answered
+    assert len(world.ledger.charges) == 1

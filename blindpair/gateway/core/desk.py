@@ -41,6 +41,11 @@ class _Memory(msgspec.Struct, gc=False):
 
     sequence: int
     end: End | None = None
+    was_silent: bool = False  # as it ended: the client may have been at another gateway
+
+    def lets_in(self, ask: Ask) -> bool:
+        """Only the ledger knows whether a client that comes back has been charged."""
+        return self.end is None or self.end.ending.is_refusal or (self.was_silent and ask.resumed)
 
 
 class Desk:
@@ -84,7 +89,7 @@ class Desk:
         if memory and word.sequence <= memory.sequence:
             return End(Ending.REPLAYED)
         start = len(self._shared.effects)
-        reply = self._answer(name, word, memory.end if memory else None, now_s)
+        reply = self._answer(name, word, memory or _Memory(-1), now_s)
         self._keep_for_the_tick(start)
         if memory := memory or self._memories.get(name):
             memory.sequence = word.sequence
@@ -172,14 +177,14 @@ class Desk:
             self._unsent += [effect for effect in latest if isinstance(effect, Send)]
             self._shared.effects[start:] = [each for each in latest if not isinstance(each, Send)]
 
-    def _answer(self, name: RequestName, word: Word, end: End | None, now_s: float) -> Reply:
+    def _answer(self, name: RequestName, word: Word, memory: _Memory, now_s: float) -> Reply:
         if request := self._requests.get(name):
             reply = request.end or request.hear(word, now_s)
             self._retire_if_closed(request)
             return reply
-        if isinstance(word.step, Ask) and (end is None or end.ending.is_refusal):
+        if isinstance(word.step, Ask) and memory.lets_in(word.step):
             return self._admit(name, word, word.step, now_s)
-        return end or End(Ending.UNKNOWN)
+        return memory.end or End(Ending.UNKNOWN)
 
     def _admit(self, name: RequestName, word: Word, ask: Ask, now_s: float) -> Reply:
         holder, _ = name
@@ -237,12 +242,14 @@ class Desk:
         if request.end:
             del self._requests[request.name]
             self._holders.remove(request.holder)
-            self._remember(request.name, request.end)
+            was_silent = request.times.is_acknowledgement_overdue(self._awake_at_s)
+            self._remember(request.name, request.end, was_silent=was_silent)
             if request.end.ending is Ending.DONE:
                 self.durations[duration_class(self._awake_at_s - request.times.opened_at_s)] += 1
 
-    def _remember(self, name: RequestName, end: End | None) -> None:
-        self._memories.setdefault(name, _Memory(-1)).end = end
+    def _remember(self, name: RequestName, end: End | None, *, was_silent: bool = False) -> None:
+        memory = self._memories.setdefault(name, _Memory(-1))
+        memory.end, memory.was_silent = end, was_silent
         if len(self._memories) > MAX_REMEMBERED:
             self._memories.popitem(last=False)
         if end:
