@@ -10,18 +10,26 @@ INLINE void prepare_bin(const cipher *c, uint64_t number, block root, const bloc
                         bin_work *work) {
     store(work->noise, repeat(root));
     for (size_t count = 1; count < BIN_NODES; count *= 2)
-        split(c, work->noise, count, *levels++, work->noise, work->noise + count);
+        split(c, work->noise, count, levels++, work->noise, work->noise + count);
+    block *taps = (block *)work->taps;
+    size_t count = sizeof work->taps / sizeof(block);
     vector counter = repeat((block){number, 1});
     for (int i = 0; i < WIDTH; i++) counter[2 * i + 1] += i;
-    for (size_t i = 0; i < BIN_NODES * TAPS; i += 8 * WIDTH, counter += repeat((block){0, WIDTH})) {
-        vector taps = hash_node(c, counter) & (0x0001000100010001 * (BASE_NODES - 1));
-        memcpy(work->taps + i, &taps, sizeof taps);
+    for (size_t i = 0; i < count; i += WIDTH, counter += repeat((block){0, WIDTH}))
+        store(taps + i, counter);
+    vector pad = hash_pad(c, (vector){0});
+    EACH_FLIGHT(i, n, count) {
+        vector hashed[ABREAST];
+        hash(c, taps + i, n, (vector){0}, hashed);
+        EACH_VECTOR(j, n)
+            store(taps + i + j * WIDTH, (mix(hashed[j] ^ pad) & EACH_TAP * (BASE_NODES - 1)) * 2);
     }
 }
 
 INLINE block bin_root(const cipher *c, uint64_t number, block offset) {
-    vector salt = hash_node(c, repeat((block){number, 0}));
-    return xor_if(offset, 1, (block){salt[0] & ~(uint64_t)1, salt[1]});
+    block salt[WIDTH] = {{number, 0}};
+    hash_nodes(c, salt, 1, salt);
+    return xor_if(offset, 1, (block){salt->lo & ~(uint64_t)1, salt->hi});
 }
 
 /* A host's part. `levels` is (count, BIN_BITS); `flips` and `nodes` are (count, BIN_NODES). */
@@ -57,18 +65,15 @@ TARGET void ON_PATH(sow)(const bins *b, const block *delta, const uint8_t *secre
         deal_noise(&c, root, *delta, noisy[bin], levels);
         prepare_bin(&c, b->first + bin, root, levels, &work);
         for (size_t first = 0; first < BIN_NODES; first += SPROUT_NODES, places++, marked += 2) {
-            uint32_t flipped = 0;
+            uint32_t place = *places % SPROUT_NODES, leaf = noisy[bin];
+            uint32_t flipped = 1 << place ^ (leaf - first < SPROUT_NODES) << leaf % SPROUT_NODES;
             pair kept = {0, 0};
-            for (size_t j = 0, i = first; j < SPROUT_NODES; j++, i++) {
-                uint32_t flip = (i == noisy[bin]) ^ (j == *places);
-                for (size_t tap = 0; tap < TAPS; tap++) flip ^= secret[work.taps[i * TAPS + tap]];
-                kept ^= when(j == *places,
-                             encoded(&work, b->base, i) ^ when(flip, as_pair(&b->offset)));
-                flipped |= flip << j;
+            for (size_t j = 0; j < SPROUT_NODES; j++) {
+                flipped ^= encoded_bit(&work, secret, first + j) << j;
+                kept ^= when(j == place, encoded(&work, b->base, first + j));
             }
-            memcpy(flips, &flipped, SPROUT_NODES / 8);
-            flips += SPROUT_NODES / 8;
-            put(marked, kept);
+            *flips++ = (uint8_t)flipped;
+            put(marked, kept ^ when(flipped >> place & 1, as_pair(&b->offset)));
             marked[1] = xor_if(marked[0], 1, *delta);
         }
     }

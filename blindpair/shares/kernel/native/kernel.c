@@ -15,9 +15,10 @@
 enum { MAX_GROUPS = 24, SPROUT_BITS = 3, SPROUT_NODES = 1 << SPROUT_BITS };
 static const uint64_t BIT_31 = 1u << 31;
 
+/* A weight is 32 bits, signed, and fills its block four times. */
 typedef struct {
     uint64_t top_bits, grouped_bits, stub, group_count, group_bits[MAX_GROUPS];
-    uint64_t step_count, top_total;
+    uint64_t step_count, most_runs, top_total;
     uint64_t first_weighty, weighty_count; /* all other top weights are zero, and need no hash */
     const uint64_t *steps;     /* the table's indices at which it steps */
     const block *step_weights; /* what a borrow adds there. Both are padded to whole vectors */
@@ -30,13 +31,6 @@ typedef struct {
     const uint8_t *key;
     block *tape;
 } forest;
-
-/* `runs` runs of `run` nodes that share `weights`. A run begins at node `first`, and its indices
- * are masked with `wrap`. */
-typedef struct {
-    const block *nodes, *weights;
-    size_t runs, run, first, wrap;
-} scales;
 
 /* These follow `script.py` and `native/run.py`. */
 enum { AXES = 4, OPERANDS = 5, REGIONS = 13 };
@@ -67,6 +61,8 @@ typedef struct {
     uint32_t sizes[AXES];
     operand operands[OPERANDS];
 } instruction;
+
+enum { RUN_WORDS = 16 }; /* as many sums as stay in registers */
 
 static void prefetch(const void *start, size_t bytes) {
     for (size_t at = 0; at < bytes; at += 64) __builtin_prefetch((const char *)start + at);
@@ -115,6 +111,8 @@ static uint64_t is_high(uint64_t x, size_t bits) { return (x << 1 | 1) >> bits &
 
 /* These follow `kernel/bins.py`. */
 enum { BIN_BITS = 8, BIN_NODES = 1 << BIN_BITS, BASE_NODES = 1 << 15, TAPS = 10 };
+static const uint64_t EACH_TAP = 0x0001000100010001;
+_Static_assert(SPROUT_NODES == 8, "a tree's flips are one byte");
 
 typedef struct {
     uint8_t key[16];
@@ -125,7 +123,7 @@ typedef struct {
 
 typedef struct {
     _Alignas(64) block noise[BIN_NODES];
-    uint16_t taps[BIN_NODES * TAPS];
+    uint16_t taps[BIN_NODES * TAPS]; /* in words: an address can scale by 8, but not by 16 */
 } bin_work;
 
 typedef uint64_t pair __attribute__((vector_size(16)));
@@ -143,8 +141,16 @@ static inline pair when(uint64_t bit, pair x) { return x & -bit; }
 static inline pair encoded(const bin_work *work, const block *base, size_t i) {
     pair node = as_pair(&work->noise[i]);
 #pragma GCC unroll 10
-    for (size_t tap = 0; tap < TAPS; tap++) node ^= as_pair(base + work->taps[i * TAPS + tap]);
+    for (size_t tap = 0; tap < TAPS; tap++)
+        node ^= as_pair((const block *)((const uint64_t *)base + work->taps[i * TAPS + tap]));
     return node;
+}
+
+static inline uint8_t encoded_bit(const bin_work *work, const uint8_t *secret, size_t i) {
+    uint8_t bit = 0;
+#pragma GCC unroll 10
+    for (size_t tap = 0; tap < TAPS; tap++) bit ^= secret[work->taps[i * TAPS + tap] / 2];
+    return bit;
 }
 
 #define PASTE(name, path) name##_##path
@@ -153,6 +159,7 @@ static inline pair encoded(const bin_work *work, const block *base, size_t i) {
 
 #define PATH portable
 #define WIDTH 1
+#define ABREAST 1
 #define TARGET
 #include "path.h"
 
@@ -162,24 +169,31 @@ static inline pair encoded(const bin_work *work, const block *base, size_t i) {
 
 #define PATH aesni
 #define WIDTH 1
+#define ABREAST 4
 #define TARGET __attribute__((target("aes,sse4.1")))
 #define TIMES(x, y) _mm_mul_epi32((__m128i)(x), (__m128i)(y))
+#define TIMES_UNSIGNED(x, y) _mm_mul_epu32((__m128i)(x), (__m128i)(y))
 #define ROUND(x, key) _mm_aesenc_si128((__m128i)(x), (__m128i)(key))
 #define LAST_ROUND(x, key) _mm_aesenclast_si128((__m128i)(x), (__m128i)(key))
 #include "path.h"
 
 #define PATH vaes256
 #define WIDTH 2
+#define ABREAST 8
 #define TARGET __attribute__((target("aes,vaes,avx2")))
 #define TIMES(x, y) _mm256_mul_epi32((__m256i)(x), (__m256i)(y))
+#define TIMES_UNSIGNED(x, y) _mm256_mul_epu32((__m256i)(x), (__m256i)(y))
+#define CHOOSE(signs, x, y) _mm256_blendv_pd((__m256d)(x), (__m256d)(y), (__m256d)(signs))
 #define ROUND(x, key) _mm256_aesenc_epi128((__m256i)(x), (__m256i)(key))
 #define LAST_ROUND(x, key) _mm256_aesenclast_epi128((__m256i)(x), (__m256i)(key))
 #include "path.h"
 
 #define PATH vaes512
 #define WIDTH 4
+#define ABREAST 4
 #define TARGET __attribute__((target("aes,vaes,avx512f,avx512dq")))
 #define TIMES(x, y) _mm512_mul_epi32((__m512i)(x), (__m512i)(y))
+#define TIMES_UNSIGNED(x, y) _mm512_mul_epu32((__m512i)(x), (__m512i)(y))
 #define ROUND(x, key) _mm512_aesenc_epi128((__m512i)(x), (__m512i)(key))
 #define LAST_ROUND(x, key) _mm512_aesenclast_epi128((__m512i)(x), (__m512i)(key))
 #include "path.h"

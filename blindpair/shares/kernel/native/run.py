@@ -31,6 +31,7 @@ class _Plan(ctypes.Structure):
         ("group_count", _Size),
         ("group_bits", _Size * READABLE_BITS),
         ("step_count", _Size),
+        ("most_runs", _Size),
         ("top_total", _Size),
         ("first_weighty", _Size),
         ("weighty_count", _Size),
@@ -61,9 +62,10 @@ class _Prepared:
         step_count, padding = len(steps), (0, -len(steps) % _WIDEST_BLOCKS)
         steps, step_weights = np.pad(steps, padding), np.pad(layout.borrows[steps], padding)
         top_weights = np.tile(np.roll(layout.entries[::-1], 1), 2)
-        weights = (step_weights.repeat(2), top_weights.repeat(2))  # for the value, and the MAC
-        self._arrays = [array.astype(np.uint64) for array in (steps, *weights)]
-        self.most_nodes = max(len(layout.entries), len(steps) * 2 ** max(layout.groups, default=0))
+        weights = (each.repeat(4).astype(np.int32) for each in (step_weights, top_weights))
+        self._arrays: list[np.ndarray] = [steps.astype(np.uint64), *weights]
+        most_runs = 2 ** max(layout.groups, default=0) if layout.low_bits else 0
+        self.most_nodes = 2 * len(layout.entries) + SPROUT_NODES + len(steps) * most_runs
         self.plan = _Plan(
             layout.top_bits,
             sum(layout.groups),
@@ -71,6 +73,7 @@ class _Prepared:
             len(layout.groups),
             (_Size * READABLE_BITS)(*layout.groups),
             step_count,
+            most_runs,
             int(layout.entries.sum()) % 2**64,
             *_nonzero_span(top_weights[: len(layout.entries)]),
             *(array.ctypes.data for array in self._arrays),

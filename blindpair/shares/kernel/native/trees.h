@@ -1,6 +1,9 @@
 /* Point-function trees. Included once for each PATH, from `path.h`; see `plain/trees.py`. */
 
-#define when_marked ON_PATH(when_marked)
+#define by_mark ON_PATH(by_mark)
+#define hash_all ON_PATH(hash_all)
+#define hash_nodes ON_PATH(hash_nodes)
+#define hash_payloads ON_PATH(hash_payloads)
 #define split ON_PATH(split)
 #define weigh_lane ON_PATH(weigh_lane)
 #define weigh ON_PATH(weigh)
@@ -12,51 +15,78 @@
 #define deal_level ON_PATH(deal_level)
 #define deal_payloads ON_PATH(deal_payloads)
 
-/* `word` in each block whose node ends in 1, and zero in the others. */
-INLINE vector when_marked(vector nodes, vector word) { return -(SHUFFLE(nodes, 0, 0) & 1) & word; }
+/* `marked` in each block whose node ends in 1, and `unmarked` in the others. */
+INLINE vector by_mark(vector nodes, vector unmarked, vector marked) {
+    return (vector)CHOOSE(SHUFFLE(nodes, 0, 0) << 63, unmarked, marked);
+}
 
-/* Writes each node's two children. Either may take the place of the nodes. */
-INLINE void split(const cipher *c, const block *nodes, size_t count, block correction, block *left,
-                  block *right) {
-    vector word = repeat(correction);
-    for (size_t i = 0; i < count; i += WIDTH) {
-        vector node = load(nodes + i), child = hash_node(c, node) ^ when_marked(node, word);
-        store(left + i, child);
-        store(right + i, child ^ node);
+/* Either hash of `plain/trees.py`, for all the nodes. `hashes` may take their place. */
+INLINE void hash_all(const cipher *c, const block *nodes, size_t count, block tweak, int is_mixed,
+                     block *hashes) {
+    vector pad = hash_pad(c, repeat(tweak));
+    EACH_FLIGHT(i, n, count) {
+        vector hashed[ABREAST];
+        hash(c, nodes + i, n, repeat(tweak), hashed);
+        EACH_VECTOR(j, n)
+            store(hashes + i + j * WIDTH, is_mixed ? mix(hashed[j] ^ pad) : hashed[j] ^ pad);
     }
 }
 
-/* The weighted sum of one lane's hashes, and of the nodes' `marks` if they are asked for. Flipping
- * bit 31 makes a hash's low half signed, and 2^31 less: so the sum comes out short by 2^31 times
- * the total of the weights. */
-INLINE block weigh_lane(const cipher *c, scales s, size_t lane, uint64_t *marks) {
-    vector tweak = repeat(payload_tweak(lane)), flip = repeat((block){BIT_31, BIT_31});
-    vector low = {0}, high = {0}, marked = {0};
-    for (; s.runs; s.runs--, s.nodes += s.run)
-        for (size_t i = s.first; i < s.first + s.run; i += WIDTH) {
-            vector node = load(s.nodes + (i & s.wrap)), weight = load(s.weights + (i & s.wrap)),
-                   hashed = hash(c, node, tweak, flip);
-            low += times(hashed, weight);
-            high += times(hashed >> 32, weight);
-            marked += times(node & 1, weight);
+ENTRY void hash_nodes(const cipher *c, const block *nodes, size_t count, block *hashes) {
+    hash_all(c, nodes, count, (block){0, 0}, 1, hashes);
+}
+
+ENTRY void hash_payloads(const cipher *c, const block *nodes, size_t count, size_t lane,
+                         block *hashes) {
+    hash_all(c, nodes, count, payload_tweak(lane), 0, hashes);
+}
+
+/* Writes each node's two children. Either may take the place of the nodes. */
+ENTRY void split(const cipher *c, const block *nodes, size_t count, const block *correction,
+                 block *left, block *right) {
+    vector pad = mix(hash_pad(c, (vector){0})), corrected = pad ^ repeat(*correction);
+    EACH_FLIGHT(i, n, count) {
+        vector hashed[ABREAST];
+        hash(c, nodes + i, n, (vector){0}, hashed);
+        EACH_VECTOR(j, n) {
+            vector node = load(nodes + i + j * WIDTH);
+            vector child = mix(hashed[j]) ^ by_mark(node, pad, corrected);
+            store(left + i + j * WIDTH, child);
+            store(right + i + j * WIDTH, child ^ node);
         }
-    block sum = {0, 0};
-    low += high << 32;
-    for (int i = 0; i < WIDTH; i++) {
-        sum = plus(sum, (block){low[2 * i], low[2 * i + 1]});
-        if (marks) *marks += marked[2 * i];
     }
-    return sum;
+}
+
+/* The weighted sum of one lane's hashes. Flipping bit 31 makes a hash's low half signed, and 2^31
+ * less: so the sum comes out short by 2^31 times the total of the weights. */
+INLINE block weigh_lane(const cipher *c, const block *nodes, const block *weights, size_t count,
+                        size_t lane) {
+    vector tweak = repeat(payload_tweak(lane)), pad = hash_pad(c, tweak) ^ BIT_31, low = {0};
+    halves high = {0};
+    EACH_FLIGHT(i, n, count) {
+        vector hashed[ABREAST];
+        hash(c, nodes + i, n, tweak, hashed);
+        EACH_VECTOR(j, n) {
+            vector payload = hashed[j] ^ pad, weight = load(weights + i + j * WIDTH);
+            low = in_turn(low + times(payload, weight));
+            high = (halves)in_turn((vector)(high + (halves)payload * (halves)weight));
+        }
+    }
+    return total(low + ((vector)high >> 32 << 32));
 }
 
 /* Adds the weighted payloads of `lanes` lanes from `first_lane` on to `sums`, or takes them off.
  * A payload is a hash, plus the lane's word of `tape` if its node is marked. */
-INLINE void weigh(const cipher *c, scales s, size_t first_lane, size_t lanes, const block *tape,
-                  uint64_t negated, block *sums) {
-    uint64_t marks = 0;
+ENTRY void weigh(const cipher *c, const block *nodes, const block *weights, size_t count,
+                 size_t first_lane, size_t lanes, const block *tape, uint64_t negated,
+                 block *sums) {
+    vector marked = {0};
+#pragma GCC unroll 4
+    for (size_t i = 0; i < count; i += WIDTH)
+        marked += times(load(nodes + i) & 1, load(weights + i));
+    uint64_t marks = total(marked).lo;
     for (size_t lane = 0; lane < lanes; lane++) {
-        block sum = lane ? weigh_lane(c, s, first_lane + lane, NULL)
-                         : weigh_lane(c, s, first_lane, &marks);
+        block sum = weigh_lane(c, nodes, weights, count, first_lane + lane);
         sum = plus(sum, (block){marks * tape[lane].lo, marks * tape[lane].hi});
         sums[lane] = plus(sums[lane], negate_if(negated, sum));
     }
@@ -65,9 +95,9 @@ INLINE void weigh(const cipher *c, scales s, size_t first_lane, size_t lanes, co
 /* Leaves all nodes at depth `top_bits` in `nodes`, in order. */
 INLINE void expand_top(const cipher *c, const plan *p, const block *sprouts, const block *tape,
                        block *nodes) {
-    memcpy(nodes, sprouts, sizeof(block) << sprout_bits(p));
+    memcpy(nodes, sprouts, SPROUT_NODES * sizeof(block));
     for (size_t level = 0, count = SPROUT_NODES; level < top_levels(p); level++, count *= 2)
-        split(c, nodes, count, tape[level], nodes, nodes + count);
+        split(c, nodes, count, tape + level, nodes, nodes + count);
 }
 
 /* Adds the borrow at each of the table's steps. `path` starts with a run of nodes on the opened
@@ -75,7 +105,7 @@ INLINE void expand_top(const cipher *c, const plan *p, const block *sprouts, con
  * above it, or those below it, whose sum is taken from their ancestor's. That ancestor ends the
  * group before, so it is counted there, where it often cancels. */
 INLINE void descend(const cipher *c, const plan *p, size_t lanes, uint64_t opened,
-                    const block *tape, block *path, size_t run, block *sums) {
+                    const block *tape, block *path, const block *weights, size_t run, block *sums) {
     uint64_t digits = opened >> p->stub;
     for (size_t group = 0, bit = p->grouped_bits; group < p->group_count; group++) {
         uint64_t above = is_high(digits, bit);
@@ -83,26 +113,29 @@ INLINE void descend(const cipher *c, const plan *p, size_t lanes, uint64_t opene
         for (size_t level = 0; level < p->group_bits[group]; level++, tape++) {
             uint64_t turn = digits >> --bit & 1;
             block *others = path + run, *sibling = others + 2 * near * run;
-            split(c, others, near * run, *tape, others, others + near * run);
-            split(c, path, run, *tape, turn ? sibling : path, turn ? path : sibling);
+            if (near) split(c, others, near * run, tape, others, others + near * run);
+            split(c, path, run, tape, turn ? sibling : path, turn ? path : sibling);
             near = 2 * near + (turn != above);
         }
         size_t with_path = above != is_high(digits, bit);
-        scales nearer = {path + run * !with_path, p->step_weights, near + with_path, run, 0, -1};
-        weigh(c, nearer, 0, lanes, tape, !above, sums);
+        const block *nearer = path + run * !with_path;
+        weigh(c, nearer, weights, (near + with_path) * run, 0, lanes, tape, !above, sums);
         tape += lanes;
     }
-    if (p->stub && !(opened & 1))
-        weigh(c, (scales){path, p->step_weights, 1, run, 0, -1}, lanes, lanes, tape, 0, sums);
+    if (p->stub && !(opened & 1)) weigh(c, path, weights, run, lanes, lanes, tape, 0, sums);
 }
 
-/* `sums` is (trees, lanes). `nodes` and `path` are scratch. */
+/* `sums` is (trees, lanes). `nodes` and `path` are scratch. The top is a ring, so `nodes` holds it
+ * twice, and then the steps' weights once for each run. */
 ENTRY void look_up(const plan *p, const forest *f, uint64_t side, const block *sprouts,
                    const uint64_t *opened, block *sums, block *nodes, block *path) {
     size_t size = (size_t)1 << p->top_bits, lanes = f->lanes, stride = tree_blocks(p, f);
     size_t run = (p->step_count + WIDTH - 1) / WIDTH * WIDTH;
     size_t weighty = p->weighty_count + WIDTH < size ? p->weighty_count + WIDTH - 1 : size;
     block short_by = {BIT_31 * p->top_total, BIT_31 * p->top_total}, padded[WIDTH] = {{0, 0}};
+    block *step_weights = nodes + 2 * size + SPROUT_NODES;
+    for (size_t i = 0; i < p->most_runs; i++)
+        memcpy(step_weights + i * run, p->step_weights, run * sizeof(block));
     cipher c;
     set_key(&c, f->key);
     for (size_t tree = 0; tree < f->trees; tree++, sprouts += SPROUT_NODES, sums += lanes) {
@@ -111,33 +144,36 @@ ENTRY void look_up(const plan *p, const forest *f, uint64_t side, const block *s
         prefetch(sprouts + SPROUT_NODES, SPROUT_NODES * sizeof(block));
         uint64_t digits = opened[tree] >> p->stub, top = digits >> p->grouped_bits;
         uint64_t borrowed = top - !is_high(digits, p->grouped_bits);
-        const block *weights = p->top_weights + (-borrowed & (size - 1));
+        size_t first = (p->first_weighty + borrowed) & (size - 1) & -WIDTH;
+        const block *weights = p->top_weights + ((first - borrowed) & (size - 1));
         if (size < WIDTH) weights = memcpy(padded, weights, size * sizeof(block));
         expand_top(&c, p, sprouts, tape, nodes);
+#pragma GCC unroll 4
+        for (size_t i = 0; i < weighty; i += WIDTH) store(nodes + size + i, load(nodes + i));
         tape += top_levels(p);
-        size_t first = (p->first_weighty + borrowed) & (size - 1) & -WIDTH;
         for (size_t lane = 0; lane < lanes; lane++) sums[lane] = short_by;
-        weigh(&c, (scales){nodes, weights, 1, weighty, first, size - 1}, 0, lanes, tape, 0, sums);
-        for (size_t i = 0; i < run; i++) path[i] = nodes[(top - p->steps[i]) & (size - 1)];
-        descend(&c, p, lanes, opened[tree], tape + lanes, path, run, sums);
+        weigh(&c, nodes + first, weights, weighty, 0, lanes, tape, 0, sums);
+        if (p->grouped_bits || p->stub) {
+            for (size_t i = 0; i < run; i++) path[i] = nodes[(top - p->steps[i]) & (size - 1)];
+            descend(&c, p, lanes, opened[tree], tape + lanes, path, step_weights, run, sums);
+        }
         for (size_t lane = 0; lane < lanes; lane++) sums[lane] = negate_if(side, sums[lane]);
     }
 }
 
 /* `units` is (trees, 2^top_bits): shares of the one-hot vector of each opened value. */
 ENTRY void spread(const plan *p, const forest *f, uint64_t side, const block *sprouts,
-                  const uint64_t *opened, block *units, block *nodes) {
+                  const uint64_t *opened, block *units, block *nodes, block *hashes) {
     size_t size = (size_t)1 << p->top_bits;
     cipher c;
     set_key(&c, f->key);
     for (size_t tree = 0; tree < f->trees; tree++, sprouts += SPROUT_NODES, units += size) {
         const block *tape = f->tape + tree * tree_blocks(p, f);
-        vector tweak = repeat(payload_tweak(0)), word = repeat(tape[top_levels(p)]);
+        vector word = repeat(tape[top_levels(p)]);
         expand_top(&c, p, sprouts, tape, nodes);
-        for (size_t i = 0; i < size; i += WIDTH) {
-            vector node = load(nodes + i);
-            store(nodes + i, hash(&c, node, tweak, (vector){0}) + when_marked(node, word));
-        }
+        hash_payloads(&c, nodes, size, 0, hashes);
+        for (size_t i = 0; i < size; i += WIDTH)
+            store(nodes + i, load(hashes + i) + by_mark(load(nodes + i), (vector){0}, word));
         for (size_t i = 0; i < size; i++)
             units[i] = negate_if(side, nodes[(opened[tree] - i) & (size - 1)]);
     }
@@ -146,7 +182,7 @@ ENTRY void spread(const plan *p, const forest *f, uint64_t side, const block *sp
 /* One level of all a row's trees. `nodes` holds each tree's two nodes on the mask's path. */
 INLINE void deal_level(const cipher *c, size_t trees, const uint64_t *masks, size_t bit,
                        block *nodes, block *hashes, block *tape, size_t stride) {
-    for (size_t i = 0; i < 2 * trees; i += WIDTH) store(hashes + i, hash_node(c, load(nodes + i)));
+    hash_nodes(c, nodes, 2 * trees, hashes);
     for (size_t tree = 0; tree < trees; tree++, nodes += 2, hashes += 2, tape += stride) {
         uint64_t turn = masks[tree] >> bit & 1;
         pair hashed[2] = {as_pair(hashes), as_pair(hashes + 1)};
@@ -163,9 +199,7 @@ INLINE void deal_payloads(const cipher *c, const forest *f, const block *wanted,
                           const uint64_t *masks, const block *nodes, block *hashes, block *tape,
                           size_t stride) {
     for (size_t lane = 0; lane < f->lanes; lane++) {
-        vector tweak = repeat(payload_tweak(masks ? f->lanes + lane : lane));
-        for (size_t i = 0; i < 2 * f->trees; i += WIDTH)
-            store(hashes + i, hash(c, load(nodes + i), tweak, (vector){0}));
+        hash_payloads(c, nodes, 2 * f->trees, masks ? f->lanes + lane : lane, hashes);
         for (size_t tree = 0; tree < f->trees; tree++) {
             block goal =
                 xor_if((block){0, 0}, masks ? masks[tree] & 1 : 1, wanted[tree * f->lanes + lane]);
