@@ -41,7 +41,8 @@ leaves it to the decoder. Ten runs then took 9 to 13 s. This came after run 3.
 
 ## The second check
 
-It added fronts, five judges, hang-ups and liars that quit. [The promises](../docs/promises.md#results) have its figures.
+It added fronts, five judges, hang-ups and liars that quit. It ran `0924b6f` on 16 machines: of 4,408 asks, 2,947 were answered and 24 failed.
+The checker named three liars that quit, who got work for 51, 250 and 818 s after their first lie, and nothing else.
 
 - **A rehearsal in network namespaces found a bug** that the simulation had not: [the newest roster was on no disk](after-a-power-loss.md#the-newest-too).
   It took two power cuts, 32 s apart.
@@ -54,3 +55,34 @@ It added fronts, five judges, hang-ups and liars that quit. [The promises](../do
 - **Left as it is.** An open gateway that is cut off from the ledger refuses everyone, and clients do not try the one that stands by: 68 refusals in 20 s.
   And 20 of 127 answers failed after a total power loss under overload, most after four or more crews. We did not know why.
   Both were taken up later: [the first](stepping-aside.md), and [the second](after-a-power-loss.md#under-overload).
+
+## The third check
+
+It repeated the second's faults, and added second opinions, stallers, a slow and a starved machine, a group that ran low and a revoked code.
+[The promises](../docs/promises.md#results) have its figures. This time a wrapper noted each gateway's reason for every lost crew and every ending, so each
+finding could be traced from the record, with no further run. The liars that quit were all convicted. What failed was who pays, and mostly in that day's own cures.
+
+- **Stepping aside charged 84 people for nothing.** The gateway dropped its volunteers, but kept its requests, and 20 s later closed them as hang-ups. The ledger
+  rightly ignored that, since the other gateway had the tokens. Then the other died. The clients came back, were told `FORFEITED` from memory, and gave up, so the
+  dead gateway's holds were charged. It took both faults, in that order, and the tests had each alone.
+
+  | Option | |
+  |---|---|
+  | Forget every request on stepping aside | A gateway that was frozen remembers the same wrong endings, and never steps aside |
+  | Let any `resumed` ask open its request again | One that ends between two beats would be opened again by each, and its client would never hear why |
+  | **That, only if the client was silent as it ended** | Chosen. If the token was charged after all, the ledger says so |
+
+- **Moving an answer made a hang-up free.** Silence after a move does not count, because the move was our choice. But these two clients had left 38 and 22 s
+  before it. The excuse now needs a client that was heard in the 5 s before the move.
+- **Half a second opinion was called free.** A rehearsal showed that when one half is refused, the other runs on and is charged, while the asker read "the network
+  is busy". If one half failed, they read "nothing was charged". The words are now true, and the charge stays. Admitting both or neither would tell the gateway which two asks are one.
+- **Two answers for one charge,** five times. The limit was known, but the list of promises had left out its condition, and no earlier record had met it. We could
+  have a takeover name the ask that it continues. That would quiet the checker and stop no thief, who would simply name the same one. So the checker still names these, and will again.
+- **Two stallers came back.** Each had no work for three minutes or more, until about 10 s after a liar that it had stalled with was evicted. The rule that forgives
+  a false accuser's victims would do that, but the registries log no reason, so this is an inference.
+- **A false alarm.** One volunteer's machine had the mark in memory. It was in the shell that restarted a quitter, as the text of the search command. The second search also
+  found it in our note of that. The script now puts the mark together as it runs.
+- **A blind spot.** A new draw can drop a convict before any roster has shown it struck off, as happened to one of 26. So convictions were also read from the judges' logs.
+
+The checker gained three checks, and lost none: a second opinion's crews share no machine, a revoked code draws nothing after 5 s, and no token comes from a
+machine 10 s after its eviction. Both tokens of a second opinion meet every check of the accounts.

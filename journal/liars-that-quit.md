@@ -1,6 +1,6 @@
 # Liars that quit
 
-[The second outside check](../docs/promises.md#results) failed on three hosts that sent a wrong token and died at once. In its last
+[The second outside check](checking-from-outside.md#the-second-check) failed on three hosts that sent a wrong token and died at once. In its last
 round, 5 of the 13 such lies told to recorded clients were never doubted. One simulated schedule in 1,700 failed too: its asker read
 a wrong token and hung up. In both, only the client could compare the two hosts' tokens, and it was not there to do so.
 
