@@ -74,6 +74,7 @@ finding could be traced from the record, with no further run. The liars that qui
 
 - **Moving an answer made a hang-up free.** Silence after a move does not count, because the move was our choice. But these two clients had left 38 and 22 s
   before it. The excuse now needs a client that was heard in the 5 s before the move.
+- **A rescue ended an answer with 54 s in hand.** It seemed too slow just after the power returned, and was taken from its crew with no attempt left for another.
 - **Half a second opinion was called free.** A rehearsal showed that when one half is refused, the other runs on and is charged, while the asker read "the network
   is busy". If one half failed, they read "nothing was charged". The words are now true, and the charge stays. Admitting both or neither would tell the gateway which two asks are one.
 - **Two answers for one charge,** five times. The limit was known, but the list of promises had left out its condition, and no earlier record had met it. We could

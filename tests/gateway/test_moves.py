@@ -73,6 +73,16 @@ def test_a_slow_answer_stays(usual_s: float, own_s: float, rules: dict[str, Any]
     assert not world.desk.mishaps
 
 
+def test_a_last_attempt_is_not_ended_by_a_rescue_that_cannot_follow() -> None:
+    world = busy_world(attempt_cap=1)
+    world.run(2)
+    slow_down(world, person := world.people[0], 1.0)
+    world.run(20)
+    slow_down(world, person, _USUAL_S)
+    world.finish()
+    assert person.is_answered
+
+
 def test_a_move_takes_no_seat_that_is_kept_for_faults() -> None:
     world = busy_world()
     world.run(2)

@@ -40,7 +40,7 @@ class Standing(enum.IntEnum):
 
 class Moves:
     def __init__(self, slots: Slots, attempt_cap: int) -> None:
-        self._slots, self._most_attempts = slots, attempt_cap - _ATTEMPTS_FOR_FAULTS
+        self._slots, self._attempt_cap = slots, attempt_cap
         self._usual_s: float | None = None  # seconds a token, on the median pair
         self._allowance = _ALLOWANCE_FIRST
 
@@ -84,7 +84,7 @@ class Moves:
 
     def _may_move(self, attempt: Attempt, history: History, among: Iterable[Option]) -> bool:
         """It takes neither the attempts nor the spare seats that faults need."""
-        if self._allowance < 1 or history.attempts >= self._most_attempts:
+        if self._allowance < 1 or history.attempts + _ATTEMPTS_FOR_FAULTS >= self._attempt_cap:
             return False
         best = placement.for_retry(among, 0, math.inf, history.tried, self.standing)
         if best is None or self.standing(best) is Standing.SLOW:
@@ -96,6 +96,8 @@ class Moves:
     ) -> Mishap | None:
         """When all are slow, a move only adds to the load. So a request is moved only once to a
         pair whose pace is a guess from its round trip."""
+        if history.attempts >= self._attempt_cap:
+            return None  # No crew could follow, and this one may yet speed up.
         crew, limit_s = attempt.booking.crew, (attempt.pace_s() or 0) / _MUCH_FASTER
         faster = (each.crew for each in among if each.crew != crew and each.pace_s < limit_s)
         if not any(not history.was_rescued or self._slots.is_measured(each) for each in faster):
