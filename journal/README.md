@@ -70,4 +70,5 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [A second attack on the cryptography](a-second-attack-on-the-cryptography.md): a liar that quits, and why sprouts stay.
 - [Attacking the late changes](attacking-the-late-changes.md): listening for longer gave a liar a lever.
 - [A review of the tests](a-review-of-the-tests.md): checks that had grown weaker, and why the suite is slow.
+- [A second review of the tests](a-second-review-of-the-tests.md): a cap that slipped, and faults that survived.
 - [A shorter suite](a-shorter-suite.md): little to save, and a worker that only fills idle time.

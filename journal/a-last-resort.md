@@ -21,4 +21,6 @@ Three rules keep a staller from gaining by it.
   check, another gateway's report and the registries' strikes all still bind.
 - It comes last in the order, and among last resorts a pair that the request has not tried comes first.
 
-So the cliff is gone for those who were accepted, and stays for newcomers, who are refused with a hint until the epoch's time is up.
+At first the cliff stayed for newcomers, who were refused until the epoch's time was up. Then [the suite on two cores](a-second-review-of-the-tests.md)
+met it. Now a newcomer with no other candidate at all may have a pair that has finished an answer since. Its name is not cleared,
+so a staller still wins no work while any other pair will do.

@@ -67,5 +67,7 @@ The lists are in `tests/support/schedule.py`. The same nine files on two cores, 
 | Two workers | 68 | 545 | 362 | 75% |
 | **Two, and one that fills in** | 65 | 566 | 293 | 96% |
 
+The priority [has since been raised](a-second-review-of-the-tests.md) from 19 to 10.
+
 That would bring 35 to 38 core-minutes to 18 to 20 minutes, which is an estimate. Ten minutes would take half the work:
 fewer schedules or shorter trials. We kept every test.

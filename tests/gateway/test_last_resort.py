@@ -12,8 +12,8 @@ from tests.support.rehearsal import Person, Rehearsal
 from tests.support.stand_ins import Work
 
 
-def crowd(world: Rehearsal) -> list[Person]:
-    people = [world.ask(50) for _ in range(8)]
+def crowd(world: Rehearsal, tokens: int = 50) -> list[Person]:
+    people = [world.ask(tokens) for _ in range(8)]
     world.run_until(lambda: len(world.work[world.desk]) == len(people))
     assert {person.attempts[0].crew.hosts for person in people} == set(world.roster.pairs)
     return people
@@ -36,11 +36,11 @@ def test_accepted_asks_finish_though_every_first_token_takes_20_s(
 
 
 @pytest.mark.parametrize("outcome", [Outcome.SILENT, Outcome.MISBEHAVED, Outcome.DISPUTED])
-def test_a_last_resort_is_a_pair_that_was_only_silent_and_it_takes_no_newcomer(
+def test_a_last_resort_is_a_pair_that_was_only_silent_and_it_takes_no_newcomer_yet(
     outcome: Outcome,
 ) -> None:
     world = Rehearsal(volunteers=8)
-    people = crowd(world)
+    people = crowd(world, tokens=300)  # so that none has finished when the newcomer asks
     for person in people:
         attempt = person.attempts[0]
         ended = Ended(attempt.manifest, outcome, Seat.HOST_B)
@@ -55,6 +55,30 @@ def test_a_last_resort_is_a_pair_that_was_only_silent_and_it_takes_no_newcomer(
     assert isinstance(newcomer.asking.error, Refused)
     assert all(Accepted() in person.events for person in people)
     assert all(person.is_answered == (outcome is Outcome.SILENT) for person in people)
+
+
+@pytest.mark.parametrize("stalled", [3, 4])
+def test_a_pair_that_has_since_finished_an_answer_takes_newcomers_if_no_other_can(
+    stalled: int,
+) -> None:
+    """Otherwise seconds of starvation would close a network for an epoch."""
+    world = Rehearsal(volunteers=8)
+    people = crowd(world)
+    for person in people:
+        attempt = person.attempts[0]
+        if attempt.crew.hosts in world.roster.pairs[:stalled]:
+            ended = Ended(attempt.manifest, Outcome.SILENT, Seat.HOST_B)
+            world.desk.hear(attempt.crew.hosts[0], ended, world.now_s)
+    for pair in world.roster.pairs[stalled:]:  # away for 30 s, so that the others are needed
+        world.desk.slots.shun(pair, world.now_s - world.rules.epoch_s + 30, for_silence=True)
+    world.finish()
+    assert all(person.is_answered for person in people)
+    world.run(30)
+    newcomers = [world.ask(50) for _ in range(3)]
+    world.finish()
+    assert all(person.is_answered for person in newcomers)
+    used = {person.attempts[0].crew.hosts for person in newcomers}
+    assert used <= set(world.roster.pairs[stalled:] or world.roster.pairs)
 
 
 def stall_of(world: Rehearsal, accuser: bytes, accused: bytes) -> Stall:

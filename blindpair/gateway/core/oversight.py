@@ -98,7 +98,7 @@ class Oversight:
             return Mishap.MEMBER_QUIT
         if attempt.count == attempt.length:
             self.note_pace(attempt, now_s)
-            self._slots.commend(attempt.booking.crew.members)
+            self._slots.commend(attempt.booking.crew)
         return None
 
     def _pursue(self, attempt: Attempt, seat: Seat, tokens: Delivery, fault: PeerFault) -> None:

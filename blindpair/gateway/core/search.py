@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from functools import partial
-from itertools import tee
+from itertools import chain, tee
 
 from blindpair.gateway.core import placement
 from blindpair.gateway.core.admission import Admission
@@ -33,7 +33,7 @@ class CrewSearch:
         if self._admission.is_accepted:
             option = self._for_retry(tokens, time_s, now_s)
         else:
-            options, same_options = tee(self.options(now_s))
+            options, same_options = tee(self._newcomers_options(now_s))
             option = self._for_newcomer(options, tokens, time_s, now_s)
             if not option and not self._admission.awaits_takeover:
                 return self._refusal(tokens, placement.longest_answer(same_options, time_s))
@@ -65,6 +65,14 @@ class CrewSearch:
         among = self.options(now_s, in_need=now_s >= self.offer_from_s + placement.IN_NEED_AFTER_S)
         tried, standing = self._history.tried, self._shared.moves.standing
         return placement.for_retry(among, tokens, time_s, tried, standing)
+
+    def _newcomers_options(self, now_s: float) -> Iterator[Option]:
+        """Only if all are barred, not merely full, so that a staller wins no work from others."""
+        fit = self.options(now_s)
+        if first := next(fit, None):
+            return chain([first], fit)
+        barred = () if self.has_old_epoch else self.options(now_s, in_need=True)
+        return (each for each in barred if self._shared.slots.has_recovered(each.crew, now_s))
 
     def _for_newcomer(
         self, among: Iterable[Option], tokens: int, time_s: float, now_s: float

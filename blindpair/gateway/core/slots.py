@@ -87,6 +87,7 @@ class Slots:
         self._tenancies: dict[bytes, Tenancy] = {}
         self._shunned_until_s: dict[Couple, float] = {}
         self.only_silent: set[Couple] = set()  # shunned, but perhaps just short of processor time
+        self._recovered: set[Couple] = set()  # shunned, but they have finished an answer since
         self._suspected_until_s: dict[bytes, float] = {}
         self._paces: dict[Couple, Pace] = {}
         self._lagging_until_s: dict[bytes, float] = {}  # by host, to outlast the epoch
@@ -143,6 +144,7 @@ class Slots:
 
     def shun(self, members: Iterable[bytes], now_s: float, *, for_silence: bool = False) -> None:
         couple = frozenset(members)
+        self._recovered.discard(couple)
         if not for_silence:
             self.only_silent.discard(couple)
         elif couple not in self._shunned_until_s:
@@ -169,9 +171,14 @@ class Slots:
         if now_s - at_s >= _LETDOWN_S:
             self._letdowns[volunteer] = (count + 1, now_s)
 
-    def commend(self, volunteers: Iterable[bytes]) -> None:
-        for volunteer in volunteers:
+    def commend(self, crew: Crew) -> None:
+        """It has finished an answer."""
+        for volunteer in crew.members:
             self._letdowns.pop(volunteer, None)
+        self._recovered |= self.only_silent.intersection(map(frozenset, crew.couples))
+
+    def has_recovered(self, crew: Crew, now_s: float) -> bool:
+        return not (self.is_shunned(crew, self._recovered) or self.must_rest(crew, now_s))
 
     def _rests(self, volunteer: bytes, now_s: float) -> bool:
         """Not for long: the fault may have been its clients', or its dealers'."""
@@ -221,6 +228,7 @@ class Slots:
         shunned = self._shunned_until_s.items()
         self._shunned_until_s = {couple: until for couple, until in shunned if until > now_s}
         self.only_silent &= self._shunned_until_s.keys()
+        self._recovered &= self.only_silent
         suspected = self._suspected_until_s.items()
         self._suspected_until_s = {key: until for key, until in suspected if until > now_s}
         self._paces = {c: p for c, p in self._paces.items() if now_s - p.at_s < _PACE_LIFE_S}
