@@ -1,5 +1,6 @@
 """One block's attention on shares, from the query to the residual stream."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +17,8 @@ from blindpair.shares.wires import Masked, Opened, Party, Shared, words
 class Scored(NamedTuple):
     scores: Masked  # (heads, slots)
     gains: Cells  # (slots,): what each weight is multiplied by
-    values: Opened  # (slots, heads, head)
+    # (slots, heads, head). Fetched only in the exchange that uses them, they stay in the cache.
+    values: Callable[[], Opened]
 
 
 class Attention:
@@ -44,7 +46,7 @@ class Attention:
         return Scored(
             party.offset(scores.masked, self._bias[:, :slots]),
             real * real.dot(self._gain_steps[:slots]),
-            memory.values(self._number, seen).reshape(slots, self._heads, -1),
+            lambda: memory.values(self._number, seen).reshape(slots, self._heads, -1),
         )
 
     def add_to(self, party: Party, stream: Shared, scored: Scored) -> tuple[Shared, Masked]:
@@ -55,7 +57,7 @@ class Attention:
     def _add_stepwise(self, party: Party, stream: Shared, scored: Scored) -> tuple[Shared, Masked]:
         (weights,) = party.open(party.look_up(self._exponential, scored.scores))
         weights *= scored.gains
-        summed = party.multiply("hs,shd->hd", weights, scored.values)
+        summed = party.multiply("hs,shd->hd", weights, scored.values())
         summed = _narrow(party, self._narrow_sum, summed) or party.settle(summed)
         factors = party.open(party.look_up(self._reciprocal, weights.masked.sum(-1)), summed)
         mixed = party.multiply("h,hd->hd", *factors)
@@ -76,8 +78,9 @@ class Attention:
 
         both = _look_up_times(party, self._exponential, scored.scores, minus_a)
         weights, scaled = (wire * scored.gains for wire in party.open(both[0], both[1][..., 0]))
-        y = party.settle(party.multiply("hs,shd->hd", weights, scored.values))
-        minus_a_y = party.multiply("hs,shd->hd", scaled, scored.values)
+        values = scored.values()
+        y = party.settle(party.multiply("hs,shd->hd", weights, values))
+        minus_a_y = party.multiply("hs,shd->hd", scaled, values)
         x, minus_b_x = _look_up_times(party, self._reciprocal, weights.masked.sum(-1), minus_b)
 
         short = stream + (minus_a_y + minus_b_x).reshape(-1) @ self._output
