@@ -72,6 +72,7 @@ INLINE void set_key(cipher *c, const uint8_t *key) {
     {(int64_t)(int32_t)(x)[0] * (int32_t)(y)[0], (int64_t)(int32_t)(x)[1] * (int32_t)(y)[1]}
 #define TIMES_UNSIGNED(x, y) ((x) & UINT32_MAX) * ((y) & UINT32_MAX)
 #endif
+/* The words of `y` where those of `signs` have their top bit, and of `x` elsewhere. */
 #ifndef CHOOSE
 #define CHOOSE(signs, x, y) ((x) ^ (-((signs) >> 63) & ((x) ^ (y))))
 #endif
@@ -121,9 +122,9 @@ INLINE vector mix(vector x) { return SHUFFLE(x, 1, 0) ^ (x & repeat((block){0, U
 #undef PATH
 #undef WIDTH
 #undef ABREAST
-#undef TIMES_UNSIGNED
 #undef TARGET
 #undef TIMES
+#undef TIMES_UNSIGNED
 #undef CHOOSE
 #undef ROUND
 #undef LAST_ROUND

@@ -20,6 +20,7 @@ _BUILT = Path(__file__).parents[1] / f"_kernel{EXTENSION_SUFFIXES[0]}"
 _WIDEST_BLOCKS = 4
 _SLACK_BLOCKS = 4  # the widest vector may reach this far past the last node
 _CONSTANT = len(Region)  # a region that starts at address zero
+_NO_BYTES = ctypes.c_char * 0
 _Size, _Address = ctypes.c_uint64, ctypes.c_void_p
 
 
@@ -221,7 +222,7 @@ class _Run:
                 self.made[region] = np.empty((rows, count), np.uint64)
                 starts += _row_starts(self.made[region], rows, count)
         table = np.array(starts, np.uint64)
-        self._arguments = (table.ctypes.data, rows, nodes.address, spare.address)
+        self._arguments = (_address(table), rows, nodes.address, spare.address)
         self._alive = (encoded, requests, scratch, nodes, spare, table)
 
     def advance(self) -> None:
@@ -233,10 +234,16 @@ def _row_starts(array: Words, rows: int, count: int) -> Iterable[int]:
     is_shared = array.ndim == 1
     if array.shape != ((count,) if is_shared else (rows, count)) or array.dtype != np.uint64:
         raise ValueError(f"expected {rows} rows of {count} words, not {array.shape}")
-    if not (array.flags.aligned and array.flags.c_contiguous):
+    flags = array.flags
+    if not (flags.aligned and flags.c_contiguous):
         raise ValueError("rows must be aligned words, end to end")
-    start = array.ctypes.data
+    start = _address(array) if flags.writeable else array.ctypes.data
     return [start] * rows if is_shared else range(start, start + 8 * count * rows, 8 * count)
+
+
+def _address(writable: Words) -> int:
+    """A third of the cost of `ctypes.data`, and a step needs several for each request."""
+    return ctypes.addressof(_NO_BYTES.from_buffer(writable.data))
 
 
 class _Aligned(NamedTuple):
@@ -246,4 +253,4 @@ class _Aligned(NamedTuple):
 
 def _aligned(count: int) -> _Aligned:
     words = np.empty(count + 7, np.uint64)
-    return _Aligned(words, -(-words.ctypes.data // 64) * 64)
+    return _Aligned(words, -(-_address(words) // 64) * 64)

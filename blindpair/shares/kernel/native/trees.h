@@ -49,10 +49,11 @@ ENTRY void split(const cipher *c, const block *nodes, size_t count, const block 
         vector hashed[ABREAST];
         hash(c, nodes + i, n, (vector){0}, hashed);
         EACH_VECTOR(j, n) {
-            vector node = load(nodes + i + j * WIDTH);
-            vector child = mix(hashed[j]) ^ by_mark(node, pad, corrected);
-            store(left + i + j * WIDTH, child);
-            store(right + i + j * WIDTH, child ^ node);
+            size_t at = i + j * WIDTH;
+            vector child = in_turn(mix(hashed[j]) ^ by_mark(load(nodes + at), pad, corrected));
+            vector sibling = child ^ load(nodes + at);
+            store(left + at, child);
+            store(right + at, sibling);
         }
     }
 }
@@ -67,9 +68,10 @@ INLINE block weigh_lane(const cipher *c, const block *nodes, const block *weight
         vector hashed[ABREAST];
         hash(c, nodes + i, n, tweak, hashed);
         EACH_VECTOR(j, n) {
-            vector payload = hashed[j] ^ pad, weight = load(weights + i + j * WIDTH);
-            low = in_turn(low + times(payload, weight));
-            high = (halves)in_turn((vector)(high + (halves)payload * (halves)weight));
+            const block *weight = weights + i + j * WIDTH;
+            vector payload = hashed[j] ^ pad;
+            low = in_turn(low + times(payload, load(weight)));
+            high = (halves)in_turn((vector)(high + (halves)payload * (halves)load(weight)));
         }
     }
     return total(low + ((vector)high >> 32 << 32));
@@ -133,6 +135,7 @@ ENTRY void look_up(const plan *p, const forest *f, uint64_t side, const block *s
     size_t run = (p->step_count + WIDTH - 1) / WIDTH * WIDTH;
     size_t weighty = p->weighty_count + WIDTH < size ? p->weighty_count + WIDTH - 1 : size;
     block short_by = {BIT_31 * p->top_total, BIT_31 * p->top_total}, padded[WIDTH] = {{0, 0}};
+    const uint64_t *steps = p->steps;
     block *step_weights = nodes + 2 * size + SPROUT_NODES;
     for (size_t i = 0; i < p->most_runs; i++)
         memcpy(step_weights + i * run, p->step_weights, run * sizeof(block));
@@ -154,7 +157,8 @@ ENTRY void look_up(const plan *p, const forest *f, uint64_t side, const block *s
         for (size_t lane = 0; lane < lanes; lane++) sums[lane] = short_by;
         weigh(&c, nodes + first, weights, weighty, 0, lanes, tape, 0, sums);
         if (p->grouped_bits || p->stub) {
-            for (size_t i = 0; i < run; i++) path[i] = nodes[(top - p->steps[i]) & (size - 1)];
+#pragma GCC unroll 4
+            for (size_t i = 0; i < run; i++) path[i] = nodes[(top - steps[i]) & (size - 1)];
             descend(&c, p, lanes, opened[tree], tape + lanes, path, step_weights, run, sums);
         }
         for (size_t lane = 0; lane < lanes; lane++) sums[lane] = negate_if(side, sums[lane]);
