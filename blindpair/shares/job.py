@@ -10,6 +10,9 @@ ENGINE_VERSION = 9
 """Raise it with any change to the tape, or to a host's shares, marks or sealed tokens. Across
 versions, a replay differs from what an honest host signed."""
 
+EXCHANGES_PER_TOKEN = 11
+"""Of `tiny`. Each takes half a round trip, so gateways reckon by it what can finish in time."""
+
 MAX_POSITIONS = CONTEXT_TOKENS + 2 * PAD_MULTIPLE
 """Room for the prompt's padding, and for a client that rounds its answer's length up."""
 

@@ -15,6 +15,7 @@ from blindpair.protocol.roster import Strike
 from blindpair.protocol.tokens import Credit, IssuerKey
 from blindpair.shares.job import Job
 from tests.support.rehearsal import Rehearsal, issuer_key
+from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
 
 
@@ -108,7 +109,7 @@ def test_what_cannot_finish_is_refused_with_what_would_fit_and_that_does_fit() -
 def test_what_would_only_just_miss_is_refused_before_any_pair_has_been_measured() -> None:
     world = Rehearsal(volunteers=4)
     for volunteer in world.volunteers.values():
-        volunteer.pace_s, volunteer.round_trip_ms = 0.3, 38
+        volunteer.pace_s, volunteer.round_trip_ms = 0.3, round_trip_ms_for(0.285)
     world.run(1)
     person = world.ask()
     world.finish()

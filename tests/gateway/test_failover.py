@@ -16,7 +16,7 @@ from blindpair.protocol.dispatch import (
 )
 from blindpair.protocol.question import Seat
 from tests.support.rehearsal import Rehearsal, midway, undisturbed_s
-from tests.support.stand_ins import Volunteer
+from tests.support.stand_ins import Volunteer, round_trip_ms_for
 
 
 @pytest.mark.parametrize("seat", Seat)
@@ -94,7 +94,8 @@ def test_a_slow_crew_is_replaced_but_not_when_all_are_slow() -> None:
 
     world = Rehearsal(volunteers=4)
     for volunteer in world.volunteers.values():
-        volunteer.pace_s, volunteer.round_trip_ms = 0.3, 35  # which does not give it away
+        volunteer.pace_s = 0.3
+        volunteer.round_trip_ms = round_trip_ms_for(0.2625)  # which does not give it away
     world.run(1)
     person = world.ask()
     world.finish()

@@ -11,6 +11,7 @@ from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.beats import Progress, Reply
 from blindpair.protocol.crews import candidates
 from tests.support.rehearsal import Person, Rehearsal, midway
+from tests.support.stand_ins import round_trip_ms_for
 
 _USUAL_S, _SLOW_S = 0.15, 0.22  # a token; 300 take 48 s and 69 s in all
 
@@ -99,7 +100,8 @@ def test_an_answer_is_not_moved_when_only_slow_pairs_would_take_it() -> None:
     world.run(2)
     at_work = {host for person in world.people for host in person.attempts[0].crew.hosts}
     for key, volunteer in world.volunteers.items():
-        volunteer.is_leaving, volunteer.round_trip_ms = key in at_work, 30 * (key not in at_work)
+        volunteer.is_leaving = key in at_work
+        volunteer.round_trip_ms = 0 if key in at_work else round_trip_ms_for(0.225)
     slow_down(world, world.people[0])
     world.finish()
     assert all(person.is_answered for person in world.people)

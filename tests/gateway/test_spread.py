@@ -9,6 +9,7 @@ from blindpair.protocol.charter import Rules
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import Lease
 from blindpair.protocol.roster import Strike
+from blindpair.shares.job import EXCHANGES_PER_TOKEN
 from tests.support.rehearsal import Rehearsal
 
 RULES = Rules("tiny", bytes(32))
@@ -97,12 +98,13 @@ def test_jitter_is_not_multiplied_up_with_the_load_but_computing_is() -> None:
     slots, crew = Slots(shun_s=1), CREWS[0]
     for host in crew.hosts:
         slots.renew(host, Lease(bytes(8), 48, 48, 20), 0)
-    slots.measure(crew, Pace(0.18, 1, 0))
-    assert slots.loaded_pace_s(crew, 3) == pytest.approx(0.18)
-    assert slots.loaded_pace_s(crew, 3, headroom=1.25) == pytest.approx(0.19)
+    waiting_s = EXCHANGES_PER_TOKEN * 0.01
+    slots.measure(crew, Pace(waiting_s + 0.05, 1, 0))
+    assert slots.loaded_pace_s(crew, 3) == pytest.approx(waiting_s + 0.05)
+    assert slots.loaded_pace_s(crew, 3, headroom=1.25) == pytest.approx(waiting_s + 0.06)
     slots.forget(100)
-    slots.measure(crew, Pace(0.24, 1, 100))
-    assert slots.loaded_pace_s(crew, 3) >= 0.39
+    slots.measure(crew, Pace(waiting_s + 0.11, 1, 100))
+    assert slots.loaded_pace_s(crew, 3) >= waiting_s + 0.26
 
 
 def test_a_pair_without_headroom_is_used_only_to_spare_another_its_second_question() -> None:

@@ -5,6 +5,7 @@ import pytest
 from blindpair.base.errors import Refused
 from blindpair.client.events import Accepted, Failed
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
+from tests.support.stand_ins import round_trip_ms_for
 
 
 def hold_up(world: Rehearsal, for_s: int, *, is_frozen: bool, kept: int | None = None) -> Person:
@@ -37,12 +38,12 @@ def paced(pace_s: float, round_trip_ms: int = 0) -> Rehearsal:
 
 @pytest.mark.parametrize("is_frozen", [False, True])
 def test_it_is_answered_if_there_is_still_time(is_frozen: bool) -> None:
-    person = hold_up(paced(0.15, 20), 5, is_frozen=is_frozen)
+    person = hold_up(paced(0.15, round_trip_ms_for(0.15)), 5, is_frozen=is_frozen)
     assert person.is_answered
     assert len(person.attempts) == 1
 
 
-@pytest.mark.parametrize(("for_s", "round_trip_ms"), [(10, 34), (28, 0)])
+@pytest.mark.parametrize(("for_s", "round_trip_ms"), [(10, round_trip_ms_for(0.255)), (28, 0)])
 def test_it_is_refused_as_if_they_had_been_lost(for_s: int, round_trip_ms: int) -> None:
     world = paced(0.02, round_trip_ms)
     with pytest.MonkeyPatch.context() as patch:

@@ -12,6 +12,7 @@ from blindpair.protocol.dispatch import (
 )
 from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
 from tests.support.rehearsal import Rehearsal, midway
+from tests.support.stand_ins import round_trip_ms_for
 
 
 def test_when_every_crew_quits_the_failure_is_explicit_and_free() -> None:
@@ -99,7 +100,7 @@ def test_an_answer_that_is_whole_just_before_the_deadline_is_charged() -> None:
     people = [world.ask(max_tokens) for max_tokens in range(351, 392, 4)]
     world.run_until(lambda: all(Accepted() in person.events for person in people))
     for volunteer in world.volunteers.values():
-        volunteer.round_trip_ms, volunteer.pace_s = 32, 0.225
+        volunteer.round_trip_ms, volunteer.pace_s = round_trip_ms_for(0.24), 0.225
     world.finish()
     assert 0 < sum(person.is_answered for person in people) < len(people)
     assert len(world.ledger.charges) == sum(person.is_answered for person in people)

@@ -9,7 +9,7 @@ from blindpair.lab.bench.crew import Crew, Request
 from blindpair.model import catalogue, reference
 from blindpair.model.weights import Model
 from blindpair.shares.events import Dropped, Finished
-from blindpair.shares.job import Side
+from blindpair.shares.job import EXCHANGES_PER_TOKEN, Side
 from tests.support.engine import TINY, random_text
 from tests.support.scale import AtScale
 
@@ -97,6 +97,7 @@ def test_a_slow_dealer_stalls_only_its_own_request(side: Side) -> None:
 def test_the_benchmark_keeps_its_budgets() -> None:
     report = engine_bench.measure(TINY, batch=1)
     assert report["exact"] is True
+    assert int(float(str(report["exchanges_per_token"]))) == EXCHANGES_PER_TOKEN
     for name, most in (
         ("exchanges_per_token", 11.05),
         ("tape_mb", 45),

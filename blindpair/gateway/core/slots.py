@@ -16,9 +16,15 @@ from typing import NamedTuple
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import LEASE_INTERVAL_S, Lease
 from blindpair.protocol.question import Seat
+from blindpair.shares.job import EXCHANGES_PER_TOKEN
 
 DOUBTFUL_AFTER_S = 2 * LEASE_INTERVAL_S  # it is offered no more work
 LOST_AFTER_S = 3 * LEASE_INTERVAL_S  # its work goes to others
+
+# A token's time, in half round trips. A first guess that is too low has answers accepted, and then
+# failed at the deadline (journal/ordinary-homes.md).
+_LEAST_HALF_TRIPS = EXCHANGES_PER_TOKEN + 1  # with the computing between the exchanges
+GUESSED_HALF_TRIPS = EXCHANGES_PER_TOKEN + 3  # once a pair has work, and tape shares its lines
 
 _PACE_LIFE_S = 30.0  # or one slow spell would bar a pair from the work that could clear its name
 _LAG_LIFE_S = 120.0  # slow spells last minutes, and this bars nobody
@@ -26,8 +32,6 @@ _PACE_WEIGHT = 0.25
 _LETDOWNS_TO_REST = 3
 _LETDOWN_S = 5.0  # those that come closer together may have one cause
 _REST_S = 60.0
-_HALF_TRIPS_PER_TOKEN = 14  # 11 exchanges, and three more for the computing between them
-_UNMEASURED_MARGIN = 15 / 14  # what pairs take once they have work (journal/ordinary-homes.md)
 _JITTER_SHARE = 1 / 3  # of a round trip, since hosts report the least that they have seen
 
 Couple = frozenset[bytes]
@@ -200,7 +204,8 @@ class Slots:
         that may be only jitter, which is not scaled so. Multiplied up from a light load, it would
         rule out most pairs for longer answers, which would then crowd onto the rest.
         """
-        measured, wire_s = self._paces.get(frozenset(crew.hosts)), self._wire_pace_s(crew)
+        measured = self._paces.get(frozenset(crew.hosts))
+        wire_s = _LEAST_HALF_TRIPS * self._half_trip_s(crew)
         load = 1 + math.ceil(headroom * hosted)
         if measured is None or load <= measured.load:
             return self.pace_s(crew)
@@ -213,16 +218,16 @@ class Slots:
         """Seconds a token: as lately measured, or else what the pair's round trip suggests."""
         if measured := self._paces.get(frozenset(crew.hosts)):
             return measured.token_s
-        return _UNMEASURED_MARGIN * self._wire_pace_s(crew)
+        return GUESSED_HALF_TRIPS * self._half_trip_s(crew)
 
     def is_measured(self, crew: Crew) -> bool:
         return frozenset(crew.hosts) in self._paces
 
-    def _wire_pace_s(self, crew: Crew) -> float:
+    def _half_trip_s(self, crew: Crew) -> float:
         hosts = (self._tenancies.get(key) for key in crew.hosts)
         # The lower claim, so that one host cannot have questions turned away as too long.
         round_trip_ms = min(host.lease.round_trip_ms if host else 0 for host in hosts)
-        return _HALF_TRIPS_PER_TOKEN * round_trip_ms / 2000
+        return round_trip_ms / 2000
 
     def forget(self, now_s: float) -> None:
         shunned = self._shunned_until_s.items()
