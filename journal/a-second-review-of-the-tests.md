@@ -9,6 +9,7 @@ existing test, stand-in, excuse or limit, ran everything, and planted faults. [T
 |---|---|---|
 | The test of an operator's 5% counted the reserve's hosts too | In 40 draws, a large operator had up to 6.2% of the hosts at work | The draw caps those as well, and the test checks both |
 | A stand-in that garbles now spoils a tag, not a token | Seven tests had stopped seeing wrong tokens. With one, the gateway's challenge does not wait for the tick | Three take both lies. A new one shows that this moment is the host's own, whenever its asker beats. Three are about what only an asker can see |
+| Tests took a pair's round trip from the gateway's own guess at its pace | A guess that was too low passed | The tests spell the margin out |
 | One worker ran at `nice` 19 | Where another program kept both cores busy, it got 3% of one. Tests of 20 core-seconds would pass the limit of 600 s | At 10 it gets 19% |
 
 The engine's budget rose from 62 MB to 68, the price of 11 exchanges a token. That is a decision, and the limit on exchanges
@@ -29,4 +30,4 @@ All were gaps in the tests: the code was right.
   these changes fell silent too, so the cliff was not new. [A pair that has finished an answer since](a-last-resort.md) now takes newcomers, if no other can.
   Beside four busy loops the fifty themselves fail, in the old code and the new.
 
-1,000 fresh schedules of the simulation broke no promise.
+1,200 fresh schedules of the simulation broke no promise.

@@ -9,7 +9,6 @@ from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.errors import ClientFault
 from blindpair.base.signing import Signer
-from blindpair.gateway.core.slots import GUESSED_HALF_TRIPS
 from blindpair.lab.cheating.cheaters import flipped
 from blindpair.lab.simulation.sketch import continuation
 from blindpair.ledger.records import Crew, TokenId
@@ -19,11 +18,15 @@ from blindpair.protocol.dispatch import Ended, FromVolunteer, Lease, Outcome, Re
 from blindpair.protocol.question import HostSecrets, Part, Seat, open_as_dealer, open_as_host
 from blindpair.protocol.sealed_tokens import reply_key, seal_tokens
 from blindpair.shares import seeds
+from blindpair.shares.job import EXCHANGES_PER_TOKEN
 
 
 def round_trip_ms_for(pace_s: float) -> int:
-    """The one from which a gateway guesses this pace, for a pair that it has not measured."""
-    return int(2000 * pace_s / GUESSED_HALF_TRIPS)
+    """The one from which a gateway must guess this pace, for a pair that it has not measured.
+
+    The margin is spelt out, so that a gateway whose own is smaller fails the tests.
+    """
+    return int(2000 * pace_s / (EXCHANGES_PER_TOKEN + 3))
 
 
 @dataclass(eq=False)

@@ -24,7 +24,7 @@ LOST_AFTER_S = 3 * LEASE_INTERVAL_S  # its work goes to others
 # A token's time, in half round trips. A first guess that is too low has answers accepted, and then
 # failed at the deadline (journal/ordinary-homes.md).
 _LEAST_HALF_TRIPS = EXCHANGES_PER_TOKEN + 1  # with the computing between the exchanges
-GUESSED_HALF_TRIPS = EXCHANGES_PER_TOKEN + 3  # once a pair has work, and tape shares its lines
+_GUESSED_HALF_TRIPS = EXCHANGES_PER_TOKEN + 3  # once a pair has work, and tape shares its lines
 
 _PACE_LIFE_S = 30.0  # or one slow spell would bar a pair from the work that could clear its name
 _LAG_LIFE_S = 120.0  # slow spells last minutes, and this bars nobody
@@ -218,7 +218,7 @@ class Slots:
         """Seconds a token: as lately measured, or else what the pair's round trip suggests."""
         if measured := self._paces.get(frozenset(crew.hosts)):
             return measured.token_s
-        return GUESSED_HALF_TRIPS * self._half_trip_s(crew)
+        return _GUESSED_HALF_TRIPS * self._half_trip_s(crew)
 
     def is_measured(self, crew: Crew) -> bool:
         return frozenset(crew.hosts) in self._paces
