@@ -21,5 +21,9 @@ class Clock:
     def now_s(self) -> float:
         return self._counted_s + min(self._monotonic() - self._ticked_at_s, _LONGEST_TICK_S)
 
+    def real_s(self) -> float:
+        """For our own signs of life. Others judge us by clocks that have not stood still."""
+        return self._monotonic()
+
     def tick(self) -> None:
         self._counted_s, self._ticked_at_s = self.now_s(), self._monotonic()

@@ -78,7 +78,7 @@ class Leases:
     def is_due(self, gateway: Channel) -> bool:
         """At whichever tick comes nearest to the interval."""
         _, sent_at_s = self._sent.get(gateway, (None, -math.inf))
-        return self._context.clock.now_s() - sent_at_s > LEASE_INTERVAL_S - TICK_S / 2
+        return self._context.clock.real_s() - sent_at_s > LEASE_INTERVAL_S - TICK_S / 2
 
     def renew(self, gateway: Channel) -> list[Lease]:
         """The lease to send now, if it has changed or is due."""
@@ -86,7 +86,7 @@ class Leases:
         lease = self._lease(gateway.key, len({gateway.key, *linked - self.standing_by}))
         if not self.is_due(gateway) and lease == self._sent[gateway][0]:
             return []
-        self._sent[gateway] = lease, self._context.clock.now_s()
+        self._sent[gateway] = lease, self._context.clock.real_s()
         return [lease]
 
     def _lease(self, gateway: bytes, gateway_count: int) -> Lease:

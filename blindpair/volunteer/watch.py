@@ -47,7 +47,7 @@ class Watch:
     def spare_ping(self, channel: Channel) -> None:
         """Put off the next ping: tape, or a request for it, has just shown that we are alive."""
         if line := self._lines.get(channel):
-            line.pinged_at_s = self._clock.now_s()
+            line.pinged_at_s = self._clock.real_s()
 
     def round_trip_ms(self, channel: Channel) -> int:
         """The least of the last few, since the rest is queueing. 0 if there is none yet."""
@@ -56,12 +56,12 @@ class Watch:
 
     def tick(self) -> list[Channel]:
         """Ping the crew members, and return those that have been silent too long."""
-        now_s = self._clock.now_s()
+        now_s, real_s = self._clock.now_s(), self._clock.real_s()
         crew = {c: line for c, line in self._lines.items() if c.peer is not Peer.GATEWAY}
         for channel, line in crew.items():
             interval_s = PING_INTERVAL_S if channel.peer in PARTNERS else TAPE_PING_INTERVAL_S
-            if now_s - line.pinged_at_s > interval_s - TICK_S / 2:
-                line.pinged_at_s = now_s
+            if real_s - line.pinged_at_s > interval_s - TICK_S / 2:
+                line.pinged_at_s = real_s
                 self._outbox.send(channel, Ping(self._now_ms()))
         return [channel for channel, line in crew.items() if now_s - line.heard_at_s > SILENCE_S]
 

@@ -98,6 +98,16 @@ def test_time_that_we_lost_ourselves_counts_against_nobody(rig: Rig) -> None:
     rig.until(asking.is_answered)
 
 
+def test_a_starved_volunteer_shows_that_it_lives_at_every_chance(rig: Rig) -> None:
+    asking, host = rig.ask(length=300), rig.member(Seat.HOST_A)
+    rig.until(asking.text)
+    for _ in range(3):
+        host.sent.clear()
+        rig.now_s += 2
+        host.core.tick()
+        assert {to for to, _ in host.sent} == set(host.ends)
+
+
 @pytest.mark.parametrize("absent", [Seat.HOST_B, Seat.DEALER_A])
 def test_a_member_that_never_starts_is_named(rig: Rig, absent: Seat) -> None:
     asking = rig.seal()
