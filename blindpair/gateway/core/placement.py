@@ -6,7 +6,7 @@ from itertools import tee
 from typing import NamedTuple
 
 from blindpair.gateway.core.slots import Slots, Tenancy
-from blindpair.protocol.crews import Crew, candidates
+from blindpair.protocol.crews import Crew
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.question import Seat
 
@@ -54,14 +54,13 @@ def options(
     directory: Directory,
     slots: Slots,
     epoch: int,
-    seed: bytes,
+    candidates: Iterable[Crew],
     now_s: float,
     *,
     in_need: bool = False,
 ) -> Iterator[Option]:
     """`in_need` adds the last resorts."""
-    roster = directory.rosters.get(epoch)
-    for place, crew in enumerate(candidates(roster, seed) if roster else ()):
+    for place, crew in enumerate(candidates):
         if not (tenancies := slots.tenancies(crew, now_s)):
             continue
         is_fit = may_work(directory, slots, crew, epoch) and not slots.must_rest(crew, now_s)

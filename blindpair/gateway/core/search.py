@@ -1,6 +1,7 @@
 """One request's search for a crew, among the candidates that its token and epoch draw."""
 
 from collections.abc import Iterable, Iterator
+from copy import copy
 from functools import partial
 from itertools import chain, tee
 
@@ -12,6 +13,7 @@ from blindpair.gateway.core.placement import Option
 from blindpair.gateway.core.shared import Shared
 from blindpair.gateway.core.stages import Mishap
 from blindpair.protocol.beats import End, Ending
+from blindpair.protocol.crews import Crew, candidates
 
 
 class CrewSearch:
@@ -19,7 +21,7 @@ class CrewSearch:
         self, shared: Shared, admission: Admission, history: History, seed: bytes, epoch: int
     ) -> None:
         self._shared, self._admission, self._history, self._seed = shared, admission, history, seed
-        self.epoch = epoch
+        self.epoch, self._candidates = epoch, self._draw(epoch)
         self.offer_from_s = history.times.opened_at_s  # no crew is to be booked sooner
         self._declined: frozenset[int] = frozenset()  # places among the candidates
 
@@ -41,7 +43,8 @@ class CrewSearch:
 
     def options(self, now_s: float, *, in_need: bool = False) -> Iterator[Option]:
         directory, slots = self._shared.directory, self._shared.slots
-        able = placement.options(directory, slots, self.epoch, self._seed, now_s, in_need=in_need)
+        crews = copy(self._candidates) if self.epoch in directory.rosters else ()
+        able = placement.options(directory, slots, self.epoch, crews, now_s, in_need=in_need)
         return (option for option in able if option.place not in self._declined)
 
     def may_work(self, option: Option) -> bool:
@@ -57,8 +60,12 @@ class CrewSearch:
     def change_epoch(self, epoch: int) -> bool:
         """Whether we have its roster, and so new candidates."""
         if is_known := epoch in self._shared.directory.rosters:
-            self.epoch, self._declined = epoch, frozenset()
+            self.epoch, self._candidates, self._declined = epoch, self._draw(epoch), frozenset()
         return is_known
+
+    def _draw(self, epoch: int) -> Iterator[Crew]:
+        """Drawing is dear. Copies of a tee share what it has drawn, and draw only as needed."""
+        return tee(candidates(self._shared.directory.rosters[epoch], self._seed), 1)[0]
 
     def _for_retry(self, tokens: int, time_s: float, now_s: float) -> Option | None:
         """It is not counted in the tick's spread: its length shows that it is no newcomer's."""
