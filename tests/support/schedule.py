@@ -20,6 +20,7 @@ PATIENT = (  # These meet no real clock but their time limit.
     "tests/anonymity/test_linking.py",
     "tests/shares/",
     "tests/model/",
+    "tests/gateway/test_surge.py",
     "tests/gateway/test_hard_times.py",
     "tests/gateway/test_batching.py",
     "tests/gateway/test_failover.py",

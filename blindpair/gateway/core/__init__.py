@@ -16,6 +16,8 @@ slots.py         each volunteer's leased seats, pace and conduct
 spread.py        how a tick's newcomers are spread over the pairs
 oversight.py     who in a crew is to blame for trouble
 moves.py         when an answer is taken from a slow crew, by its `recent_pace`
+patience.py      for how long a silent volunteer keeps its work
+restarts.py      how many retries may start at once
 
 headcount.py and last_hour.py make what is published. stepping_aside.py is for a lost ledger.
 """

@@ -5,9 +5,10 @@ from collections.abc import Iterator
 
 from blindpair.base.errors import PeerFault
 from blindpair.gateway.core.effects import Prosecute, Send
+from blindpair.gateway.core.patience import LOST_AFTER_S
 from blindpair.gateway.core.placement import Option
 from blindpair.gateway.core.recent_pace import RecentPace
-from blindpair.gateway.core.slots import DOUBTFUL_AFTER_S, LOST_AFTER_S, Pace
+from blindpair.gateway.core.slots import DOUBTFUL_AFTER_S, Pace
 from blindpair.gateway.core.sworn import Sworn
 from blindpair.gateway.core.vetting import Delivery
 from blindpair.protocol.beats import Offer, Stream
@@ -46,6 +47,7 @@ class Booking:
         self.offer = Offer(number, option.place, (a, b, c, d))
         self.seats = dict(zip(self.crew.members, Seat, strict=True))
         self.offered_at_s = now_s
+        self.was_waited_for = False  # a member would have counted as lost, had it been late alone
         self.working, self.tokens = set(Seat), tokens
         for seat in Seat:
             self.tenancies[seat].book(seat, tokens, +1)
@@ -55,11 +57,8 @@ class Booking:
             self.working.remove(seat)
             self.tenancies[seat].book(seat, self.tokens, -1)
 
-    def has_lost_a_member(self, now_s: float) -> bool:
-        return now_s >= self.lapses_at_s()
-
-    def lapses_at_s(self) -> float:
-        """When a member that is still at work will count as lost, unless it is heard again."""
+    def heard_at_s(self) -> float:
+        """From the quietest member that is still at work. Never, if one's link has dropped."""
         heard_at_s = math.inf
         for seat in self.working:
             tenancy = self.tenancies[seat]
@@ -67,7 +66,7 @@ class Booking:
                 return -math.inf
             if tenancy.heard_at_s < heard_at_s:
                 heard_at_s = tenancy.heard_at_s
-        return heard_at_s + LOST_AFTER_S
+        return heard_at_s
 
 
 class Attempt:
@@ -198,7 +197,7 @@ class Attempt:
     def next_review_at_s(self, now_s: float) -> float:
         """Before then, only a dropped link or a member's own word can end the attempt."""
         review_at_s = now_s + _INTERVALS_PER_REVIEW * self._interval_s
-        return min(review_at_s, self.stalls_at_s(), self.booking.lapses_at_s())
+        return min(review_at_s, self.stalls_at_s(), self.booking.heard_at_s() + LOST_AFTER_S)
 
     def pace_s(self) -> float | None:
         """Seconds a token, once there is enough to go by."""

@@ -7,6 +7,7 @@ from blindpair.base.errors import ClientFault
 from blindpair.gateway.core.attempt import Attempt, Booking
 from blindpair.gateway.core.effects import RequestName
 from blindpair.gateway.core.history import History
+from blindpair.gateway.core.patience import LOST_AFTER_S
 from blindpair.gateway.core.search import CrewSearch
 from blindpair.gateway.core.shared import Shared
 from blindpair.gateway.core.stages import Mishap
@@ -61,7 +62,7 @@ class CurrentCrew:
         """Why the crew must be replaced now, if it must, though no member has said so."""
         if not (booking := self.booking):
             return None
-        if booking.has_lost_a_member(now_s) or self._shared.has_convict(booking.crew):
+        if self._has_lost_a_member(booking, now_s) or self._shared.has_convict(booking.crew):
             return Mishap.MEMBER_LOST
         if self.running:
             return self._mishap_at_work(self.running, now_s)
@@ -70,12 +71,21 @@ class CurrentCrew:
         is_late = self._history.times.is_question_overdue(booking.offered_at_s, now_s)
         return Mishap.UNANSWERED if is_late and awaits_question else None
 
+    def _has_lost_a_member(self, booking: Booking, now_s: float) -> bool:
+        heard_at_s = booking.heard_at_s()
+        booking.was_waited_for |= now_s >= heard_at_s + LOST_AFTER_S
+        return now_s >= heard_at_s + self._shared.slots.patience.limit_s(now_s)
+
     def _mishap_at_work(self, attempt: Attempt, now_s: float) -> Mishap | None:
         if now_s > attempt.stalls_at_s():
+            if attempt.booking.was_waited_for:
+                return Mishap.MEMBER_LOST  # Our patience must not get its pair shunned.
             self._shared.oversight.note_stall(attempt, now_s)
             return Mishap.STALLED
         # Not only at the end, or a pair that is too slow to finish anything would seem fast.
         self._shared.oversight.note_pace(attempt, now_s)
+        if attempt.booking.was_waited_for and self._shared.slots.patience.is_called_for(now_s):
+            return None  # It seems slow, but so will any crew that has shared its trouble.
         return self._shared.moves.review(attempt, self._history, self._search.options(now_s), now_s)
 
     def abandon(self, now_s: float) -> None:

@@ -15,6 +15,7 @@ from blindpair.gateway.core.effects import Effect, RequestName, Send
 from blindpair.gateway.core.headcount import Headcount
 from blindpair.gateway.core.last_hour import duration_class
 from blindpair.gateway.core.request import Request
+from blindpair.gateway.core.restarts import Restarts
 from blindpair.gateway.core.shared import Shared
 from blindpair.gateway.core.slots import Slots
 from blindpair.gateway.core.spread import Spread
@@ -55,6 +56,7 @@ class Desk:
         self._shared = Shared(directory, self.slots, Spread(directory.charter.rules, now_s), random)
         self._unsent: list[Send] = []  # a few for each attempt, until the tick
         self._requests: dict[RequestName, Request] = {}
+        self._restarts = Restarts()
         self._holders: set[bytes] = set()
         # One hold at a time, or the answer to a closed request's would be taken for the next one's.
         self._awaiting_hold: set[bytes] = set()
@@ -119,7 +121,7 @@ class Desk:
         """
         self._awaiting_hold.discard(name[0])
         if request := self._open_request(name):
-            request.held(earlier_attempts, now_s)
+            request.held(earlier_attempts, now_s, is_busy=self._restarts.is_backed_up)
 
     def not_held(self, name: RequestName, ending: Ending) -> None:
         self._awaiting_hold.discard(name[0])
@@ -131,22 +133,31 @@ class Desk:
             request.recorded(obstacle)
 
     def tick(self, now_s: float) -> None:
-        """Release every question that is ready, in an order that says nothing of their arrival."""
+        """Release the questions that are ready, in an order that says nothing of their arrival."""
         self.advance(now_s)
         pairs = self._directory.newest.pairs if self._directory.rosters else ()
         reserve = self._directory.newest.reserve_pairs() if pairs else ()
         self._shared.spread.tick(self.slots.strains(pairs), now_s, reserve)
         self._shared.effects += self._unsent
         self._unsent.clear()
+        waits_s = self._release(len(pairs), now_s)
+        self.longest_batch_wait_s = max([self.longest_batch_wait_s, *waits_s])
+        self._shared.moves.tick(len(waits_s), len(pairs), is_backed_up=self._restarts.is_backed_up)
+        self.headcount.tick(len(waits_s), is_busy=self.slots.is_half_full(pairs))
+
+    def _release(self, pairs: int, now_s: float) -> list[float]:
+        """For how long each that went out had waited for a tick. A wait for a place is not that."""
         queued = [request for request in self._requests.values() if request.stage is Stage.QUEUED]
         self._shared.random.shuffle(queued)
-        waits_s = [now_s - each.times.ready_at_s for each in queued if each.release(now_s)]
-        self.longest_batch_wait_s = max([self.longest_batch_wait_s, *waits_s])
-        self._shared.moves.tick(len(waits_s), len(pairs))
-        self.headcount.tick(len(waits_s), is_busy=self.slots.is_half_full(pairs))
+        self._restarts.adapt(pairs, is_overloaded=self.slots.take_sign_of_overload())
+        going = self._restarts.let_through([each for each in queued if each.is_ready])
+        for request in self._restarts.held_back:
+            request.times.ready_at_s = now_s
+        return [now_s - each.times.ready_at_s for each in going if each.release(now_s)]
 
     def advance(self, now_s: float) -> None:
         self._wake(now_s)
+        self.slots.count_the_late(now_s)
         self.slots.forget(now_s)
         self._shared.oversight.forget(now_s)
         past = list(self._directory.rosters)[:-1]
@@ -221,7 +232,7 @@ class Desk:
     def _refusal(self, holder: bytes, ask: Ask, now_s: float) -> End | None:
         if holder in self._holders or holder in self._awaiting_hold:
             return self._shared.refusal(Ending.TOKEN_IN_USE)
-        if len(self._requests) >= MAX_REQUESTS:
+        if len(self._requests) >= MAX_REQUESTS or (self._restarts.is_backed_up and not ask.resumed):
             return self._shared.refusal(Ending.BUSY)
         if not self._is_honoured(ask, now_s):
             return self._shared.refusal(Ending.OLD_ROSTER)

@@ -43,8 +43,10 @@ class Moves:
         self._slots, self._attempt_cap = slots, attempt_cap
         self._usual_s: float | None = None  # seconds a token, on the median pair
         self._allowance = _ALLOWANCE_FIRST
+        self._is_backed_up = False  # with retries, behind which a moved answer would have to wait
 
-    def tick(self, released: int, pairs: int) -> None:
+    def tick(self, released: int, pairs: int, *, is_backed_up: bool) -> None:
+        self._is_backed_up = is_backed_up
         paces_s = self._slots.measured_paces_s()
         is_known = len(paces_s) >= max(_FEWEST_MEASURED, _MEASURED_SHARE * pairs)
         self._usual_s = median_high(paces_s) if is_known else None
@@ -61,6 +63,8 @@ class Moves:
     def review(
         self, attempt: Attempt, history: History, among: Iterable[Option], now_s: float
     ) -> Mishap | None:
+        if self._is_backed_up:
+            return None
         if attempt.will_miss(history.times.deadline_s):
             return self._rescue(attempt, history, among, now_s)
         if not self._is_behind(attempt, history, now_s):
@@ -102,6 +106,10 @@ class Moves:
         faster = (each.crew for each in among if each.crew != crew and each.pace_s < limit_s)
         if not any(not history.was_rescued or self._slots.is_measured(each) for each in faster):
             return None
+        if self._usual_s and self._usual_s >= limit_s:  # Most are as slow, so not all can move.
+            if self._allowance < 1:
+                return None
+            self._allowance -= 1
         history.was_rescued = True
         self._slots.note_lag(crew, now_s)
         return Mishap.SLOW

@@ -133,15 +133,15 @@ class Request:
 
     # The ledger's answers
 
-    def held(self, earlier_attempts: int | None, now_s: float) -> None:
+    def held(self, earlier_attempts: int | None, now_s: float, *, is_busy: bool) -> None:
         booking, has_question = self.crew.booking, self.stage is Stage.QUEUED
         if booking and self.stage is Stage.OFFERED and self.admission.withholds_offer:
             booking.offered_at_s = now_s  # The client can be told of it only now.
         self.times.ready_at_s = now_s
         ending = self.admission.note_hold(earlier_attempts, now_s, has_question=has_question)
         self._feed.has_sent_some = self._history.earlier_attempts > 0
-        if ending:
-            self._refuse(ending)
+        if ending or (is_busy and earlier_attempts is None):  # Only the ledger knows a newcomer.
+            self._refuse(ending or Ending.BUSY)
 
     def not_held(self, ending: Ending) -> None:
         self._payment.note_not_held()
@@ -155,11 +155,17 @@ class Request:
 
     # The crew
 
+    @property
+    def is_ready(self) -> bool:
+        return self.stage is Stage.QUEUED and self._payment.is_held
+
+    @property
+    def is_retry(self) -> bool:
+        return self._history.attempts > 1
+
     def release(self, now_s: float) -> bool:
-        """On the tick. Whether the question went out."""
-        self.advance(now_s)
-        is_ready = self.stage is Stage.QUEUED and self._payment.is_held
-        if not (is_ready and (attempt := self.crew.start(now_s))):
+        """On the tick, if it is ready. Whether the question went out."""
+        if not (attempt := self.crew.start(now_s)):
             return False
         self._move(Event.RELEASED)
         self._payment.record(attempt.booking.crew.members)

@@ -13,13 +13,13 @@ from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from blindpair.gateway.core.patience import Patience, are_many
 from blindpair.protocol.crews import Crew
 from blindpair.protocol.dispatch import LEASE_INTERVAL_S, Lease
 from blindpair.protocol.question import Seat
 from blindpair.shares.job import EXCHANGES_PER_TOKEN
 
 DOUBTFUL_AFTER_S = 2 * LEASE_INTERVAL_S  # it is offered no more work
-LOST_AFTER_S = 3 * LEASE_INTERVAL_S  # its work goes to others
 
 # A token's time, in half round trips. A first guess that is too low has answers accepted, and then
 # failed at the deadline (journal/ordinary-homes.md).
@@ -96,12 +96,15 @@ class Slots:
         self._paces: dict[Couple, Pace] = {}
         self._lagging_until_s: dict[bytes, float] = {}  # by host, to outlast the epoch
         self._letdowns: dict[bytes, tuple[int, float]] = {}  # how many in a row, and the last
+        self._late_leases = 0
+        self.patience = Patience()
 
     def __len__(self) -> int:
         return len(self._tenancies)
 
     def renew(self, volunteer: bytes, lease: Lease, now_s: float) -> None:
         if tenancy := self._tenancies.get(volunteer):
+            self._late_leases += not tenancy.is_heard(now_s, DOUBTFUL_AFTER_S)
             tenancy.lease, tenancy.heard_at_s, tenancy.said_full = lease, now_s, False
         else:
             self._tenancies[volunteer] = Tenancy(lease, now_s)
@@ -109,6 +112,16 @@ class Slots:
     def lose(self, volunteer: bytes) -> None:
         if tenancy := self._tenancies.pop(volunteer, None):
             tenancy.is_linked = False
+
+    def count_the_late(self, now_s: float) -> None:
+        since_s = now_s - DOUBTFUL_AFTER_S
+        late = sum(tenancy.heard_at_s <= since_s for tenancy in self._tenancies.values())
+        self.patience.note(late, len(self), now_s)
+
+    def take_sign_of_overload(self) -> bool:
+        """Whether many leases came late since the last call. Those of the cut off never come."""
+        late, self._late_leases = self._late_leases, 0
+        return are_many(late, len(self))
 
     def excuse(self, pause_s: float) -> None:
         for tenancy in self._tenancies.values():

@@ -1,0 +1,98 @@
+"""When many retries at once would overload the volunteers, and each overload cause more retries."""
+
+from dataclasses import replace
+
+import pytest
+
+from blindpair.base.errors import Refused
+from blindpair.gateway.core.desk import Desk
+from blindpair.gateway.core.stages import Mishap
+from blindpair.protocol.dispatch import FromGateway, Run
+from blindpair.protocol.question import Seat
+from tests.support.rehearsal import STEP_S, Person, Rehearsal
+
+_START_S = 0.06  # of the processor. So 400 starts stall it for 24 s, and 64 for 4 s
+
+
+class OneProcessor(Rehearsal):
+    """All volunteers share it. While it starts attempts, they neither work nor say anything."""
+
+    start_s = owed_s = 0.0
+
+    def _deliver(self, desk: Desk, message: FromGateway) -> None:
+        super()._deliver(desk, message)
+        if isinstance(message, Run) and message.part.seat is Seat.HOST_A:
+            self.owed_s += self.start_s
+
+    def _step(self) -> None:
+        for volunteer in self.volunteers.values():
+            volunteer.is_awake = self.owed_s <= 0
+        self.owed_s = max(0.0, self.owed_s - STEP_S)
+        super()._step()
+
+
+def crowd(world: Rehearsal, count: int, tokens: int, pace_s: float) -> list[Person]:
+    for volunteer in world.volunteers.values():
+        volunteer.pace_s = pace_s
+    people = [world.ask(tokens) for _ in range(count)]
+    world.run_until(lambda: all(person.asking.text for person in people))
+    return people
+
+
+def test_a_dead_gateways_answers_finish_on_volunteers_that_cannot_start_them_all_at_once() -> None:
+    world = OneProcessor(volunteers=24, seats=40, gateways=2)
+    people = crowd(world, count=400, tokens=16, pace_s=0.5)
+    dead = world.desks[people[0].line.gateway]
+    [survivor] = set(world.desks.values()) - {dead}
+    world.start_s = _START_S
+    world.down.add(dead)
+    world.run_until(lambda: world.owed_s)
+    late = world.ask(16)
+    world.finish()
+    assert all(len(person.attempts) == 2 for person in people)
+    assert all(person.is_answered for person in people)
+    assert len(world.ledger.charges) == len(people)
+    assert not survivor.mishaps
+    assert survivor.longest_batch_wait_s <= 2
+    assert isinstance(late.asking.error, Refused)
+    later = world.ask(16)
+    world.finish()
+    assert later.is_answered
+
+
+@pytest.mark.parametrize(("stall_s", "attempts"), [(6, 1), (7.5, None), (12, 2)])
+def test_volunteers_that_stall_together_keep_their_work_for_longer_and_are_not_shunned(
+    stall_s: float, attempts: int | None
+) -> None:
+    world = OneProcessor()
+    people = crowd(world, count=6, tokens=16, pace_s=1)
+    world.owed_s = stall_s
+    world.finish()
+    assert all(person.is_answered for person in people)
+    assert attempts is None or {len(person.attempts) for person in people} == {attempts}
+    assert not any(world.desk.slots.is_shunned(person.attempts[0].crew) for person in people)
+
+
+def test_once_they_have_caught_up_a_lone_frozen_volunteer_is_found_as_fast_as_ever() -> None:
+    world = Rehearsal()
+    [person] = crowd(world, count=1, tokens=100, pace_s=0.3)
+    for is_awake, time_s in (False, 4), (True, 11):
+        for volunteer in world.volunteers.values():
+            volunteer.is_awake = is_awake
+        world.run(time_s)
+    assert not world.desk.mishaps
+    world.crew_of(person)[0].is_awake = False
+    world.run(3)
+    assert world.desk.mishaps == {Mishap.MEMBER_LOST: 1}
+
+
+def test_when_most_pairs_are_too_slow_their_work_is_not_all_moved_to_the_rest() -> None:
+    world = Rehearsal(volunteers=24, seats=20)
+    people = crowd(world, count=60, tokens=300, pace_s=0.15)
+    world.run(4)
+    for work in world.work[world.desk].values():
+        if tuple(host.key for host in work.crew[:2]) in world.roster.pairs[2:]:
+            work.crew[0] = replace(work.crew[0], pace_s=0.6)
+    world.run(25)
+    moved = sum(len(person.attempts) > 1 for person in people)
+    assert 0 < moved < 20
