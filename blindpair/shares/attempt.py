@@ -86,6 +86,7 @@ class Attempt:
         script = engine.host_script(side, self.chunks[0].form)
         self._memory = np.zeros(script.words[Region.MEMORY], np.uint64)
         self._masks = seeds.Masks(assignment.seed, assignment.job)
+        self._drawn: Words = np.empty(0, np.uint64)  # the masks that are left of this chunk
         self._plots = engine.plots(self.chunks)
         self._grower = Grower(
             engine.kernel.bins, side, assignment.seed, seeds.bin_key(self.manifest)
@@ -149,12 +150,19 @@ class Attempt:
         words = self._engine.host_script(self._side, span.form).words
         return {
             Region.INPUT: self._inputs[span.start : span.start + span.rows],
-            random: self._masks.rows(span.positions, words[random]),
+            random: self._take_masks(step, words[random]),
             Region.TAPE: step.tape,
             Region.CORRECTIONS: step.corrections,
             Region.SPROUTS: self._grower.take(span.rows, words[Region.SPROUTS]),
             Region.MEMORY: self._memory,
         }
+
+    def _take_masks(self, step: Step, words: int) -> Words:
+        """A chunk's are drawn at once: for one row, the call costs more than its AES."""
+        if not len(self._drawn):
+            self._drawn = self._masks.rows(self.chunks[step.chunk].positions, words)
+        taken, self._drawn = self._drawn[: step.span.rows], self._drawn[step.span.rows :]
+        return taken
 
     def record(
         self,

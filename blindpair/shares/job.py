@@ -25,7 +25,7 @@ class Side(enum.IntEnum):
 
     @property
     def other(self) -> "Side":
-        return Side(1 - self)
+        return Side.A if self else Side.B
 
 
 class Job(Message):
