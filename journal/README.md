@@ -11,6 +11,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [The cost of an exchange](cost-of-an-exchange.md): recording the circuit, and halving the trees' time.
 - [Exchanges against bytes](exchanges-against-bytes.md): four samplers, and why a token took 13 exchanges.
 - [Eleven exchanges](eleven-exchanges.md): opening a product along with its factors, and less hashing.
+- [Hashes abreast](hashes-abreast.md): the same shares in fewer instructions, tuned on a model of an AMD processor.
 - [One batch or several](few-batches-or-many.md): three lanes to a pair, built and taken out again.
 - [A review of the engine](what-a-review-of-the-engine-found.md): three beliefs that were false.
 
