@@ -30,4 +30,5 @@ All were gaps in the tests: the code was right.
   these changes fell silent too, so the cliff was not new. [A pair that has finished an answer since](a-last-resort.md) now takes newcomers, if no other can.
   Beside four busy loops the fifty themselves fail, in the old code and the new.
 
-1,200 fresh schedules of the simulation broke no promise.
+On 32 cores the whole suite passed three times, as changes came in. 1,600 fresh schedules of the simulation broke no promise, beyond the known gaps.
+The suite has not been run on two cores since that cure.

@@ -86,6 +86,15 @@ def test_a_record_at_the_very_limits_passes() -> None:
     assert judged({}) == []
 
 
+def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or_eviction() -> None:
+    other, drawn = ["e", "f", "g", "h"], {"group/g": [9, 3]}
+    accounts = ACCOUNTS | drawn | {"token/0/t3": [CHARGED, "lease", 1, other]}
+    attempt = SOUND["attempt"] | {"crew": other}
+    assert judged({"second": SECOND, "its crew": attempt, "read": {"changed": accounts}}) == []
+    assert judged({"revoked": REVOKED | {"at": 144}, "reread": {"changed": drawn}}) == []
+    assert judged({"rest": {"at": 120}}) == []
+
+
 @pytest.mark.parametrize(("said", "changes"), PLANTS)
 def test_a_planted_fault_is_named(said: str, changes: dict[str, dict[str, Any] | None]) -> None:
     assert any(said in found for found in judged(changes))
