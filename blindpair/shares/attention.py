@@ -30,6 +30,8 @@ class Attention:
         # Trees that carry two payloads do better with fewer groups.
         self._exponential = Layout.of(block.exponential, group_bits=3 if self._is_narrowed else 4)
         self._reciprocal = Layout.of(block.reciprocal)
+        if not self._is_narrowed:
+            self._reciprocal = Layout.fine(block.reciprocal, group_bits=3)
         self._bias = words(np.outer(layer.slopes, BIAS_SLOTS // 2 - np.minimum(slot, BIAS_SLOTS)))
         self._distances = words(layer.stride * slot)
         # The first n of these add up to the gain for n slots.

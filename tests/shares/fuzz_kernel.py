@@ -27,6 +27,13 @@ def random_layout(rng: np.random.Generator, most_top_bits: int, most_group_bits:
     return Layout(steps.cumsum(), tuple(groups), stub)
 
 
+def random_fine_layout(rng: np.random.Generator, most_bits: int) -> Layout:
+    top_bits, group_bits = int(rng.integers(most_bits + 1)), int(rng.integers(1, 5))
+    size = 2 ** (top_bits + group_bits)
+    steps = rng.integers(-999, 1000, size) * (rng.random(size) < rng.random() ** 2)
+    return Layout(steps.cumsum().reshape(2**top_bits, -1), (group_bits,))
+
+
 def exercise(trees: PlainTrees | ScriptedTrees, layout: Layout, seed: int) -> list[bytes]:
     """Every entry point. The hosts' tape is junk, as a cheating dealer's may be."""
     rng = np.random.default_rng(seed)
@@ -37,7 +44,7 @@ def exercise(trees: PlainTrees | ScriptedTrees, layout: Layout, seed: int) -> li
     rows, count, lanes = rng.integers(1, 4, 3).tolist()
     keys, side = rng.integers(256, size=(rows, 16), dtype=np.uint8), int(rng.integers(2))
     sprouts = junk(rows, count, SPROUT_NODES, 2)
-    opened, flat = junk(rows, count), Layout(layout.entries)
+    opened, flat = junk(rows, count), Layout(layout.entries.ravel())
     within_row = junk(rows, 1 + count * layout.tape_words(lanes))[:, 1:]
     results = [
         trees.deal(layout, keys, junk(rows, count, 2, 2), opened, junk(rows, count, lanes, 2)),
@@ -117,9 +124,10 @@ def main(library: str, seed: str, cases: str, slack: str | None = None) -> None:
     rng = np.random.default_rng(int(seed))
     kernels = [native.NativeKernel(path, Path(library)) for path in native.supported_paths()]
     for case in range(int(cases)):
-        layout = random_layout(rng, *((12, 2), (6, 8), (3, 3))[case % 3])
-        first, *others = (exercise(ScriptedTrees(kernel), layout, case) for kernel in kernels)
-        assert all(other == first for other in others)
+        stepped = random_layout(rng, *((12, 2), (6, 8), (3, 3))[case % 3])
+        for layout in (stepped, random_fine_layout(rng, most_bits=(8, 3)[case % 2])):
+            first, *others = (exercise(ScriptedTrees(kernel), layout, case) for kernel in kernels)
+            assert all(other == first for other in others)
         check_arithmetic(kernels[case % len(kernels)], case)
     first, *others = (exercise_bins(kernel.bins, int(seed)) for kernel in kernels)
     assert all(other == first for other in others)

@@ -8,10 +8,12 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from blindpair.model.tables import Table
 from blindpair.shares.kernel.layout import Layout
 from blindpair.shares.kernel.native import run as native
 from blindpair.shares.kernel.plain.trees import Hasher, PlainTrees, halves, joined
 from tests.shares import fuzz_kernel
+from tests.support.engine import TINY
 from tests.support.scale import AtScale
 from tests.support.trees import ScriptedTrees, places_of, plant
 
@@ -26,6 +28,15 @@ def test_every_path_equals_the_plain_trees(path: str) -> None:
         assert (
             fuzz_kernel.exercise(ScriptedTrees(native.NativeKernel(path)), layout, case) == expected
         )
+
+
+@pytest.mark.parametrize("path", native.supported_paths())
+def test_every_path_equals_the_plain_trees_on_fine_tables(path: str) -> None:
+    rng, trees = np.random.default_rng(1), ScriptedTrees(native.NativeKernel(path))
+    for case in range(30):
+        layout = fuzz_kernel.random_fine_layout(rng, most_bits=5)
+        expected = fuzz_kernel.exercise(PlainTrees(), layout, case)
+        assert fuzz_kernel.exercise(trees, layout, case) == expected
 
 
 def test_a_nodes_hash_is_the_published_one_in_another_basis() -> None:
@@ -63,6 +74,34 @@ def test_a_lookup_is_exact_for_every_value_mask_and_layout(bits: int) -> None:
             a, b = (trees.look_up(layout, keys, s, sprouts[s], tape, x + masks) for s in (0, 1))
             entries = layout.entries[x >> np.uint64(shift)].astype(np.uint64)
             assert (a + b == entries[..., None, None] * payloads).all()
+
+
+@pytest.mark.parametrize("group_bits", [1, 3])
+@pytest.mark.parametrize(
+    "entries",
+    [np.zeros(8, int), np.resize([2**30 - 1, 1 - 2**30], 32), TINY.blocks[0].reciprocal.entries],
+    ids=["zeros", "extremes", "reciprocal"],
+)
+def test_a_fine_lookup_is_exact_for_every_value(entries: np.ndarray, group_bits: int) -> None:
+    """Under 32 masks each: every value of their low five bits, and the rest at random."""
+    rng, trees = np.random.default_rng(group_bits), ScriptedTrees()
+    layout = Layout.fine(Table(0, entries), group_bits)
+    x, masks = np.array(list(product(range(len(entries)), range(32))), np.uint64).T[:, None]
+    masks += rng.integers(2**59, size=masks.shape, dtype=np.uint64) << np.uint64(5)
+    keys = rng.integers(256, size=(1, 16), dtype=np.uint8)
+    payloads = rng.integers(2**64, size=(*x.shape, 2, 2), dtype=np.uint64)
+    marked, sprouts = plant(rng, places_of(layout, masks))
+    tape = trees.deal(layout, keys, marked, masks, payloads)
+    a, b = (trees.look_up(layout, keys, s, sprouts[s], tape, x + masks) for s in (0, 1))
+    assert (a + b == entries[x].astype(np.uint64)[..., None, None] * payloads).all()
+
+
+@pytest.mark.parametrize(
+    ("groups", "stub"), [((), False), ((1,), False), ((1, 1), False), ((2,), True)]
+)
+def test_a_fine_table_must_fit_its_leaves(groups: tuple[int, ...], stub: bool) -> None:
+    with pytest.raises(ValueError, match="each leaf"):
+        Layout(np.zeros((2, 4), int), groups, stub)
 
 
 @pytest.fixture(scope="module")

@@ -374,10 +374,10 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
     ("name", "path", "pinned"),
     [
         *(
-            ("tiny", path, "9 e3efd192676d12112a92a6e78ca32609")
+            ("tiny", path, "10 5d6b388457bd68e79510c2e760905171")
             for path in native.supported_paths()
         ),
-        ("small", None, "9 213252ad57f1807492f282cddfff4203"),
+        ("small", None, "10 213252ad57f1807492f282cddfff4203"),
     ],
 )
 def test_tape_and_shares_are_the_same_on_every_processor(

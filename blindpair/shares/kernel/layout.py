@@ -29,6 +29,9 @@ class Layout:
 
     With a `stub`, the very lowest bit gets no level, but only a second payload on the last node:
     zero unless the mask has that bit. For one lane that is the same tape, and much less hashing.
+
+    A *fine* table has a row of entries for each top node, one for each leaf of its only group.
+    The tape is the same as if it had not. Where a row is flat, the top's payload stands for it all.
     """
 
     entries: Integers
@@ -42,6 +45,8 @@ class Layout:
             raise ValueError("a table's entries, and the steps between them, must fit 32 bits")
         if not all(1 <= bits <= MAX_GROUP_BITS for bits in self.groups):
             raise ValueError("a group of levels is empty or too wide")
+        if self.is_fine and (self.stub or [2**g for g in self.groups] != [self.entries[0].size]):
+            raise ValueError("a fine table has an entry for each leaf of one group")
         if self.top_bits + self.low_bits > READABLE_BITS:
             raise ValueError("the MAC does not protect the bits that this lookup would read")
 
@@ -56,6 +61,16 @@ class Layout:
         count = -(-grouped_bits // group_bits)
         groups = tuple((grouped_bits + group) // count for group in range(count))
         return cls(np.repeat(table.entries, 2**raised), groups, stub)
+
+    @classmethod
+    def fine(cls, table: Table, group_bits: int) -> "Layout":
+        """For a small table that is mostly flat, and whose trees carry many payloads."""
+        entries = np.repeat(table.entries, 2**table.shift)
+        return cls(entries.reshape(-1, 2**group_bits), (group_bits,))
+
+    @property
+    def is_fine(self) -> bool:
+        return self.entries.ndim > 1
 
     @cached_property
     def top_bits(self) -> int:
@@ -84,6 +99,16 @@ class Layout:
     def lowered(self) -> "Layout":
         """The table less its `floor`. It reads the same tape, and its zeros cost no hashing."""
         return replace(self, entries=self.entries - self.floor)
+
+    def fine_weights(self, opened: int) -> tuple[Integers, Integers]:
+        """The entry that each mask would give, as its top node's weight plus its leaf's.
+
+        A top node takes the median of its row, so that most leaves weigh nothing.
+        """
+        masks = np.arange(self.entries.size).reshape(self.entries.shape)
+        read = self.entries.ravel()[(opened % masks.size - masks) % masks.size]
+        medians = np.sort(read)[:, read.shape[1] // 2]
+        return medians, read - medians[:, None]
 
     def tape_words(self, lanes: int) -> int:
         """For one tree: a correction of two words for each level, and for each payload."""

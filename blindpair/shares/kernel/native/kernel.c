@@ -23,6 +23,11 @@ typedef struct {
     const uint64_t *steps;     /* the table's indices at which it steps */
     const block *step_weights; /* what a borrow adds there. Both are padded to whole vectors */
     const block *top_weights;  /* the table, reversed and repeated once */
+    /* Of a fine table: for each value of the opened low bits, a list of the top nodes that have a
+     * weight, and then one of the leaves. The lists are `term_counts` long, in whole vectors. */
+    uint64_t term_counts[2];
+    const uint64_t *places; /* where each lies if the opened top is zero */
+    const block *term_weights;
 } plan;
 
 /* One row's trees of one plan, and their AES key. */

@@ -110,6 +110,7 @@ INLINE void run_trees(const instruction *in, uint64_t *const at[], block *nodes,
     uint64_t side = in->sizes[2];
     if (in->operation == DEAL) deal(in->plan, &f, sprouts, at[3], (block *)at[4], nodes, spare);
     else if (in->operation == SPREAD) spread(in->plan, &f, side, sprouts, at[4], out, nodes, spare);
+    else if (in->plan->places) look_up_fine(in->plan, &f, side, sprouts, at[4], out, nodes, spare);
     else look_up(in->plan, &f, side, sprouts, at[4], out, nodes, spare);
 }
 

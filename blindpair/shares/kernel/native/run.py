@@ -39,6 +39,9 @@ class _Plan(ctypes.Structure):
         ("steps", _Address),
         ("step_weights", _Address),
         ("top_weights", _Address),
+        ("term_counts", _Size * 2),
+        ("places", _Address),
+        ("term_weights", _Address),
     )
 
 
@@ -59,26 +62,49 @@ class _Prepared:
     """A layout as the kernel reads it. It owns the arrays that `plan` points into."""
 
     def __init__(self, layout: Layout) -> None:
-        steps = np.flatnonzero(layout.borrows)
-        step_count, padding = len(steps), (0, -len(steps) % _WIDEST_BLOCKS)
-        steps, step_weights = np.pad(steps, padding), np.pad(layout.borrows[steps], padding)
-        top_weights = np.tile(np.roll(layout.entries[::-1], 1), 2)
-        weights = (each.repeat(4).astype(np.int32) for each in (step_weights, top_weights))
-        self._arrays: list[np.ndarray] = [steps.astype(np.uint64), *weights]
-        most_runs = 2 ** max(layout.groups, default=0) if layout.low_bits else 0
-        self.most_nodes = 2 * len(layout.entries) + SPROUT_NODES + len(steps) * most_runs
-        self.plan = _Plan(
-            layout.top_bits,
-            sum(layout.groups),
-            layout.stub,
-            len(layout.groups),
-            (_Size * READABLE_BITS)(*layout.groups),
-            step_count,
-            most_runs,
-            int(layout.entries.sum()) % 2**64,
-            *_nonzero_span(top_weights[: len(layout.entries)]),
-            *(array.ctypes.data for array in self._arrays),
-        )
+        self._arrays: list[np.ndarray] = []
+        groups = (_Size * READABLE_BITS)(*layout.groups)
+        self.plan = _Plan(layout.top_bits, sum(groups), layout.stub, len(layout.groups), groups)
+        self.most_nodes = 2 * layout.entries.size + SPROUT_NODES
+        (self._list_terms if layout.is_fine else self._list_steps)(layout)
+
+    def _list_steps(self, layout: Layout) -> None:
+        plan, steps = self.plan, np.flatnonzero(layout.borrows)
+        plan.step_count, padding = len(steps), (0, -len(steps) % _WIDEST_BLOCKS)
+        plan.steps = self._keep(np.pad(steps, padding).astype(np.uint64))
+        plan.step_weights = self._keep_weights(np.pad(layout.borrows[steps], padding))
+        plan.most_runs = 2 ** max(layout.groups, default=0) if layout.low_bits else 0
+        self.most_nodes += (len(steps) + padding[1]) * plan.most_runs
+        ring = np.roll(layout.entries[::-1], 1)
+        plan.top_weights = self._keep_weights(np.tile(ring, 2))
+        plan.top_total = int(ring.sum()) % 2**64
+        plan.first_weighty, plan.weighty_count = _nonzero_span(ring)
+
+    def _list_terms(self, layout: Layout) -> None:
+        digits = range(2**layout.low_bits)
+        tops, leaves = map(np.array, zip(*map(layout.fine_weights, digits), strict=True))
+        # The kernel puts all left children first, which reverses the bits that name a leaf.
+        leaves = leaves.reshape(*tops.shape, *[2] * layout.low_bits)
+        leaves = np.array([of_digit.T.ravel() for of_digit in leaves])
+        places, weights = zip(_nonzero_first(tops), _nonzero_first(leaves), strict=True)
+        self.plan.term_counts[:] = [each.shape[1] for each in places]
+        self.plan.places = self._keep(np.hstack(places).astype(np.uint64))
+        self.plan.term_weights = self._keep_weights(np.hstack(weights))
+
+    def _keep_weights(self, weights: Integers) -> int:
+        return self._keep(weights.repeat(4).astype(np.int32))
+
+    def _keep(self, array: np.ndarray) -> int:
+        self._arrays.append(np.ascontiguousarray(array))
+        return self._arrays[-1].ctypes.data
+
+
+def _nonzero_first(rows: Integers) -> tuple[Integers, Integers]:
+    """The places and values in each row that are not zero, padded to one count of whole vectors."""
+    count = int(np.count_nonzero(rows, axis=1).max())
+    places = np.argsort(rows == 0, kind="stable")[:, :count]
+    padding = ((0, 0), (0, -count % _WIDEST_BLOCKS))
+    return np.pad(places, padding), np.pad(np.take_along_axis(rows, places, 1), padding)
 
 
 def _nonzero_span(ring: Integers) -> tuple[int, int]:

@@ -10,6 +10,7 @@
 #define expand_top ON_PATH(expand_top)
 #define descend ON_PATH(descend)
 #define look_up ON_PATH(look_up)
+#define look_up_fine ON_PATH(look_up_fine)
 #define spread ON_PATH(spread)
 #define deal ON_PATH(deal)
 #define deal_level ON_PATH(deal_level)
@@ -162,6 +163,35 @@ ENTRY void look_up(const plan *p, const forest *f, uint64_t side, const block *s
             descend(&c, p, lanes, opened[tree], tape + lanes, path, step_weights, run, sums);
         }
         for (size_t lane = 0; lane < lanes; lane++) sums[lane] = negate_if(side, sums[lane]);
+    }
+}
+
+/* `look_up`, for a fine table. A leaf lies a multiple of `size` after its top node. */
+ENTRY void look_up_fine(const plan *p, const forest *f, uint64_t side, const block *sprouts,
+                        const uint64_t *opened, block *sums, block *nodes, block *chosen) {
+    size_t size = (size_t)1 << p->top_bits, width = (size_t)1 << p->grouped_bits, lanes = f->lanes;
+    cipher c;
+    set_key(&c, f->key);
+    for (size_t tree = 0; tree < f->trees; tree++, sprouts += SPROUT_NODES, sums += lanes) {
+        const block *tape = f->tape + tree * tree_blocks(p, f);
+        size_t term = (opened[tree] & (width - 1)) * (p->term_counts[0] + p->term_counts[1]);
+        uint64_t top = opened[tree] >> p->grouped_bits, short_by = 0;
+        expand_top(&c, p, sprouts, tape, nodes);
+        tape += top_levels(p);
+        memset(sums, 0, lanes * sizeof(block));
+        for (int is_leaves = 0; is_leaves < 2; is_leaves++, tape += lanes) {
+            for (size_t count = size; is_leaves && count < size * width; count *= 2)
+                split(&c, nodes, count, tape++, nodes, nodes + count);
+            const block *weights = p->term_weights + term;
+            for (size_t i = 0; i < p->term_counts[is_leaves]; i++, term++) {
+                uint64_t place = p->places[term];
+                chosen[i] = nodes[((place + top) & (size - 1)) | (place & -size)];
+                short_by += BIT_31 * (int32_t)weights[i].lo;
+            }
+            weigh(&c, chosen, weights, p->term_counts[is_leaves], 0, lanes, tape, 0, sums);
+        }
+        for (size_t lane = 0; lane < lanes; lane++)
+            sums[lane] = negate_if(side, plus(sums[lane], (block){short_by, short_by}));
     }
 }
 

@@ -127,6 +127,8 @@ class _Tree:
     def look_up(self, opened: int) -> Words:
         """`x >> f` is `c`'s top less `r`'s, less one more if `r`'s low bits exceed `c`'s."""
         layout, bit = self._layout, self._layout.low_bits
+        if layout.is_fine:
+            return self._look_up_fine(opened)
         index = ((opened >> bit) % len(self._top) - np.arange(len(self._top))) % len(self._top)
         payloads = self._payloads(self._top)
         total = _weigh(layout.entries[index], payloads)
@@ -147,6 +149,12 @@ class _Tree:
         if layout.stub and not opened & 1:
             total += _weigh(layout.borrows[index[steps]], self._payloads(path, self._lanes))
         return total
+
+    def _look_up_fine(self, opened: int) -> Words:
+        top_weights, leaf_weights = self._layout.fine_weights(opened)
+        total = _weigh(top_weights, self._payloads(self._top))
+        leaves = self._expand(self._top, self._layout.low_bits, lowest_first=False)
+        return total + _weigh(leaf_weights.ravel(), self._payloads(leaves))
 
     def _expand(self, nodes: list[int], levels: int, lowest_first: bool) -> list[int]:
         child = self._hasher.child
