@@ -40,3 +40,28 @@ A test of slow crews had relied on such an ask being accepted. Its volunteers no
 
 **Left as it is.** A home deals for three answers, since a seat is budgeted at the 6 Mbit/s that tape needs at 20 ms. At 50 ms it needs
 under half of that, so two thirds of the line lie idle. Seats that follow the pace might double what a home carries.
+
+## With eleven exchanges
+
+[A token now takes 11](eleven-exchanges.md), so we expected to take two off the first guess, and to fit 250 tokens. Eight homes, asked for 250:
+
+| The guess, in half round trips | Accepted | Failed at the deadline |
+|---|---|---|
+| 13, two runs | 11 and 14 | **5 and 4**, up to 16 tokens short |
+| 14, one run | none: all were told that 200 would fit | |
+
+These pairs take 12.4 to 14.4, and their first token comes after 4 to 8 s. So 250 tokens need about 87 s, which is all that a gateway allows.
+The guess is 14: 2cba47e, "Reckon a pair's pace from the engine's count of exchanges". What homes gained is a margin, of 10 s at 200 tokens where it was 4.
+The pace below which nothing is put down to load did fall by two. Both now follow one constant, which a test holds to the engine.
+
+**Is 6 Mbit/s still a seat?** Tape grew to 33 MB, and a lone answer takes it in 40 s, which is 7.1 Mbit/s with headers. We feared that a volunteer
+now promised more than its line carries. Four volunteers who lend 100 Mbit/s, 20 ms apart, behind routers' queues, were offered twice what they could take.
+Three runs each, alternately, on two cores of a busy machine:
+
+| A seat, Mbit/s | Seats for dealing | Finished, of 132 | Finish: median | p99 | Failed |
+|---|---|---|---|---|---|
+| **6** | 16 | 60, 60, 60 | 54, 56, 56 s | 56, 58, 58 s | 0 |
+| 7 | 14 | 53, 52, 52 | 53, 59, 56 s | 54, 61, 61 s | 0 |
+
+Fewer seats made nothing faster, since a full volunteer's answers take over 50 s anyway, and they would leave a home two seats of its three. So 6 stays.
+But it has no slack left: 16 seats cannot be fed in under 48 s, with the frames. A faster engine or a larger tape will need a larger figure.

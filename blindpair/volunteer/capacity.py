@@ -8,9 +8,9 @@ USUAL_ANSWER_TOKENS = 300
 
 _MOST_SPARE_SEATS = 24
 
-# For a usual request on `tiny`, which takes 40 to 50 s (see journal/a-volunteers-overhead.md).
+# For a usual request on `tiny`, which takes 40 to 55 s (see journal/a-volunteers-overhead.md).
 _REQUESTS_PER_CORE = 48
-_TAPE_MBIT_S = 6.0
+_TAPE_MBIT_S = 6.0  # 33 MB in 48 s, since full seats are no faster (journal/ordinary-homes.md)
 _FRAMES_MBIT_S = 0.5
 _IDLE_MB = 100
 _SEAT_MB = 12  # one request hosted, and one dealt for

@@ -8,7 +8,7 @@ from blindpair.lab.trial.report import percentile
 from blindpair.lab.workloads.traffic import Traffic, generate
 from blindpair.lab.workloads.workload import Event, Workload
 
-# About the smallest network on which cover reaches its floor; any more seats open a second gateway.
+# About the smallest network on which cover reaches its floor.
 _PLAN = Plan(volunteers=40, round_trip_ms=20, seats=50, cover_floor=FULL_COVER_FLOOR)
 _ASKS_PER_S = 0.3
 _FILLING_S = 45.0  # so that the first asker meets as much cover as the last
