@@ -12,6 +12,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [Exchanges against bytes](exchanges-against-bytes.md): four samplers, and why a token took 13 exchanges.
 - [Eleven exchanges](eleven-exchanges.md): opening a product along with its factors, and less hashing.
 - [Hashes abreast](hashes-abreast.md): the same shares in fewer instructions, tuned on a model of an AMD processor.
+- [The reciprocal's leaves](the-reciprocals-leaves.md): a token's hashes by gate, and 13% fewer of them.
 - [One batch or several](few-batches-or-many.md): three lanes to a pair, built and taken out again.
 - [A review of the engine](what-a-review-of-the-engine-found.md): three beliefs that were false.
 

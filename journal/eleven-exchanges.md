@@ -48,7 +48,7 @@ time, they can take it off the stream and open the stream at once. So the masks 
 
 [We had thought](exchanges-against-bytes.md) that this needed 16 payloads on every score, because we carried the *values'* masks there.
 Carrying the reciprocal's one mask is enough. Every opened word still has a fresh mask of its own and a MAC, and the kernel needed nothing new.
-Over half of the added time is the reciprocal's: its table has 1,024 leaves, and each is now hashed 17 times.
+Over half of the added time is the reciprocal's: its table has 1,024 leaves, and each is now hashed 17 times. ([Later](the-reciprocals-leaves.md), far fewer were.)
 
 | Counted, not built | Exchanges | Why not |
 |---|---|---|
