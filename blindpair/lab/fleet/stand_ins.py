@@ -30,7 +30,7 @@ from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.watch import Watch
 
 # So that an answer takes as long as a real one at 20 ms under load, and leaves as long a trail.
-_TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.32
+_TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.28
 _CATCH_UP_S = 0.28
 _ROUND_TRIP_MS = 20  # whatever it really is, or gateways would put that pace down to load
 _MARKS = bytes(11 * 2 * MARK_BYTES)
