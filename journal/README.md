@@ -51,6 +51,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [Links](links.md): pinned TLS, and the cost of receiving.
 - [A gateway of many cores](a-gateway-of-many-cores.md): one desk, many fronts, and cheaper beats.
 - [Half a gateway](half-a-gateway.md): parcels of beats, one signature for a bundle, and a clerk for the ledger.
+- [A collapse of retries](a-collapse-of-retries.md): late leases, the retries that made them later, and places and patience.
 - [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure.
 - [The federation at full size](the-federation-at-full-size.md): stand-ins at 300 a second, and issuers that starved each other.
 - [The target](the-target.md): 300 a second carried, and why the slowest 1% missed.

@@ -56,12 +56,9 @@ Two runs on one machine, with 400 stand-ins in four processes. The ledger's lead
 | Finished | **331 of 3,800** | 2,160 of 2,160, with a p99 of 62 s |
 | Wrong, dropped or charged twice | none | none |
 
-**The first collapsed.** Each retry costs its crew two TLS handshakes, which took a third of the stand-ins' time in the second run's surge. We think that in the first they
-stalled a hundred stand-ins at once for longer than a lease lasts: the gateway lost a member 17,875 times, and each loss was another retry. A real volunteer shares
-its loop with nobody, so the trigger was probably the trial's own. But two things that it showed are the system's:
-
-- Nothing paces the retries after a mass loss, so volunteers that are near their limit can be pushed over it, and kept there.
-- A request that finds no faultless crew draws all 16 candidates, at each beat. With thousands waiting, that took the desk to 95%. It came after the collapse, and would prolong one.
+**The first collapsed.** Each retry costs its crew two TLS handshakes, which took a third of the stand-ins' time in the second run's surge. In the first, the gateway
+lost a member 17,875 times, and each loss was another retry. We took the trigger for the trial's own, since a real volunteer shares its loop with nobody. But any busy machine
+can be as late, and the loop that kept it going was the system's. [It has been found and broken](a-collapse-of-retries.md): the same run now refuses 520 asks and fails none.
 
 Taking over 1,000 answers cost the desk about a second of processor time.
 
