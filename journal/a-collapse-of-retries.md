@@ -57,6 +57,18 @@ Its desk took 26 s of processor time in that run, against 90. The price is about
 
 We did not run the parts singly. `tests/gateway/test_surge.py` has 400 takeovers on one made-up processor, and fails without the places, their halving, or the patience.
 
+## What it gave an attacker
+
+An independent review staged three attacks on the cure, with the real cores on a made-up clock. All worked, and each is now a test in that file.
+
+| Attack | Before | Now |
+|---|---|---|
+| 160 clients doubt every crew, and so fill the places | 4 of 6 newcomers were refused | None. Such a request takes no place |
+| 80 clients decline all crews but a friend's. It makes no token, and drops its link before it is blamed | 6 of 6 were refused, with a tenth of the hosts' seats taken and no token charged | None, in the same way |
+| Five volunteers stay late, so that a friend that was late once is never moved for its pace | Its answer failed at the deadline | It is spared for 18 s at most, and the answer finishes |
+
+The runs above were made before these changes. [The threat model](../docs/threat-model.md#attacks-that-remain-open) has what is left.
+
 ## What it does not cure
 
 On 6 cores, the same workload has about two thirds of the processor time that it needs, for volunteers, gateways and clients alike.

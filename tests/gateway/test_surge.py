@@ -1,12 +1,17 @@
 """When many retries at once would overload the volunteers, and each overload cause more retries."""
 
+from collections.abc import Callable
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
 from blindpair.base.errors import Refused
+from blindpair.client.events import Accepted
 from blindpair.gateway.core.desk import Desk
 from blindpair.gateway.core.stages import Mishap
+from blindpair.protocol.beats import Beat, Decline, Doubt, Step, Submit
+from blindpair.protocol.crews import candidates
 from blindpair.protocol.dispatch import FromGateway, Run
 from blindpair.protocol.question import Seat
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
@@ -96,3 +101,75 @@ def test_when_most_pairs_are_too_slow_their_work_is_not_all_moved_to_the_rest() 
     world.run(25)
     moved = sum(len(person.attempts) > 1 for person in people)
     assert 0 < moved < 20
+
+
+def hostile(world: Rehearsal, change: Callable[[Person, Step | None], Step | None]) -> Person:
+    person = world.ask(32)
+
+    def alter(gateway: bytes, beat: Beat) -> Beat:
+        word = beat.open(gateway)
+        word = structs.replace(word, step=change(person, word.step))
+        return Beat.signed(person.asking.credit.holder, gateway, word)
+
+    person.alter_beat = alter
+    return person
+
+
+def one_a_second(world: Rehearsal, count: int) -> list[Person]:
+    for _ in range(count):
+        world.ask(16)
+        world.run(1)
+    return world.people[-count:]
+
+
+def test_clients_cannot_shut_newcomers_out_by_doubting_their_crews() -> None:
+    def doubt(person: Person, step: Step | None) -> Step:
+        return step or Doubt(person.attempts[-1].manifest, 0)
+
+    world = Rehearsal(volunteers=24, seats=200)
+    doubters = [hostile(world, doubt) for _ in range(160)]
+    world.run_until(lambda: all(len(person.attempts) > 1 for person in doubters))
+    newcomers = one_a_second(world, 6)
+    for person in doubters:
+        person.is_present = False
+    world.finish()
+    assert all(person.is_answered for person in newcomers)
+
+
+def test_nor_by_steering_their_retries_to_a_friend_that_sits_on_them() -> None:
+    """It drops its link just before it would be blamed, so all of this is free."""
+    world = Rehearsal(volunteers=8, seats=200)
+    friend = world.volunteers[world.roster.pairs[0][0]]
+    friend.pace_s = 1000
+
+    def steer(person: Person, step: Step | None) -> Step | None:
+        if not isinstance(step, Submit) or friend in world.crew_of(person):
+            return step
+        crews = enumerate(candidates(world.roster, person.asking.credit.token.id))
+        return Decline(tuple(place for place, crew in crews if friend.key not in crew.members))
+
+    for _ in range(80):
+        hostile(world, steer)
+    world.run(10)
+    world.desk.lose(friend.key)
+    world.run_until(lambda: len(world.work[world.desk]) == 0)
+    world.run_until(lambda: len(world.work[world.desk]) >= 64)
+    world.run(2)
+    newcomers = one_a_second(world, 6)
+    world.run(2)
+    assert all(Accepted() in person.events for person in newcomers)
+
+
+def test_friends_that_are_late_on_purpose_cannot_let_a_slow_host_keep_its_work() -> None:
+    world = Rehearsal(volunteers=48)
+    [person] = crowd(world, count=1, tokens=300, pace_s=0.05)
+    host, *_ = crew = world.crew_of(person)
+    for friend in [each for each in world.volunteers.values() if each not in crew][:5]:
+        friend.is_awake = False
+    world.run(1)
+    host.is_awake, host.pace_s = False, 2
+    world.run(5)
+    host.is_awake = True
+    world.finish()
+    assert person.is_answered
+    assert world.desk.mishaps == {Mishap.SLOW: 1}

@@ -47,7 +47,8 @@ class Booking:
         self.offer = Offer(number, option.place, (a, b, c, d))
         self.seats = dict(zip(self.crew.members, Seat, strict=True))
         self.offered_at_s = now_s
-        self.was_waited_for = False  # a member would have counted as lost, had it been late alone
+        # When a member would first have counted as lost, had it been late alone.
+        self.waited_for_from_s = math.inf
         self.working, self.tokens = set(Seat), tokens
         for seat in Seat:
             self.tenancies[seat].book(seat, tokens, +1)

@@ -73,18 +73,19 @@ class CurrentCrew:
 
     def _has_lost_a_member(self, booking: Booking, now_s: float) -> bool:
         heard_at_s = booking.heard_at_s()
-        booking.was_waited_for |= now_s >= heard_at_s + LOST_AFTER_S
+        if now_s >= heard_at_s + LOST_AFTER_S:
+            booking.waited_for_from_s = min(booking.waited_for_from_s, now_s)
         return now_s >= heard_at_s + self._shared.slots.patience.limit_s(now_s)
 
     def _mishap_at_work(self, attempt: Attempt, now_s: float) -> Mishap | None:
         if now_s > attempt.stalls_at_s():
-            if attempt.booking.was_waited_for:
+            if attempt.booking.waited_for_from_s <= now_s:
                 return Mishap.MEMBER_LOST  # Our patience must not get its pair shunned.
             self._shared.oversight.note_stall(attempt, now_s)
             return Mishap.STALLED
         # Not only at the end, or a pair that is too slow to finish anything would seem fast.
         self._shared.oversight.note_pace(attempt, now_s)
-        if attempt.booking.was_waited_for and self._shared.slots.patience.is_called_for(now_s):
+        if self._shared.slots.patience.spares(attempt.booking.waited_for_from_s, now_s):
             return None  # It seems slow, but so will any crew that has shared its trouble.
         return self._shared.moves.review(attempt, self._history, self._search.options(now_s), now_s)
 

@@ -24,6 +24,10 @@ class Liability:
         self._is_being_moved = False  # we took away a crew that was merely behind: our own choice
 
     @property
+    def has_mark(self) -> bool:
+        return self._marks > 0
+
+    @property
     def is_forfeit(self) -> bool:
         offers = self._offers_not_taken if self._feed.has_acknowledged_some else 0
         return self._marks + offers >= _MARKS_TO_FORFEIT

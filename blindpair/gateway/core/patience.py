@@ -14,6 +14,7 @@ LOST_AMONG_MANY_AFTER_S = 8 * LEASE_INTERVAL_S
 
 _MANY, _MANY_SHARE = 5, 0.02  # more than one crew, and more than a large network loses by chance
 _LINGER_S = 10.0  # or the last to catch up would seem to be late alone
+_SPARED_S = LOST_AMONG_MANY_AFTER_S + _LINGER_S
 
 
 def are_many(volunteers: int, linked: int) -> bool:
@@ -30,6 +31,10 @@ class Patience:
 
     def is_called_for(self, now_s: float) -> bool:
         return now_s < self._until_s
+
+    def spares(self, waited_for_from_s: float, now_s: float) -> bool:
+        """From being moved for its pace. Not for long, since a few can be late on purpose."""
+        return self.is_called_for(now_s) and 0 <= now_s - waited_for_from_s < _SPARED_S
 
     def limit_s(self, now_s: float) -> float:
         return LOST_AMONG_MANY_AFTER_S if self.is_called_for(now_s) else LOST_AFTER_S

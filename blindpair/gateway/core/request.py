@@ -160,8 +160,10 @@ class Request:
         return self.stage is Stage.QUEUED and self._payment.is_held
 
     @property
-    def is_retry(self) -> bool:
-        return self._history.attempts > 1
+    def needs_place(self) -> bool:
+        """A retry does, unless its client may have forced or steered it, to take up the places."""
+        is_clients_doing = self._liability.has_mark or self._search.has_declined
+        return self._history.attempts > 1 and not is_clients_doing
 
     def release(self, now_s: float) -> bool:
         """On the tick, if it is ready. Whether the question went out."""

@@ -28,7 +28,7 @@ class Restarts:
         self._places = round(self._share * max(_PLACES, pairs))
 
     def let_through(self, ready: list[Request]) -> list[Request]:
-        """On a tick: all newcomers, and the retries that fit, in the order that they were given.
+        """On a tick: all that need no place, and the retries that fit, in the order given.
 
         Those held back before are chosen first. So with `ready` shuffled, nothing but its own
         first tick decides a retry's turn: not its client's beat, nor when it was asked.
@@ -36,7 +36,7 @@ class Restarts:
         self._starting = [each for each in self._starting if _is_starting(each)]
         places = max(0, self._places - len(self._starting))
         turns = {each: turn for turn, each in enumerate(self.held_back)}
-        retries = (each for each in ready if each.is_retry)
+        retries = (each for each in ready if each.needs_place)
         in_line = sorted(retries, key=lambda each: turns.get(each, len(turns)))
         self._starting += in_line[:places]
         self.held_back = in_line[places:]

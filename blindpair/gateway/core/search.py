@@ -29,6 +29,10 @@ class CrewSearch:
     def has_old_epoch(self) -> bool:
         return self.epoch < self._shared.directory.newest.epoch
 
+    @property
+    def has_declined(self) -> bool:
+        return bool(self._declined)
+
     def book(self, tokens: int, now_s: float) -> Booking | End | None:
         """The best crew's seats. Failing that, a newcomer is refused, and any other waits."""
         time_s = self._history.times.deadline_s - now_s
