@@ -5,6 +5,7 @@ import pytest
 from blindpair.base.errors import Refused
 from blindpair.client.events import Accepted
 from blindpair.gateway.core.stages import Mishap
+from blindpair.protocol.crews import candidates
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.notices import Accusation, Stall, attest
 from blindpair.protocol.question import Seat
@@ -79,6 +80,31 @@ def test_a_pair_that_has_since_finished_an_answer_takes_newcomers_if_no_other_ca
     assert all(person.is_answered for person in newcomers)
     used = {person.attempts[0].crew.hosts for person in newcomers}
     assert used <= set(world.roster.pairs[stalled:] or world.roster.pairs)
+
+
+def stall_and_recover(world: Rehearsal, pair: tuple[bytes, bytes]) -> None:
+    crews = (crew for seed in range(9) for crew in candidates(world.roster, bytes([seed])))
+    world.desk.slots.shun(pair, world.now_s, for_silence=True)
+    world.desk.slots.commend(next(crew for crew in crews if crew.hosts == pair))
+
+
+def test_it_takes_none_while_the_others_are_merely_full() -> None:
+    world = Rehearsal(volunteers=8)
+    stall_and_recover(world, staller := world.roster.pairs[0])
+    people = [world.ask() for _ in range(20)]
+    world.finish()
+    assert any(isinstance(person.asking.error, Refused) for person in people)
+    assert all(attempt.crew.hosts != staller for person in people for attempt in person.attempts)
+
+
+def test_it_takes_none_once_it_has_stalled_again() -> None:
+    world = Rehearsal(volunteers=8)
+    for pair in world.roster.pairs:
+        stall_and_recover(world, pair)
+        world.desk.slots.shun(pair, world.now_s, for_silence=True)
+    newcomer = world.ask(50)
+    world.finish()
+    assert isinstance(newcomer.asking.error, Refused)
 
 
 def stall_of(world: Rehearsal, accuser: bytes, accused: bytes) -> Stall:

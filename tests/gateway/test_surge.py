@@ -10,7 +10,7 @@ from blindpair.base.errors import Refused
 from blindpair.client.events import Accepted
 from blindpair.gateway.core.desk import Desk
 from blindpair.gateway.core.stages import Mishap
-from blindpair.protocol.beats import Beat, Decline, Doubt, Step, Submit
+from blindpair.protocol.beats import Beat, Decline, Doubt, End, Reply, Step, Submit
 from blindpair.protocol.crews import candidates
 from blindpair.protocol.dispatch import FromGateway, Run
 from blindpair.protocol.question import Seat
@@ -63,6 +63,28 @@ def test_a_dead_gateways_answers_finish_on_volunteers_that_cannot_start_them_all
     later = world.ask(16)
     world.finish()
     assert later.is_answered
+
+
+def test_a_takeover_that_comes_while_retries_wait_is_not_refused() -> None:
+    world = Rehearsal(volunteers=8, seats=100, gateways=2)
+    straggler, *others = crowd(world, count=80, tokens=32, pace_s=0.5)
+    for volunteer in world.volunteers.values():
+        volunteer.pace_s = 10  # so that each keeps its place for that long
+    straggler.is_present = False
+    world.down.add(dead := world.desks[straggler.line.gateway])
+    [survivor] = set(world.desks.values()) - {dead}
+    world.run_until(lambda: len(world.work[survivor]) == 64)
+    replies = list[Reply]()
+
+    def keep(reply: Reply) -> Reply:
+        replies.append(reply)
+        return reply
+
+    straggler.is_present, straggler.alter_reply = True, keep
+    world.run_until(lambda: len(straggler.attempts) == 2)
+    world.run(2)
+    assert len(world.work[survivor]) == 64 < len(others)
+    assert not any(isinstance(reply, End) for reply in replies)
 
 
 @pytest.mark.parametrize(("stall_s", "attempts"), [(6, 1), (7.5, None), (12, 2)])
