@@ -54,8 +54,9 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [A collapse of retries](a-collapse-of-retries.md): late leases, the retries that made them later, and places and patience.
 - [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure.
 - [The federation at full size](the-federation-at-full-size.md): stand-ins at 300 a second, and issuers that starved each other.
-- [The target](the-target.md): 300 a second carried, and why the slowest 1% missed.
+- [The target](the-target.md): 300 a second carried too slowly, 120 held, and deaths at the peak.
 - [Aiming at 60 s](the-slowest-answers.md): avoiding slow pairs, and moving answers off them.
+- [A dealer's line](a-dealers-line.md): late first tokens at the target's load, and 14 seats for 16.
 
 ## The ledger and the federation
 

@@ -11,6 +11,7 @@ _MOST_SPARE_SEATS = 24
 # For a usual request on `tiny`, which takes 40 to 55 s (see journal/a-volunteers-overhead.md).
 _REQUESTS_PER_CORE = 48
 _TAPE_MBIT_S = 6.0  # 33 MB in 48 s, since full seats are no faster (journal/ordinary-homes.md)
+_FAST_TAPE_MBIT_S = 7.0  # in 38 s, as pairs on good lines take it (journal/a-dealers-line.md)
 _FRAMES_MBIT_S = 0.5
 _IDLE_MB = 100
 _SEAT_MB = 12  # one request hosted, and one dealt for
@@ -42,7 +43,9 @@ def capacity_for(
     by_memory = max(seats / 2, seats - _MOST_SPARE_SEATS)
     by_download = download_mbit_s / (_TAPE_MBIT_S + _FRAMES_MBIT_S)
     hosting = int(min(by_processor, by_memory, by_download, upload_mbit_s / _FRAMES_MBIT_S))
-    dealing = int(min(by_processor, by_memory, upload_mbit_s / _TAPE_MBIT_S))
+    # A full line makes new requests' first tokens late. A small one keeps its last seat.
+    by_upload = min(upload_mbit_s / _TAPE_MBIT_S, round(upload_mbit_s / _FAST_TAPE_MBIT_S))
+    dealing = int(min(by_processor, by_memory, by_upload))
     if min(hosting, dealing) < 1:
         raise BadInput("these limits on cores, memory and bandwidth leave room for no request")
     return Capacity(hosting, dealing)

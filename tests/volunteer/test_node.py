@@ -80,6 +80,12 @@ def test_each_limit_bounds_the_capacity() -> None:
         capacity_for(1, 100, 1000, 1000)
 
 
+def test_a_dealer_takes_no_more_than_its_line_can_start_in_time() -> None:
+    assert [capacity_for(1, 1000, 500, up).dealing for up in (6, 18, 100)] == [1, 3, 14]
+    with pytest.raises(BadInput):
+        capacity_for(1, 1000, 500, 5)
+
+
 def test_the_roster_is_told_of_usual_answers_not_of_short_ones() -> None:
     assert Capacity(24, 24, tokens=1800).usual_answers == 6
     assert Capacity(24, 24).usual_answers == 24
