@@ -1,10 +1,10 @@
-# The target: carried, but not in time
+# The target: 300 a second carried, and 120 held
 
 ## The problem
 
 A run of the whole target takes 1,500 cores, and we could afford two. [Stand-ins](the-federation-at-full-size.md) had shown that the
 federation could carry it, and a tenth of the size had met 60 s once, for 70 s. We had to choose one shape for the first run, and
-what to learn from the second. [The figures](../docs/performance.md#the-target-on-many-machines) are in the documents.
+what to learn from the second. [The figures](../docs/performance.md#the-target-on-many-machines) are in the documents, and those of the second run [here](../docs/performance/target-165.json).
 
 ## The shape
 
@@ -43,11 +43,28 @@ correlation with stolen time was 0.93.
 - That a fourth gateway would bring them to 70%. They ran at 87%, and at 61% with little over half the load.
 - That 165 a second left a wide margin. It took 10 s off the median, but a machine that loses a third of its time is slow at any load.
 
-## What follows
+## What followed
 
-Volunteers' own machines will differ more than these did, so better machines are no answer. Not yet built:
+Volunteers' own machines will differ more than these did, so better machines were no answer. We built four things:
+[moves that aim at 60 s](the-slowest-answers.md), [11 exchanges a token](eleven-exchanges.md), [a reserve of pairs](pairs-that-wear-away.md), and [a gateway at half the cost](half-a-gateway.md).
 
-1. A gateway moves an answer only if it would miss 90 s. It knows each pair's pace, and a move costs about 4 s, so it could aim at 60 s.
-   That must not let a host draw work to its friends by being slow, nor show the attacker who moved. ([Since built](the-slowest-answers.md).)
-2. Pairing the partners of evicted machines within the epoch, by public randomness.
-3. A cheaper gateway: one signature for a host's whole bundle, and fronts on more than one machine.
+About 170 core-hours were left for measuring them, and the whole target takes 300. So we tried it in three parts, once each.
+
+| Part | Core-hours | Found |
+|---|---|---|
+| All 2,500 volunteers, at the rate that half the machines could carry | 132 | every condition held |
+| The whole rate, with stand-ins, while a gateway and the ledger's leader died | 29 | all 70,500 finished |
+| The target's load on each volunteer and its line, with 100 of them | 12 | [late first tokens, and refusals](a-dealers-line.md) |
+
+## 120 a second, held
+
+All 43,200 asks finished, with a median of 43 s and a p99 of 53 s. Seen from outside, the machines were as busy as at 300. One lost 38% of its time, and the
+answers that stayed on it took 55 s on average, against 44 s elsewhere. 3.8% of answers changed crew; those took 49 s, and 58 s at their p99.
+
+We cannot say how much of the gain is due to which change. Arithmetic gives 6 s to the exchanges, and a model 4 s of the p99 to the moves. Batches were also smaller, at 11.
+
+**We kept 11 exchanges, though they cost processor time.** On one machine they took an answer from 1.46 core-seconds to [about 1.65](the-other-half.md), against a limit of 1.5. But the
+rate only counts while the p99 holds, and 13 had missed it twice. [Two](hashes-abreast.md) [changes](the-reciprocals-leaves.md) to the kernel then won some of that back.
+
+**Wrong guesses.** That the load of 120 a second would be about 51% of the machines: it was over 60%, with 30 volunteers on each. And that a desk would take 46% of a core at 75 questions
+a second, as one machine had suggested: it took 50% at 60, and up to 64% at 75.
