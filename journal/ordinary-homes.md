@@ -51,7 +51,7 @@ under half of that, so two thirds of the line lie idle. Seats that follow the pa
 | 14, one run | none: all were told that 200 would fit | |
 
 These pairs take 12.4 to 14.4, and their first token comes after 4 to 8 s. So 250 tokens need about 87 s, which is all that a gateway allows.
-The guess is 14: 2cba47e, "Reckon a pair's pace from the engine's count of exchanges". What homes gained is a margin, of 10 s at 200 tokens where it was 4.
+The guess is 14: 2cba47e, "Reckon a pair's pace from the engine's count of exchanges". What homes gained is a margin, of 10 to 13 s at 200 tokens where it was 4.
 The pace below which nothing is put down to load did fall by two. Both now follow one constant, which a test holds to the engine.
 
 **Is 6 Mbit/s still a seat?** Tape grew to 33 MB, and a lone answer takes it in 40 s, which is 7.1 Mbit/s with headers. We feared that a volunteer
