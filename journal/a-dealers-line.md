@@ -34,7 +34,7 @@ Fewer seats mean more refusals. These are from a small model, not from a run: th
 | 13 | 0.01% | 1.4% | 2.5% |
 | 12 | 1.2% | 5.3% | 7.5% |
 
-We took 14, the fewest that stay under 1% there. A home of 18 Mbit/s keeps its three seats, since [two cost it 13% of its answers](ordinary-homes.md).
+We took 14, the fewest that stay under 1% there. A home of 18 Mbit/s keeps its three seats, since those are [its limit](ordinary-homes.md), and its line has room.
 We did not have the gateway prefer a dealer with room to spare: colluders would draw work by claiming it.
 
 **That has not been run again on many machines.** On one machine, 24 volunteers behind simulated lines were short of processor time, and took 67 s an answer

@@ -63,5 +63,6 @@ Three runs each, alternately, on two cores of a busy machine:
 | **6** | 16 | 60, 60, 60 | 54, 56, 56 s | 56, 58, 58 s | 0 |
 | 7 | 14 | 53, 52, 52 | 53, 59, 56 s | 54, 61, 61 s | 0 |
 
-Fewer seats made nothing faster, since a full volunteer's answers take over 50 s anyway, and they would leave a home two seats of its three. So 6 stays.
-But it has no slack left: 16 seats cannot be fed in under 48 s, with the frames. A faster engine or a larger tape will need a larger figure.
+Fewer seats made nothing faster, so we left it at 6. **That was wrong, and the trial could not have shown it.** These volunteers lent only 100 Mbit/s down, so
+their seats for hosting, 15 or 13, were the limit. And the two cores probably set the pace: with 7 it should have been no slower. On separate machines, dealers with
+14 requests and more did delay first tokens, and [a dealer now takes fewer](a-dealers-line.md).
