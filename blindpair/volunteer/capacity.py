@@ -10,7 +10,7 @@ _MOST_SPARE_SEATS = 24
 
 # For a usual request on `tiny`, which takes 40 to 55 s (see journal/a-volunteers-overhead.md).
 _REQUESTS_PER_CORE = 48
-_TAPE_MBIT_S = 6.0  # 33 MB in 48 s, since full seats are no faster (journal/ordinary-homes.md)
+_TAPE_MBIT_S = 6.0  # 33 MB in 48 s
 _FAST_TAPE_MBIT_S = 7.0  # in 38 s, as pairs on good lines take it (journal/a-dealers-line.md)
 _FRAMES_MBIT_S = 0.5
 _IDLE_MB = 100
