@@ -42,6 +42,14 @@ included, held to four cores, and 8 volunteers. One run each.
 The first trial was limited by its cores. The second was not at capacity: its rate is low because each
 answer takes a minute of a two-minute trial.
 
+## An earlier comparison
+
+[The latest](../docs/performance.md#against-the-first-working-version) replaced one with 42660f2, which had 13 exchanges a token and 24 volunteers. Medians of three, old then new,
+on uneven lengths: with no delay and 18 asks a second, 2.61 and 1.67 core-seconds, 77 and 68 MB, and a p99 of 46 and 41 s. At 20 ms and 15 a second, 2.92 and 2.10, 80 and 70 MB, and 80 and 71 s.
+
+At 20 ms this version left half the machine idle, so we tried giving it more, once each, with seed 0. At its defaults it finished 384 and failed 49.
+With 48 volunteers of 32 seats it finished 498 and failed 318, at 5.2 core-seconds. With 64 of 30 it gave no report within four minutes.
+
 ## Running a trial on it
 
 `trial` came a few commits later. These runs took `lab/` and `cli/` from that commit, 6f7e76e, "Play

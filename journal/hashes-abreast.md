@@ -3,8 +3,8 @@
 ## The problem
 
 [Eleven exchanges](eleven-exchanges.md) took an answer from 1.46 core-seconds to 1.66 on a 32-thread AMD EPYC (Zen 3), in one run each.
-The goal is 1.5. We wanted that time back without changing a byte of tape, frame or share. **We do not know that we got it:** on our
-Xeon a whole answer costs what it did, and the gain for Zen 3 is a model's.
+The goal is 1.5. We wanted that time back without changing a byte of tape, frame or share. We tuned blind, by a model of that processor: on our
+Xeon a whole answer costs what it did. [Measured afterwards](#on-the-epyc), a host's engine takes 11 to 14% less on the EPYC.
 
 What the new schedule added is nearly all hashes, and the shares fix every one of them. A token's trees hash 149,000 vectors of two blocks.
 So only the work around the hashes could shrink, and the waiting between their rounds.
@@ -37,6 +37,21 @@ Then times on the Xeon: three runs each, alternately, on a machine that others w
 
 So the trees are a little *slower* on the Xeon. We took that for the processor on which the network is measured. If the model holds,
 an answer there costs 0.07 to 0.1 core-seconds less, which is half of what was lost.
+
+## On the EPYC
+
+32 copies at once of `blindpair bench engine --batch 8`, so that every thread was busy, with and without `--cold`. Each figure is the median
+copy's core-seconds an answer. The two commits alternated, three runs each. The later one has all of the changes below, so the gain is not the C's alone.
+
+| | a6a6476 | df49cd1 | Medians, new over old |
+|---|---|---|---|
+| A host | 0.537, 0.550, 0.536 | 0.461, 0.462, 0.450 | 0.86 |
+| A dealer | 0.146, 0.151, 0.148 | 0.140, 0.140, 0.136 | 0.94 |
+| A host, cold | 0.786, 0.738, 0.734 | 0.656, 0.657, 0.662 | 0.89 |
+| A dealer, cold | 0.235, 0.191, 0.189 | 0.183, 0.186, 0.193 | 0.97, within the noise |
+| Seconds that the cores waited for the physical machine | 486, 239, 77 | 287, 196, 126 | |
+
+For a crew of four that is up to 0.17 core-seconds, since each figure is of the dearer side. [A whole network's cost](../docs/performance.md#against-the-first-working-version) was measured later.
 
 ## What changed
 
