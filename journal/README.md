@@ -69,7 +69,7 @@ stood when it was written. [The documents](../docs/README.md) tell how they stan
 - [The local network](local-network.md): delay and partitions without root.
 - [The first working version](first-working.md), against which later ones are measured.
 - [The first runs on many machines](first-runs-on-many-machines.md).
-- [Checking from outside](checking-from-outside.md): keys that a power cut emptied.
+- [Checking from outside](checking-from-outside.md): five checks, from keys that a power cut emptied to a beat that a takeover pays for.
 - [The simulation](simulation.md), and [the privacy audit](auditing.md).
 - [A review of the network](what-a-review-of-the-network-found.md): one malicious machine in each role.
 - [A second attack on the cryptography](a-second-attack-on-the-cryptography.md): a liar that quits, and why sprouts stay.

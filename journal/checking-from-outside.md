@@ -59,7 +59,7 @@ The checker named three liars that quit, who got work for 51, 250 and 818 s afte
 ## The third check
 
 It repeated the second's faults, and added second opinions, stallers, a slow and a starved machine, a group that ran low and a revoked code.
-[The promises](../docs/promises.md#results) have its figures. This time a wrapper noted each gateway's reason for every lost crew and every ending, so each
+It ran `caf544d`, and [the table below](#the-fourth-and-fifth-checks) has its figures. This time a wrapper noted each gateway's reason for every lost crew and every ending, so each
 finding could be traced from the record, with no further run. The liars that quit were all convicted. What failed was who pays, and mostly in that day's own cures.
 
 - **Stepping aside charged 84 people for nothing.** The gateway dropped its volunteers, but kept its requests, and 20 s later closed them as hang-ups. The ledger
@@ -87,3 +87,37 @@ finding could be traced from the record, with no further run. The liars that qui
 
 The checker gained three checks, and lost none: a second opinion's crews share no machine, a revoked code draws nothing after 5 s, and no token comes from a
 machine 10 s after its eviction. Both tokens of a second opinion meet every check of the accounts.
+
+## The fourth and fifth checks
+
+Both repeated the third, with the same faults, rates, seeds and checker. The fourth came after its cures and the pacing of retries. The fifth was run because
+a dealer's number of seats had changed meanwhile, and [the promises](../docs/promises.md#results) report it. Its volunteers' processors were much busier in the first round, up to 90% against 55%.
+
+| | Third | Fourth | Fifth |
+|---|---|---|---|
+| Code | `caf544d` | `cff7565` | `d678182` |
+| Asks | 7,961 | 7,966 | 7,948 |
+| Answered | 3,802 | 3,847 | 3,804 |
+| Refused | 3,298 | 3,323 | 3,392 |
+| Failed | 149 | 91 | 58 |
+| Told that the failure was charged | 85 | 1 | 3 |
+| Hang-ups that were free | 2 | 0 | 0 |
+| Tokens that bought two answers | 5 | 4 | 2 |
+| Failed at the overloaded power loss | 48 of 190 | 70 of 200 | 48 of 175 |
+| Liars convicted, of 26 | 26 | 26 | 26 |
+| Last work after a first lie, s | 9.3 | 28.3 | 11.9 |
+
+No run had a wrong token, a gap, a late ending, a double charge or an honest machine evicted. None passed, because of the second answers.
+
+- **The third's two bugs are gone.** Gateways took back, and answered, 62 and 45 clients that they had given up.
+- **All six second answers are [the known case](who-pays.md#a-second-answer-which-stays).** In each, the ledger still showed the first gateway's hold when the token came again,
+  and another lease took it over. Four followed a cut from the ledger, one a kill and one a power loss. One came 83 s after its first answer, so the opening lasts until the dead
+  gateway's hold is settled, and not just for the seconds of a takeover.
+- **A takeover pays for a beat that it never lost.** Three were charged in the fifth, each with 1.0 s of delay against its client, as had 23 of the 38 other takeovers that ran out of time beside them.
+  The third check had one such charge, and we blamed its client. But staged takeovers show the same second with a faultless client, whenever the offer was withheld until the
+  hold came. The beat that first tells of that offer is timed as if the client already had it. We found this after the last run, and left the code as it was checked.
+- **Time at another gateway counts too.** The fourth's one charge was of a client that left a gateway which was cut off, and came back when the other froze. Its request was still open, and the
+  13 s in between counted as dawdling. That token was a replay, but an honest client would fare the same. Excusing whoever says that it was away would let a cheat dawdle for free.
+- **A liar had work for 28.3 s.** Its first lie's witness was another quitter, which died 2.4 s later with no ruling made. It lied again at 17 s, and was convicted 11 s after that. The promise
+  depends on the witness staying up, and this shows how little margin there is without it. Most convictions take 1 to 7 s. We do not know why a few quitters' take 10 to 13.
+- **Pacing did not help at the overloaded power loss.** A quarter to a third of the answers failed, with it and without. The runs differ in how old those answers were, so we cannot say whether it hurt.
