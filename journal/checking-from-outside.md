@@ -115,7 +115,8 @@ No run had a wrong token, a gap, a late ending, a double charge or an honest mac
   gateway's hold is settled, and not just for the seconds of a takeover.
 - **A takeover pays for a beat that it never lost.** Three were charged in the fifth, each with 1.0 s of delay against its client, as had 23 of the 38 other takeovers that ran out of time beside them.
   The third check had one such charge, and we blamed its client. But staged takeovers show the same second with a faultless client, whenever the offer was withheld until the
-  hold came. The beat that first tells of that offer is timed as if the client already had it. We found this after the last run, and left the code as it was checked.
+  hold came. The beat that first tells of that offer is timed as if the client already had it. We cured that after the last run.
+  Staging it showed another: an answer that was finished after its client's last beat before the gateway's deadline was charged, and never handed over. It now has one more beat.
 - **Time at another gateway counts too.** The fourth's one charge was of a client that left a gateway which was cut off, and came back when the other froze. Its request was still open, and the
   13 s in between counted as dawdling. That token was a replay, but an honest client would fare the same. Excusing whoever says that it was away would let a cheat dawdle for free.
 - **A liar had work for 28.3 s.** Its first lie's witness was another quitter, which died 2.4 s later with no ruling made. It lied again at 17 s, and was convicted 11 s after that. The promise

@@ -6,11 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.client.events import Failed, Reconnecting
+from blindpair.gateway.core.liability import Liability
 from blindpair.protocol.beats import Ask, Beat
 from blindpair.protocol.dispatch import (
     Cancel,
 )
-from tests.support.rehearsal import Rehearsal, midway, undisturbed_s
+from tests.support.rehearsal import Person, Rehearsal, midway, undisturbed_s
 
 
 @pytest.mark.parametrize("after_s", [0.25, 1, 2, 3, 5, 8])
@@ -194,3 +195,31 @@ def test_a_gateway_takes_back_a_client_that_it_had_given_up_for_silent() -> None
     world.finish()
     assert person.is_answered
     assert len(world.ledger.charges) == 1
+
+
+def restart_midway() -> tuple[Rehearsal, Person]:
+    world = Rehearsal()
+    person, key = midway(world), world.gateways[0].key
+    world.down.add(world.desk)
+    world.desks[key] = world.new_desk()
+    return world, person
+
+
+def test_an_offer_that_waited_for_the_ledger_is_no_delay_of_the_clients() -> None:
+    """A takeover that fails by less than its client's delay is charged."""
+    world, person = restart_midway()
+    with patch.object(Liability, "note_delay") as note_delay:
+        world.finish()
+    assert person.is_answered
+    assert max(call.args[0] for call in note_delay.call_args_list) < 0.1
+
+
+def test_an_answer_that_is_whole_only_after_its_clients_last_beat_in_time_is_handed_over() -> None:
+    outcomes = set()
+    for tenths in range(760, 774):
+        world, person = restart_midway()
+        for volunteer in world.volunteers.values():
+            volunteer.pace_s = tenths / 10 / person.asking.missing
+        world.finish()
+        outcomes.add((person.is_answered, len(world.ledger.charges)))
+    assert outcomes == {(True, 1), (False, 0)}

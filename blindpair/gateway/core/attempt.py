@@ -47,6 +47,7 @@ class Booking:
         self.offer = Offer(number, option.place, (a, b, c, d))
         self.seats = dict(zip(self.crew.members, Seat, strict=True))
         self.offered_at_s = now_s
+        self.was_told = False  # to the client, in a reply
         # When a member would first have counted as lost, had it been late alone.
         self.waited_for_from_s = math.inf
         self.working, self.tokens = set(Seat), tokens

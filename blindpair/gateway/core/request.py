@@ -52,7 +52,7 @@ class Request:
         if now_s < self.next_review_at_s and word.step is None and word.missing:
             self.times.hear(now_s, has_offer=False)  # It is running, and this is a mere fetch.
             return self._progress(None, word.missing, now_s)
-        late_s = self.times.hear(now_s, has_offer=self._offer is not None)
+        late_s = self.times.hear(now_s, has_offer=bool(self._offer and self._offer.was_told))
         if self.stage in (Stage.WAITING, Stage.OFFERED):
             self._liability.note_delay(late_s)
         self.advance(now_s)
@@ -125,7 +125,8 @@ class Request:
 
     def _progress(self, offered: Booking | None, missing: int, now_s: float) -> Progress:
         # The next crew will make its tokens afresh, so the last one's are not to be had as well.
-        missing = max(missing, offered.tokens) if offered else missing
+        if offered:
+            missing, offered.was_told = max(missing, offered.tokens), True
         stream = None
         if attempt := self.crew.attempt:
             stream = self._feed.stream(attempt, missing, now_s, is_finished=self.stage in _FINISHED)
@@ -211,7 +212,8 @@ class Request:
     def _review(self, now_s: float) -> None:
         times, stage = self.times, self.stage
         # A takeover outlives its deadline, since only with the hold can we free its token.
-        if now_s >= times.deadline_s and not self.admission.awaits_takeover:
+        is_over = times.is_over(now_s, is_finished=stage is Stage.ANSWERED)
+        if is_over and not self.admission.awaits_takeover:
             self._fail(now_s)
         elif not self.admission.is_accepted and times.is_admission_overdue(now_s):
             self._refuse(Ending.BUSY)

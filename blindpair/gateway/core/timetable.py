@@ -77,6 +77,10 @@ class Timetable:
     def expect_word(self, now_s: float) -> None:
         self._word_due_at_s = now_s + self._beat_s
 
+    def is_over(self, now_s: float, *, is_finished: bool) -> bool:
+        """A finished answer must be paid for, so its client has one more beat to fetch it."""
+        return now_s >= self.deadline_s + (self._beat_s if is_finished else 0)
+
     def is_near_deadline(self, now_s: float) -> bool:
         return now_s > self.deadline_s - _QUIET_BEATS * self._beat_s
 
