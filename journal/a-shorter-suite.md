@@ -71,3 +71,17 @@ The priority [has since been raised](a-second-review-of-the-tests.md) from 19 to
 
 That would bring 35 to 38 core-minutes to 18 to 20 minutes, which is an estimate. Ten minutes would take half the work:
 fewer schedules or shorter trials. We kept every test.
+
+## One network at a time
+
+That estimate was right, and the schedule was wrong: on two cores the whole suite failed both times that it ran.
+
+| On two cores | Minutes | Failed |
+|---|---|---|
+| Two workers and the filler, at fe7d14e | 18 | six tests, after one starved network [had shunned every pair](a-second-review-of-the-tests.md). That was cured in the gateway |
+| The same, at 738cec1 | 18 | a staller's trial, which had one ask of 36 refused |
+| **One worker and the filler**, at dfef68f, two runs side by side | 29, 29 | none |
+
+In the second, 16 asks came while the other worker was starting a whole federation. Nearly every crew was replaced at once, and tokens crawled for some 14 s. We think that
+the volunteers' leases were late. A refusal is what the system promises when it is short of processor time, and the trial rightly allows none, so we changed neither. Two cores now run one
+network at a time. It is slower than the 22 minutes that we began with, but a suite must pass before it can be quick.

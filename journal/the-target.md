@@ -64,7 +64,8 @@ answers that stayed on it took 55 s on average, against 44 s elsewhere. 3.8% of 
 We cannot say how much of the gain is due to which change. Arithmetic gives 6 s to the exchanges, and a model 4 s of the p99 to the moves. Batches were also smaller, at 11.
 
 **We kept 11 exchanges, though they cost processor time.** On one machine they took an answer from 1.46 core-seconds to [about 1.65](the-other-half.md), against a limit of 1.5. But the
-rate only counts while the p99 holds, and 13 had missed it twice. [Two](hashes-abreast.md) [changes](the-reciprocals-leaves.md) to the kernel then won some of that back.
+rate only counts while the p99 holds, and 13 had missed it twice. [Two](hashes-abreast.md) [changes](the-reciprocals-leaves.md) to the kernel then won most of that back:
+[three runs gave 1.42 to 1.48](../docs/performance.md#against-the-first-working-version).
 
 **Wrong guesses.** That the load of 120 a second would be about 51% of the machines: it was over 60%, with 30 volunteers on each. And that a desk would take 46% of a core at 75 questions
 a second, as one machine had suggested: it took 50% at 60, and up to 64% at 75.
