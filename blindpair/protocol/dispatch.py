@@ -98,7 +98,12 @@ class Tokens(Message, tag="tokens"):
 
     @classmethod
     def signed(
-        cls, signer: Signer, manifest: bytes, index: int, sealed: bytes, trail: Trail = _NO_TRAIL
+        cls,
+        signer: Signer,
+        manifest: bytes,
+        index: int,
+        sealed: bytes,
+        trail: Trail | bytes = _NO_TRAIL,
     ) -> "Tokens":
         return cls.signed_together(signer, [Draft(manifest, index, sealed, trail)])[0]
 

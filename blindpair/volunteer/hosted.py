@@ -64,7 +64,7 @@ class Hosted:
 
     def flush(self) -> None:
         if draft := self.take_tokens():
-            (tokens,) = Tokens.signed_together(self._context.signer, [draft])
+            tokens = Tokens.signed(self._context.signer, *draft)
             self._context.outbox.send(self.request.gateway, tokens)
 
     def take_tokens(self) -> Draft | None:

@@ -25,6 +25,7 @@ from blindpair.protocol import directory
 from blindpair.protocol.charter import Charter
 from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.shares.dealer import Voucher
+from blindpair.shares.job import EXCHANGES_PER_TOKEN
 from blindpair.shares.trail import MARK_BYTES, Trail
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.watch import Watch
@@ -33,7 +34,7 @@ from blindpair.volunteer.watch import Watch
 _TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.28
 _CATCH_UP_S = 0.28
 _ROUND_TRIP_MS = 20  # whatever it really is, or gateways would put that pace down to load
-_MARKS = bytes(11 * 2 * MARK_BYTES)
+_MARKS = bytes(EXCHANGES_PER_TOKEN * 2 * MARK_BYTES)
 _TOKENS_PER_VOUCHER = 9
 _PATHS = ("dir", "charter", "credential")  # of the settings, which start at the node's folder
 
