@@ -27,7 +27,7 @@ peers: develop .tools/kernel-checkers .tools/nginx .tools/browsers $(WEB) tests/
 
 # Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
 bytecode: develop
-	$(BIN)/python -m compileall -q blindpair
+	$(BIN)/python -m compileall -q blindpair blindpair_lab
 
 test: lint peers bytecode
 	$(PYTEST)
@@ -51,12 +51,12 @@ format: develop $(WEB)
 # Run it after a change to web/ or to the protocol, and commit what it writes.
 page: develop $(WEB)
 	$(BIN)/python -m tests.web.vectors > web/test/vectors.json
-	$(BIN)/node web/build.ts blindpair/federation
+	$(BIN)/node web/build.ts blindpair/ops
 
 # Needs uv. The pins carry hashes and no addresses, so they install from any mirror.
 PIN := uv pip compile -q --universal --python-version 3.11 --generate-hashes --no-header --no-annotate
 pin:
-	$(PIN) pyproject.toml requirements/build.in -o requirements/run.txt
+	$(PIN) pyproject.toml blindpair_lab/pyproject.toml requirements/build.in --no-emit-package blindpair -o requirements/run.txt
 	$(PIN) requirements/test.in -o requirements/test.txt
 
 # Debian's Python comes without pip.
@@ -80,8 +80,8 @@ $(BIN)/pip:
 	$(INSTALL) --require-hashes -r $<
 	@touch $@
 
-.venv/.package: .venv/.run-requirements pyproject.toml $(KERNEL)
-	$(INSTALL) --no-build-isolation --editable .
+.venv/.package: .venv/.run-requirements pyproject.toml blindpair_lab/pyproject.toml $(KERNEL)
+	$(INSTALL) --no-build-isolation --editable . --editable blindpair_lab
 	@touch $@
 
 .tools/etcd: | .venv/.package

@@ -1,3 +1,3 @@
-from blindpair.cli.main import main
+from blindpair.ops.commands.main import main
 
 main()

@@ -35,11 +35,9 @@ from blindpair.client.events import Accepted, Attempting, Event
 from blindpair.client.mirror import follow
 from blindpair.client.request import Request
 from blindpair.client.wallet import Wallet
-from blindpair.federation.roles import run_node
-from blindpair.lab.cheating.cheaters import Cheater
-from blindpair.lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
 from blindpair.ledger.credentials import Credentials
 from blindpair.net.calls import Caller
+from blindpair.ops.roles import run_node
 from blindpair.protocol.charter import decode_charter
 from blindpair.protocol.dispatch import Draft
 from blindpair.protocol.polls import Stream
@@ -47,6 +45,8 @@ from blindpair.protocol.roster import Roster
 from blindpair.protocol.tokens import Credit
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.hosted import Hosted
+from blindpair_lab.cheating.cheaters import Cheater
+from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
 
 MARK = "quince-lantern-47"  # in every prompt, so that machines can be searched for it
 _REPLAY_SHARE = 0.1

@@ -2,7 +2,7 @@
  * node build.ts FOLDER
  *
  * Builds the page and the launcher, each as one file. The bytes follow from the sources and the
- * lock file alone. Founding fills in the blanks that remain: see blindpair/federation/page.py.
+ * lock file alone. Founding fills in the blanks that remain: see blindpair/ops/page.py.
  */
 
 import { createHash } from "node:crypto";

@@ -14,10 +14,10 @@ from unittest import mock
 from blindpair.client.attempt import Attempt
 from blindpair.gateway.core import Core
 from blindpair.gateway.messages import verified
-from blindpair.lab.linking.view import Packet, Stint
 from blindpair.protocol.dispatch import Cancel, FromGateway, Run, Tokens
 from blindpair.protocol.question import Part, Seat
 from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
+from blindpair_lab.linking.view import Packet, Stint
 from tests.support.stand_ins import Volunteer
 
 TIMINGS_FILE = Path(__file__).with_name("host_timings.json")

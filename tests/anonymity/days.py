@@ -18,11 +18,11 @@ import typer
 from scipy.sparse import coo_array
 
 from blindpair.client.session import Session
-from blindpair.lab.linking.attacker import Score, suspects
-from blindpair.lab.linking.view import Floats, Packet, Stint, View, Visit
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.crowd import coarse
 from blindpair.protocol.polls import next_multiple
+from blindpair_lab.linking.attacker import Score, suspects
+from blindpair_lab.linking.view import Floats, Packet, Stint, View, Visit
 from tests.support.rehearsal import Rehearsal
 
 PAGE, SERVE, TYPED, ASK = KINDS = "page", "serve", "typed", "ask"  # `typed` is `ask -`

@@ -11,10 +11,10 @@ from typing import Annotated
 
 import typer
 
-from blindpair.lab.linking.attacker import ATTACKS, INFORMED, Hits, Linking, assess, attack, best
-from blindpair.lab.linking.hosts import read_stints
-from blindpair.lab.linking.view import Stint
-from blindpair.lab.local.layout import Layout
+from blindpair_lab.linking.attacker import ATTACKS, INFORMED, Hits, Linking, assess, attack, best
+from blindpair_lab.linking.hosts import read_stints
+from blindpair_lab.linking.view import Stint
+from blindpair_lab.local.layout import Layout
 from tests.anonymity.committees import TIMINGS_FILE
 from tests.anonymity.town import Scenario, Town
 

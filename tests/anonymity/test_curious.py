@@ -4,11 +4,11 @@ import asyncio
 import time
 from pathlib import Path
 
-from blindpair.lab.linking.curious import Call, Write, read_calls, read_writes
-from blindpair.lab.local.network import Network, launch
-from blindpair.lab.local.notes import Notes
-from blindpair.lab.local.plan import Plan
 from blindpair.protocol.dispatch import Run
+from blindpair_lab.linking.curious import Call, Write, read_calls, read_writes
+from blindpair_lab.local.network import Network, launch
+from blindpair_lab.local.notes import Notes
+from blindpair_lab.local.plan import Plan
 from tests.support.network import blindpair
 from tests.support.rehearsal import STEP_S, Rehearsal
 

@@ -5,11 +5,11 @@ from dataclasses import replace
 
 import pytest
 
-from blindpair.lab.linking import large
-from blindpair.lab.linking.attacker import attack, best
-from blindpair.lab.linking.passages import Passage
-from blindpair.lab.linking.view import View
-from blindpair.lab.trial.history import Attempt, Record
+from blindpair_lab.linking import large
+from blindpair_lab.linking.attacker import attack, best
+from blindpair_lab.linking.passages import Passage
+from blindpair_lab.linking.view import View
+from blindpair_lab.trial.history import Attempt, Record
 from tests.anonymity.study import PEAK
 from tests.anonymity.town import Town
 

@@ -7,8 +7,8 @@ from random import Random
 
 import pytest
 
-from blindpair.lab.linking.attacker import ATTACKS, Hits, Score, attack, best
-from blindpair.lab.linking.view import Packet, Stint, View, Visit
+from blindpair_lab.linking.attacker import ATTACKS, Hits, Score, attack, best
+from blindpair_lab.linking.view import Packet, Stint, View, Visit
 from tests.anonymity.study import PEAK, QUIET, struck, undefended
 from tests.anonymity.town import Scenario, Town
 from tests.support.scale import AtScale

@@ -21,14 +21,14 @@ from blindpair.client.events import Attempting, Event
 from blindpair.client.mirror import Mirror, follow
 from blindpair.client.poller import Poller
 from blindpair.client.wallet import Wallet
-from blindpair.lab.local.capture import Flow, read_flows
-from blindpair.lab.local.network import Network, launch
-from blindpair.lab.local.plan import Plan
-from blindpair.lab.trial.people import address_of
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol import polls
 from blindpair.protocol.charter import decode_charter
+from blindpair_lab.local.capture import Flow, read_flows
+from blindpair_lab.local.network import Network, launch
+from blindpair_lab.local.plan import Plan
+from blindpair_lab.trial.people import address_of
 from tests.support.scale import AtScale
 from tests.support.waiting import eventually
 

@@ -27,15 +27,15 @@ from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core, Send
 from blindpair.gateway.pace import Paces
 from blindpair.gateway.server import REPLY_AFTER_S
-from blindpair.lab.linking.curious import FIRST_MARK_AFTER_S, rest_of_mark_s
-from blindpair.lab.linking.view import Packet, View, Visit
-from blindpair.lab.workloads.traffic import Traffic, generate
-from blindpair.lab.workloads.workload import Ask
 from blindpair.protocol import polls
 from blindpair.protocol.charter import Rules
 from blindpair.protocol.dispatch import LEASE_INTERVAL_S
 from blindpair.protocol.polls import Refusal, Reply, SignedPoll, Submit
 from blindpair.protocol.tokens import Credit
+from blindpair_lab.linking.curious import FIRST_MARK_AFTER_S, rest_of_mark_s
+from blindpair_lab.linking.view import Packet, View, Visit
+from blindpair_lab.workloads.traffic import Traffic, generate
+from blindpair_lab.workloads.workload import Ask
 from tests.anonymity.committees import Committees, blank_tokens
 from tests.support.rehearsal import Rehearsal, issuer_key
 from tests.support.tokens import mint

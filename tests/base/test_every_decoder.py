@@ -73,7 +73,7 @@ def test_the_search_finds_the_decoders() -> None:
     assert len(DECODERS) >= 35
 
 
-# Chance seldom makes a lawful charter. tests/federation/test_papers.py damages real ones instead.
+# Chance seldom makes a lawful charter. tests/ops/test_papers.py damages real ones instead.
 HOLDING_A_CHARTER = ("decode_charter", "_decode_welcome", "_decode_invitation", "_decode_card")
 
 

@@ -22,8 +22,8 @@ from blindpair.client.completions import Completion, read_order
 from blindpair.client.endpoint import ASKS_AT_ONCE, Endpoint
 from blindpair.client.events import Failed, Piece, TooLong
 from blindpair.client.wallet import OutOfCredit
-from blindpair.lab.local.processes import die_with
 from blindpair.model import catalogue, reference
+from blindpair_lab.local.processes import die_with
 from tests.support.network import COMMAND, LocalNetwork
 
 # The package warns that plain completions are old, and we offer them all the same.

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 import blindpair
 from blindpair.client import settings
 from blindpair.client.detach import stop_detached
-from blindpair.federation.sites import write_settings
 from blindpair.model import catalogue, reference
+from blindpair.ops.sites import write_settings
 from tests.support.network import LocalNetwork
 
 PROMPT = "May my landlord change the locks?"

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from blindpair.cover.allowance import SEATS_SHARE, Allowance
 from blindpair.cover.pacing import Pacer, Quota
-from blindpair.lab.local.plan import FULL_COVER_FLOOR
 from blindpair.protocol.charter import Role
 from blindpair.protocol.crowd import Crowd
 from blindpair.protocol.roster import Roster
+from blindpair_lab.local.plan import FULL_COVER_FLOOR
 from tests.support.federation import Federation
 
 

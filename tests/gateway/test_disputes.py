@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from blindpair.client.events import Accepted
 from blindpair.gateway.messages import verified
-from blindpair.lab.cheating.cheaters import flipped
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import Transcript
 from blindpair.protocol.dispatch import (
@@ -23,6 +22,7 @@ from blindpair.protocol.dispatch import (
 )
 from blindpair.protocol.polls import Poll
 from blindpair.protocol.question import Seat
+from blindpair_lab.cheating.cheaters import flipped
 from tests.support.rehearsal import Person, Rehearsal, midway
 from tests.support.stand_ins import Volunteer
 

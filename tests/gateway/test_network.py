@@ -21,7 +21,6 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.wallet import Wallet
-from blindpair.lab.local.processes import Process
 from blindpair.ledger.meter import SPARE_TOKENS
 from blindpair.model import catalogue, reference
 from blindpair.mpc.asker import Asker
@@ -34,6 +33,7 @@ from blindpair.protocol.dispatch import Lease
 from blindpair.protocol.polls import Offer, Reason, Refusal, Reply
 from blindpair.protocol.roster import Machine
 from blindpair.protocol.tokens import Credit, IssuerKey
+from blindpair_lab.local.processes import Process
 from tests.support.network import LocalNetwork, blindpair
 from tests.support.tokens import mint
 from tests.support.waiting import PATIENCE_S, wait_until

@@ -10,10 +10,10 @@ from blindpair.base.errors import BadInput, Unavailable
 from blindpair.gateway import messages
 from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.gateway.workers import Pipe, _Supervisor
-from blindpair.lab.local.ports import LOOPBACK, Ports
 from blindpair.net.listeners import shared_listeners
 from blindpair.protocol.dispatch import Lease
 from blindpair.protocol.polls import Fetch, Poll
+from blindpair_lab.local.ports import LOOPBACK, Ports
 
 POLLED = messages.Polled(1, bytes(32), Poll(Fetch(bytes(32), 0)))
 HEARD = messages.Heard(2, [Lease(bytes(8), 1, 1)])

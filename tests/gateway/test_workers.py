@@ -9,9 +9,9 @@ import pytest
 
 from blindpair.base.errors import Refused
 from blindpair.client.events import Attempting, Event, Reconnecting
-from blindpair.lab.local.processes import Process
 from blindpair.model import catalogue, reference
 from blindpair.net.folder import Folder
+from blindpair_lab.local.processes import Process
 from tests.support.network import LocalNetwork
 from tests.support.waiting import PATIENCE_S, eventually
 

@@ -14,7 +14,6 @@ from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
 from blindpair.judge.canary import rule_on_canary
 from blindpair.judge.standing import admit_canary
-from blindpair.lab.cheating.colluders import Coalition, Colluder, Ring
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import Transcript
 from blindpair.protocol import canary
@@ -22,6 +21,7 @@ from blindpair.protocol.canary import Canary, Deposition, expose, open_canary
 from blindpair.protocol.dispatch import Outcome, Tokens
 from blindpair.protocol.question import Seat
 from blindpair.protocol.sealed_tokens import seal_tokens
+from blindpair_lab.cheating.colluders import Coalition, Colluder, Ring
 from tests.support.asking import MODEL, Asking
 from tests.support.rig import Rig
 

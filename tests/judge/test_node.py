@@ -9,12 +9,12 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.judge.waiting import MEETING_S
-from blindpair.lab.cheating.orders import Orders, Trick
 from blindpair.mpc.job import Side
 from blindpair.net.links import Link
 from blindpair.protocol.evidence import SITTING, View, Witness
 from blindpair.protocol.panels import AMPLE_JUDGES, panel
 from blindpair.protocol.question import Seat
+from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.committee import LiveCommittee
 from tests.support.disks import full_disk
 from tests.support.waiting import eventually

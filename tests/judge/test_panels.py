@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
-from blindpair.federation.health import Health
+from blindpair.ops.health import Health
 from blindpair.protocol.charter import Group, Role
 from blindpair.protocol.committees import Committee, draw_committee
 from blindpair.protocol.evidence import View

@@ -17,8 +17,6 @@ from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
 from blindpair.judge.rulings import rule_on_dealers, rule_on_host
 from blindpair.judge.standing import Heard, admit
-from blindpair.lab.cheating.cheaters import Cheater, flipped
-from blindpair.lab.cheating.orders import Orders, Trick
 from blindpair.mpc.dealer import SignedDigest
 from blindpair.mpc.job import Side
 from blindpair.mpc.replay import chunks_needed
@@ -52,6 +50,8 @@ from blindpair.protocol.sealed_tokens import TokensDiffer
 from blindpair.protocol.teamwork import Contradiction, Preprocessing
 from blindpair.volunteer.channels import Channel, Peer, Plea
 from blindpair.volunteer.disputes import MEMORY_S
+from blindpair_lab.cheating.cheaters import Cheater, flipped
+from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.asking import MODEL, Asking
 from tests.support.federation import Federation
 from tests.support.rig import Rig

@@ -4,9 +4,9 @@ import json
 import re
 from pathlib import Path
 
-from blindpair.lab.local.plan import Plan
-from blindpair.lab.trial.run import run_trial
-from blindpair.lab.workloads.workload import parse
+from blindpair_lab.local.plan import Plan
+from blindpair_lab.trial.run import run_trial
+from blindpair_lab.workloads.workload import parse
 from tests.support.trials import ask, assert_promises_held, fault, play
 
 PRIVATE = "My landlord Ferreira let himself in on the ninth, while the twins were asleep."

@@ -17,17 +17,17 @@ from hypothesis import strategies as st
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
-from blindpair.lab.audit.exhibits import Place
-from blindpair.lab.audit.facts import Fact, Secret
-from blindpair.lab.audit.memory import written_pages
-from blindpair.lab.audit.rules import Machine, check
-from blindpair.lab.audit.search import WINDOW_BYTES, Index, windows
-from blindpair.lab.audit.wiretaps import is_chunk
-from blindpair.lab.local.processes import Process
 from blindpair.mpc.dealer import SignedDigest, sign_chunk
 from blindpair.protocol.committees import draw_committee
 from blindpair.protocol.evidence import DealerCharge
 from blindpair.protocol.teamwork import Preprocessing
+from blindpair_lab.audit.exhibits import Place
+from blindpair_lab.audit.facts import Fact, Secret
+from blindpair_lab.audit.memory import written_pages
+from blindpair_lab.audit.rules import Machine, check
+from blindpair_lab.audit.search import WINDOW_BYTES, Index, windows
+from blindpair_lab.audit.wiretaps import is_chunk
+from blindpair_lab.local.processes import Process
 from tests.support.asking import Asking
 from tests.support.federation import Federation
 

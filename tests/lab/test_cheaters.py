@@ -8,15 +8,15 @@ from pathlib import Path
 import pytest
 
 from blindpair.client.events import Attempting, Event
-from blindpair.federation.cases import describe_cases
-from blindpair.federation.office import Office
-from blindpair.lab.cheating.cheaters import framing_client
-from blindpair.lab.cheating.orders import Orders, Trick
-from blindpair.lab.local.notes import Notes
 from blindpair.model import catalogue, reference
 from blindpair.net.member import State, read_status
+from blindpair.ops.cases import describe_cases
+from blindpair.ops.office import Office
 from blindpair.protocol.committees import Committee
 from blindpair.protocol.question import Seat
+from blindpair_lab.cheating.cheaters import framing_client
+from blindpair_lab.cheating.orders import Orders, Trick
+from blindpair_lab.local.notes import Notes
 from tests.support.network import LocalNetwork, blindpair
 from tests.support.waiting import wait_until
 

@@ -6,8 +6,8 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from blindpair.lab.trial.checker import check
-from blindpair.lab.trial.history import (
+from blindpair_lab.trial.checker import check
+from blindpair_lab.trial.history import (
     Attempt,
     Blow,
     Books,
@@ -20,9 +20,9 @@ from blindpair.lab.trial.history import (
     Removal,
     Replay,
 )
-from blindpair.lab.trial.setbacks import added_s_by_fault
-from blindpair.lab.trial.violations import Kind
-from blindpair.lab.workloads.workload import Action, Ask, Fault, Target
+from blindpair_lab.trial.setbacks import added_s_by_fault
+from blindpair_lab.trial.violations import Kind
+from blindpair_lab.workloads.workload import Action, Ask, Fault, Target
 
 COMMITTEE = ["a", "b", "c", "d"]
 CHEATER = Conduct("cheater", frozenset({"x"}), [Corruption(5.0, "m0")], evicted_at=9.0)

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.lab.bench.collusion import stage
-from blindpair.lab.cheating.colluders import Coalition
+from blindpair_lab.bench.collusion import stage
+from blindpair_lab.cheating.colluders import Coalition
 
 EXCLUSION_S = 30
 

@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.federation.office import COVER_ACCOUNT
-from blindpair.lab.local.network import OPENING_CREDIT, OPENING_TOKENS
-from blindpair.lab.local.notes import Notes
+from blindpair.ops.office import COVER_ACCOUNT
+from blindpair_lab.local.network import OPENING_CREDIT, OPENING_TOKENS
+from blindpair_lab.local.notes import Notes
 from tests.support import trials
 from tests.support.network import LocalNetwork, blindpair
 from tests.support.waiting import wait_until

@@ -1,8 +1,8 @@
 from pathlib import Path
 
-from blindpair.lab.demo import MAX_TOKENS, PROMPT, SEED, holders_of
-from blindpair.lab.local.layout import Layout
 from blindpair.model import catalogue, reference
+from blindpair_lab.demo import MAX_TOKENS, PROMPT, SEED, holders_of
+from blindpair_lab.local.layout import Layout
 from tests.support.network import blindpair
 
 

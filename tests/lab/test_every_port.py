@@ -15,7 +15,6 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
-from blindpair.lab.local import control
 from blindpair.model import catalogue, reference
 from blindpair.net import tls
 from blindpair.net.folder import Folder
@@ -25,6 +24,7 @@ from blindpair.net.ration import FRAMES_PER_S
 from blindpair.protocol.charter import Role
 from blindpair.protocol.dispatch import Lease
 from blindpair.protocol.pulse import Join, Pulse
+from blindpair_lab.local import control
 from tests.support.network import LocalNetwork
 
 POST = b"POST / HTTP/1.1\r\nHost: x\r\n"

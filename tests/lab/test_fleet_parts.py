@@ -6,16 +6,16 @@ from pathlib import Path
 from hypothesis import given
 from hypothesis import strategies as st
 
-from blindpair.lab.fleet import steady, testimony
-from blindpair.lab.fleet.meter import Look, Metered, Use, Window
-from blindpair.lab.fleet.phases import phases
-from blindpair.lab.fleet.references import digest_answers, references
-from blindpair.lab.fleet.script import Machines, Map, write_script
-from blindpair.lab.local.layout import Layout
-from blindpair.lab.trial.history import Blow, Books, Meter, Piece, Record
-from blindpair.lab.trial.references import reference_answer
-from blindpair.lab.workloads.traffic import Traffic, generate
-from blindpair.lab.workloads.workload import Ask, Fault
+from blindpair_lab.fleet import steady, testimony
+from blindpair_lab.fleet.meter import Look, Metered, Use, Window
+from blindpair_lab.fleet.phases import phases
+from blindpair_lab.fleet.references import digest_answers, references
+from blindpair_lab.fleet.script import Machines, Map, write_script
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.trial.history import Blow, Books, Meter, Piece, Record
+from blindpair_lab.trial.references import reference_answer
+from blindpair_lab.workloads.traffic import Traffic, generate
+from blindpair_lab.workloads.workload import Ask, Fault
 
 _TIMES = st.integers(0, 10**6).map(lambda ms: ms / 1000)
 _PIECES = st.lists(st.builds(Piece, _TIMES, st.integers(0, 999), st.text(max_size=5)))

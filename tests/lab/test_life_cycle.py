@@ -9,9 +9,9 @@ import msgspec
 import psutil
 import pytest
 
-from blindpair.lab.local import control
-from blindpair.lab.local.layout import Census, Layout, NodeEntry
-from blindpair.lab.local.processes import Process
+from blindpair_lab.local import control
+from blindpair_lab.local.layout import Census, Layout, NodeEntry
+from blindpair_lab.local.processes import Process
 from tests.support.network import LocalNetwork, blindpair
 from tests.support.waiting import wait_until
 

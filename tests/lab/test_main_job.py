@@ -4,8 +4,8 @@ import asyncio
 import json
 import random
 
-from blindpair.lab.workloads.traffic import make_prompt
 from blindpair.model import catalogue, reference
+from blindpair_lab.workloads.traffic import make_prompt
 from tests.support.network import LocalNetwork, blindpair
 
 PROMPT = make_prompt(random.Random(1), 600)

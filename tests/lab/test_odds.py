@@ -10,16 +10,16 @@ import numpy as np
 import pytest
 from typer.testing import CliRunner
 
-from blindpair.cli.main import app
 from blindpair.client.attempt import Query
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
-from blindpair.lab.bench import odds
-from blindpair.lab.bench.odds import COALITIONS, MACHINES, Coalition, measure
+from blindpair.ops.commands.main import app
 from blindpair.protocol.committees import Committee
 from blindpair.protocol.polls import Ask, Reply
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.tokens import Credit, IssuerKey
+from blindpair_lab.bench import odds
+from blindpair_lab.bench.odds import COALITIONS, MACHINES, Coalition, measure
 from tests.support.asking import MODEL
 from tests.support.puppets import OFFER, Fisher
 from tests.support.tokens import mint

@@ -2,9 +2,9 @@
 
 import pytest
 
-from blindpair.lab.trial import service
-from blindpair.lab.trial.history import Blow, Outcome, Piece, Record
-from blindpair.lab.workloads.workload import Fault
+from blindpair_lab.trial import service
+from blindpair_lab.trial.history import Blow, Outcome, Piece, Record
+from blindpair_lab.workloads.workload import Fault
 
 
 def served(at: float = 0, first_s: float = 10, took_s: float = 60) -> Record:

@@ -6,9 +6,9 @@ from collections.abc import Callable
 
 import pytest
 
-from blindpair.lab.simulation.runs import simulate
-from blindpair.lab.simulation.schedule import REAL_ENGINE_ONE_IN, Harm
-from blindpair.lab.trial.violations import Kind
+from blindpair_lab.simulation.runs import simulate
+from blindpair_lab.simulation.schedule import REAL_ENGINE_ONE_IN, Harm
+from blindpair_lab.trial.violations import Kind
 from tests.support import planted_bugs as bugs
 from tests.support.network import blindpair
 

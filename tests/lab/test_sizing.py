@@ -10,12 +10,12 @@ import pytest
 from typer.testing import CliRunner
 
 from blindpair.base.errors import Unavailable
-from blindpair.cli.main import app
-from blindpair.lab.bench import days, growth, soak
-from blindpair.lab.bench.metered import Sample, run_metered
-from blindpair.lab.local.plan import Plan
-from blindpair.lab.local.uplink import QUEUE_S, Flow, Uplink
-from blindpair.lab.workloads.workload import Ask, Event, Workload
+from blindpair.ops.commands.main import app
+from blindpair_lab.bench import days, growth, soak
+from blindpair_lab.bench.metered import Sample, run_metered
+from blindpair_lab.local.plan import Plan
+from blindpair_lab.local.uplink import QUEUE_S, Flow, Uplink
+from blindpair_lab.workloads.workload import Ask, Event, Workload
 
 
 async def test_flows_share_an_uplink_and_a_small_one_waits_only_for_the_queue() -> None:

@@ -5,8 +5,8 @@ from collections.abc import Callable
 
 import pytest
 
-from blindpair.lab.simulation.runs import simulate
-from blindpair.lab.simulation.schedule import Schedule
+from blindpair_lab.simulation.runs import simulate
+from blindpair_lab.simulation.schedule import Schedule
 from tests.support import staged
 
 WORKERS = 2

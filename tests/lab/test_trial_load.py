@@ -4,7 +4,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from blindpair.lab.local.layout import Layout
+from blindpair_lab.local.layout import Layout
 from tests.support.trials import ask, asks, assert_promises_held, play
 from tests.support.waiting import wait_until
 

@@ -6,13 +6,13 @@ from pathlib import Path
 import pytest
 
 from blindpair.client.events import Attempting, Event
-from blindpair.lab.cheating.orders import Orders, Trick
-from blindpair.lab.local.control import NodeStatus
-from blindpair.lab.local.notes import Notes
 from blindpair.model import catalogue, reference
 from blindpair.net.member import State, Status, read_status
 from blindpair.protocol.committees import Committee
 from blindpair.registry.suspension import PARTNER_POINTS, POINTS_TO_SUSPEND
+from blindpair_lab.cheating.orders import Orders, Trick
+from blindpair_lab.local.control import NodeStatus
+from blindpair_lab.local.notes import Notes
 from tests.support.network import LocalNetwork
 from tests.support.trials import ask, asks, assert_promises_held, fault, play
 from tests.support.waiting import PATIENCE_S

@@ -9,10 +9,10 @@ from collections.abc import AsyncIterator
 
 import pytest
 
-from blindpair.lab.local.helper import Helper
-from blindpair.lab.local.ports import LOOPBACK, Ports
-from blindpair.lab.local.processes import Process
-from blindpair.lab.local.wire import CountBytes, Forward, Partition
+from blindpair_lab.local.helper import Helper
+from blindpair_lab.local.ports import LOOPBACK, Ports
+from blindpair_lab.local.processes import Process
+from blindpair_lab.local.wire import CountBytes, Forward, Partition
 
 SILENCE_S = 0.3
 NOBODY = Process(pid=0, started_ticks=0)
@@ -50,7 +50,7 @@ async def _echo(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
 async def bench() -> AsyncIterator[Bench]:
     with contextlib.closing(Ports()) as ports:
         echo_port = ports.reserve()
-        wire = await Helper.start("blindpair.lab.local.wire")
+        wire = await Helper.start("blindpair_lab.local.wire")
         async with await asyncio.start_server(_echo, LOOPBACK, echo_port):
             yield Bench(wire, ports, echo_port)
             await wire.stop()

@@ -9,10 +9,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from blindpair.base.errors import BadInput
-from blindpair.lab.workloads.scenarios import SCENARIOS
-from blindpair.lab.workloads.traffic import Traffic, generate
-from blindpair.lab.workloads.workload import Action, Fault, Target, parse, render
 from blindpair.model import tokenizer
+from blindpair_lab.workloads.scenarios import SCENARIOS
+from blindpair_lab.workloads.traffic import Traffic, generate
+from blindpair_lab.workloads.workload import Action, Fault, Target, parse, render
 
 ASK = '"ask": {"prompt": "?", "max_tokens": 3, "seed": 1, "group": 7}'
 

@@ -8,10 +8,10 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from blindpair.lab.bench.ledger_load import History, check
 from blindpair.ledger.audit import Audit
 from blindpair.ledger.meter import Attempt, Meter
 from blindpair.ledger.records import Committee, Group, TokenId, Totals, Transfer
+from blindpair_lab.bench.ledger_load import History, check
 from tests.support.ledger_faults import FAULTS, endure
 
 COMMITTEE: Committee = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)

@@ -11,12 +11,12 @@ import grpc
 import pytest
 from aetcd import rpc
 
-from blindpair.federation.sites import LEDGER_CLIENTS
 from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
 from blindpair.ledger.store import Change, Store
+from blindpair.ops.sites import LEDGER_CLIENTS
 from tests.support.ledger import LocalLedger
 
 RECORD = records.token_key(records.TokenId(0, bytes(32)))

@@ -9,7 +9,6 @@ import pytest
 from aetcd import rpc
 
 from blindpair.base.errors import BadInput, Unavailable
-from blindpair.lab.local.processes import Process
 from blindpair.ledger import node
 from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import Credentials
@@ -19,6 +18,7 @@ from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import Committee, TokenId
 from blindpair.ledger.replica.wal import read_log
 from blindpair.ledger.store import Change, Store
+from blindpair_lab.local.processes import Process
 from tests.support.ledger import PATIENCE_S, PLAIN_ETCD
 from tests.support.ledger_faults import EVERYONE, Rig, rigged
 

@@ -10,11 +10,11 @@ import msgspec
 import pytest
 
 from blindpair.base.errors import BlindpairError
-from blindpair.federation import page
-from blindpair.federation.office import Office
-from blindpair.federation.renewal import fetch_roster
 from blindpair.net.http import Reply, Request, Route, serve
 from blindpair.net.links import split_address
+from blindpair.ops import page
+from blindpair.ops.office import Office
+from blindpair.ops.renewal import fetch_roster
 from blindpair.protocol.charter import Role
 from blindpair.protocol.launching import PROOF_PATH, Proof
 from blindpair.protocol.roster import Roster

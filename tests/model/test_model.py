@@ -10,9 +10,9 @@ from hypothesis import strategies as st
 
 from blindpair.base.errors import BadInput, ModelFault
 from blindpair.base.hashing import digest
-from blindpair.lab.models import quantise
 from blindpair.model import catalogue, reference
 from blindpair.model.model import Wire, parse, save
+from blindpair_lab.models import quantise
 from tests.support import models
 
 TINY = catalogue.load("tiny")

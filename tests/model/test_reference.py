@@ -10,10 +10,10 @@ import numpy as np
 import pytest
 
 from blindpair.base.errors import BadInput
-from blindpair.lab.models import quantise, twin
-from blindpair.lab.models.weights import Reals, whole
 from blindpair.model import catalogue, reference, tokenizer
 from blindpair.model.model import Integers
+from blindpair_lab.models import quantise, twin
+from blindpair_lab.models.weights import Reals, whole
 from tests.support import models
 from tests.support.scale import AtScale
 

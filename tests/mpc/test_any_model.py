@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 
 from blindpair.base.errors import ModelFault
-from blindpair.lab.bench.committee import Committee
 from blindpair.model import reference
 from blindpair.model.model import TERM_BITS, FirstLayer, Integers, LaterLayer, Model, Wire
 from blindpair.model.tokenizer import ALPHABET, INPUT_TOKENS
+from blindpair_lab.bench.committee import Committee
 from tests.support.engine import random_text
 from tests.support.scale import AtScale
 

@@ -4,12 +4,12 @@ import random
 
 import pytest
 
-from blindpair.lab.bench import engine_bench
-from blindpair.lab.bench.committee import Committee, Request
 from blindpair.model import catalogue, reference, tokenizer
 from blindpair.model.model import Model
 from blindpair.mpc.events import Dropped, Finished
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
+from blindpair_lab.bench import engine_bench
+from blindpair_lab.bench.committee import Committee, Request
 from tests.support import models
 from tests.support.engine import TINY, random_text
 from tests.support.scale import AtScale

@@ -9,7 +9,6 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
-from blindpair.lab.bench.committee import Committee
 from blindpair.model.model import Wire
 from blindpair.mpc import dealer_gates, host_gates, mac_check, schedule, wires
 from blindpair.mpc.host_gates import HostGates
@@ -21,6 +20,7 @@ from blindpair.mpc.kernel.plain import run as plain
 from blindpair.mpc.kernel.script import SUBSETS, Operation, Region, Words
 from blindpair.mpc.recording import Cells
 from blindpair.mpc.wires import Borrows, CircuitError, Field, Masked, Party, Pending, Shared
+from blindpair_lab.bench.committee import Committee
 from tests.support import models
 from tests.support.gates import NOTES, Gate, Trial, note, reveal, shared, words
 from tests.support.traps import Remove

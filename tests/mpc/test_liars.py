@@ -8,8 +8,6 @@ import numpy as np
 import pytest
 
 from blindpair.base.errors import PartnerFault
-from blindpair.lab.bench.committee import Committee, Request
-from blindpair.lab.cheating.cheaters import flipped, miscount
 from blindpair.model import reference
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment, Attempt
@@ -22,6 +20,8 @@ from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.replay import BadEvidence, Record, _run_step, deviated
 from blindpair.mpc.schedule import engine_for
 from blindpair.mpc.wires import Borrows, Field, Masked, Pending, Shared
+from blindpair_lab.bench.committee import Committee, Request
+from blindpair_lab.cheating.cheaters import flipped, miscount
 from tests.support import engine
 from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, convicts, random_text, run_until
 from tests.support.scale import AtScale

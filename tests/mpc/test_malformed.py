@@ -10,8 +10,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from blindpair.base.errors import BadInput, ClientFault, DealerFault, PartnerFault
-from blindpair.lab.bench.committee import Committee
-from blindpair.lab.cheating.cheaters import flipped
 from blindpair.model import reference
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.dealer import Dealer, SignedDigest, deal, sign_chunk
@@ -20,6 +18,8 @@ from blindpair.mpc.host import Frame, Round, decode_frame
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Job, Side
 from blindpair.mpc.mac_check import COIN_BYTES
 from blindpair.mpc.replay import BadEvidence, deviated
+from blindpair_lab.bench.committee import Committee
+from blindpair_lab.cheating.cheaters import flipped
 from tests.support import engine
 from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, convicts, run_until
 

@@ -11,7 +11,6 @@ from sklearn.ensemble import ExtraTreesClassifier
 from sklearn.model_selection import cross_val_predict
 
 from blindpair.base.hashing import digest
-from blindpair.lab.bench.committee import Committee, Request
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Cohort
 from blindpair.mpc.dealer import Chunk
@@ -21,6 +20,7 @@ from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
 from blindpair.mpc.kernel.script import Region, Words
 from blindpair.mpc.recording import Cells
 from blindpair.mpc.wires import Borrows, Masked, Opened, Shared
+from blindpair_lab.bench.committee import Committee, Request
 from tests.support import engine
 from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, run_until
 from tests.support.gates import NOTES, note

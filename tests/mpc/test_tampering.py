@@ -8,8 +8,6 @@ import pytest
 
 from blindpair.base.errors import DealerFault, PartnerFault
 from blindpair.base.signing import Signer
-from blindpair.lab.bench.committee import Committee, Request
-from blindpair.lab.cheating.cheaters import miscount
 from blindpair.model import reference
 from blindpair.mpc.dealer import Dealer, dealt_wrongly
 from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Finished
@@ -19,6 +17,8 @@ from blindpair.mpc.mac_check import COIN_DIGESTS_BYTES
 from blindpair.mpc.replay import Record
 from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.sealed_tokens import TokensDiffer, open_tokens, reply_key, seal_tokens
+from blindpair_lab.bench.committee import Committee, Request
+from blindpair_lab.cheating.cheaters import miscount
 from tests.support import engine
 from tests.support.engine import TINY, convicts, random_text, run_until
 from tests.support.scale import AtScale

@@ -18,8 +18,6 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import DealerFault, PartnerFault
 from blindpair.base.hashing import Buffer, digest
 from blindpair.base.signing import Signer
-from blindpair.lab.bench.committee import Committee, Request
-from blindpair.lab.cheating.cheaters import flipped
 from blindpair.model import catalogue, reference
 from blindpair.model.tokenizer import ALPHABET
 from blindpair.mpc import agreement, attempt, check, dealer, pcg, schedule, seeds, transcript
@@ -35,6 +33,8 @@ from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES, MacCheck
 from blindpair.mpc.replay import BadEvidence, Evidence, deviated
 from blindpair.protocol import question, sealed_tokens
+from blindpair_lab.bench.committee import Committee, Request
+from blindpair_lab.cheating.cheaters import flipped
 from tests.support import engine
 from tests.support.engine import FIRST_OPENING, FIRST_TOKEN_EXCHANGE, TINY, convicts, run_until
 from tests.support.traps import Remove

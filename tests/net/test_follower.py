@@ -9,12 +9,12 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
-from blindpair.lab.local.ports import LOOPBACK, Ports
 from blindpair.net.follower import Follower
 from blindpair.net.links import Handler, Link, Links
 from blindpair.net.ration import FRAMES_PER_S
 from blindpair.protocol import pulse
 from blindpair.protocol.roster import SignedRoster
+from blindpair_lab.local.ports import LOOPBACK, Ports
 from tests.support.federation import Federation
 
 PATIENCE_S = 60

@@ -12,12 +12,12 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.lab.local.plan import FEDERATION
 from blindpair.protocol.roster import Edition, Publication, Roster, Strike
 from blindpair.registry import agenda as agendas
 from blindpair.registry.agenda import Agenda, Couples, Opening, Removals, Statement, Strikes
 from blindpair.registry.council import Council, Memory, decode_memory
 from blindpair.registry.rolls import Roll, open_roll, roll_digest
+from blindpair_lab.local.plan import FEDERATION
 from tests.support.federation import Federation
 
 

@@ -12,9 +12,9 @@ from pathlib import Path
 
 from typer.testing import CliRunner
 
-from blindpair.cli.main import app
 from blindpair.client.detach import stop_detached
-from blindpair.lab.local.processes import die_with
+from blindpair.ops.commands.main import app
+from blindpair_lab.local.processes import die_with
 from tests.support.network import COMMAND
 from tests.support.waiting import PATIENCE_S
 

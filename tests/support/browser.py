@@ -7,13 +7,13 @@ from typing import Any
 
 from playwright.async_api import Browser, Page, Request, Route, expect
 
-from blindpair.lab.local import control
 from blindpair.model import catalogue, reference
 from blindpair.net.folder import Folder
 from blindpair.protocol import ohttp, polls
 from blindpair.protocol.crowd import Crowd
 from blindpair.protocol.polls import Poll, Reply
 from blindpair.protocol.question import Manifest
+from blindpair_lab.local import control
 from tests.support.network import LocalNetwork
 from tests.support.waiting import PATIENCE_S
 

@@ -9,9 +9,6 @@ from typing import Any
 
 from blindpair.base.codec import Message, encode
 from blindpair.judge import node as judge
-from blindpair.lab.cheating.cheaters import Cheater
-from blindpair.lab.cheating.orders import Orders
-from blindpair.lab.local.ports import LOOPBACK, Ports
 from blindpair.net.links import Link, Links
 from blindpair.net.member import Member
 from blindpair.protocol.charter import Role
@@ -21,6 +18,9 @@ from blindpair.protocol.notices import ConflictNotice, Notice
 from blindpair.protocol.question import Seat
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.context import Engine
+from blindpair_lab.cheating.cheaters import Cheater
+from blindpair_lab.cheating.orders import Orders
+from blindpair_lab.local.ports import LOOPBACK, Ports
 from tests.support.asking import MODEL, Asking
 from tests.support.federation import Federation
 from tests.support.waiting import eventually

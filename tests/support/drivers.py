@@ -20,8 +20,8 @@ from typing import Any
 import aiohttp
 from playwright.async_api import async_playwright
 
-from blindpair.lab.local.ports import Ports
-from blindpair.lab.local.processes import die_with
+from blindpair_lab.local.ports import Ports
+from blindpair_lab.local.processes import die_with
 from tests.support.browser import CHROMIUM
 from tests.support.waiting import PATIENCE_S
 

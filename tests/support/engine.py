@@ -8,7 +8,6 @@ import msgspec
 import numpy as np
 
 from blindpair.base.codec import encode
-from blindpair.lab.bench.committee import Committee, Request
 from blindpair.model import catalogue, tokenizer
 from blindpair.model.model import Model
 from blindpair.mpc.attempt import Outcome
@@ -19,6 +18,7 @@ from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
 from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.replay import Evidence, Record, deviated
 from blindpair.mpc.schedule import Engine
+from blindpair_lab.bench.committee import Committee, Request
 
 TINY = catalogue.load("tiny")
 

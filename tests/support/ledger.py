@@ -21,13 +21,13 @@ import msgspec
 import pytest
 
 from blindpair.base.errors import Unavailable
-from blindpair.lab.local.ports import LOOPBACK, Ports
-from blindpair.lab.local.processes import Process
 from blindpair.ledger.credentials import Authority
 from blindpair.ledger.founding import found_ledger
 from blindpair.ledger.node import Addresses, Settings
 from blindpair.ledger.replica.binary import provide_etcd
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair_lab.local.ports import LOOPBACK, Ports
+from blindpair_lab.local.processes import Process
 
 PATIENCE_S = 60
 _PROLOGUE = """

@@ -15,13 +15,13 @@ import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
-from blindpair.lab.bench.ledger_load import Findings, Load, loaded
-from blindpair.lab.local.helper import Helper
-from blindpair.lab.local.processes import Process
-from blindpair.lab.local.wire import Forward, Partition
 from blindpair.ledger.node import Addresses
 from blindpair.ledger.replica.disk import Disk
 from blindpair.net.links import split_address
+from blindpair_lab.bench.ledger_load import Findings, Load, loaded
+from blindpair_lab.local.helper import Helper
+from blindpair_lab.local.processes import Process
+from blindpair_lab.local.wire import Forward, Partition
 from tests.support.ledger import PATIENCE_S, SUPERVISED, LocalLedger
 
 EVERYONE = (0, 1, 2)
@@ -60,7 +60,7 @@ _LITTER = ("previous", "*.tmp", ".*")
 
 @contextlib.asynccontextmanager
 async def rigged(folder: Path, program: str = SUPERVISED) -> AsyncIterator[Rig]:
-    wire = await Helper.start("blindpair.lab.local.wire")
+    wire = await Helper.start("blindpair_lab.local.wire")
     try:
         with LocalLedger(folder, program, forwarded=True) as ledger:
             for each in ledger.replicas:

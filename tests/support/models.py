@@ -4,10 +4,10 @@ import math
 from dataclasses import replace
 from functools import cache
 
-from blindpair.lab.models import quantise
-from blindpair.lab.models.quantise import FirstWidths, LaterWidths, Recipe, Span
-from blindpair.lab.models.weights import TINY
 from blindpair.model.model import Model, Wire
+from blindpair_lab.models import quantise
+from blindpair_lab.models.quantise import FirstWidths, LaterWidths, Recipe, Span
+from blindpair_lab.models.weights import TINY
 
 
 def recipe(

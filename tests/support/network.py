@@ -17,13 +17,13 @@ from blindpair.client import settings as client_settings
 from blindpair.client.client import Client
 from blindpair.client.mirror import follow
 from blindpair.client.wallet import Wallet
-from blindpair.federation.office import Office
-from blindpair.lab.local import control
-from blindpair.lab.local.layout import Layout
-from blindpair.lab.local.processes import die_with
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.net.calls import Caller
+from blindpair.ops.office import Office
 from blindpair.protocol.charter import Charter, decode_charter
+from blindpair_lab.local import control
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.processes import die_with
 from tests.support.waiting import PATIENCE_S
 
 COMMAND = (sys.executable, "-m", "blindpair")

@@ -7,7 +7,7 @@ import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-from blindpair.lab.local.ports import Ports
+from blindpair_lab.local.ports import Ports
 from tests.support.web import PATIENCE_S, self_signed
 
 _ROOT = Path(__file__).parents[2]

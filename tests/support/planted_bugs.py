@@ -12,13 +12,13 @@ from blindpair.gateway import attempt as at_gateway
 from blindpair.gateway import batch
 from blindpair.gateway.core import Core
 from blindpair.judge.node import Node
-from blindpair.lab.simulation.schedule import Harm, Schedule, Trouble
-from blindpair.lab.simulation.seams import substitute
 from blindpair.ledger import meter
 from blindpair.ledger.meter import Meter
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Reason, Stream
 from blindpair.protocol.question import Seat
 from blindpair.volunteer.leases import Leases
+from blindpair_lab.simulation.schedule import Harm, Schedule, Trouble
+from blindpair_lab.simulation.seams import substitute
 
 
 def a_retry_starts_a_token_late(_: object) -> None:

@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any, Self
 
 from blindpair.base.codec import encode
-from blindpair.lab.local.ports import LOOPBACK, Ports
 from blindpair.ledger.store import StoreSettings
 from blindpair.net.folder import Folder
 from blindpair.net.links import Link
@@ -16,6 +15,7 @@ from blindpair.net.member import Member, MemberSettings, belong, make_member
 from blindpair.protocol.charter import Role
 from blindpair.protocol.roster import Publication
 from blindpair.registry import node
+from blindpair_lab.local.ports import LOOPBACK, Ports
 from tests.support.federation import Federation
 
 PATIENCE_S = 60

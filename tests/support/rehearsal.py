@@ -22,7 +22,6 @@ from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core, Send
 from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.messages import verified
-from blindpair.lab.simulation.sketch import continuation
 from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import polls
 from blindpair.protocol.charter import Role
@@ -33,6 +32,7 @@ from blindpair.protocol.notices import Verdict, attest, convict
 from blindpair.protocol.polls import Poll, Reason, Refusal, Reply, SignedPoll
 from blindpair.protocol.roster import Publication, Roster, Strike
 from blindpair.protocol.tokens import Credit, IssuerKey
+from blindpair_lab.simulation.sketch import continuation
 from tests.support.federation import Federation
 from tests.support.stand_ins import Ledger, Volunteer, Work
 from tests.support.tokens import mint

@@ -32,7 +32,7 @@ PATIENT = (  # These meet no real clock but their time limit.
 LONG = (
     "tests/lab/test_trial_recovery.py",
     "tests/lab/test_fleet.py",
-    "tests/federation/test_apart.py",
+    "tests/ops/test_apart.py",
     "tests/lab/test_audit.py",
     "tests/web/test_page.py",
     "tests/web/test_launcher.py",

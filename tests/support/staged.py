@@ -10,19 +10,19 @@ from msgspec.structs import replace
 
 from blindpair.gateway.core import Core
 from blindpair.judge import node as judge
-from blindpair.lab.cheating.cheaters import Cheater, flipped
-from blindpair.lab.cheating.orders import SIGNED_TRICKS, Trick
-from blindpair.lab.simulation.schedule import Harm, Schedule, Trouble
-from blindpair.lab.simulation.seams import substitute
-from blindpair.lab.simulation.troubles import Troubles
-from blindpair.lab.simulation.world import Machine, World
-from blindpair.lab.trial.history import Corruption
-from blindpair.lab.workloads.workload import Ask
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.sealed_tokens import ReplyKey, seal_tokens
 from blindpair.registry.agenda import Opening
 from blindpair.registry.council import Council
 from blindpair.volunteer import hosted
+from blindpair_lab.cheating.cheaters import Cheater, flipped
+from blindpair_lab.cheating.orders import SIGNED_TRICKS, Trick
+from blindpair_lab.simulation.schedule import Harm, Schedule, Trouble
+from blindpair_lab.simulation.seams import substitute
+from blindpair_lab.simulation.troubles import Troubles
+from blindpair_lab.simulation.world import Machine, World
+from blindpair_lab.trial.history import Corruption
+from blindpair_lab.workloads.workload import Ask
 
 _LOSSES = (Harm.KILL, Harm.PAUSE, Harm.CUT)
 _OUTAGES = (Harm.RESTART, Harm.POWER_CUT, Harm.PAUSE, Harm.CUT)

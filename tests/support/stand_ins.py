@@ -8,8 +8,6 @@ from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.errors import ClientFault
 from blindpair.base.signing import Signer
-from blindpair.lab.cheating.cheaters import flipped
-from blindpair.lab.simulation.sketch import continuation
 from blindpair.ledger.meter import Meter, Refusal, Write, apply
 from blindpair.ledger.records import Committee, TokenId
 from blindpair.model.tokenizer import ALPHABET
@@ -18,6 +16,8 @@ from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 from blindpair.protocol.dispatch import Ended, FromVolunteer, Lease, Outcome, Tokens
 from blindpair.protocol.question import HostSecrets, Part, Seat, open_as_dealer, open_as_host
 from blindpair.protocol.sealed_tokens import reply_key, seal_tokens
+from blindpair_lab.cheating.cheaters import flipped
+from blindpair_lab.simulation.sketch import continuation
 
 
 def round_trip_ms_for(pace_s: float) -> int:

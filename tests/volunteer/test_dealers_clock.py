@@ -23,7 +23,6 @@ import pytest
 import scipy.stats
 import uvloop
 
-from blindpair.lab.cheating import timing
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.events import Event
@@ -35,6 +34,7 @@ from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.question import Seat
 from blindpair.volunteer import switchboard
 from blindpair.volunteer.node import Node
+from blindpair_lab.cheating import timing
 from tests.support.asking import MODEL
 from tests.support.committee import LiveCommittee
 from tests.support.scale import AtScale

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.federation import page
+from blindpair.ops import page
 from tests.support.federation import Federation
 from tests.web import vectors
 

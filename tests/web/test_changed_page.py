@@ -8,10 +8,10 @@ from urllib.parse import unquote
 import pytest
 from playwright.async_api import expect
 
-from blindpair.federation.office import Office
-from blindpair.federation.page import render_launcher
-from blindpair.federation.renewal import fetch_roster
 from blindpair.net.calls import Caller, Rejected
+from blindpair.ops.office import Office
+from blindpair.ops.page import render_launcher
+from blindpair.ops.renewal import fetch_roster
 from blindpair.protocol.charter import Role
 from blindpair.protocol.launching import PAGE_MAX_BYTES, PROOF_PATH
 from tests.support.browser import PROMPT, Visit, expected

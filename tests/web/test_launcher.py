@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
-from blindpair.federation.page import render_launcher
-from blindpair.lab.local import control
+from blindpair.ops.page import render_launcher
 from blindpair.protocol import launching, ohttp
 from blindpair.protocol.launching import Proof, SignedRoot
+from blindpair_lab.local import control
 from tests.support import relays
 from tests.support.browser import PROMPT, SEED, expected
 from tests.support.drivers import Driver

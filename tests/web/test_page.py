@@ -10,16 +10,16 @@ from msgspec.structs import replace
 from playwright.async_api import Browser, Route, expect
 
 from blindpair.client.session import BUSY_DAY_CROWD
-from blindpair.federation.office import Office
-from blindpair.federation.renewal import fetch_roster
-from blindpair.lab.local.plan import GROUP_NAMES
 from blindpair.ledger.accounts import Accounts
+from blindpair.ops.office import Office
+from blindpair.ops.renewal import fetch_roster
 from blindpair.protocol.charter import IDENTITY_SIDE
 from blindpair.protocol.crowd import Crowd
 from blindpair.protocol.dispatch import Doubt
 from blindpair.protocol.polls import Poll, Reason, Refusal, Reply
 from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
 from blindpair.protocol.tokens import BATCH_PREFIX
+from blindpair_lab.local.plan import GROUP_NAMES
 from tests.support.browser import DESKTOP, PROMPT, Meddler, Visit, expected, visiting
 from tests.support.network import LocalNetwork
 from tests.support.puppets import TRICKS, Fisher

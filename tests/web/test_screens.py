@@ -12,9 +12,9 @@ from pathlib import Path
 import pytest
 import pytest_asyncio
 
-from blindpair.lab.local import control
 from blindpair.model import catalogue, reference
 from blindpair.protocol import ohttp
+from blindpair_lab.local import control
 from tests.support.browser import SEED, SKEWED_CLOCK
 from tests.support.drivers import Driver
 from tests.support.network import LocalNetwork

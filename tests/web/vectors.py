@@ -15,9 +15,9 @@ from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.hashing import expand
 from blindpair.base.signing import Signer, is_signed
-from blindpair.federation.page import Federation
 from blindpair.model import tokenizer
 from blindpair.mpc.job import Job
+from blindpair.ops.page import Federation
 from blindpair.protocol import (
     bhttp,
     charter,

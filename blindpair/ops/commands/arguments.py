@@ -1,0 +1,22 @@
+"""Arguments that several commands share."""
+
+import sys
+from typing import Annotated
+
+import typer
+
+from blindpair.base.errors import BadInput
+
+Prompt = Annotated[str, typer.Argument(help="The question, or - for standard input.")]
+Seed = Annotated[int, typer.Option(help="Picks the answer: a prompt and a seed always give one.")]
+MaxTokens = Annotated[int, typer.Option(help="The answer's length, in characters.")]
+ModelName = Annotated[str, typer.Option("--model", help="tiny or small.")]
+
+
+def read_prompt(argument: str) -> str:
+    if argument != "-":
+        return argument
+    try:
+        return sys.stdin.buffer.read().decode()
+    except UnicodeDecodeError:
+        raise BadInput("the prompt is not valid UTF-8") from None

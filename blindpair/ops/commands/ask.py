@@ -1,0 +1,90 @@
+"""The asker's commands."""
+
+import secrets
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blindpair.ops.commands.arguments import MaxTokens, ModelName, Prompt, Seed, read_prompt
+
+Folder = Annotated[Path, typer.Option("--dir", help="The folder that holds client.toml.")]
+LOG_WARNING = (
+    "Some programs keep their own log of your questions, or send it away. "
+    "With llm, run `llm logs off`; with LangChain, leave tracing off."
+)
+
+
+def ask(
+    prompt: Prompt,
+    folder: Folder,
+    seed: Annotated[
+        int | None, typer.Option(help="Repeats an answer. By default a new one, which is safer.")
+    ] = None,
+    max_tokens: MaxTokens = 300,
+    second_opinion: Annotated[
+        bool, typer.Option(help="Have two separate committees answer, for two tokens.")
+    ] = False,
+    min_crowd: Annotated[
+        int, typer.Option(min=0, help="Ask only once this many questions set off together.")
+    ] = 0,
+    patience_s: Annotated[float, typer.Option(min=0, help="How long to wait for them.")] = 300,
+) -> None:
+    """Stream an answer through the network."""
+    from blindpair.client import settings, terminal
+    from blindpair.model.reference import SEED_BITS
+
+    if seed is None:
+        seed = secrets.randbits(SEED_BITS)
+        typer.echo(f"The answer is that of --seed {seed}", err=True)
+    is_typed = prompt == "-" and sys.stdin.isatty()
+    text = "" if is_typed else read_prompt(prompt)
+    wish = terminal.Wish(text, seed, max_tokens, second_opinion, min_crowd, patience_s)
+    loaded = settings.load(folder / settings.SETTINGS_FILE)
+    if is_typed:
+        terminal.ask_as_typed(loaded, wish, lambda: read_prompt(prompt))
+    else:
+        terminal.ask(loaded, wish)
+
+
+def serve(
+    folder: Folder,
+    port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free one.")] = 8741,
+) -> None:
+    """Offer an OpenAI-compatible endpoint at /v1, to programs on this machine only."""
+    import asyncio
+
+    from blindpair.client import endpoint, settings
+    from blindpair.ops.roles import until_signalled
+
+    def say_ready(url: str) -> None:
+        typer.echo(f"Serving at {url}. Any API key will do.", err=True)
+        typer.echo(LOG_WARNING, err=True)
+
+    loaded = settings.load(folder / settings.SETTINGS_FILE)
+    asyncio.run(until_signalled(endpoint.serve(loaded, port, say_ready)))
+
+
+def sign_in(
+    card: Annotated[Path, typer.Argument(help="The federation's card, from your group.")],
+    folder: Folder,
+    code: Annotated[str, typer.Option(prompt="Your member's code", hide_input=True)],
+) -> None:
+    """Prepare a folder for `ask` and `serve`. Whoever can read it can ask in your group's name."""
+    import asyncio
+
+    from blindpair.ops.signing_in import sign_in
+
+    name = asyncio.run(sign_in(card, code, folder))
+    typer.echo(f"Signed in to {name!r}. Try: blindpair ask --dir {folder} -", err=True)
+
+
+def reference(
+    prompt: Prompt, seed: Seed = 0, max_tokens: MaxTokens = 300, model: ModelName = "tiny"
+) -> None:
+    """Print the plaintext answer, which the network's must equal."""
+    from blindpair.model import catalogue
+    from blindpair.model.reference import answer
+
+    sys.stdout.write(answer(catalogue.load(model), read_prompt(prompt), seed, max_tokens))

@@ -1,0 +1,93 @@
+"""Commands that a member group runs on its own machine."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+app = typer.Typer(no_args_is_help=True, help="For a member group, on its own machine.")
+
+Folder = Annotated[Path, typer.Option("--dir", help="The group's folder.")]
+
+
+@app.command()
+def apply(
+    name: Annotated[str, typer.Argument(help="The group's name, such as tenants-north.")],
+    folder: Folder,
+    run: Annotated[
+        str,
+        typer.Option(
+            help="With commas: ledger, registry, gateway, judge; or issuer, relay, cover, mirror."
+        ),
+    ] = "",
+    host: Annotated[str, typer.Option(help="This machine's public name or address.")] = "",
+    tls: Annotated[
+        Path | None, typer.Option(help="A PEM file with the host's private key and certificates.")
+    ] = None,
+    listen: Annotated[str, typer.Option(help="The address to bind, if not all of them.")] = "",
+) -> None:
+    """Make the group's keys, and an application to send to the office."""
+    from blindpair.net.folder import write_atomically
+    from blindpair.ops import group
+
+    roles = run.replace(",", " ").split()
+    made = group.apply(folder, name, roles, host, listen, str(tls.absolute()) if tls else "")
+    write_atomically(path := folder / f"{name}.application", made.json())
+    typer.echo(f"Send {path} to the office. It holds no secret.")
+    typer.echo(f"Its fingerprint, to read out to them: {made.fingerprint()}")
+    if ports := [str(n) for (role, _), n in group.PORT_NUMBERS.items() if role in roles]:
+        typer.echo(f"Open these TCP ports: {', '.join(ports)}.")
+    if not tls and {"issuer", "relay", "mirror"} & set(roles):
+        typer.echo(
+            "Without --tls, members' codes travel in the clear and browsers refuse the page."
+        )
+
+
+@app.command()
+def accept(
+    welcome: Annotated[Path, typer.Argument(help="The file that the office sent.")],
+    folder: Folder,
+    helpline: Annotated[
+        str | None, typer.Option(help="A telephone number to show your members. It is remembered.")
+    ] = None,
+) -> None:
+    """Set up the group's roles from the office's welcome, or bring them up to date."""
+    from blindpair.net.folder import read_file
+    from blindpair.ops.group import GroupFolder, describe
+    from blindpair.ops.page import LAUNCHER_FILE
+
+    group = GroupFolder(folder)
+    accepted, fingerprint = group.accept(read_file(welcome), helpline)
+    typer.echo("\n".join(describe(accepted)))
+    typer.echo(f"Check by voice that the other groups see this fingerprint: {fingerprint}")
+    typer.echo(f"Give each member {LAUNCHER_FILE}, from this folder, along with their code.")
+    for post in group.application.posts:
+        typer.echo(
+            f"To run the {post.role}: blindpair {post.role} {folder / post.role}/settings.toml"
+        )
+
+
+@app.command()
+def invite(
+    person: Annotated[str, typer.Argument(help="A nickname. One person gets only one.")],
+    folder: Folder,
+    machines: Annotated[int, typer.Option(min=1, max=256, help="How many they may run.")] = 3,
+) -> None:
+    """Invite someone you know to volunteer their machines."""
+    from blindpair.net.folder import Folder, write_atomically
+    from blindpair.ops.group import GroupFolder
+
+    invitation = GroupFolder(folder).invite(person, machines)
+    path = Folder(folder / "invitations").path / f"{person}.invitation"
+    write_atomically(path, invitation)
+    typer.echo(f"Give {path} to {person} privately: whoever has it can join in that name.")
+
+
+@app.command()
+def evidence(folder: Folder) -> None:
+    """Read and check the evidence for each eviction that this group's judge decided."""
+    from blindpair.ops.cases import describe_cases
+    from blindpair.ops.group import GroupFolder
+
+    cases = describe_cases(GroupFolder(folder).charter(), folder / "judge")
+    typer.echo("\n\n".join(cases) or "This group's judge has evicted nobody.")

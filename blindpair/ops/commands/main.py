@@ -1,0 +1,70 @@
+"""The table of commands, and the one place where errors become exit codes."""
+
+import os
+import sys
+from importlib.metadata import entry_points, version
+from typing import Annotated
+
+import typer
+
+from blindpair.base.errors import BadInput, BlindpairError, Refused
+from blindpair.ops.commands import ask, group, join, ledger, office, roles
+
+EXIT_FAILED = 1
+EXIT_BAD_INPUT = 2
+EXIT_REFUSED = 75
+
+# Pretty tracebacks print local variables, and one of those may be a prompt.
+app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_completion=False)
+app.command()(ask.ask)
+app.command()(ask.serve)
+app.command()(ask.sign_in)
+app.command()(join.join)
+app.command()(ask.reference)
+app.command(rich_help_panel="A real federation")(ledger.write_off)
+app.add_typer(group.app, name="group", rich_help_panel="A real federation")
+app.add_typer(office.app, name="office", rich_help_panel="A real federation")
+for _role, _help in roles.ABOUT.items():
+    app.command(_role, help=_help, rich_help_panel="Roles")(roles.command(_role))
+# The lab is a package of its own, so that a volunteer installs no attacker. It adds its commands.
+for _extension in entry_points(group="blindpair.commands"):
+    _extension.load()(app)
+
+
+def _print_version(is_wanted: bool) -> None:
+    if is_wanted:
+        from blindpair.mpc.job import ENGINE_VERSION
+        from blindpair.protocol.polls import VERSION
+
+        release = version("blindpair")
+        typer.echo(f"blindpair {release} (protocol {VERSION}, engine {ENGINE_VERSION})")
+        raise typer.Exit
+
+
+@app.callback()
+def _about(
+    _version: Annotated[
+        bool,
+        typer.Option("--version", callback=_print_version, help="Print the release and protocols."),
+    ] = False,
+) -> None:
+    """A community inference network where nobody can link who asked to what was asked."""
+
+
+def main() -> None:
+    # Nothing here uses BLAS, and its idle threads spin for seconds on a large machine.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    try:
+        app(prog_name="blindpair")
+    except BlindpairError as error:
+        typer.echo(f"blindpair: {error}", err=True)
+        sys.exit(_exit_code(error))
+    except (FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError) as error:
+        typer.echo(f"blindpair: cannot use {error.filename}: {error.strerror}", err=True)
+        sys.exit(EXIT_BAD_INPUT)
+
+
+def _exit_code(error: BlindpairError) -> int:
+    if isinstance(error, Refused):
+        return EXIT_REFUSED
+    return EXIT_BAD_INPUT if isinstance(error, BadInput) else EXIT_FAILED

@@ -1,0 +1,75 @@
+"""What the main job costs the engine, counted from what ran."""
+
+import os
+import random
+import time
+from functools import partial
+from itertools import chain
+
+import numpy as np
+
+from blindpair.model import reference, tokenizer
+from blindpair.model.model import Model
+from blindpair.mpc.job import Job, Side
+from blindpair.mpc.kernel.native.library import choose_path
+from blindpair.mpc.schedule import engine_for
+from blindpair_lab.bench.committee import Committee
+
+PROMPT_BYTES = 600
+ANSWER_TOKENS = 300
+_COOLING_BYTES = 2**23  # several times a core's own caches
+
+
+def measure(
+    model: Model,
+    batch: int,
+    cold: bool = False,
+    lengths: tuple[int, int] = (PROMPT_BYTES, ANSWER_TOKENS),
+) -> dict[str, object]:
+    """`batch` new prompts at once. Each cost is for one answer, at the dearer of the two sides."""
+    prompt_bytes, answer_tokens = lengths
+    rng = random.Random(os.urandom(16))
+    asks = [
+        (bytes(rng.choices(tokenizer.ALPHABET, k=prompt_bytes)).decode(), rng.getrandbits(64))
+        for _ in range(batch)
+    ]
+    _record_scripts(model, Job(len(tokenizer.encode(asks[0][0], answer_tokens)), answer_tokens))
+    committee = Committee(model, batch)
+    if cold:
+        committee.while_waiting = partial(_cool, np.ones(_COOLING_BYTES, np.uint8))
+    requests = [committee.ask(prompt, seed, answer_tokens) for prompt, seed in asks]
+    committee.run()
+    expected = [reference.answer(model, prompt, seed, answer_tokens) for prompt, seed in asks]
+
+    def core_s(role: str) -> float:
+        return round(max(committee.core_ns[role, side] for side in Side) / 1e9 / batch, 4)
+
+    return {
+        "model": model.name,
+        "batch": batch,
+        "cold": cold,
+        "kernel": choose_path(),
+        "exact": [request.answer() for request in requests] == expected,
+        "exchanges_per_token": round(committee.exchanges / answer_tokens, 3),
+        "tape_mb": round(max(committee.preprocessing_bytes) / 1e6 / batch, 3),
+        "online_mb": round(committee.online_bytes / 1e6 / batch, 3),
+        "all_mb": round(
+            (sum(committee.preprocessing_bytes) + committee.online_bytes) / 1e6 / batch, 3
+        ),
+        "host_core_s": core_s("host"),
+        "dealer_core_s": core_s("dealer"),
+    }
+
+
+def _record_scripts(model: Model, job: Job) -> None:
+    """A machine does this once in its life, so it is no part of an answer's cost."""
+    engine = engine_for(model)
+    for step in chain(*engine.chunks(job)):
+        for side in Side:
+            engine.host_script(side, step.form)
+
+
+def _cool(junk: np.ndarray) -> None:
+    """A real host sleeps for each frame, and other processes take its caches meanwhile."""
+    junk.max()
+    time.sleep(0.001)

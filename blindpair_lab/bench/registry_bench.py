@@ -1,0 +1,215 @@
+"""Three real registries on a real ledger, with thousands of stand-in volunteers."""
+
+import asyncio
+import contextlib
+import gzip
+import multiprocessing
+import os
+import resource
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import psutil
+import uvloop
+
+from blindpair.base.codec import encode
+from blindpair.base.signing import Signer
+from blindpair.ledger import node as ledger
+from blindpair.ledger.founding import found_ledger
+from blindpair.ledger.store import StoreSettings
+from blindpair.model import catalogue
+from blindpair.net.folder import Folder
+from blindpair.net.member import MemberSettings, belong, make_member
+from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
+from blindpair.protocol.enrolment import Credential, invite
+from blindpair.protocol.roster import Publication, Strike
+from blindpair.registry import node as registry
+from blindpair_lab.bench.standins import stand_in
+from blindpair_lab.local.ports import LOOPBACK, Ports
+from blindpair_lab.local.processes import die_with
+
+CROWDS = 5  # processes of stand-ins; killing one loses a fifth of them at once
+STEADY_S = 20
+PATIENCE_S = 300
+
+Report = dict[str, float]
+
+
+async def measure(folder: Path, machines: int, operators: int) -> Report:
+    with contextlib.ExitStack() as stack:
+        bench = _Bench(folder, stack)
+        async with belong(bench.watcher):
+            await bench.gather(machines, operators)
+            await bench.hold_steady()
+            await bench.pass_epoch()
+            await bench.restart_registry()
+            await bench.lose_crowd()
+            bench.weigh_volunteer()
+    return {name: round(value, 2) for name, value in bench.report.items()}
+
+
+class _Bench:
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        self.report: Report = {}
+        self._folder, self._stack = folder, stack
+        self._ports = stack.enter_context(contextlib.closing(Ports()))
+        self._group = Signer.generate()
+        self._charter = self._write_charter()
+        self._settings = self._describe_registries(self._start_ledger())
+        self._registries = [self._start(registry.run, each) for each in self._settings]
+        self._crowds: list[psutil.Process] = []
+        (folder / "credential").write_bytes(encode(invite(self._group, "group", 1)))
+        paths = {name: str(folder / name) for name in ("dir", "charter", "credential")}
+        self.watcher = make_member(MemberSettings(**paths), Role.GATEWAY)
+        self._directory = self.watcher.follower.directory
+        self._volunteer = self._start_volunteer()
+
+    async def gather(self, machines: int, operators: int) -> None:
+        invited = [invite(self._group, f"group/v{index}", machines) for index in range(operators)]
+        credentials = [invited[index % operators] for index in range(machines - 1)]
+        await self._time(lambda: self._directory.rosters)
+        for number in range(CROWDS):
+            self._crowds.append(self._start(crowd, self._charter, credentials[number::CROWDS]))
+        self.report["all_listed_s"] = await self._time(lambda: self._serving() == machines)
+        download = encode(self._directory.newest.signed)
+        self.report["roster_kb"] = len(download) / 1e3
+        self.report["roster_gzip_kb"] = len(gzip.compress(download)) / 1e3
+
+    async def hold_steady(self) -> None:
+        await self._next_epoch()
+        await asyncio.sleep(STEADY_S)  # until everyone has the listing
+        self.report["steady_core_share"] = await self._busiest_share(asyncio.sleep(STEADY_S))
+        self.report["memory_mb"] = max(each.memory_info().rss for each in self._registries) / 1e6
+        self.report["struck_while_steady"] = len(self._directory.newest.strikes)
+
+    async def pass_epoch(self) -> None:
+        """From one listing to the next: the downloads, the pulses and a draw."""
+        await self._next_epoch()
+        self.report["whole_epoch_core_share"] = await self._busiest_share(self._next_epoch())
+        self.report["listed_after_epoch"] = self._serving()
+
+    async def restart_registry(self) -> None:
+        before = self._serving()
+        self._registries[0].kill()
+        self._registries[0] = self._start(registry.run, self._settings[0])
+        await asyncio.sleep(2 * STEADY_S)
+        self.report["lost_by_restart"] = before - self._serving()
+
+    async def lose_crowd(self) -> None:
+        await self._next_epoch()
+        await asyncio.sleep(STEADY_S)
+        roster, survivors = self._directory.newest, self._serving() * (CROWDS - 1) // CROWDS
+        self._crowds[0].kill()
+        self.report["fifth_struck_off_s"] = await self._time(lambda: self._serving() <= survivors)
+        self.report["struck_as_gone"] = list(roster.strikes.values()).count(Strike.GONE)
+
+    def weigh_volunteer(self) -> None:
+        """It has had no work, and has read every roster since the start."""
+        self.report["idle_volunteer_mb"] = self._volunteer.memory_info().rss / 1e6
+
+    def _serving(self) -> int:
+        return len(self._directory.newest.serving(Role.VOLUNTEER))
+
+    async def _next_epoch(self) -> None:
+        epoch = self._directory.newest.epoch
+        await self._time(lambda: self._directory.newest.epoch > epoch)
+
+    async def _time(self, holds: Callable[[], object]) -> float:
+        started_s = time.monotonic()
+        await asyncio.wait_for(self.watcher.follower.until(holds), PATIENCE_S)
+        return time.monotonic() - started_s
+
+    async def _busiest_share(self, during: Awaitable[None]) -> float:
+        started_s, before = time.monotonic(), self._core_s()
+        await during
+        spent_s = max(late - early for early, late in zip(before, self._core_s(), strict=True))
+        return spent_s / (time.monotonic() - started_s)
+
+    def _core_s(self) -> list[float]:
+        return [sum(each.cpu_times()[:2]) for each in self._registries]
+
+    def _write_charter(self) -> Charter:
+        keys = [Folder(self._folder / f"registry-{index}").signer().public for index in range(3)]
+        charter = Charter(
+            "bench",
+            tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
+            (Group("group", self._group.public, (Role.GATEWAY,)),),
+            Rules("tiny", catalogue.load("tiny").digest, epoch_s=2.25 * STEADY_S),
+        )
+        (self._folder / "charter").write_bytes(encode(charter))
+        (self._folder / "publication").write_bytes(encode(Publication()))
+        return charter
+
+    def _start_ledger(self) -> StoreSettings:
+        new = self._address
+        a, b, c = (ledger.Addresses(new(), new(), (new(), new())) for _ in range(3))
+        public = (a, b, c)
+        replicas = [
+            ledger.Settings(str(self._folder / f"ledger-{index}"), index, addresses, public)
+            for index, addresses in enumerate(public)
+        ]
+        found_ledger(self._folder / "founder", replicas)
+        for replica in replicas:
+            self._start(ledger.run, replica)
+        return StoreSettings(tuple(each.client for each in public), str(self._folder / "founder"))
+
+    def _describe_registries(self, store: StoreSettings) -> list[registry.Settings]:
+        return [
+            registry.Settings(
+                dir=str(self._folder / f"registry-{index}"),
+                charter=str(self._folder / "charter"),
+                listen=entry.address,
+                publication=str(self._folder / "publication"),
+                store=store,
+            )
+            for index, entry in enumerate(self._charter.registries)
+        ]
+
+    def _start_volunteer(self) -> psutil.Process:
+        """A real one, by its own command, so that it holds nothing of this benchmark's."""
+        (self._folder / "invited").write_bytes(encode(invite(self._group, "group/real", 1)))
+        settings = {"dir": "real", "charter": "charter", "credential": "invited"}
+        (file := self._folder / "real.toml").write_bytes(msgspec.toml.encode(settings))
+        command = [sys.executable, "-m", "blindpair", "volunteer", str(file)]
+        child = self._stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
+        self._stack.callback(child.kill)
+        return psutil.Process(child.pid)
+
+    def _start(self, job: Callable[..., Coroutine[Any, Any, None]], *args: Any) -> psutil.Process:
+        return self._stack.enter_context(process(self._folder / "log", job, args))
+
+    def _address(self) -> str:
+        return f"{LOOPBACK}:{self._ports.reserve()}"
+
+
+async def crowd(charter: Charter, credentials: list[Credential]) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        for credential in credentials:
+            tasks.create_task(stand_in(charter, credential))
+            await asyncio.sleep(0.01)
+
+
+@contextlib.contextmanager
+def process(*arguments: Any) -> Iterator[psutil.Process]:
+    child = multiprocessing.get_context("spawn").Process(target=_live, args=arguments)
+    child.start()
+    try:
+        yield psutil.Process(child.pid)
+    finally:
+        child.kill()
+        child.join()
+
+
+def _live(log: Path, job: Callable[..., Coroutine[Any, Any, None]], arguments: Any) -> None:
+    die_with(os.getppid())
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent ends us
+    os.dup2(os.open(log, os.O_WRONLY | os.O_APPEND | os.O_CREAT), 2)
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+    uvloop.run(job(*arguments))

@@ -1,0 +1,216 @@
+"""Volunteers and clients that cheat. Each wraps honest code, and spoils only some requests."""
+
+import contextlib
+import dataclasses
+from collections.abc import Callable, Iterator
+from functools import partial
+from random import Random
+from unittest import mock
+
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.signing import Signer
+from blindpair.client import attempt as client
+from blindpair.model.model import Model
+from blindpair.mpc import check
+from blindpair.mpc.attempt import Assignment, Cohort, Outcome
+from blindpair.mpc.dealer import Chunk, Dealer, sign_chunk
+from blindpair.mpc.events import Aborted, Disputed, Dropped, Event, Released
+from blindpair.mpc.host import Host, Round, decode_frame
+from blindpair.mpc.job import Job, Side
+from blindpair.mpc.replay import Record
+from blindpair.protocol.dispatch import Doubt
+from blindpair.protocol.polls import Stream
+from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
+from blindpair.volunteer.context import Engine
+from blindpair_lab.cheating.orders import DEALERS_TRICKS, Orders, Trick
+
+
+class Cheater:
+    """`orders` is read for each request. `on_lie` gets its manifest as the lie is told."""
+
+    def __init__(
+        self,
+        orders: Callable[[], Orders],
+        on_lie: Callable[[bytes], None],
+        random: Random,
+        on_false_output: Callable[[bytes], None] | None = None,
+    ) -> None:
+        self._orders, self.on_lie, self.random = orders, on_lie, random
+        self.on_false_output = on_false_output or on_lie
+        self.engine = Engine(partial(_CheatingHost, self), partial(_CheatingDealer, self))
+
+    def pick(self, *, as_dealer: bool) -> Trick | None:
+        orders = self._orders()
+        if not orders.one_in or self.random.randrange(orders.one_in):
+            return None
+        tricks = [trick for trick in orders.tricks if (trick in DEALERS_TRICKS) == as_dealer]
+        return self.random.choice(tricks) if tricks else None
+
+
+@dataclasses.dataclass
+class _Plot:
+    trick: Trick
+    record: Record
+    tokens_left: int  # to let through first
+
+
+class _CheatingHost(Host):
+    def __init__(
+        self, cheater: Cheater, model: Model, side: Side, signer: Signer, partner: bytes, seats: int
+    ) -> None:
+        super().__init__(model, side, signer, partner, seats)
+        self._cheater = cheater
+        self._plots: dict[bytes, _Plot] = {}
+        self._unopened: set[bytes] = set()  # attempts whose check would convict us
+
+    def admit(self, assignment: Assignment) -> Record:
+        record = super().admit(assignment)
+        if trick := self._cheater.pick(as_dealer=False):
+            # A token is released four exchanges into the next step, so leave steps to spoil.
+            moment = self._cheater.random.randrange(max(1, assignment.job.answer_length - 2))
+            self._plots[assignment.manifest] = _Plot(trick, record, moment)
+        return record
+
+    def send(self) -> bytes | None:
+        if self._sent or not self._plots:
+            return super().send()
+        self._alter_openings()
+        self._alter_checks()
+        frame = super().send()
+        return frame and self._alter_frame(frame)
+
+    def receive(self, data: bytes) -> list[Event]:
+        events = super().receive(data)
+        events = [self._hide_conflict(event) for event in events]
+        return [self._alter_event(event) for event in events] if self._plots else events
+
+    def _note(self, outcome: Outcome) -> bytes:
+        note = super()._note(outcome)
+        is_withheld = self._round is Round.OPENINGS and outcome.attempt.manifest in self._unopened
+        return bytes(len(note)) if is_withheld else note
+
+    def _hide_conflict(self, event: Event) -> Event:
+        if isinstance(event, Released) or event.manifest not in self._unopened:
+            return event
+        self._unopened.remove(event.manifest)
+        return Dropped(event.manifest)
+
+    def _strikes(self, manifest: bytes, trick: Trick) -> bool:
+        plot = self._plots.get(manifest)
+        if plot is None or plot.trick is not trick or plot.tokens_left > 0:
+            return False
+        del self._plots[manifest]
+        (self._cheater.on_false_output if trick is Trick.OUTPUT else self._cheater.on_lie)(manifest)
+        return True
+
+    def _rows(self) -> Iterator[tuple[bytes, Cohort, int]]:
+        """Each running request, with its cohort and its first row there."""
+        for cohort in self._running:
+            for member in cohort.members:
+                yield member.attempt.manifest, cohort, member.rows.start
+
+    def _alter_openings(self) -> None:
+        for manifest, cohort, row in self._rows():
+            if is_unopened := self._strikes(manifest, Trick.UNOPENED):
+                self._unopened.add(manifest)
+            if is_unopened or self._strikes(manifest, Trick.OPENING):
+                cohort.outgoing[row, :1] ^= 1  # in place, so it is signed for too
+
+    def _alter_checks(self) -> None:
+        for outcome in self._checking if self._round is Round.COMMITMENTS else ():
+            if self._strikes(outcome.attempt.manifest, Trick.CHECK):
+                miscount(outcome, self._cheater.random.randbytes(32))
+
+    def _alter_frame(self, data: bytes) -> bytes:
+        if not any(self._strikes(manifest, Trick.UNSIGNED) for manifest, _, _ in self._rows()):
+            return data
+        frame = decode_frame(data)
+        return encode(replace(frame, words=flipped(frame.words, 0)))
+
+    def _alter_event(self, event: Event) -> Event:
+        manifest = event.manifest
+        if (plot := self._plots.get(manifest)) is None:
+            return event
+        if not isinstance(event, Released):
+            del self._plots[manifest]
+        elif self._strikes(manifest, Trick.OUTPUT):
+            return dataclasses.replace(event, masked=event.masked ^ 1)
+        elif manifest not in self._attempts:
+            return event  # It was the last token, so there is nothing left to give up.
+        elif self._strikes(manifest, Trick.DESERTION):
+            self._fail(Aborted(manifest))  # and the shell never hears
+        elif self._strikes(manifest, Trick.ACCUSATION):
+            return self._fail(_baseless_dispute(manifest, plot.record))
+        plot.tokens_left -= 1
+        return event
+
+
+class _CheatingDealer(Dealer):
+    def __init__(
+        self,
+        cheater: Cheater,
+        model: Model,
+        job: Job,
+        master: bytes,
+        manifest: bytes,
+        signer: Signer,
+    ) -> None:
+        super().__init__(model, job, master, manifest, signer)
+        self._cheater = cheater
+
+    def chunks(self, side: Side) -> Iterator[Chunk]:
+        random, trick = self._cheater.random, self._cheater.pick(as_dealer=True)
+        moment = random.randrange(self.chunk_count)
+
+        def spoil(chunk: Chunk) -> Chunk:
+            if not trick or chunk.index != moment:
+                return chunk
+            self._cheater.on_lie(self._manifest)
+            both, cut = chunk.preprocessing + chunk.corrections, len(chunk.preprocessing)
+            both = flipped(both, random.randrange(len(both)))
+            if trick is Trick.UNSIGNED_PREPROCESSING:
+                return replace(chunk, preprocessing=both[:cut], corrections=both[cut:])
+            return sign_chunk(self._signer, self._manifest, chunk.index, both[:cut], both[cut:])
+
+        yield from map(spoil, super().chunks(side))
+
+
+@contextlib.contextmanager
+def framing_client(on_lie: Callable[[], None] = lambda: None) -> Iterator[None]:
+    """This process's client calls the next token that it reads wrong, to get host A judged."""
+    lies = iter([True])
+    honest_read = client.Attempt.read
+
+    def misread(attempt: client.Attempt, stream: Stream, have: int) -> str:
+        if not (all(stream.sealed) and next(lies, False)):
+            return honest_read(attempt, stream, have)
+        on_lie()
+        sealed = stream.sealed[Side.A][:SEALED_TOKEN_BYTES]
+        doubt = Doubt.signed(attempt._holder, attempt.manifest, Side.A, stream.index, sealed)
+        attempt.is_spoilt, attempt.objection = True, doubt
+        return ""
+
+    with mock.patch.object(client.Attempt, "read", misread):
+        yield
+
+
+def miscount(outcome: Outcome, digest: bytes) -> None:
+    """Commits the step to another `digest` of its check."""
+    statement, outcome.opening = outcome.statement, replace(outcome.opening, digest=digest)
+    commitment = check.commit(statement.manifest, statement.side, statement.step, outcome.opening)
+    outcome.statement = replace(statement, commitment=commitment)
+
+
+def _baseless_dispute(manifest: bytes, record: Record) -> Disputed:
+    evidence = record.evidence()
+    assert evidence  # a token has been released, so the partner has signed
+    conflict = check.Conflict((evidence.signed, evidence.signed), (check.WITHHELD, check.WITHHELD))
+    return Disputed(manifest, conflict, evidence)
+
+
+def flipped(data: bytes, position: int) -> bytes:
+    altered = bytearray(data)
+    altered[position] ^= 1
+    return bytes(altered)

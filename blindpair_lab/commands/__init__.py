@@ -1,0 +1,34 @@
+"""The lab's commands. Each module parses arguments and calls down."""
+
+import typer
+
+from blindpair_lab.commands import bench, fleet, network, odds, simulation, sizing, trial
+
+
+def register(app: typer.Typer) -> None:
+    """Add them to `blindpair`, which finds this function through an entry point."""
+    app.command()(bench.quantise)
+    app.command()(odds.odds)
+    bench.app.command("engine")(bench.bench_engine)
+    bench.app.command("collusion")(bench.bench_collusion)
+    bench.app.command("federation")(bench.bench_federation)
+    bench.app.command("ledger")(bench.bench_ledger)
+    bench.app.command("registry")(bench.bench_registry)
+    bench.app.command("cores")(sizing.bench_cores)
+    bench.app.command("days")(sizing.bench_days)
+    bench.app.command("growth")(sizing.bench_growth)
+    bench.app.command("homes")(sizing.bench_homes)
+    bench.app.command("idle")(sizing.bench_idle)
+    bench.app.command("soak")(sizing.bench_soak)
+    app.add_typer(bench.app, name="bench")
+    app.add_typer(fleet.app, name="fleet")
+    for command in (
+        network.demo,
+        network.up,
+        network.down,
+        network.status,
+        trial.workload,
+        trial.trial,
+        simulation.simulate,
+    ):
+        app.command(rich_help_panel="A network on this machine")(command)

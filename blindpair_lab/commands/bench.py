@@ -1,0 +1,134 @@
+"""Benchmarks of one part at a time. Those of a whole network's size are in `sizing.py`."""
+
+import asyncio
+import json
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from blindpair.base.errors import BadInput, BlindpairError
+from blindpair.ops.commands.arguments import ModelName
+from blindpair_lab.commands.seeds import WorkloadSeed, announce_seed
+
+app = typer.Typer(no_args_is_help=True, help="Benchmarks.")
+
+_FORGERIES_AT_ONCE = 12
+
+
+def bench_engine(
+    model: ModelName = "tiny",
+    batch: Annotated[
+        int | None, typer.Option(min=1, max=1024, help="Requests at once: 32 of tiny, or 1.")
+    ] = None,
+    cold: Annotated[bool, typer.Option(help="Sleep, and lose the caches, at each frame.")] = False,
+    as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
+) -> None:
+    """Run 600 + 300 tokens through two dealers and two hosts, and count the cost."""
+    from blindpair.model import catalogue
+    from blindpair_lab.bench.engine_bench import measure
+
+    report = measure(catalogue.load(model), batch or (32 if model == "tiny" else 1), cold)
+    lines = "\n".join(f"{name:20} {value}" for name, value in report.items())
+    typer.echo(json.dumps(report) if as_json else lines)
+    if not report["exact"]:
+        raise BlindpairError("a shared answer differed from the reference")
+
+
+def quantise(
+    name: Annotated[str, typer.Argument(help="tiny or small.")],
+    out: Annotated[Path, typer.Argument(help="The model file to write.")],
+) -> None:
+    """Make a shipped model's file from its random weights, and print its hash."""
+    from blindpair.model.model import save
+    from blindpair_lab.models import quantise as quantiser
+
+    if name not in quantiser.RECIPES:
+        raise BadInput(f"no such recipe; choose from {', '.join(quantiser.RECIPES)}")
+    model = quantiser.quantise(quantiser.RECIPES[name])
+    out.write_bytes(save(model))
+    typer.echo(model.digest.hex())
+
+
+def bench_ledger(
+    replicas: Annotated[list[str], typer.Argument(help="Each replica's HOST:PORT for clients.")],
+    credentials: Annotated[Path, typer.Option(help="A folder with the office's certificate.")],
+    seconds: Annotated[float, typer.Option(min=1, max=3600)] = 30,
+    rate: Annotated[float, typer.Option(min=10, max=5000, help="Tokens a second, at most.")] = 400,
+    period: Annotated[float, typer.Option(min=0.01, help="Seconds between batches.")] = 1.5,
+) -> None:
+    """Spend made-up tokens on a test ledger, then check that none was lost or doubled."""
+    from blindpair.ledger.store import StoreSettings
+    from blindpair_lab.bench.ledger_load import run_load
+
+    findings = asyncio.run(
+        run_load(StoreSettings(tuple(replicas), str(credentials)), seconds, rate, period)
+    )
+    typer.echo(msgspec.json.encode(findings))
+    if findings.violations:
+        raise BlindpairError("; ".join(findings.violations))
+
+
+def bench_registry(
+    machines: Annotated[int, typer.Option(min=10, max=8000)] = 2500,
+    operators: Annotated[int, typer.Option(min=4)] = 900,
+) -> None:
+    """Load three registries with stand-in volunteers, for about five minutes. Prints JSON."""
+    from blindpair_lab.bench.registry_bench import measure
+
+    with tempfile.TemporaryDirectory() as folder:
+        typer.echo(json.dumps(asyncio.run(measure(Path(folder), machines, operators))))
+
+
+def bench_federation(
+    out: Annotated[Path, typer.Option(help="A new folder, for the reports and the nodes' logs.")],
+    volunteers: Annotated[int, typer.Option(min=30, max=8000)] = 2500,
+    rate: Annotated[float, typer.Option(help="Questions a second.")] = 100,
+    seconds: Annotated[float, typer.Option(help="How long they keep coming.")] = 180,
+    churn: Annotated[float, typer.Option(help="Share of volunteers replaced an hour.")] = 0.05,
+    workers: Annotated[int, typer.Option(min=0, help="Of each gateway.")] = 0,
+    seed: WorkloadSeed = None,
+) -> None:
+    """Load a real federation with stand-ins that compute nothing. Prints the steady figures."""
+    from blindpair_lab.bench.federation import measure
+    from blindpair_lab.fleet.verdict import STEADY_FILE
+    from blindpair_lab.workloads.traffic import Traffic
+
+    traffic = Traffic(rate, seconds, churn, 0, volunteers, burst_share=0.05, lengths=(600, 300))
+    report, _ = asyncio.run(measure(out.resolve(), traffic, workers, announce_seed(seed)))
+    typer.echo((out / STEADY_FILE).read_text(), nl=False)
+    if report.violations:
+        raise BlindpairError(f"promises were broken; see {out / 'report.html'}")
+
+
+def bench_collusion(
+    coalition: Annotated[str, typer.Argument(help="hosts, host-and-dealer or dealers.")],
+    runs: Annotated[int, typer.Option(min=1, help="Each is on a new network.")] = 1,
+    rate: Annotated[float, typer.Option(min=0, help="People's questions a second.")] = 6.0,
+    cover_floor: float = 0.75,
+    volunteers: int = 8,
+    second_opinions: Annotated[
+        int, typer.Option(min=0, help="Instead, with no cover: this many forged second opinions.")
+    ] = 0,
+) -> None:
+    """Set two colluders loose until a canary convicts them. Prints a line of JSON for each run."""
+    from blindpair_lab.bench.collusion import stage
+    from blindpair_lab.cheating.colluders import Coalition
+
+    if coalition not in (names := [each.value for each in Coalition]):
+        raise BadInput(f"a coalition is one of: {', '.join(names)}")
+
+    async def run(folder: Path) -> None:
+        floor = 0 if second_opinions else cover_floor
+        async with stage(folder, Coalition(coalition), volunteers, floor) as scene:
+            if second_opinions:
+                await scene.until_forged(second_opinions, _FORGERIES_AT_ONCE)
+            else:
+                await scene.until_convicted(rate)
+            typer.echo(msgspec.json.encode(scene.outcome))
+
+    for _ in range(runs):
+        with tempfile.TemporaryDirectory() as folder:
+            asyncio.run(run(Path(folder)))

@@ -1,0 +1,61 @@
+"""A trial on many machines: docs/fleet.md has the steps."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blindpair_lab.commands.trial import conclude
+
+app = typer.Typer(no_args_is_help=True, help="A trial on many machines.")
+
+Folder = Annotated[Path, typer.Option("--dir", help="The fleet's folder.")]
+
+
+@app.command()
+def script(
+    machines: Annotated[Path, typer.Argument(help="The map of machines, in TOML.")],
+    workload: Annotated[Path, typer.Argument(help="A workload, in JSON Lines.")],
+    folder: Folder,
+) -> None:
+    """Found a federation on the map's machines, and give each its part of the workload."""
+    from blindpair_lab.fleet.script import read_map, write_script
+    from blindpair_lab.local.layout import Layout
+    from blindpair_lab.workloads.workload import load
+
+    written = write_script(Layout(folder.resolve()), read_map(machines), load(workload))
+    typer.echo(f"{len(written.parts)} nodes. Copy {folder} to every machine.", err=True)
+
+
+@app.command()
+def play(
+    folder: Folder,
+    machine: Annotated[str, typer.Option(help="This machine's address in the map.")],
+    at: Annotated[float, typer.Option(help="The Unix time at which the workload starts.")],
+    out: Annotated[Path, typer.Option(help="Where this machine leaves its testimony.")],
+) -> None:
+    """Run this machine's nodes now, and its asks and faults on time. Stop it when all are done."""
+    import asyncio
+
+    from blindpair.ops.roles import until_signalled
+    from blindpair_lab.fleet import player
+    from blindpair_lab.local.layout import Layout
+
+    out.mkdir(parents=True, exist_ok=True)
+    asyncio.run(until_signalled(player.play(Layout(folder.resolve()), machine, at, out)))
+
+
+@app.command()
+def judge(
+    gathered: Annotated[Path, typer.Argument(help="A folder with every machine's testimony.")],
+    folder: Folder,
+    out: Annotated[Path, typer.Option(help="For the history and the reports.")],
+    lost: Annotated[list[str] | None, typer.Option(help="A machine that cannot testify.")] = None,
+) -> None:
+    """Check every promise against what the machines saw."""
+    from blindpair_lab.fleet import verdict
+    from blindpair_lab.local.layout import Layout
+
+    report, _ = verdict.judge(Layout(folder.resolve()), gathered, out, frozenset(lost or ()))
+    typer.echo(f"The steady window's figures are in {out / verdict.STEADY_FILE}", err=True)
+    conclude(report, out)

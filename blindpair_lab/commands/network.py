@@ -1,0 +1,146 @@
+"""Commands for a whole network on this machine."""
+
+import contextlib
+import dataclasses
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+if TYPE_CHECKING:
+    from blindpair_lab.local.control import NetworkStatus
+    from blindpair_lab.local.plan import Plan
+
+Folder = Annotated[Path, typer.Option("--dir", help="Where the network keeps its state and logs.")]
+Volunteers = Annotated[int | None, typer.Option(help="By default, to suit this machine.")]
+RoundTrip = Annotated[float, typer.Option(help="Delay on the links between volunteers.")]
+CoverFloor = Annotated[
+    float | None,
+    typer.Option(help="Questions a tick at each gateway. By default, to suit this machine."),
+]
+Workers = Annotated[
+    int | None,
+    typer.Option(min=0, max=32, help="Each gateway's further processes. By default, to suit."),
+]
+FullCover = Annotated[
+    bool, typer.Option("--full-cover", help="Put a dozen cover questions in every batch.")
+]
+
+
+def make_plan(
+    volunteers: int | None,
+    round_trip_ms: float,
+    cover_floor: float | None = None,
+    full_cover: bool = False,
+    workers: int | None = None,
+) -> "Plan":
+    from blindpair_lab.local.plan import (
+        FULL_COVER_FLOOR,
+        Plan,
+        usual_cover_floor,
+        usual_volunteers,
+        usual_workers,
+    )
+
+    count = usual_volunteers(round_trip_ms) if volunteers is None else volunteers
+    if cover_floor is None:
+        cover_floor = FULL_COVER_FLOOR if full_cover else usual_cover_floor(count)
+    workers = usual_workers() if workers is None else workers
+    return Plan(count, round_trip_ms, workers=workers, cover_floor=cover_floor)
+
+
+def up(
+    folder: Folder,
+    volunteers: Volunteers = None,
+    round_trip_ms: RoundTrip = 0.0,
+    cover_floor: CoverFloor = None,
+    full_cover: FullCover = False,
+    workers: Workers = None,
+    detach: Annotated[bool, typer.Option("--detach", help="Return once it is ready.")] = False,
+) -> None:
+    """Found a new federation on this machine, and start every node as its own process."""
+    plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover, workers)
+    if detach:
+        _up_in_background(folder, plan)
+    else:
+        _up_until_signalled(folder, plan)
+
+
+def _up_in_background(folder: Path, plan: "Plan") -> None:
+    from blindpair_lab.local import control, layout
+
+    size = [f"--volunteers={plan.volunteers}", f"--round-trip-ms={plan.round_trip_ms}"]
+    size += [f"--cover-floor={plan.cover_floor}", f"--workers={plan.workers}"]
+    control.detach(layout.Layout(folder), ["up", f"--dir={folder}", *size])
+    _say_ready(folder, plan)
+
+
+def _up_until_signalled(folder: Path, plan: "Plan") -> None:
+    import asyncio
+
+    from blindpair.ops.roles import until_signalled
+    from blindpair_lab.local.network import launch
+
+    async def serve() -> None:
+        async with launch(folder, dataclasses.replace(plan, signed_in=True)):
+            _say_ready(folder, plan)
+            await asyncio.Event().wait()
+
+    asyncio.run(until_signalled(serve()))
+
+
+def _say_ready(folder: Path, plan: "Plan") -> None:
+    from blindpair_lab.local import control, layout
+
+    found = control.status(layout.Layout(folder.resolve()))
+    # A launcher in the background may find that nobody listens any more.
+    with contextlib.suppress(BrokenPipeError):
+        typer.echo(
+            f"Ready, with {plan}.\n"
+            f"  Open {found.launcher} in a browser, and enter the code {found.member_code}\n"
+            f"  (or {found.page_url}, where you must trust that mirror)\n"
+            f"  blindpair ask --dir {folder} 'May my landlord change the locks?'\n"
+            f"  blindpair down --dir {folder}",
+            err=True,
+        )
+
+
+def demo() -> None:
+    """Stream one answer through a new network, and show what each party saw."""
+    import asyncio
+
+    from blindpair_lab.demo import demonstrate
+
+    asyncio.run(demonstrate())
+
+
+def down(folder: Folder) -> None:
+    """Stop every process of a local network."""
+    from blindpair_lab.local import control, layout
+
+    control.down(layout.Layout(folder))
+
+
+def status(folder: Folder, as_json: Annotated[bool, typer.Option("--json")] = False) -> None:
+    """List the nodes of a local network."""
+    import msgspec
+
+    from blindpair_lab.local import control, layout
+
+    found = control.status(layout.Layout(folder.resolve()))
+    if as_json:
+        sys.stdout.write(msgspec.json.format(msgspec.json.encode(found).decode()) + "\n")
+    else:
+        _print_table(found)
+
+
+def _print_table(found: "NetworkStatus") -> None:
+    from rich.console import Console
+    from rich.table import Table
+
+    table = Table("node", "operator", "pid", "state", "hosting", box=None)
+    for node in found.nodes:
+        hosting = "" if node.hosting is None else str(node.hosting)
+        table.add_row(node.name, node.operator, str(node.pid), node.state, hosting)
+    Console().print(table)

@@ -1,0 +1,16 @@
+"""The seed of a benchmark's workload: new each time, and printed so that it can be repeated."""
+
+import secrets
+from typing import Annotated
+
+import typer
+
+WorkloadSeed = Annotated[
+    int | None, typer.Option(help="Repeats a workload. By default, a new one.")
+]
+
+
+def announce_seed(seed: int | None) -> int:
+    seed = secrets.randbits(32) if seed is None else seed
+    typer.echo(f"The workload is that of --seed {seed}", err=True)
+    return seed

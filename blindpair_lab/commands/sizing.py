@@ -1,0 +1,77 @@
+"""The benchmarks of docs/performance.md. Each prints its figures as CSV."""
+
+import csv
+import sys
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blindpair_lab.commands.seeds import WorkloadSeed, announce_seed
+
+Out = Annotated[Path, typer.Option(help="For the networks' reports, samples and logs.")]
+Seconds = Annotated[float, typer.Option(min=60, help="How long asks keep coming.")]
+
+
+def bench_soak(out: Out, seconds: Seconds = 1800, seed: WorkloadSeed = None) -> None:
+    """Follow every role's memory, on a busy network and on an idle one. Needs four cores."""
+    import asyncio
+
+    from blindpair_lab.bench import soak
+
+    _print(asyncio.run(soak.measure(out, seconds, announce_seed(seed))))
+
+
+def bench_idle(out: Out) -> None:
+    """Weigh volunteers that have been full, once 2,500 machines have joined their roster."""
+    import asyncio
+
+    from blindpair_lab.bench import idle
+
+    _print([asyncio.run(idle.measure(out))])
+
+
+def bench_homes(out: Out, seconds: Seconds = 180, seed: WorkloadSeed = None) -> None:
+    """Overload volunteers that are 50 ms apart and have 20 Mbit/s up, at several lengths."""
+    import asyncio
+
+    from blindpair_lab.bench import homes
+
+    _print(asyncio.run(homes.measure(out, seconds, announce_seed(seed))))
+
+
+def bench_days(out: Out, seconds: Seconds = 120, seed: WorkloadSeed = None) -> None:
+    """Ask 0.3 times a second, under the whole cover floor. Needs about 16 cores."""
+    import asyncio
+
+    from blindpair_lab.bench import days
+
+    _print([asyncio.run(days.measure(out, seconds, announce_seed(seed)))])
+
+
+def bench_cores(
+    counts: Annotated[list[int], typer.Argument(help="The cores of each run.")],
+    out: Out,
+    seed: WorkloadSeed = None,
+) -> None:
+    """Overload a network on so many cores, with no delay, and count its answers a second."""
+    from blindpair_lab.bench import cores
+
+    _print(cores.measure(out, counts, announce_seed(seed)))
+
+
+def bench_growth() -> None:
+    """Count the engine's cost for prompts, answers, batches and models of many sizes."""
+    from blindpair_lab.bench import growth
+
+    _print(growth.measure())
+
+
+def _print(rows: Iterable[Mapping[str, object]]) -> None:
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    for number, row in enumerate(rows):
+        if number == 0:
+            writer.writerow(row)
+        writer.writerow(round(v, 4) if isinstance(v, float) else v for v in row.values())
+        sys.stdout.flush()

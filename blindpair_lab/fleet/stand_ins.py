@@ -1,0 +1,116 @@
+"""Volunteers that compute nothing, many to a process, to load the federation at its full size.
+
+Each is the real node, with its own keys and links, around the sketch of the engine.
+"""
+
+import asyncio
+import contextlib
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from blindpair.model import reference, tokenizer
+from blindpair.model.model import Model
+from blindpair.mpc.dealer import SignedDigest
+from blindpair.mpc.job import EXCHANGES_PER_TOKEN
+from blindpair.mpc.transcript import ROUND_HASH_BYTES, Transcript
+from blindpair.net.member import STATUS_FILE
+from blindpair.ops.roles import read_settings, run_until_signalled
+from blindpair.ops.sites import SETTINGS_FILE
+from blindpair.protocol import directory
+from blindpair.protocol.charter import Charter
+from blindpair.protocol.roster import Roster, SignedRoster
+from blindpair.volunteer import node as volunteer
+from blindpair.volunteer.watch import Watch
+from blindpair_lab.local.program import Program
+from blindpair_lab.simulation.sketch import Likeness, continuation, sketch_engine
+from blindpair_lab.trial.references import is_valid
+from blindpair_lab.workloads.workload import Ask
+
+# So that an answer takes as long as a real one at 20 ms under load, and leaves as long a
+# transcript.
+_TOKENS_PER_EXCHANGE, _EXCHANGE_S = 2, 0.28
+_CATCH_UP_S = 0.28
+_ROUND_TRIP_MS = 20  # whatever it really is, or gateways would put that pace down to load
+_ROUND_HASHES = bytes(EXCHANGES_PER_TOKEN * 2 * ROUND_HASH_BYTES)
+_TOKENS_PER_CHUNK = 9
+_PATHS = ("dir", "charter", "credential")  # of the settings, which start at the node's folder
+
+
+@dataclass(frozen=True)
+class StandIn:
+    folder: Path
+    joins_at_unix_s: float
+    dies_at_unix_s: float
+
+
+@dataclass(frozen=True)
+class Troupe:
+    """The program of one process. Its members read each listing once, between them."""
+
+    members: tuple[StandIn, ...]
+
+    def __call__(self) -> None:
+        rosters: dict[int, Roster] = {}
+
+        def shared(charter: Charter, signed: SignedRoster) -> Roster:
+            if (epoch := signed.certificate.edition.epoch) not in rosters:
+                rosters[epoch] = Roster(charter, signed)
+            return rosters[epoch]
+
+        with (
+            patch.object(directory, "Roster", shared),
+            patch.object(Watch, "round_trip_ms", lambda *_: _ROUND_TRIP_MS),
+            patch.object(volunteer.Node, "_trim_heap", lambda _: asyncio.sleep(0)),
+        ):
+            run_until_signalled("volunteer", self._run())
+
+    async def _run(self) -> None:
+        await asyncio.gather(*map(_live, self.members))
+
+
+def _transcript(manifest: bytes, index: int) -> Transcript:
+    chunk, rest = divmod(index, _TOKENS_PER_CHUNK)
+    return Transcript(
+        (_ROUND_HASHES,), () if rest else (SignedDigest(manifest, chunk, bytes(32), bytes(64)),)
+    )
+
+
+async def _live(member: StandIn) -> None:
+    await asyncio.sleep(member.joins_at_unix_s - time.time())
+    settings = read_settings(member.folder / SETTINGS_FILE, volunteer.Settings)
+    paths = {each: str(member.folder / getattr(settings, each)) for each in _PATHS}
+    engine = sketch_engine(_TOKENS_PER_EXCHANGE, Likeness(_EXCHANGE_S, _CATCH_UP_S, _transcript))
+    node = volunteer.Node(replace(settings, **paths), engine)
+    with patch.object(node, "_drain", lambda: asyncio.sleep(0)), contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(member.dies_at_unix_s - time.time()):
+            await node.run()
+    (member.folder / STATUS_FILE).unlink(missing_ok=True)
+
+
+@dataclass(frozen=True)
+class SketchCover:
+    """A cover node that does all the work of a canary, and then expects the sketch's answer."""
+
+    program: Program
+
+    def __call__(self) -> None:
+        real = reference.answer
+
+        def answer(model: Model, prompt: str, seed: int, max_tokens: int) -> str | None:
+            real(model, prompt, seed, max_tokens)
+            return reference_answer(Ask(prompt, max_tokens, seed, 0), max_tokens)
+
+        with patch.object(reference, "answer", answer):
+            self.program()
+
+
+def reference_answer(ask: Ask, tokens: int) -> str | None:
+    """What stand-ins should answer."""
+    if not is_valid(ask):
+        return None
+    count = min(tokens, ask.max_tokens)
+    return continuation(tokenizer.encode(ask.prompt, ask.max_tokens), count).decode()

@@ -1,0 +1,119 @@
+"""The attacker on a running network, as each of several coalitions of curious nodes."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import replace
+from typing import NamedTuple
+
+from blindpair.ops.office import Office
+from blindpair.protocol import tokens
+from blindpair.protocol.keyring import keyring
+from blindpair.protocol.ohttp import RELAY_PREFIX
+from blindpair_lab.linking import curious
+from blindpair_lab.linking.attacker import Linking, assess
+from blindpair_lab.linking.hosts import read_stints
+from blindpair_lab.linking.view import Packet, Stint, View, Visit
+from blindpair_lab.local.capture import Flow, read_flows
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.notes import CoverManifests, Notes
+from blindpair_lab.trial.history import Record
+from blindpair_lab.trial.people import address_of
+
+_POLL = re.compile(rb"POST %s([0-9a-f]{64}) " % RELAY_PREFIX.encode())
+_SAME_WRITE_S = 0.3
+
+
+class Coalition(NamedTuple):
+    roles: tuple[str, ...]  # it has every machine of each
+    knows_cover: bool = False
+
+
+STRONGEST = "reader"
+COALITIONS = {
+    "issuer": Coalition(("issuer",)),
+    "relay and issuer": Coalition(("relay", "issuer")),
+    "relay and hosts": Coalition(("relay", "volunteer")),
+    STRONGEST: Coalition(("relay", "issuer", "ledger", "registry", "volunteer"), knows_cover=True),
+}
+
+
+def link(layout: Layout, records: list[Record]) -> dict[str, Linking]:
+    """By coalition, over the askers whose question reached a pair, if there are any."""
+    stints, covers = read_stints(layout), CoverManifests(layout)
+    retries = {stint.retry for stint in stints.values()}
+    firsts = {manifest: stint for manifest, stint in stints.items() if stint not in retries}
+    positions = {manifest.hex(): at for at, manifest in enumerate(firsts)}
+    visits, whole = _visits(layout), View([], list(firsts.values()), [])
+    for record in records:
+        own = [positions[each.manifest] for each in record.attempts if each.manifest in positions]
+        if own and address_of(record.ask) in visits:
+            whole.visits.append(visits[address_of(record.ask)])
+            whole.truth.append(own[0])
+    if not whole.visits:
+        return {}
+    linkings = {}
+    for name, coalition in COALITIONS.items():
+        for manifest, stint in firsts.items():
+            stint.is_ruled_out = coalition.knows_cover and manifest in covers
+        linkings[name] = assess(_part_of(whole, layout, coalition), whole)
+    return linkings
+
+
+def _part_of(whole: View, layout: Layout, coalition: Coalition) -> View:
+    """Without hosts it knows a request only by its record, and without relays a member by draws."""
+    writes, visits, stints = _writes(layout, coalition), [], []
+    key_id = keyring(Office(layout.office).publication).current.id
+    for stint in whole.stints:
+        own = writes[tokens.Token(key_id, tokens._nonce(stint.holder), b"").id.hex()]
+        if "volunteer" in coalition.roles:
+            stints.append(replace(stint, writes=own))
+        else:
+            stints.append(Stint(stint.pair, b"", Packet(own[0].at_s if own else 0, 0), writes=own))
+    for visit in whole.visits:
+        draws_s = visit.draws_s if "issuer" in coalition.roles else []
+        if "relay" in coalition.roles:
+            visits.append(replace(visit, draws_s=draws_s))
+        else:
+            visits.append(Visit(b"", [Packet(at_s, 1) for at_s in draws_s or [0]]))
+    return View(visits, stints, whole.truth)
+
+
+def _writes(layout: Layout, coalition: Coalition) -> Mapping[str, list[Packet]]:
+    """By token. What several members saw at about one time was one write."""
+    members = _notes(layout, coalition.roles)
+    writes = (write for notes in members for write in curious.read_writes(notes))
+    by_token: dict[str, list[Packet]] = defaultdict(list)
+    for order, write in enumerate(sorted(writes, key=lambda write: write.at_s)):
+        own = by_token[write.key.rpartition("/")[2]]
+        if not own or write.at_s > own[-1].at_s + _SAME_WRITE_S:
+            own.append(Packet(write.at_s, order))
+    return by_token
+
+
+def _visits(layout: Layout) -> dict[str, Visit]:
+    visits = _links(read_flows(layout))
+    for role in ("issuer", "relay"):
+        calls = (call for notes in _notes(layout, [role]) for call in curious.read_calls(notes))
+        for call in sorted(call for call in calls if call.address in visits):
+            visit = visits[call.address]
+            (visit.draws_s if role == "issuer" else visit.passed_s).append(call.at_s)
+    return visits
+
+
+def _links(flows: Iterable[Flow]) -> dict[str, Visit]:
+    """By the client's address. Its gateway is the first that it used."""
+    visits: dict[str, Visit] = {}
+    polling = (f for f in flows if f.payloads and not f.ends.caller and _POLL.match(f.payloads[0]))
+    for flow in sorted(polling, key=lambda flow: flow.times_s[0]):
+        gateway = bytes.fromhex(_POLL.findall(flow.payloads[0])[0].decode())
+        visit = visits.setdefault(flow.ends.address, Visit(gateway))
+        for at_s, size in zip(flow.times_s.tolist(), flow.sizes.tolist(), strict=True):
+            (visit.sent if size > 0 else visit.received).append(Packet(at_s, abs(size)))
+        visit.sent.sort()
+        visit.received.sort()
+    return visits
+
+
+def _notes(layout: Layout, roles: Iterable[str]) -> list[Notes]:
+    return [Notes(layout, node.name) for node in layout.census().nodes if node.role in roles]

@@ -1,0 +1,70 @@
+"""A lighter record than a capture: one line for each attempt, noted in the gateway's process.
+
+It is what an observer would have who stood at the gateway, with no distance to blur any time.
+"""
+
+import time
+
+import msgspec
+
+from blindpair.gateway.attempt import Attempt, State
+from blindpair.gateway.core import Core
+from blindpair_lab.local.notes import Notes
+from blindpair_lab.local.taps import after
+
+NAME_DIGITS = 12  # of a manifest or a key, in hexadecimal
+
+_NOTE = "passages"
+
+
+class Passage(msgspec.Struct, array_like=True, gc=False):
+    """Times are Unix times, by the gateway's clock."""
+
+    manifest: str
+    holder: str
+    pair: str
+    epoch: int
+    first_poll_at_s: float
+    ready_at_s: float
+    started_at_s: float
+    input_bytes: int
+    ended_at_s: float = 0.0
+    tokens: int = 0
+
+
+_decoder = msgspec.json.Decoder(Passage)
+
+
+def watch_gateway(notes: Notes) -> None:
+    running: dict[Attempt, Passage] = {}
+    offset_s = time.time() - time.monotonic()
+
+    def unix(at_s: float) -> float:
+        return round(at_s + offset_s, 3)
+
+    def started(core: Core, *_: object) -> None:
+        for attempt in core.in_flight:
+            if attempt.state is State.RUNNING and attempt not in running:
+                pair = b"".join(host[: NAME_DIGITS // 4] for host in attempt.committee.hosts)
+                names = (name.hex()[:NAME_DIGITS] for name in (attempt.manifest, attempt.holder))
+                manifest, holder = names
+                epoch = attempt.question.manifest.terms.epoch
+                # A gateway forgets an ask. It came a poll before the question did.
+                asked_s = attempt.queued_at_s - core._rules.poll_period_s
+                times_s = unix(asked_s), unix(attempt.queued_at_s), unix(time.monotonic())
+                size = len(attempt.question.sealed_input)
+                running[attempt] = Passage(manifest, holder, pair.hex(), epoch, *times_s, size)
+
+    def ended(attempt: Attempt, *_: object) -> None:
+        if passage := running.pop(attempt, None):
+            passage.ended_at_s, passage.tokens = unix(time.monotonic()), attempt.output.count
+            notes.append(_NOTE, msgspec.json.encode(passage).decode())
+
+    after(Core, "saved", started)
+    after(Attempt, "end", ended)
+
+
+def read_passages(notes: Notes) -> list[Passage]:
+    """Of attempts that have ended. A line that is half written, or cut by a crash, is left out."""
+    lines = (line for line in notes.lines(_NOTE) if line.count("[") == line.count("]") == 1)
+    return [_decoder.decode(line) for line in lines]

@@ -1,0 +1,115 @@
+"""A local network from the outside: starting it in the background, its status, and stopping it."""
+
+import contextlib
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from blindpair.base.errors import BadInput, BlindpairError
+from blindpair.client import settings as client_settings
+from blindpair.client.detach import stop_detached
+from blindpair.net.member import State, read_status
+from blindpair.ops.office import Office
+from blindpair.ops.page import LAUNCHER_FILE
+from blindpair_lab.local.layout import Layout, NodeEntry
+from blindpair_lab.local.notes import Notes
+from blindpair_lab.local.processes import Process
+
+_LOOK_EVERY_S = 0.05
+_STOP_WITHIN_S = 10.0
+_EXIT_BAD_INPUT = 2
+
+
+class NodeStatus(msgspec.Struct, omit_defaults=True):
+    name: str
+    role: str
+    operator: str
+    pid: int
+    dir: str
+    state: str  # "stopped", "paused", or else its place on the roster
+    hosting: int | None = None
+
+
+class NetworkStatus(msgspec.Struct):
+    launcher: str | None  # a file to open in a browser; None until the federation is founded
+    page_url: str | None  # None while no mirror is serving
+    member_code: str | None  # to enter there
+    nodes: list[NodeStatus]
+
+
+def status(layout: Layout) -> NetworkStatus:
+    nodes = [_node_status(layout, node) for node in layout.census().nodes]
+    if not nodes:
+        return NetworkStatus(None, None, None, nodes)
+    mirrors = [node for node in nodes if node.role == "mirror"]
+    pairs = zip(Office(layout.office).page_mirrors, mirrors, strict=False)
+    pages = (url + "/" for url, mirror in pairs if mirror.state == State.SERVING.value)
+    code = client_settings.load(layout.client_file).code
+    return NetworkStatus(str(layout.office / LAUNCHER_FILE), next(pages, None), code, nodes)
+
+
+def _node_status(layout: Layout, node: NodeEntry) -> NodeStatus:
+    folder, state = layout.nodes / node.name, node.process.state
+    if state == "running":
+        own_word = read_status(folder)
+        usual = State.SERVING if node.role in ("ledger", "cover") else State.WAITING
+        state = (own_word.state if own_word else usual).value
+    entry = NodeStatus(node.name, node.role, node.operator, node.process.pid, str(folder), state)
+    if node.role == "volunteer":
+        entry.hosting = Notes(layout, node.name).hosting if node.process.alive else 0
+    return entry
+
+
+def detach(layout: Layout, arguments: Sequence[str]) -> None:
+    """Run `blindpair ARGUMENTS` in the background, and return once its network is ready."""
+    launcher = subprocess.Popen(
+        [sys.executable, "-P", "-m", "blindpair", *arguments],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        start_new_session=True,
+    )
+    process = Process.of(launcher.pid)
+    try:
+        while launcher.poll() is None:
+            if _is_ready(layout, process):
+                return
+            time.sleep(_LOOK_EVERY_S)
+    except KeyboardInterrupt:
+        _stop([process], signal.SIGTERM)
+        raise
+    complaint = launcher.communicate()[1].decode().strip().removeprefix("blindpair: ")
+    raise (BadInput if launcher.returncode == _EXIT_BAD_INPUT else BlindpairError)(complaint)
+
+
+def _is_ready(layout: Layout, launcher: Process) -> bool:
+    with contextlib.suppress(BadInput):
+        census = layout.census()
+        return census.launcher == launcher and census.is_ready
+    return False
+
+
+def down(layout: Layout) -> None:
+    """The launcher stops the rest. If it cannot, they are stopped here."""
+    _stop([layout.census().launcher], signal.SIGTERM)
+    census = layout.census()
+    ours = [census.launcher, *census.helpers, *(node.process for node in census.nodes)]
+    everyone = [member for process in ours for member in (process, *process.descendants())]
+    stop_detached(layout.wallet)
+    if not _stop(everyone, signal.SIGKILL):
+        raise BlindpairError("some of the network's processes would not stop")
+
+
+def _stop(processes: Sequence[Process], number: signal.Signals) -> bool:
+    for process in processes:
+        process.send(number)
+    deadline_s = time.monotonic() + _STOP_WITHIN_S
+    while any(process.alive for process in processes):
+        if time.monotonic() > deadline_s:
+            return False
+        time.sleep(_LOOK_EVERY_S)
+    return True

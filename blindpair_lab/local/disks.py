@@ -1,0 +1,47 @@
+"""Copies of a node's folder, for giving it an empty disk or an old one. Its log is left alone."""
+
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+from blindpair_lab.local.layout import Layout
+
+Change = Callable[[Layout, str], None]
+
+
+def kit(layout: Layout, node: str) -> Path:
+    """What its operator would put on a new disk: settings and credentials, and no state."""
+    return layout.notes / node / "kit"
+
+
+def keep_kit(layout: Layout, node: str) -> None:
+    _copy(layout.nodes / node, kit(layout, node), "replica")
+
+
+def keep_old_copy(layout: Layout, node: str) -> None:
+    _copy(layout.nodes / node, layout.notes / node / "old", layout.log(node).name)
+
+
+def wipe(layout: Layout, node: str) -> None:
+    _restore(layout, node, kit(layout, node))
+
+
+def rewind(layout: Layout, node: str) -> None:
+    """A machine that joined after the copies were made goes back to the day it joined."""
+    old = layout.notes / node / "old"
+    _restore(layout, node, old if old.exists() else kit(layout, node))
+
+
+def _restore(layout: Layout, node: str, copy: Path) -> None:
+    for path in (layout.nodes / node).iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+        elif path != layout.log(node):
+            path.unlink()
+    _copy(copy, layout.nodes / node)
+
+
+def _copy(source: Path, target: Path, *but: str) -> None:
+    shutil.copytree(
+        source, target, ignore=shutil.ignore_patterns("sockets", *but), dirs_exist_ok=True
+    )

@@ -1,0 +1,287 @@
+"""A whole federation on this machine, every node its own process behind its own ports."""
+
+import asyncio
+import contextlib
+import fcntl
+import itertools
+import math
+import shutil
+import signal
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
+from blindpair.client import settings as client_settings
+from blindpair.client.detach import stop_detached
+from blindpair.client.mirror import Mirror
+from blindpair.client.settings import WALLET_FILE
+from blindpair.client.wallet import Wallet
+from blindpair.issuer.folder import add_members
+from blindpair.ledger.replica.binary import find_etcd
+from blindpair.model import catalogue
+from blindpair.net.calls import Caller
+from blindpair.net.folder import write_atomically
+from blindpair.net.member import State, read_status
+from blindpair.ops.office import Office, found
+from blindpair.ops.roles import allow_many_files
+from blindpair.ops.sites import PORTS, Site
+from blindpair.protocol.charter import Rules
+from blindpair.protocol.tokens import BATCH_MAX
+from blindpair_lab.local import disks
+from blindpair_lab.local.helper import Helper
+from blindpair_lab.local.layout import Census, Layout, NodeEntry
+from blindpair_lab.local.nursery import Birth
+from blindpair_lab.local.plan import GROUP_NAMES, Plan, cores
+from blindpair_lab.local.ports import Ports
+from blindpair_lab.local.processes import Process
+from blindpair_lab.local.program import Program
+from blindpair_lab.local.scrape import scrape
+from blindpair_lab.local.wiring import Wiring
+
+MODEL = "tiny"
+OPENING_CREDIT = 1_000_000
+OPENING_TOKENS = 256
+NOT_STARTED = Process(pid=0, started_ticks=0)
+_READY_WITHIN_S = 120.0
+_LOOK_EVERY_S = 0.1
+_CORES_PER_WIRE = 3
+
+
+@dataclass(eq=False)
+class Node:
+    name: str
+    site: Site
+    process: Process = NOT_STARTED
+
+    @property
+    def role(self) -> str:
+        return self.site.role
+
+    @property
+    def alive(self) -> bool:
+        return self.process.alive
+
+    async def power_off(self) -> None:
+        self.process.send_to_group(signal.SIGKILL)
+        while self.alive:  # noqa: ASYNC110 (it is the nursery's child, not ours)
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    def freeze(self) -> None:
+        self.process.send_to_group(signal.SIGSTOP)
+
+    @contextlib.contextmanager
+    def frozen(self) -> Iterator[None]:
+        self.freeze()
+        try:
+            yield
+        finally:
+            self.process.send_to_group(signal.SIGCONT)
+
+
+class Network:
+    """Make one with `launch`."""
+
+    office: Office
+
+    def __init__(self, layout: Layout, plan: Plan, helpers: list[Helper], ports: Ports) -> None:
+        self.layout, self.plan = layout, plan
+        self.nodes: list[Node] = []
+        self._helpers = helpers
+        self._nursery, *wires = helpers
+        self.wiring = Wiring(wires, ports)
+        self.operator_numbers = itertools.count(plan.volunteers)  # for those who join later
+        self._numbers = {role: itertools.count() for role in PORTS}
+        self._is_ready = False
+        self._group_by_code: dict[str, str] = {}
+
+    @property
+    def nursery(self) -> Process:
+        return self._nursery.process
+
+    def of_role(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if node.role == role]
+
+    async def found(self) -> None:
+        self._write_census()
+        if self.plan.audited:
+            await self.wiring.capture(self.layout)
+        if self.plan.uplink_mbit_s:
+            await self.wiring.cap_uplinks(self.layout, self.plan.uplink_mbit_s)
+        for role, operator in self.plan.machines():
+            await self._place(role, operator)
+        model = catalogue.load(MODEL)
+        rules = Rules(model.name, model.digest, cover_floor=self.plan.cover_floor)
+        sites = [node.site for node in self.nodes]
+        self.office = found(self.layout.office, "local", GROUP_NAMES, sites, rules)
+        self.office.equip_client(self.layout.client_file, GROUP_NAMES[-1], self.layout.wallet)
+        for node in self.nodes:
+            disks.keep_kit(self.layout, node.name)
+
+    async def add(self, role: str, operator: str) -> Node:
+        """A new machine of an operator who is already invited. It is not started."""
+        node = await self._place(role, operator)
+        self.office.equip(node.site)
+        if role == "issuer":
+            add_members(node.site.folder, self._group_by_code)
+        disks.keep_kit(self.layout, node.name)
+        return node
+
+    def enrol(self, group_by_code: Mapping[str, str]) -> None:
+        """New members, whom an issuer knows even if it is wiped or joins later."""
+        self._group_by_code |= group_by_code
+        for node in self.of_role("issuer"):
+            for folder in (node.site.folder, disks.kit(self.layout, node.name)):
+                add_members(folder, group_by_code)
+
+    async def start(self, node: Node) -> None:
+        model = MODEL if node.role == "volunteer" else None
+        birth = Birth(self.program_of(node), self.layout.log(node.name), model)
+        node.process = await self._nursery.call(birth)
+        self._write_census()
+
+    def program_of(self, node: Node) -> Callable[[], None]:
+        return Program(self.layout.root, node.name, node.role, self.plan)
+
+    def core_s(self) -> float:
+        """Of all nodes so far, with etcd. The nursery reaps the dead, and inherits their time."""
+        return sum(process.core_s() for process in (self.nursery, *self.nursery.descendants()))
+
+    async def ledger_leader(self) -> Node | None:
+        async with self.office.store() as store:
+            index = await store.leader()
+        return None if index is None else self.of_role("ledger")[index]
+
+    async def gauge(self, node: Node, metric: str) -> float | None:
+        return await scrape(node.site.options["metrics_listen"], metric)
+
+    async def become_ready(self) -> None:
+        """Ready means that an ask would be accepted, at either gateway and by any committee."""
+        try:
+            async with asyncio.timeout(_READY_WITHIN_S):
+                while not await self._is_serving():
+                    self._require_all_alive()
+                    await asyncio.sleep(_LOOK_EVERY_S)
+                await self.grant_credit()
+                if self.plan.signed_in:
+                    await self._fill_wallet()
+        except TimeoutError:
+            raise Unavailable(f"the network did not start: see {self.layout.nodes}") from None
+        self._is_ready = True
+        self._write_census()
+
+    async def grant_credit(self) -> None:
+        while True:
+            with contextlib.suppress(Unavailable):
+                return await self.office.grant_opening_credit(OPENING_CREDIT)
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    async def _fill_wallet(self) -> None:
+        """As `sign-in` does, but amply, since a client that has to draw then waits."""
+        settings = client_settings.load(self.layout.client_file)
+        async with Caller() as caller:
+            mirror = Mirror(self.office.charter, settings.mirrors, caller)
+            wallet = Wallet(settings.code, caller, self.layout.wallet / WALLET_FILE, BATCH_MAX)
+            while await wallet.count() < OPENING_TOKENS:
+                with contextlib.suppress(Refused, Unavailable):
+                    await wallet.draw_up_to(await mirror.refresh(), OPENING_TOKENS)
+                await asyncio.sleep(_LOOK_EVERY_S)
+
+    async def _is_serving(self) -> bool:
+        members = [node for node in self.nodes if node.role not in ("ledger", "registry", "cover")]
+        statuses = [read_status(node.site.folder) for node in members]
+        if not all(s and s.state is State.SERVING and s.serving == len(members) for s in statuses):
+            return False
+        leases = [await self.gauge(node, "gateway_volunteers") for node in self.of_role("gateway")]
+        return all(count == self.plan.volunteers for count in leases)
+
+    def _require_all_alive(self) -> None:
+        if dead := next((node for node in self.nodes if not node.alive), None):
+            raise BlindpairError(f"{dead.name} stopped at once: see {self.layout.log(dead.name)}")
+
+    async def _place(self, role: str, operator: str) -> Node:
+        name = f"{role}-{next(self._numbers[role])}"
+        # Only partners, dealers and the registries' probes dial a volunteer.
+        round_trip_ms = self.plan.round_trip_ms if role == "volunteer" else 0
+        ports = {port: await self.wiring.port(name, port, round_trip_ms) for port in PORTS[role]}
+        options = self._options(role)
+        if role != "ledger" and (self.plan.audited or role in ("gateway", "cover")):
+            options["metrics_listen"] = self.wiring.unwired_port()
+        site = Site(role, operator, self.layout.nodes / name, ports, options)
+        (self.layout.notes / name).mkdir(parents=True)
+        self.nodes.append(Node(name, site))
+        return self.nodes[-1]
+
+    def _options(self, role: str) -> dict[str, object]:
+        if role == "cover":
+            return {"nodes": self.plan.cover_nodes(), "lengths": self.plan.cover_lengths}
+        if role == "volunteer":
+            return self.plan.volunteer_limits()
+        if role == "gateway":
+            return {"workers": self.plan.workers}
+        return {}
+
+    def _write_census(self) -> None:
+        entries = [
+            NodeEntry(node.name, node.role, node.site.operator, node.process)
+            for node in self.nodes
+            if node.process != NOT_STARTED
+        ]
+        helpers = [helper.process for helper in self._helpers]
+        census = Census(Process.this(), helpers, entries, self._is_ready)
+        write_atomically(self.layout.census_file, msgspec.json.encode(census), durable=False)
+
+
+@contextlib.asynccontextmanager
+async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
+    """A newly founded network that is ready. Nothing of it outlives the block, or this process."""
+    layout = Layout(await asyncio.to_thread(folder.resolve))
+    find_etcd()
+    allow_many_files()
+    async with contextlib.AsyncExitStack() as stack:
+        stack.enter_context(_claim(layout))
+        stack.callback(stop_detached, layout.wallet)
+        ports = stack.enter_context(contextlib.closing(Ports()))
+        network = Network(layout, plan, await _start_helpers(stack, plan), ports)
+        await network.found()
+        for node in network.nodes:
+            await network.start(node)
+        await network.become_ready()
+        yield network
+
+
+async def _start_helpers(stack: contextlib.AsyncExitStack, plan: Plan) -> list[Helper]:
+    """The nursery, then the wires. It is stopped first, so no node sees the wires go."""
+    wires = 1 if plan.uplink_mbit_s else math.ceil(cores() / _CORES_PER_WIRE)
+    modules = ["blindpair_lab.local.wire"] * wires
+    helpers: list[Helper] = []
+    for module in [*modules, "blindpair_lab.local.nursery"]:
+        helpers.insert(0, await Helper.start(module))
+        stack.push_async_callback(helpers[0].stop)
+    return helpers
+
+
+@contextlib.contextmanager
+def _claim(layout: Layout) -> Iterator[None]:
+    try:
+        layout.root.mkdir(parents=True, exist_ok=True)
+        lock = (layout.root / "network.lock").open("w")
+    except OSError as error:
+        raise BadInput(f"cannot use {layout.root}: {error.strerror}") from None
+    with lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInput(f"a network is already running in {layout.root}") from None
+        _clear(layout)
+        yield
+
+
+def _clear(layout: Layout) -> None:
+    """Remove what an earlier network left, and nothing that is somebody else's."""
+    for folder in (layout.nodes, layout.office, layout.notes, layout.wallet):
+        if folder.exists() and not layout.census_file.exists():
+            raise BadInput(f"{folder} is in the way, and no local network made it")
+        shutil.rmtree(folder, ignore_errors=True)

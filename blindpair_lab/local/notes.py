@@ -1,0 +1,113 @@
+"""Small files through which the lab talks to its wrappers inside a node's process."""
+
+import os
+import time
+from collections.abc import Iterable
+
+from blindpair.net.folder import write_atomically
+from blindpair_lab.cheating.orders import SIGNED_TRICKS, Orders, Trick
+from blindpair_lab.local.layout import Layout
+
+
+class CoverManifests:
+    """Which attempts are cover. No volunteer can tell, so the lab reads it off the cover nodes."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._folder = layout.notes / "cover-manifests"
+
+    def add(self, manifest: bytes) -> None:
+        self._folder.mkdir(exist_ok=True)
+        (self._folder / manifest.hex()).touch()
+
+    def __contains__(self, manifest: bytes) -> bool:
+        return (self._folder / manifest.hex()).exists()
+
+
+class Notes:
+    def __init__(self, layout: Layout, node: str) -> None:
+        self._folder = layout.notes / node
+
+    @property
+    def hosting(self) -> int:
+        return self._number("hosting")
+
+    @hosting.setter
+    def hosting(self, count: int) -> None:
+        self._set_number("hosting", count)
+
+    @property
+    def cheats_one_in(self) -> int:
+        """0 for an honest machine."""
+        return self._number("cheats-one-in")
+
+    @cheats_one_in.setter
+    def cheats_one_in(self, requests: int) -> None:
+        self._set_number("cheats-one-in", requests)
+
+    @property
+    def orders(self) -> Orders:
+        """A volunteer signs its lies, unless it was given other tricks."""
+        tricks = tuple(map(Trick, self.lines("tricks")))
+        return Orders(self.cheats_one_in, tricks or SIGNED_TRICKS)
+
+    @orders.setter
+    def orders(self, orders: Orders) -> None:
+        names = "\n".join(trick.value for trick in orders.tricks)
+        write_atomically(self._folder / "tricks", names.encode(), durable=False)
+        self.cheats_one_in = orders.one_in
+
+    def note_key(self, key: bytes) -> None:
+        self.append("keys", key.hex(), durable=True)
+
+    def known_keys(self) -> frozenset[str]:
+        """All that it has had: a wiped machine comes back with a new one."""
+        return frozenset(self.lines("keys"))
+
+    def note_corruption(self, manifest: bytes) -> None:
+        self.append("corruptions", f"{time.time()} {manifest.hex()}", durable=True)
+
+    def note_false_output(self, manifest: bytes) -> None:
+        self.append("false-outputs", manifest.hex(), durable=True)
+        self.note_corruption(manifest)
+
+    def false_outputs(self) -> frozenset[str]:
+        return frozenset(self.lines("false-outputs"))
+
+    def corruptions(self) -> list[tuple[float, str]]:
+        """Each one's Unix time, and its manifest in hexadecimal."""
+        parts = (line.partition(" ") for line in self.lines("corruptions"))
+        return [(float(at), manifest) for at, _, manifest in parts]
+
+    def note_cover_token(self, token: bytes) -> None:
+        self.append("tokens", token.hex(), durable=True)
+
+    def cover_tokens(self) -> frozenset[str]:
+        return frozenset(self.lines("tokens"))
+
+    def note_cover_attempt(self, manifest: bytes, committee: Iterable[bytes]) -> None:
+        self.append(
+            "attempts", " ".join([str(time.time()), *map(bytes.hex, (manifest, *committee))])
+        )
+
+    def cover_attempts(self) -> list[tuple[float, str, list[str]]]:
+        """Each one's Unix time, manifest and committee."""
+        parts = map(str.split, self.lines("attempts"))
+        return [(float(at), manifest, committee) for at, manifest, *committee in parts]
+
+    def append(self, name: str, line: str, *, durable: bool = False) -> None:
+        """`durable` is for what the checker needs even after a cut in power."""
+        with (self._folder / name).open("a") as file:
+            file.write(line + "\n")
+            if durable:
+                file.flush()
+                os.fsync(file.fileno())
+
+    def lines(self, name: str) -> list[str]:
+        path = self._folder / name
+        return path.read_text().splitlines() if path.exists() else []
+
+    def _number(self, name: str) -> int:
+        return int(lines[0]) if (lines := self.lines(name)) else 0
+
+    def _set_number(self, name: str, number: int) -> None:
+        write_atomically(self._folder / name, b"%d" % number, durable=False)

@@ -1,0 +1,137 @@
+"""What the process of a local network's node runs: the role's own code, watched from outside."""
+
+import asyncio
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+from unittest.mock import patch
+
+from prometheus_client import generate_latest
+
+from blindpair.client.events import Attempting, Event
+from blindpair.client.wallet import Wallet
+from blindpair.cover import node as cover
+from blindpair.net.member import background
+from blindpair.net.metrics import Snapshot
+from blindpair.ops.roles import Run, module_of, run_node
+from blindpair.ops.sites import PORTS, SETTINGS_FILE
+from blindpair.protocol.committees import Committee
+from blindpair.protocol.roster import Roster
+from blindpair.protocol.tokens import Credit
+from blindpair.volunteer import node as volunteer
+from blindpair_lab.audit.plants import plant_leaks
+from blindpair_lab.audit.wiretaps import NodeTaps
+from blindpair_lab.audit.workers import tap_workers
+from blindpair_lab.cheating.cheaters import Cheater
+from blindpair_lab.cheating.colluders import Colluder, Ring
+from blindpair_lab.cheating.meddlers import Meddler
+from blindpair_lab.linking import curious
+from blindpair_lab.linking.hosts import watch_host
+from blindpair_lab.linking.passages import watch_gateway
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.notes import CoverManifests, Notes
+from blindpair_lab.local.plan import Plan
+from blindpair_lab.local.taps import Taps
+
+_LOOK_EVERY_S = 0.1
+
+for _role in PORTS:
+    module_of(_role)  # Imported once in the nursery, and not again by each node that it forks.
+
+
+@dataclass(frozen=True)
+class Program:
+    root: Path
+    name: str
+    role: str
+    plan: Plan
+
+    def __call__(self) -> None:
+        if self.plan.tapped:
+            Taps(self._notes).put_on(self.role)
+        if self.plan.audited:
+            NodeTaps(Layout(self.root), self.name).put_on()
+            tap_workers(self.root, self.name, is_leaky=self.plan.leaky)
+        if self.role == "gateway":
+            watch_gateway(self._notes)
+        if self.plan.leaky:
+            plant_leaks(self.role)
+        runs: dict[str, Run] = {
+            "volunteer": self._volunteer,
+            "cover": self._cover,
+            "relay": self._go_between,
+            "gateway": self._go_between,
+        }
+        settings_file = Layout(self.root).nodes / self.name / SETTINGS_FILE
+        # A trial needs every figure exact and at once, which no real node gives anybody.
+        with patch.object(Snapshot, "read", lambda _: generate_latest()):
+            run = runs.get(self.role, module_of(self.role).run)
+            run_node(self.role, settings_file, self._curiously(run) if self.plan.curious else run)
+
+    def _curiously(self, run: Run) -> Run:
+        async def curious_run(settings: object) -> None:
+            store = getattr(settings, "store", None)
+            if self.role in ("issuer", "relay"):
+                curious.watch_callers(self._notes)
+            if self.role == "ledger":
+                curious.watch_gate(self._notes)
+            prying = [curious.pry_into_ledger(self._notes, store)] if store else []
+            async with background(*prying):
+                await run(settings)
+
+        return curious_run
+
+    @property
+    def _notes(self) -> Notes:
+        return Notes(Layout(self.root), self.name)
+
+    async def _volunteer(self, settings: volunteer.Settings) -> None:
+        notes = self._notes
+        if self.plan.audited:
+            watch_host(notes)
+        cheater = Cheater(
+            lambda: notes.orders, notes.note_corruption, Random(), notes.note_false_output
+        )
+
+        def committee_of(manifest: bytes) -> Committee:
+            return node._switchboard.core._requests[manifest].manifest.terms.committee
+
+        colluder = Colluder(Ring(Layout(self.root).ring), committee_of, notes.note_false_output)
+        node = volunteer.Node(settings, (colluder if self.plan.colluding else cheater).engine)
+        notes.note_key(node.member.signer.public)
+        async with background(_watch(node, notes, CoverManifests(Layout(self.root)))):
+            await node.run()
+
+    async def _cover(self, settings: cover.Settings) -> None:
+        notes, manifests = self._notes, CoverManifests(Layout(self.root))
+
+        class NotedWallet(Wallet):
+            async def take(self, roster: Roster) -> Credit:
+                credit = await super().take(roster)
+                notes.note_cover_token(credit.token.id)
+                return credit
+
+        def note(event: Event) -> None:
+            if isinstance(event, Attempting):
+                manifests.add(event.manifest)
+                notes.note_cover_attempt(event.manifest, event.committee.members)
+
+        await cover.Node(settings, NotedWallet, note).run()
+
+    async def _go_between(self, settings: object) -> None:
+        async with background(self._meddle_when_told()):
+            await module_of(self.role).run(settings)
+
+    async def _meddle_when_told(self) -> None:
+        while not (one_in := self._notes.cheats_one_in):  # noqa: ASYNC110 (it is told by a file)
+            await asyncio.sleep(_LOOK_EVERY_S)
+        meddler = Meddler(one_in, self._notes.note_corruption, Random())
+        (meddler.corrupt_relay if self.role == "relay" else meddler.corrupt_gateway)()
+
+
+async def _watch(node: volunteer.Node, notes: Notes, covers: CoverManifests) -> None:
+    noted = None
+    while True:
+        if (hosting := node.hosting()) != noted:
+            notes.hosting, noted = sum(manifest not in covers for manifest in hosting), hosting
+        await asyncio.sleep(_LOOK_EVERY_S)

@@ -1,0 +1,42 @@
+"""The launcher's side of the forwarders: which port leads where, and who is cut off."""
+
+import asyncio
+import itertools
+from collections.abc import Mapping
+
+from blindpair.ops.sites import Port
+from blindpair_lab.local.helper import Helper
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.ports import LOOPBACK, Ports
+from blindpair_lab.local.processes import Process
+from blindpair_lab.local.wire import CapUplinks, CountBytes, Forward, Partition, Watch
+
+
+class Wiring:
+    def __init__(self, wires: list[Helper], ports: Ports) -> None:
+        self._wires, self._ports = wires, ports
+        self._in_turn = itertools.cycle(wires)
+
+    def unwired_port(self) -> str:
+        """For the lab's own traffic, which is neither counted nor cut."""
+        return f"{LOOPBACK}:{self._ports.reserve()}"
+
+    async def port(self, node: str, name: str, round_trip_ms: float) -> Port:
+        public, private = self._ports.reserve(), self._ports.reserve()
+        await next(self._in_turn).call(Forward(node, public, private, round_trip_ms / 2000, name))
+        return Port(listen=f"{LOOPBACK}:{private}", address=f"{LOOPBACK}:{public}")
+
+    async def cut_off(self, nodes: Mapping[str, Process]) -> None:
+        """Exactly these: any others are healed."""
+        await asyncio.gather(*(wire.call(Partition(dict(nodes))) for wire in self._wires))
+
+    async def capture(self, layout: Layout | None) -> None:
+        """Start a capture in that network's folder, or with None, end it."""
+        await asyncio.gather(*(wire.call(Watch(layout)) for wire in self._wires))
+
+    async def cap_uplinks(self, layout: Layout, mbit_s: float) -> None:
+        (wire,) = self._wires
+        await wire.call(CapUplinks(layout, mbit_s))
+
+    async def carried_bytes(self) -> int:
+        return sum(await asyncio.gather(*(wire.call(CountBytes()) for wire in self._wires)))

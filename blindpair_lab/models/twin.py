@@ -1,0 +1,77 @@
+"""Is the integer model a real transformer? Its floating-point twin, and how far they agree."""
+
+import random
+
+import numpy as np
+
+from blindpair.model import reference, tokenizer
+from blindpair.model.model import FRACTION_BITS, PIECE_BITS, Integers, Model
+from blindpair_lab.models.weights import Reals, Weights, gelu
+
+
+def float_logits(weights: Weights, tokens: bytes) -> Reals:
+    """Logits at every position, in nats, with no rounding, clipping or wrapping."""
+    stream = weights.embedding()[list(tokens)] * weights.embedding_scale
+    for n, block in enumerate(weights.blocks):
+        normed = np.tanh(stream)
+        mlp = gelu(normed @ weights.up(n) * block.hidden) @ weights.down(n)
+        attended = _attend(weights, n, normed)
+        stream = stream * block.residual + attended * block.attention + mlp * block.mlp
+    logits: Reals = np.tanh(stream) @ weights.unembedding() * weights.logit_scale
+    return logits
+
+
+def _attend(weights: Weights, n: int, normed: Reals) -> Reals:
+    block = weights.blocks[n]
+    keys, values, queries = np.einsum("pi,kihd->khpd", normed, weights.projection(n))
+    positions = np.arange(len(normed))
+    slot, between = np.divmod(positions[:, None] - positions, block.stride)
+    is_visible = (between == 0) & (slot >= 0) & (slot < block.window)
+    bias = block.bias()[:, slot.clip(0, block.window - 1)]
+    shares = block.exp(queries @ keys.swapaxes(1, 2) * block.score + bias) * is_visible
+    mixed = shares @ values / shares.sum(-1, keepdims=True)
+    attended: Reals = np.einsum("hpd,hdj->pj", mixed, weights.output(n))
+    return attended
+
+
+def both_logits(
+    weights: Weights, model: Model, prompt: str, seed: int, max_tokens: int
+) -> tuple[Integers, Reals]:
+    """At the positions that sample an answer, with both versions fed the same tokens."""
+    answer = reference.answer(model, prompt, seed, max_tokens)
+    tokens = tokenizer.encode(prompt, max_tokens) + answer[:-1].encode()
+    transformer = reference.Transformer(model, tokens)
+    exact = [transformer.logits(at) for at in range(len(tokens) - max_tokens, len(tokens))]
+    return np.array(exact), float_logits(weights, tokens)[-max_tokens:]
+
+
+def correlation(exact: Integers, real: Reals) -> float:
+    """A token's constant lean would flatter the figure, so only what varies is compared."""
+    return float(np.corrcoef((exact - exact.mean(0)).ravel(), (real - real.mean(0)).ravel())[0, 1])
+
+
+def chances(model: Model, logits: Integers) -> Reals:
+    """The share of all 2^21 draws for which the sampler picks each token, in closed form."""
+    dithers = np.arange(2**PIECE_BITS)[:, None] << model.logit.low >> PIECE_BITS
+    octaves = (logits + dithers) >> model.logit.low
+    running = model.exponential[octaves % len(model.exponential)].cumsum(1)
+    # So many fractions pick this token or an earlier one. If all weights are 0, the last wins.
+    picked = -(-(running << FRACTION_BITS) // running[:, -1:].clip(1))
+    picked[:, -1] = 2**FRACTION_BITS
+    shares: Reals = np.diff(picked, prepend=0).mean(0) / 2**FRACTION_BITS
+    return shares
+
+
+def distance_from_softmax(model: Model, logits: Integers) -> float:
+    """In total variation."""
+    softmax = np.exp2(logits / 2**model.logit.low)
+    return float(np.abs(chances(model, logits) - softmax / softmax.sum()).sum() / 2)
+
+
+def edit_changes_answer(model: Model, prompt: str, at: int, rng: random.Random) -> bool:
+    """Whether another printable byte at `at` changes a 300-token answer."""
+    byte = rng.choice([other for other in tokenizer.ALPHABET.decode() if other != prompt[at]])
+    seed = rng.getrandbits(32)
+    before = reference.generate(model, prompt, seed, 300)
+    after = reference.generate(model, prompt[:at] + byte + prompt[at + 1 :], seed, 300)
+    return any(old != new for old, new in zip(before, after, strict=True))

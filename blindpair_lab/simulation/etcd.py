@@ -1,0 +1,110 @@
+"""What etcd's replicas look like from outside: one log, which may not answer.
+
+It takes the same requests, so the real store's batching, retries and attempt ids all run. Elections
+and disks are not here: tests/ledger plays those on real replicas.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from random import Random
+from typing import Any
+
+from aetcd import rpc
+
+from blindpair.ledger import records
+from blindpair.ledger.audit import Audit, read_audit
+from blindpair_lab.simulation.wires import Wires
+
+NAME = "ledger"
+_ATTEMPT_ID_BYTES = 8
+
+_Version = tuple[int, bytes | None]
+
+
+class Etcd:
+    def __init__(self, wires: Wires, random: Random) -> None:
+        self._wires, self._random = wires, random
+        self._history: dict[bytes, list[_Version]] = {}
+        self._revision = 1
+        self.down_until_s = 0.0  # without a majority; what it is sent may still commit afterwards
+        self.mute_until_s = 0.0  # it commits, and loses half of its replies
+        self.around_metering: Callable[[], object] = lambda: None  # before and after each write
+        self.keys = self
+
+    async def Txn(self, request: Any, timeout: float, metadata: object) -> Any:  # noqa: N802
+        return await self._call(partial(self._apply, request), timeout)
+
+    async def Range(self, request: Any, timeout: float, metadata: object) -> Any:  # noqa: N802
+        return await self._call(partial(self._range, request, rpc.RangeResponse()), timeout)
+
+    async def close(self) -> None:
+        pass
+
+    def audit(self) -> Audit:
+        values = {key.decode(): versions[-1][1] for key, versions in self._history.items()}
+        payloads = {key: value[_ATTEMPT_ID_BYTES:] for key, value in values.items() if value}
+        return read_audit(self._revision, payloads)
+
+    async def _call(self, work: Callable[[], Any], timeout_s: float) -> Any:
+        return await self._wires.round_trip(NAME, partial(self._serve, work), timeout_s)
+
+    def _serve(self, work: Callable[[], Any], reply: Callable[[Any], None]) -> None:
+        nature = self._wires.scheduler.nature
+        if nature.time() < self.down_until_s:
+            if self._is_heads():
+                nature.call_at(self.down_until_s + self._random.random(), work)
+            return
+        response = work()
+        if nature.time() >= self.mute_until_s or self._is_heads():
+            reply(response)
+
+    def _is_heads(self) -> bool:
+        return bool(self._random.getrandbits(1))
+
+    def _apply(self, batch: Any) -> Any:
+        """As etcd does, it tests every condition of a batch before it applies any of it."""
+        transactions = [operation.request_txn for operation in batch.success]
+        verdicts = [all(map(self._holds, each.compare)) for each in transactions]
+        self._revision += 1
+        response = rpc.TxnResponse()
+        for transaction, succeeded in zip(transactions, verdicts, strict=True):
+            inner = response.responses.add().response_txn
+            inner.succeeded = succeeded
+            for operation in transaction.success if succeeded else transaction.failure:
+                self._operate(operation, inner.responses.add())
+        return response
+
+    def _holds(self, compare: Any) -> bool:
+        revision, value = self._at(compare.key, 0)
+        return bool(compare.mod_revision == (0 if value is None else revision))
+
+    def _operate(self, operation: Any, response: Any) -> None:
+        match operation.WhichOneof("request"):
+            case "request_range":
+                self._range(operation.request_range, response.response_range)
+            case "request_put":
+                self._write(operation.request_put.key, operation.request_put.value)
+            case _:
+                self._write(operation.request_delete_range.key, None)
+
+    def _write(self, key: bytes, value: bytes | None) -> None:
+        observe = self.around_metering if key.startswith(records.TOKENS.encode()) else lambda: None
+        observe()
+        self._history.setdefault(key, []).append((self._revision, value))
+        observe()
+
+    def _range(self, request: Any, response: Any) -> Any:
+        first, end = request.key, request.range_end
+        response.header.revision = self._revision
+        for key in sorted(key for key in self._history if first <= key < end) if end else [first]:
+            revision, value = self._at(key, request.revision)
+            if value is not None:
+                response.kvs.add(key=key, value=value, mod_revision=revision)
+        return response
+
+    def _at(self, key: bytes, revision: int) -> _Version:
+        """As of now, if `revision` is 0."""
+        for version in reversed(self._history.get(key, ())):
+            if not revision or version[0] <= revision:
+                return version
+        return 0, None

@@ -1,0 +1,46 @@
+"""What must have come back once nobody is asking. It looks inside the nodes, as no peer could."""
+
+from collections.abc import Iterator
+
+from blindpair.gateway.core import Core
+from blindpair.volunteer.core import Volunteer
+from blindpair_lab.simulation.world import World
+
+
+def leaks(world: World) -> Iterator[tuple[str, str]]:
+    """Each is a machine, and what it still holds."""
+    for machine in world.living("gateway"):
+        counts = _at_gateway(machine.gateway) if machine.gateway else {}
+        yield from ((machine.name, f"{n} {what}") for what, n in counts.items() if n)
+    for machine in world.living("volunteer"):
+        counts = _at_volunteer(machine.node.core) if machine.node else {}
+        yield from ((machine.name, f"{n} {what}") for what, n in counts.items() if n)
+        if machine.stopped_at_s is not None:
+            yield machine.name, "its process, although it was told to leave"
+
+
+def memories(world: World) -> Iterator[tuple[str, str]]:
+    """Gateways keep ended attempts for two minutes, so only some schedules wait for this."""
+    for machine in world.living("gateway"):
+        if (core := machine.gateway) and (core.attempts or core._newest or core._queued):
+            yield machine.name, "attempts that it should have forgotten"
+
+
+def _at_gateway(core: Core) -> dict[str, int]:
+    volunteers = core.health.volunteers.values()
+    return {
+        "attempts in flight": len(core.in_flight),
+        "meters to write": len(core.accounts.open),
+        "seats booked": sum(each.hosted + len(each.manifests) for each in volunteers),
+        "tokens booked": sum(each.tokens for each in volunteers),
+    }
+
+
+def _at_volunteer(core: Volunteer) -> dict[str, int]:
+    return {
+        "requests": len(core._requests),
+        "leased seats": core._leases._hosting._used.total() + core._leases._dealing._used.total(),
+        "hosted requests": len(core._hosting._hosted),
+        "seats in a pair": sum(len(pair._host) for pair in core._hosting._pairs.values()),
+        "deals": len(core._dealing._deals),
+    }

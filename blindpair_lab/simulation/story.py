@@ -1,0 +1,268 @@
+"""One schedule from start to end: boot, play, settle, judge."""
+
+import asyncio
+import contextlib
+import io
+import json
+import math
+import traceback
+from collections import Counter
+from collections.abc import Callable, Iterator
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+from blindpair.base.errors import Unavailable
+from blindpair.client.mirror import follow
+from blindpair.model import catalogue, reference, tokenizer
+from blindpair.net.calls import Caller
+from blindpair.net.member import background
+from blindpair.protocol import lengths
+from blindpair_lab.simulation.leaks import leaks, memories
+from blindpair_lab.simulation.result import Result
+from blindpair_lab.simulation.schedule import USUAL_TOKENS, Schedule, Trouble
+from blindpair_lab.simulation.sketch import continuation
+from blindpair_lab.simulation.troubles import Troubles
+from blindpair_lab.simulation.world import MEMBER_CODE, MODEL, Machine, World
+from blindpair_lab.trial import checker
+from blindpair_lab.trial.asker import Asker
+from blindpair_lab.trial.exclusion import EXCLUSION_S
+from blindpair_lab.trial.history import Books, Conduct, History, Record
+from blindpair_lab.trial.people import Person, address_of
+from blindpair_lab.trial.violations import Kind, Violation
+from blindpair_lab.trial.witness import add_reading, books_of, removal_in
+from blindpair_lab.workloads.workload import Ask
+
+_BOOT_S = 30.0
+_LEAD_S = 1.0  # for the askers to draw their tokens
+_LOOK_EVERY_S = 0.5
+_LAST_POLLS_S = 2.0
+_AMPLE_S = 75.0  # the deadline, less a gateway's last polls and the error of a short measurement
+_SETTLE_S = checker.DEADLINE_S + 20
+_FORGOTTEN_S = checker.DEADLINE_S + 35
+_OUTWAITS_MEMORY_ONE_IN = 10
+
+
+class _Log(io.StringIO):
+    """Every node's standard error."""
+
+    def __init__(self, world: World) -> None:
+        super().__init__()
+        self._world = world
+        self.lines: list[tuple[float, str, dict[str, Any]]] = []
+
+    def write(self, text: str) -> int:
+        line = json.loads(text) if text.startswith("{") else {"event": "Text", "text": text}
+        line.pop("at", None)
+        self.lines.append((self._world.now_s, self._world.scheduler.current.name, line))
+        return len(text)
+
+    def of(self, event: str) -> Iterator[tuple[float, str, dict[str, Any]]]:
+        return (entry for entry in self.lines if entry[2]["event"] == event)
+
+
+class Story:
+    def __init__(self, schedule: Schedule, folder: Path) -> None:
+        self._schedule, self._world = schedule, World(schedule, folder)
+        self._troubles, self._log = Troubles(self._world), _Log(self._world)
+        self._askers: list[Asker] = []
+        self._books: list[Books] = []
+        self._leaks: list[tuple[str, str]] = []
+        self._ended_at_s = 0.0
+
+    def tell(self) -> Result:
+        with contextlib.redirect_stderr(self._log):
+            self._world.scheduler.run(self._unfold())
+        history = self._history()
+        found = [*checker.check(history), *self._needless_failures(history), *self._mishaps()]
+        return Result(
+            seed=self._schedule.seed,
+            violations=list(map(str, found)),
+            tally=dict(self._tally(history)),
+            fingerprint=self._world.wires.fingerprint,
+            timeline=[f"{at_s:8.3f} {text}" for at_s, text in sorted(self._timeline(history))],
+        )
+
+    # Playing
+
+    async def _unfold(self) -> None:
+        world = self._world
+        world.boot()
+        if not await _until(self._is_ready, _BOOT_S):
+            raise Unavailable("the federation did not start")
+        world.etcd.around_metering = self._read_books
+        await self._play(world.now_s + _LEAD_S)
+        await _until(lambda: not any(map(self._is_awaited, world.living("volunteer"))), _SETTLE_S)
+        await _until(lambda: not any(leaks(world)), _SETTLE_S)
+        self._leaks = list(leaks(world))
+        if self._schedule.seed % _OUTWAITS_MEMORY_ONE_IN == 0:
+            await _until(lambda: not any(memories(world)), _FORGOTTEN_S)
+            self._leaks += memories(world)
+        self._ended_at_s = world.now_s
+        self._read_books()
+
+    def _read_books(self) -> None:
+        """Around every write to a meter, so the checker sees every state and its exact span."""
+        now_s = self._world.now_s
+        add_reading(self._books, books_of(self._world.etcd.audit(), now_s, now_s))
+
+    def _is_ready(self) -> bool:
+        cores = [machine.gateway for machine in self._world.living("gateway")]
+        nodes = [machine.node for machine in self._world.living("volunteer")]
+        rosters = [node.member.follower.directory.rosters if node else {} for node in nodes]
+        members = len(self._world.charter.groups)
+        is_listed = all(r and len(r[max(r)].listing.machines) == members for r in rosters)
+        return is_listed and all(
+            core and len(core.health.volunteers) == len(nodes) for core in cores
+        )
+
+    async def _play(self, origin_s: float) -> None:
+        for number, (at_s, ask) in enumerate(self._schedule.asks):
+            person = Person(address_of(number), MEMBER_CODE, None)
+            self._askers.append(asker := Asker(number, origin_s + at_s, ask, person, 0.0))
+            self._world.launch(f"client-{number}", "client", self._ask(asker))
+        await asyncio.gather(*(self._strike(origin_s, each) for each in self._schedule.troubles))
+        await _until(lambda: not self._world.living("client"), 5 * checker.DEADLINE_S)
+
+    async def _ask(self, asker: Asker) -> None:
+        world = self._world
+        async with (
+            Caller() as caller,
+            follow(world.charter, world.mirrors, caller) as mirror,
+            background(asker.play(mirror)),
+        ):
+            await asker.done.wait()
+            await asyncio.sleep(_LAST_POLLS_S)
+
+    async def _strike(self, origin_s: float, trouble: Trouble) -> None:
+        await asyncio.sleep(origin_s + trouble.at_s - self._world.now_s)
+        await self._troubles.play(trouble)
+
+    def _is_awaited(self, volunteer: Machine) -> bool:
+        is_liable = volunteer.corruptions and volunteer.orders.signs_its_lies
+        if not is_liable or self._evicted_at_s(volunteer) is not None:
+            return False
+        return self._world.now_s <= volunteer.corruptions[-1].at + EXCLUSION_S + 1
+
+    # Judging
+
+    def _history(self) -> History:
+        asks, records = [ask for _, ask in self._schedule.asks], [a.record for a in self._askers]
+        volunteers = (m for m in self._world.machines.values() if m.role == "volunteer")
+        return History(
+            asks=asks,
+            references=list(map(self._reference, asks, records)),
+            records=records,
+            books=self._books,
+            is_settled=True,
+            volunteers=list(map(self._conduct, volunteers)),
+            ended_at=self._ended_at_s,
+            blows=self._troubles.blows,
+            removals=[
+                each for at_s, _, line in self._log.lines if (each := removal_in(at_s, line))
+            ],
+            ledger_outages=[
+                (at_s, at_s + each.for_s)
+                for at_s, each, _ in self._troubles.played
+                if each.role == "ledger"
+            ],
+            roster_outages=list(self._troubles.roster_outages()),
+        )
+
+    def _reference(self, ask: Ask, record: Record) -> str:
+        if not self._schedule.is_engine_real:
+            return continuation(tokenizer.encode(ask.prompt, ask.max_tokens), record.reach).decode()
+        answer = reference.generate(catalogue.load(MODEL), ask.prompt, ask.seed, ask.max_tokens)
+        return "".join(islice(answer, record.reach))
+
+    def _conduct(self, volunteer: Machine) -> Conduct:
+        keys = frozenset(key.hex() for key in volunteer.keys)
+        evicted_at_s, stopped_at_s = self._evicted_at_s(volunteer), volunteer.stopped_at_s
+        return Conduct(
+            volunteer.name,
+            keys,
+            volunteer.corruptions,
+            evicted_at_s,
+            stopped_at_s,
+            signs_its_lies=volunteer.orders.signs_its_lies,
+            only_drops=volunteer.orders.only_drops,
+        )
+
+    def _evicted_at_s(self, volunteer: Machine) -> float | None:
+        keys = [key.hex() for key in volunteer.keys]
+        for at_s, _, line in self._log.of("Evicted"):
+            if any(key.startswith(line["machine"]) for key in keys):
+                return at_s
+        return None
+
+    def _needless_failures(self, history: History) -> Iterator[Violation]:
+        """No promise forbids a failure, but without any trouble there should be none."""
+        for record, ask in zip(history.records, history.asks, strict=True):
+            is_unexplained = not (self._troubles.played or ask.replay_early)
+            if record.outcome == "failed" and is_unexplained and not _was_too_long(record, ask):
+                yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", f"{record.error}")
+
+    def _mishaps(self) -> Iterator[Violation]:
+        for name, error in self._world.scheduler.errors:
+            place = traceback.extract_tb(error.__traceback__)[-1]
+            where = f"{Path(place.filename).name}:{place.lineno}"
+            yield Violation(Kind.CRASH, name, f"raised {error!r} at {where}")
+        for _, name, line in self._log.of("Bug"):
+            yield Violation(Kind.CRASH, name, f"logged {line['kind']} at {line['frames'][-1:]}")
+        for name, what in self._leaks:
+            yield Violation(Kind.LEAK, name, f"still has {what}")
+
+    # Reporting
+
+    def _tally(self, history: History) -> Counter[str]:
+        tally = Counter[str](record.outcome for record in history.records)
+        tally.update(f"trouble: {each.harm.value}" for _, each, _ in self._troubles.played)
+        tally["retries"] = sum(max(0, len(record.attempts) - 1) for record in history.records)
+        tally["replayed tokens"] = sum(record.replay_tokens for record in history.records)
+        for each in history.volunteers:
+            tally["corruptions" if each.signs_its_lies else "unsigned lies"] += len(
+                each.corruptions
+            )
+        tally["evictions"] = sum(each.evicted_at is not None for each in history.volunteers)
+        tally["on the real engine"] = int(self._schedule.is_engine_real)
+        tally["simulated seconds"] = round(self._ended_at_s)
+        return tally
+
+    def _timeline(self, history: History) -> Iterator[tuple[float, str]]:
+        names = {key: each.name for each in history.volunteers for key in each.keys}
+        yield from ((at_s, f"{name} logs {line}") for at_s, name, line in self._log.lines)
+        yield from ((at_s, f"{name} suffers {each}") for at_s, each, name in self._troubles.played)
+        for each in history.volunteers:
+            yield from ((lie.at, f"{each.name} lies") for lie in each.corruptions)
+        for record, ask in zip(history.records, history.asks, strict=True):
+            name = f"client-{record.ask}"
+            yield record.sent_at, f"{name} asks {ask}"
+            for attempt in record.every_attempt:
+                yield (
+                    attempt.at,
+                    f"{name} seals for {' '.join(map(names.__getitem__, attempt.committee))}",
+                )
+            yield from ((p.at, f"{name} has {p.index + len(p.text)} tokens") for p in record.pieces)
+            yield from ((each.sent_at, f"{name} replays") for each in record.replays)
+            meter = self._books[-1].meters.get(record.token or "")
+            charge = f"{meter.balance} left, closed: {meter.is_closed}" if meter else "not charged"
+            ending = f"{record.outcome} ({record.error}); in the end, {charge}"
+            yield record.ended_at or self._ended_at_s, f"{name} ends: {ending}"
+
+
+def _was_too_long(record: Record, ask: Ask) -> bool:
+    """For the pace that its first committee was seen to keep."""
+    replaced_at = record.attempts[1].at if record.attempts[1:] else math.inf
+    pieces = [piece for piece in record.pieces if piece.at <= replaced_at]
+    if ask.max_tokens <= USUAL_TOKENS or not pieces[1:]:
+        return False
+    pace_s = (pieces[-1].at - pieces[0].at) / sum(len(piece.text) for piece in pieces[1:])
+    return pieces[0].at - record.sent_at + lengths.round_up(ask.max_tokens) * pace_s > _AMPLE_S
+
+
+async def _until(holds: Callable[[], object], limit_s: float) -> bool:
+    for _ in range(int(limit_s / _LOOK_EVERY_S)):
+        if holds():
+            return True
+        await asyncio.sleep(_LOOK_EVERY_S)
+    return False

@@ -1,0 +1,211 @@
+"""The machines of one simulated federation. Each runs its role's own `run`, unchanged."""
+
+import asyncio
+import functools
+import shutil
+from collections.abc import Coroutine
+from dataclasses import dataclass, field
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import gmpy2
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import rsa
+
+from blindpair.base.codec import encode
+from blindpair.base.signing import Signer
+from blindpair.gateway.core import Core
+from blindpair.issuer import folder as issuer_folder
+from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.store import Store, StoreSettings
+from blindpair.model import catalogue
+from blindpair.net.folder import Folder
+from blindpair.ops import sites
+from blindpair.ops.office import COVER_ACCOUNT
+from blindpair.ops.roles import module_of
+from blindpair.ops.sites import PORTS, Port, Site
+from blindpair.protocol.blind_rsa import EXPONENT, MODULUS_BYTES
+from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
+from blindpair.protocol.enrolment import invite
+from blindpair.protocol.roster import Publication
+from blindpair.protocol.tokens import IssuerKey
+from blindpair.volunteer import node as volunteer
+from blindpair_lab.cheating.cheaters import Cheater
+from blindpair_lab.cheating.orders import Orders
+from blindpair_lab.simulation import etcd, seams
+from blindpair_lab.simulation.loops import Process, Scheduler
+from blindpair_lab.simulation.schedule import Schedule
+from blindpair_lab.simulation.sketch import sketch_engine
+from blindpair_lab.simulation.wires import Wires
+from blindpair_lab.trial.history import Corruption
+
+MODEL = "tiny"
+MEMBER_CODE = "simulated"
+_SERVICES = {"gateway": 2, "relay": 2, "issuer": 1, "judge": 9}
+_LEDGER = (f"{etcd.NAME}:1",)
+_CREDIT = 1000
+
+
+@functools.cache
+def token_key() -> IssuerKey:
+    """The same in every run, since a token's candidate committees follow from it."""
+    random, bits = Random("token key"), 4 * MODULUS_BYTES
+    p, q = (int(gmpy2.next_prime(random.getrandbits(bits) | 3 << bits - 2)) for _ in range(2))
+    d, public = pow(EXPONENT, -1, (p - 1) * (q - 1)), rsa.RSAPublicNumbers(EXPONENT, p * q)
+    key = rsa.RSAPrivateNumbers(p, q, d, d % (p - 1), d % (q - 1), pow(q, -1, p), public)
+    layout = (serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8)
+    return IssuerKey(key.private_key().private_bytes(*layout, serialization.NoEncryption()))
+
+
+@dataclass(eq=False)
+class Machine:
+    name: str
+    role: str
+    process: Process
+    task: asyncio.Task[None] | None = None
+    gateway: Core | None = None
+    node: volunteer.Node | None = None
+    orders: Orders = field(default_factory=Orders)
+    keys: set[bytes] = field(default_factory=set)
+    corruptions: list[Corruption] = field(default_factory=list)
+    stopped_at_s: float | None = None  # for good
+
+
+class World:
+    """Making one takes over this process's clock, chance and network."""
+
+    def __init__(self, schedule: Schedule, folder: Path) -> None:
+        self.schedule, self._folder = schedule, folder
+        self.scheduler, self.random = Scheduler(), Random(f"world {schedule.seed}")
+        self.wires = Wires(self.scheduler, self.random, schedule.delay_s)
+        self.etcd = etcd.Etcd(self.wires, self.random)
+        self.machines: dict[str, Machine] = {}
+        self._take_over()
+        counts = {"registry": schedule.registries, **_SERVICES, "volunteer": schedule.volunteers}
+        self._sites = {
+            site.operator.partition("/")[0]: site
+            for role, count in counts.items()
+            for site in (self._site(role, f"{role}-{number}") for number in range(count))
+        }
+        self.charter = self._found()
+
+    @property
+    def now_s(self) -> float:
+        return self.scheduler.now_s
+
+    @property
+    def mirrors(self) -> list[str]:
+        return [sites.url_of(site) for site in self._sites.values() if site.role == "relay"]
+
+    def living(self, role: str) -> list[Machine]:
+        machines = self.machines.values()
+        return [
+            machine for machine in machines if machine.role == role and machine.process.is_alive
+        ]
+
+    def boot(self) -> None:
+        self.launch(etcd.NAME, "ledger", _grant_credit())
+        for name in self._sites:
+            self.start(name)
+
+    def start(self, name: str) -> None:
+        site = self._sites[name]
+        settings = sites.node_settings(site, _LEDGER)
+        if site.role == "volunteer":
+            self.launch(name, site.role, self._volunteer(name, settings))
+        else:
+            self.launch(name, site.role, module_of(site.role).run(settings))
+
+    def launch(self, name: str, role: str, program: Coroutine[Any, Any, None]) -> None:
+        process = Process(self.scheduler, name)
+        machine = self.machines.setdefault(name, Machine(name, role, process))
+        machine.process, machine.gateway, machine.node = process, None, None
+        machine.task = process.create_task(self._run(process, program))
+
+    def key_of(self, name: str) -> bytes:
+        return Folder(self._sites[name].folder).signer().public
+
+    def wipe(self, name: str) -> None:
+        shutil.rmtree(self._sites[name].folder)
+
+    async def _run(self, process: Process, program: Coroutine[Any, Any, None]) -> None:
+        try:
+            await program
+        except Exception as error:
+            self.scheduler.errors.append((process.name, error))
+        finally:
+            process.kill()
+
+    async def _volunteer(self, name: str, settings: volunteer.Settings) -> None:
+        machine = self.machines[name]
+
+        def note_lie(manifest: bytes, is_output: bool = False) -> None:
+            machine.corruptions.append(Corruption(self.now_s, manifest.hex(), is_output))
+
+        note_output = functools.partial(note_lie, is_output=True)
+        real = Cheater(lambda: machine.orders, note_lie, self.random, note_output).engine
+        sketch = sketch_engine(self.schedule.tokens_per_exchange)
+        machine.node = volunteer.Node(settings, real if self.schedule.is_engine_real else sketch)
+        machine.keys.add(machine.node.member.signer.public)
+        await machine.node.run()
+
+    def _take_over(self) -> None:
+        def note_gateway(*parts: Any) -> Core:
+            self.machines[self.scheduler.current.name].gateway = core = Core(*parts)
+            return core
+
+        seams.replace_chance(self.schedule.seed)
+        seams.replace_clock(self.scheduler)
+        seams.replace_network(self.wires, self.etcd)
+        seams.substitute("blindpair.gateway.node", Core=note_gateway)
+        seams.substitute("prometheus_client.REGISTRY", register=lambda _: None)
+        seams.substitute(volunteer.Node, _trim_heap=lambda _: asyncio.sleep(0))
+        seams.substitute(issuer_folder, IssuerKey=lambda _: token_key())
+        seams.substitute("os", fsync=lambda _: None)
+
+    def _site(self, role: str, name: str) -> Site:
+        """Each machine's operator is a group of its own, with the machine's name."""
+        folder = self._folder / name
+        options: dict[str, object] = {"dir": str(folder), "charter": f"{self._folder}/charter"}
+        paper = sites.PUBLICATION_FILE if role == "registry" else sites.CREDENTIAL_FILE
+        options[paper] = f"{folder}.{paper}"
+        options |= {"seats": self.schedule.seats} if role == "volunteer" else {}
+        ports = {port: Port(f"{name}:1", f"{name}:1") for port in PORTS[role]}
+        return Site(role, f"{name}/v" if role == "volunteer" else name, folder, ports, options)
+
+    def _found(self) -> Charter:
+        registries, groups = [], []
+        for name, site in self._sites.items():
+            if site.role == "registry":
+                registries.append(self._found_registry(site))
+            else:
+                groups.append(self._found_group(name, site))
+        model = catalogue.load(MODEL)
+        rules = Rules(model.name, model.digest, epoch_s=self.schedule.epoch_s, plain_http=True)
+        charter = Charter("simulation", tuple(registries), tuple(groups), rules)
+        (self._folder / "charter").write_bytes(encode(charter))
+        return charter
+
+    def _found_registry(self, site: Site) -> Registry:
+        publication = Publication((token_key().public.encoded,))
+        Path(site.options[sites.PUBLICATION_FILE]).write_bytes(encode(publication))
+        key = Folder(site.folder).signer().public
+        return Registry(key, site.ports["links"].address, site.operator)
+
+    def _found_group(self, name: str, site: Site) -> Group:
+        signer = Signer.generate()
+        credential = invite(signer, site.operator, machine_limit=1)
+        Path(site.options[sites.CREDENTIAL_FILE]).write_bytes(encode(credential))
+        if site.role == "issuer":
+            issuer_folder.add_key(site.folder, token_key())
+            issuer_folder.add_members(site.folder, {MEMBER_CODE: name})
+        return Group(name, signer.public, () if site.role == "volunteer" else (Role(site.role),))
+
+
+async def _grant_credit() -> None:
+    """The ledger's process lives on, so that troubles can strike it."""
+    async with Store(StoreSettings(_LEDGER, "")) as store:
+        for group in ("issuer-0", COVER_ACCOUNT):
+            await Accounts(store).grant(group, _CREDIT, b"opening credit")
+    await asyncio.Event().wait()

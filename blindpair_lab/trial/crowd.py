@@ -1,0 +1,114 @@
+"""A share of a trial's askers, as a helper process. Arrivals wait for nothing but the clock."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+from pathlib import Path
+
+import uvloop
+
+from blindpair.base.errors import Unavailable
+from blindpair.client import settings as client_settings
+from blindpair.client.mirror import Mirror, follow
+from blindpair.model import catalogue
+from blindpair.net.calls import Caller
+from blindpair.net.folder import read_file
+from blindpair.ops.roles import allow_many_files
+from blindpair.protocol.charter import decode_charter
+from blindpair_lab.audit.plants import plant_leaks
+from blindpair_lab.audit.wiretaps import ASK, CLIENTS, ClientTaps
+from blindpair_lab.local import helper
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.trial.asker import Asker
+from blindpair_lab.trial.history import Record
+from blindpair_lab.trial.people import Person
+from blindpair_lab.trial.references import reference_answer
+from blindpair_lab.workloads.workload import Ask
+
+_ROSTER_TRIES = 120
+
+
+@dataclass(frozen=True)
+class Gather:
+    """Fetch the roster, and say so."""
+
+    client_file: Path
+    audited: Layout | None = None
+    leaky: bool = False
+
+
+@dataclass(frozen=True)
+class Play:
+    """Answered with the records, once every ask has ended."""
+
+    asks: dict[int, tuple[float, Ask]]
+    people: list[Person]  # by ask
+    origin_s: float  # on the monotonic clock, which all processes share
+
+
+@dataclass(frozen=True)
+class WorkOutAnswers:
+    """Stop polling. Answered with the reference's answer to each ask, to so many tokens."""
+
+    asks: list[tuple[Ask, int]]
+
+
+class _Crowd:
+    def __init__(self, stack: contextlib.AsyncExitStack) -> None:
+        self._stack = stack
+        self._mirror: Mirror
+        self._playing: list[asyncio.Task[None]] = []
+
+    async def obey(self, request: Gather | Play | WorkOutAnswers) -> object:
+        if isinstance(request, Gather):
+            await self._gather(request)
+            return None
+        if isinstance(request, Play):
+            return await self._play(request)
+        await self._disperse()
+        return [reference_answer(ask, tokens) for ask, tokens in request.asks]
+
+    async def _gather(self, request: Gather) -> None:
+        if request.audited:
+            ClientTaps(request.audited, CLIENTS).put_on()
+        if request.leaky:
+            plant_leaks(CLIENTS)
+        settings = client_settings.load(request.client_file)
+        charter = decode_charter(read_file(settings.charter))
+        catalogue.load(charter.rules.model_name)
+        caller = await self._stack.enter_async_context(Caller())
+        # On a fleet, the clock does not wait for the first roster.
+        for _ in range(_ROSTER_TRIES):
+            with contextlib.suppress(Unavailable):
+                following = follow(charter, settings.mirrors, caller)
+                self._mirror = await self._stack.enter_async_context(following)
+                return
+            await asyncio.sleep(1)
+        raise Unavailable("the federation signed no roster")
+
+    async def _play(self, play: Play) -> list[Record]:
+        askers = []
+        for number, (at, ask) in play.asks.items():
+            ASK.set(number)
+            askers.append(asker := Asker(number, at, ask, play.people[number], play.origin_s))
+            self._playing.append(asyncio.create_task(asker.play(self._mirror)))
+        for asker in askers:
+            await asker.done.wait()
+        return [asker.record for asker in askers]
+
+    async def _disperse(self) -> None:
+        for task in self._playing:
+            task.cancel()
+        for ending in await asyncio.gather(*self._playing, return_exceptions=True):
+            if isinstance(ending, Exception):
+                raise ending
+
+
+async def _serve() -> None:
+    async with contextlib.AsyncExitStack() as stack:
+        await helper.serve(_Crowd(stack).obey)
+
+
+def main() -> None:
+    allow_many_files()
+    uvloop.run(_serve())

@@ -1,0 +1,180 @@
+"""What a trial learns from the federation: the ledger's books, batch waits, evictions and bugs."""
+
+import asyncio
+import contextlib
+import dataclasses
+import json
+import time
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from blindpair.base.errors import Unavailable
+from blindpair.ledger.audit import Audit, take_audit
+from blindpair.ledger.store import Store
+from blindpair.ops.office import COVER_ACCOUNT
+from blindpair_lab.linking.passages import Passage, read_passages
+from blindpair_lab.local.network import Network, Node
+from blindpair_lab.local.notes import Notes
+from blindpair_lab.trial.history import Attempt, Books, Conduct, Corruption, Meter, Removal
+
+_LOOK_EVERY_S = 2.0
+_TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since that costs the ledger.
+_SETTLE_EVERY_S = 0.5
+_QUIET_S = 15.0  # longer than a gateway waits before it closes a finished answer's record
+
+
+class Witness:
+    def __init__(self, network: Network, store: Store, origin_unix_s: float) -> None:
+        self._network, self._store, self._origin_unix_s = network, store, origin_unix_s
+        self._reading = asyncio.Lock()
+        self.books: list[Books] = []
+        self.batch_wait_max_s = 0.0
+
+    async def keep_reading_books(self) -> None:
+        """A charge that is later lost or made again shows only if somebody saw it before."""
+        while True:
+            books = await self._read_books()
+            await asyncio.sleep(max(_LOOK_EVERY_S, _reading_s(books)))
+
+    async def keep_reading_gateways(self) -> None:
+        while True:
+            await self.read_gateways()
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    async def read_gateways(self) -> None:
+        gateways = self._network.of_role("gateway")
+        metric = "gateway_batch_wait_max_seconds"
+        waits_s = await asyncio.gather(*(self._network.gauge(node, metric) for node in gateways))
+        self.batch_wait_max_s = max([self.batch_wait_max_s, *(wait_s or 0 for wait_s in waits_s)])
+
+    async def settle(self, within_s: float) -> bool:
+        """Wait until every record is closed, or none changes any more. False without a ledger."""
+        deadline_at, changed_at, last = self._now() + within_s, self._now(), None
+        while self._now() <= deadline_at:
+            books = await self._read_books()
+            if books is None or books != last:
+                changed_at, last = self._now(), books
+            is_quiet = self._now() - changed_at > _QUIET_S
+            if books and (is_quiet or all(meter.is_closed for meter in books.meters.values())):
+                return True
+            await asyncio.sleep(max(_SETTLE_EVERY_S, _reading_s(books)))
+        return await self._read_books() is not None
+
+    async def _read_books(self) -> Books | None:
+        async with self._reading:
+            with contextlib.suppress(Unavailable):
+                from_at = self._now()
+                audit = await take_audit(self._store)
+                return add_reading(self.books, books_of(audit, from_at, self._now()))
+        return None
+
+    def _now(self) -> float:
+        return time.time() - self._origin_unix_s
+
+    def removals(self) -> list[Removal]:
+        lines = (line for node in self._network.of_role("registry") for line in self._log(node))
+        found = (removal_in(line["at"] - self._origin_unix_s, line) for line in lines)
+        return [removal for removal in found if removal]
+
+    def evictions(self) -> list[tuple[float, str]]:
+        return self._struck("evicted")
+
+    def _struck(self, strike: str) -> list[tuple[float, str]]:
+        """Each one's time, and the start of the machine's key."""
+        return [
+            (line["at"] - self._origin_unix_s, line["machine"])
+            for registry in self._network.of_role("registry")
+            for line in self._log(registry)
+            if strike in (line.get("strike"), line.get("event", "").lower())
+        ]
+
+    def conduct(self, stopped_at: Mapping[str, float]) -> list[Conduct]:
+        volunteers, struck = (
+            self._network.of_role("volunteer"),
+            (self.evictions(), self._struck("benched")),
+        )
+        return [self._conduct(node, *struck, stopped_at.get(node.name)) for node in volunteers]
+
+    def _conduct(
+        self,
+        node: Node,
+        evictions: list[tuple[float, str]],
+        benchings: list[tuple[float, str]],
+        stopped_at: float | None,
+    ) -> Conduct:
+        notes = Notes(self._network.layout, node.name)
+        keys = notes.known_keys()
+        origin_s, outputs = self._origin_unix_s, notes.false_outputs()
+        lies = [Corruption(at - origin_s, lie, lie in outputs) for at, lie in notes.corruptions()]
+        evicted_at, benched_at = (first_eviction(keys, each) for each in (evictions, benchings))
+        habits = (notes.orders.signs_its_lies, notes.orders.only_drops)
+        return Conduct(node.name, keys, lies, evicted_at, stopped_at, benched_at, *habits)
+
+    def cover_tokens(self) -> frozenset[str]:
+        notes = (Notes(self._network.layout, node.name) for node in self._network.of_role("cover"))
+        return frozenset(token for each in notes for token in each.cover_tokens())
+
+    def cover_attempts(self) -> list[Attempt]:
+        notes = (Notes(self._network.layout, node.name) for node in self._network.of_role("cover"))
+        noted = (attempt for each in notes for attempt in each.cover_attempts())
+        return [
+            Attempt(at - self._origin_unix_s, manifest, committee)
+            for at, manifest, committee in noted
+        ]
+
+    def passages(self) -> dict[str, list[Passage]]:
+        names = (node.name for node in self._network.of_role("gateway"))
+        return {name: read_passages(Notes(self._network.layout, name)) for name in names}
+
+    def tamperings(self) -> int:
+        nodes = self._network.of_role("relay") + self._network.of_role("gateway")
+        return sum(len(Notes(self._network.layout, node.name).corruptions()) for node in nodes)
+
+    def bugs(self, node: Node) -> set[str]:
+        lines = (line for line in self._log(node) if line.get("event") == "Bug")
+        return {f"{line['kind']} at {' '.join(line['frames'][-1:])}" for line in lines}
+
+    def _log(self, node: Node) -> Iterator[dict[str, Any]]:
+        for line in self._network.layout.log(node.name).read_bytes().splitlines():
+            with contextlib.suppress(ValueError):
+                if line.startswith(b"{"):
+                    yield json.loads(line)
+
+
+def first_eviction(keys: frozenset[str], evictions: list[tuple[float, str]]) -> float | None:
+    times = (at for at, prefix in evictions if any(key.startswith(prefix) for key in keys))
+    return min(times, default=None)
+
+
+def removal_in(at: float, line: dict[str, Any]) -> Removal | None:
+    """If this line of a registry's log tells of one."""
+    if line.get("event") in ("Struck", "Unlisted"):
+        return Removal(at, (line["machine"],))
+    if line.get("event") == "Separated":
+        return Removal(at, (line["machine"], line["partner"]))
+    return None
+
+
+def _reading_s(books: Books | None) -> float:
+    return len(books.meters) / _TOKENS_READ_PER_S if books else 0
+
+
+def add_reading(readings: list[Books], books: Books) -> Books:
+    if readings and readings[-1] == books:
+        books = dataclasses.replace(books, until_at=readings.pop().until_at)
+    readings.append(books)
+    return books
+
+
+def books_of(audit: Audit, from_at: float, until_at: float) -> Books:
+    meters = {
+        token.digest.hex(): Meter(
+            *(meter.length, meter.balance, meter.allowed, meter.attempts, meter.attempt.number),
+            tuple(key.hex() for key in meter.attempt.committee),
+            meter.is_closed,
+        )
+        for token, meter in audit.meters.items()
+    }
+    for_cover = audit.groups[COVER_ACCOUNT].drawn
+    drawn, payouts = audit.drawn - for_cover, audit.payouts.total()
+    return Books(from_at, until_at, drawn, meters, payouts, audit.violations(), for_cover)

@@ -1,0 +1,31 @@
+"""What founding writes cannot be made again, so none of it may wait in the page cache."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from blindpair.ops import joining
+from tests.support.apart import GROUPS, Apart
+
+
+def test_every_file_of_a_founding_is_synced(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def state(status: os.stat_result) -> tuple[int, int, int]:
+        return status.st_ino, status.st_size, status.st_mtime_ns
+
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(state(os.fstat(descriptor))))
+    apart = Apart(tmp_path)
+    for group, roles in GROUPS.items():
+        apart.apply(group, roles)
+    apart.found()
+    for group in GROUPS:
+        apart.accept(group)
+    apart.group("birch", "invite", "ana")
+    joining.set_up(tmp_path / "ana", tmp_path / "birch/invitations/ana.invitation", "", 0, {})
+
+    files = [path for path in tmp_path.rglob("*") if path.is_file() and path.suffix != ".lock"]
+    assert tmp_path / "alder/ledger/ledger-key.pem" in files
+    assert [path for path in files if state(path.stat()) not in synced] == []
