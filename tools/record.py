@@ -41,8 +41,8 @@ from blindpair.ops.roles import run_node
 from blindpair.protocol.charter import decode_charter
 from blindpair.protocol.dispatch import Draft
 from blindpair.protocol.polls import Stream
+from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tokens import Credit
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.hosted import Hosted
 from blindpair_lab.cheating.cheaters import Cheater

@@ -11,11 +11,16 @@ from blindpair.model.model import Model
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.job import Side
 from blindpair.protocol import lengths
-from blindpair.protocol.canary import Expose, expose
-from blindpair.protocol.dispatch import Doubt
+from blindpair.protocol.dispatch import TagMismatch
+from blindpair.protocol.envelopes import (
+    SEALED_TOKEN_BYTES,
+    Terms,
+    is_authentic,
+    open_tokens,
+    seal_question,
+)
+from blindpair.protocol.evidence import Expose, expose
 from blindpair.protocol.polls import Fetch, Offer, Stream
-from blindpair.protocol.question import Terms, seal_question
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES, is_authentic, open_tokens
 
 
 @dataclass(frozen=True, repr=False)
@@ -58,7 +63,7 @@ class Attempt:
         asker = Asker(
             query.model, query.prompt, query.seed, query.max_tokens, given, master, spare=spare
         )
-        terms = Terms(query.model.digest, roster.epoch, asker.job, committee, offer.stamps)
+        terms = Terms(query.model.digest, roster.epoch, asker.job, committee, offer.nonces)
         sealing_keys = [roster[member].sealing_key for member in committee.members]
         sealed = seal_question(terms, holder, sealing_keys, master, asker.masked_input)
         self._asker, self._keys, self._start = asker, sealed.reply_keys, len(given)
@@ -66,7 +71,7 @@ class Attempt:
         self.manifest = sealed.question.manifest.id()
         self._holder = holder
         self.is_spoilt = False
-        self.objection: Doubt | Expose | None = None
+        self.objection: TagMismatch | Expose | None = None
         self._expected = query.expected[len(given) :]
         judges = [roster[judge].sealing_key for judge in committee.judges]
         self._expose = partial(expose, self.manifest, holder, master, sealed.input_key, judges)
@@ -88,7 +93,7 @@ class Attempt:
             try:
                 token = self._open(stream, index)
             except PeerFault:
-                self.is_spoilt, self.objection = True, self._doubt(stream, index)
+                self.is_spoilt, self.objection = True, self._mismatch(stream, index)
                 break
             if index < len(self._expected) and token != self._expected[index]:
                 self.is_spoilt, self.objection = True, self._expose()
@@ -100,11 +105,11 @@ class Attempt:
         [masked] = open_tokens(self._keys, index, *_sealed_at(stream, index))
         return self._asker.unmask(index, masked)
 
-    def _doubt(self, stream: Stream, index: int) -> Doubt | None:
+    def _mismatch(self, stream: Stream, index: int) -> TagMismatch | None:
         """Our signature can open a host's view, so it goes only on a tag that is really wrong."""
         for side, sealed in zip(Side, _sealed_at(stream, index), strict=True):
             if not is_authentic(self._keys[side], index, sealed):
-                return Doubt.signed(self._holder, self.manifest, side, index, sealed)
+                return TagMismatch.signed(self._holder, self.manifest, side, index, sealed)
         return None
 
 

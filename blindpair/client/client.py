@@ -25,13 +25,13 @@ from blindpair.client.question import Question
 from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue
 from blindpair.net.calls import Caller
-from blindpair.protocol.tokens import Credit
+from blindpair.protocol.privacy_pass import Credit
 
 Listener = Callable[[Event], None]
 
-CROWD_PATIENCE_S = 300.0
+ANONYMITY_PATIENCE_S = 300.0
 _UNANSWERED_MAX = 256
-_CROWD_RETRY_S = 600
+_TOO_FEW_RETRY_S = 600
 _STANDING_SESSION_S = 3600.0
 
 
@@ -80,16 +80,16 @@ class Client:
         for poller in self._pollers:
             poller.task.cancel()
 
-    async def wait_for_crowd(
-        self, size: int, on_progress: Listener, patience_s: float = CROWD_PATIENCE_S
+    async def wait_for_anonymity_set(
+        self, size: int, on_progress: Listener, patience_s: float = ANONYMITY_PATIENCE_S
     ) -> None:
         """Idle until a question would set off among `size` others. Raises `Refused` if it won't."""
         give_up_at_s, told = time.monotonic() + patience_s, None
-        while not (crowd := self._free_poller(is_early=True).crowd) or crowd.size < size:
-            if crowd and crowd.size != told:
-                on_progress(AnonymitySet(told := crowd.size, is_waiting=True))
+        while not (status := self._free_poller(is_early=True).status) or status.size < size:
+            if status and status.size != told:
+                on_progress(AnonymitySet(told := status.size, is_waiting=True))
             if time.monotonic() >= give_up_at_s:
-                raise Refused(f"fewer than {size} others are asking", _CROWD_RETRY_S)
+                raise Refused(f"fewer than {size} others are asking", _TOO_FEW_RETRY_S)
             self.idle()
             await asyncio.sleep(self._mirror.charter.rules.poll_period_s)
 
@@ -133,8 +133,8 @@ class Client:
         def notice_change() -> None:
             nonlocal has_told_set
             events = [event for request in question.requests for event in request.take_events()]
-            if poller.crowd and not has_told_set:
-                events.insert(0, AnonymitySet(poller.crowd.size))
+            if poller.status and not has_told_set:
+                events.insert(0, AnonymitySet(poller.status.size))
                 has_told_set = True
             for event in events:  # through the loop, so that a listener's error stops no poll
                 asyncio.get_running_loop().call_soon(on_progress, event)

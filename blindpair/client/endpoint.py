@@ -28,7 +28,7 @@ from blindpair.net.folder import read_file
 from blindpair.net.logs import log_bug
 from blindpair.net.member import background
 from blindpair.protocol.charter import decode_charter
-from blindpair.protocol.tokens import BATCH_MAX
+from blindpair.protocol.privacy_pass import BATCH_MAX
 
 ASKS_AT_ONCE = 64
 

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.protocol import lengths
-from blindpair.protocol.committees import Committee
+from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Reason, Refusal
 
 

@@ -13,7 +13,7 @@ from blindpair.client.request import Request
 from blindpair.client.session import Route, Session
 from blindpair.net.calls import Caller
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.crowd import Crowd
+from blindpair.protocol.polls import GatewayStatus
 
 # A poll is made this far ahead, so that the time it leaves says nothing of what it holds.
 _PREPARE_S = 0.02
@@ -35,7 +35,7 @@ class Poller:
         self._unix_offset_s = time.time() - time.monotonic()
         first_at_s = self._now_s() + _PREPARE_S
         self._session = Session(mirror.roster, random.SystemRandom(), first_at_s, gateway, is_early)
-        self._crowds: dict[bytes, Crowd] = {}
+        self._statuses: dict[bytes, GatewayStatus] = {}
         self._aboard: deque[_Aboard] = deque()
         self.task = asyncio.create_task(self._run())
 
@@ -50,9 +50,9 @@ class Poller:
         return self._session.route.gateway.key
 
     @property
-    def crowd(self) -> Crowd | None:
+    def status(self) -> GatewayStatus | None:
         """The anonymity set that our present gateway announces, once it has answered."""
-        return self._crowds.get(self.gateway)
+        return self._statuses.get(self.gateway)
 
     def prolong(self, by_s: float = 0.0) -> None:
         """Go on for long enough to answer a question that is asked `by_s` from now."""
@@ -110,23 +110,23 @@ class Poller:
             request, exchange = ohttp.seal_request(config, polls.pack_poll(self._rules, poll))
             await self._sleep_until(at_s)
             plaintext = exchange.open_response(await self._send(route, request))
-            crowd, reply = polls.unpack_crowd(plaintext), polls.unpack_reply(plaintext)
+            status, reply = polls.unpack_status(plaintext), polls.unpack_reply(plaintext)
         except BlindpairError:
             self._session.failed(route)
             return None
         else:
-            self._hear(route, crowd)
+            self._hear(route, status)
             return reply
         finally:
             if self._now_s() - at_s > self._rules.poll_period_s:
                 self._session.slowed(self._mirror.roster, route)
 
-    def _hear(self, route: Route, crowd: Crowd) -> None:
-        self._crowds[route.gateway.key] = crowd
-        if not crowd.lacks_ledger:
+    def _hear(self, route: Route, status: GatewayStatus) -> None:
+        self._statuses[route.gateway.key] = status
+        if not status.lacks_ledger:
             self._session.answered(route)
         if route.gateway.key == self.gateway:
-            self._session.place(self._mirror.roster, crowd.size)
+            self._session.place(self._mirror.roster, status.size)
 
     async def _send(self, route: Route, request: bytes) -> bytes:
         return await self._caller.post(

@@ -11,7 +11,7 @@ from typing import Protocol
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.net.folder import write_atomically
-from blindpair.protocol.tokens import Credit, Draw
+from blindpair.protocol.privacy_pass import Credit, Draw
 
 _LOCK_WAIT_S = 60.0
 _LOCK_POLL_S = 0.01

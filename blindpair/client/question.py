@@ -12,8 +12,8 @@ from blindpair.client.attempt import Query
 from blindpair.client.events import Disagreed, Failed, Piece
 from blindpair.client.request import Request, State
 from blindpair.client.shortlist import Shortlist
+from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tokens import Credit
 
 
 class Question:

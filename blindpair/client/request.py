@@ -14,6 +14,7 @@ from blindpair.base.errors import BlindpairError, PeerFault, Refused
 from blindpair.client.attempt import Attempt, Query
 from blindpair.client.events import Accepted, Attempting, Event, Failed, Reconnecting, error_for
 from blindpair.client.shortlist import Choice, Shortlist
+from blindpair.protocol.envelopes import SECRET_BYTES
 from blindpair.protocol.polls import (
     Ask,
     Offer,
@@ -25,9 +26,8 @@ from blindpair.protocol.polls import (
     Stream,
     Submit,
 )
-from blindpair.protocol.question import SECRET_BYTES
+from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tokens import Credit
 
 _MARGIN_POLLS = 2  # the time is looked at only once a poll, and that poll may be late
 _ADMISSION_POLLS = 25  # a request that no gateway has taken by then is refused

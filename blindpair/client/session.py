@@ -8,24 +8,24 @@ probes are answered while its own polls are not. That one rule covers a dead gat
 without the ledger, a bad relay, and the client's own link going down for a while.
 
 An *early* session begins before its question is written, so it hides among all who are online. It
-starts at the first gateway, whose crowd tells it once what kind of day this is. On a quiet day it
-stays, and lingers for a random time, as a page might. On a busy one it takes any open gateway.
-It also leaves a slow relay, which could be letting its polls into chosen batches only.
+starts at the first gateway, whose anonymity set tells it once what kind of day this is. On a quiet
+day it stays, and lingers for a random time, as a page might. On a busy one it takes any open
+gateway. It also leaves a slow relay, which could be letting its polls into chosen batches only.
 """
 
 from dataclasses import dataclass
 from random import Random
 
 from blindpair.base.errors import Unavailable
+from blindpair.protocol.assignment import in_order, places_in_line
 from blindpair.protocol.charter import Role
-from blindpair.protocol.gateways import in_order, places_in_line
 from blindpair.protocol.polls import next_multiple
 from blindpair.protocol.roster import Machine, Roster
 
 # Silence counts once it has lasted for so many polls, or so many probes. An error counts at once.
 _PATIENCE = 2
 # In a batch. One gateway can carry many times more, and over 150 then share each boundary.
-BUSY_DAY_CROWD = 16
+BUSY_DAY_BATCH = 16
 _LINGER_DEADLINES = 3
 
 
@@ -76,12 +76,13 @@ class Session:
         boundary_s = next_multiple(latest_s, self._rules.poll_boundary_s)
         self.ends_at_s = max(self.ends_at_s, boundary_s + self._linger_s)
 
-    def place(self, roster: Roster, crowd: int) -> None:
-        """Our gateway has told us its crowd. Only the first time counts, and it revives nothing."""
+    def place(self, roster: Roster, anonymity_set: int) -> None:
+        """Our gateway has told us its anonymity set. Only the first time counts, and it revives
+        nothing."""
         if self.is_placed or self.is_over:
             return
         self.is_placed = True
-        if crowd >= BUSY_DAY_CROWD:
+        if anonymity_set >= BUSY_DAY_BATCH:
             self._settle(Route(self.route.relay, self._pick(roster, Role.GATEWAY)))
         else:
             self._linger_s = self._random.uniform(0, _LINGER_DEADLINES * self._rules.deadline_s)

@@ -14,7 +14,7 @@ from collections.abc import Set
 from dataclasses import dataclass
 
 from blindpair.base.errors import Unavailable
-from blindpair.protocol.committees import MAX_COMMITTEES, Committee, draw_committee
+from blindpair.protocol.assignment import MAX_COMMITTEES, Committee, draw_committee
 from blindpair.protocol.roster import Roster
 
 MEMORY_S = 600

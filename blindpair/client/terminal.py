@@ -93,7 +93,7 @@ async def _restock(wallet: MemberWallet, mirror: Mirror) -> None:
 
 async def _stream(client: Client, wish: Wish) -> None:
     if wish.min_crowd:
-        await client.wait_for_crowd(wish.min_crowd, _tell, wish.patience_s)
+        await client.wait_for_anonymity_set(wish.min_crowd, _tell, wish.patience_s)
     pieces = client.ask(
         wish.prompt,
         seed=wish.seed,

@@ -1,6 +1,6 @@
 """A member's tokens: drawn in batches ahead of time, and each handed out once.
 
-A draw is saved before it is sent, and struck out in the same write that saves its tokens. So after
+A draw is saved before it is sent, and deleted in the same write that saves its tokens. So after
 a crash the same draw is sent again, to any issuer, and the ledger charges for it only once.
 """
 
@@ -19,11 +19,10 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.purse import Contents, FilePurse, MemoryPurse, Purse
 from blindpair.client.settings import WALLET_FILE, Settings
 from blindpair.net.calls import Caller, Rejected
-from blindpair.protocol import tokens
+from blindpair.protocol import privacy_pass
 from blindpair.protocol.charter import Role
-from blindpair.protocol.keyring import Keyring, keyring
+from blindpair.protocol.privacy_pass import Credit, Draw, Keyring, TokenKey, keyring
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tokens import Credit, Draw, TokenKey
 
 WAIT_AFTER_DRAW_MAX_S = 60.0
 _RESTOCK_WITHIN_S = 600.0
@@ -44,8 +43,8 @@ class Wallet:
     ) -> None:
         if not (code.isascii() and code.isprintable() and 0 < len(code) <= _CODE_MAX_LENGTH):
             raise BadInput("that is not a member's code")
-        if not 1 <= batch <= tokens.BATCH_MAX:
-            raise BadInput(f"a batch holds 1 to {tokens.BATCH_MAX} tokens")
+        if not 1 <= batch <= privacy_pass.BATCH_MAX:
+            raise BadInput(f"a batch holds 1 to {privacy_pass.BATCH_MAX} tokens")
         self._code = code
         self._caller = caller
         self._batch = batch
@@ -146,11 +145,11 @@ class Wallet:
 
     async def _post(self, url: str, draw: Draw, requests: bytes) -> bytes:
         return await self._caller.post(
-            url + tokens.BATCH_PREFIX + TokenKey(draw.key).id.hex(),
-            tokens.BATCH_REQUEST_TYPE,
+            url + privacy_pass.BATCH_PREFIX + TokenKey(draw.key).id.hex(),
+            privacy_pass.BATCH_REQUEST_TYPE,
             requests,
             timeout_s=_ISSUER_TIMEOUT_S,
-            max_bytes=draw.count * tokens.RESPONSE_BYTES,
+            max_bytes=draw.count * privacy_pass.RESPONSE_BYTES,
             authorization=f"Bearer {self._code}",
         )
 
@@ -198,7 +197,7 @@ def _unexpired(contents: Contents, ring: Keyring) -> Contents:
 
 
 def _issuer_urls(roster: Roster) -> list[str]:
-    """In random order, so that load spreads; those struck off are the last resort."""
+    """In random order, so that load spreads; those removed are the last resort."""
     issuers = list(roster.listed(Role.ISSUER))
     random.shuffle(issuers)
     issuers.sort(key=lambda issuer: not roster.is_serving(issuer.key))

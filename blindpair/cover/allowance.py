@@ -21,7 +21,7 @@ class Allowance:
         """An answer of `length` has grown by `tokens` in the `time_s` since its first piece."""
         self._seat_s += _WEIGHT * (_START_S + length * time_s / tokens - self._seat_s)
 
-    def questions_per_tick(self, roster: Roster) -> float:
+    def questions_per_batch(self, roster: Roster) -> float:
         """At all gateways, from all cover nodes together."""
         per_s = SEATS_SHARE * roster.seats_at(roster.working_pairs()) / self._seat_s
-        return per_s * roster.charter.rules.tick_s
+        return per_s * roster.charter.rules.batch_s

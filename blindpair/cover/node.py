@@ -33,14 +33,14 @@ from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.charter import Role, decode_charter
-from blindpair.protocol.crowd import Crowd
+from blindpair.protocol.polls import GatewayStatus
 
 MAX_LINES = 4096
 _BATCH = 16
 _STOCK_PER_SHARE = 4  # of questions whose answers are known, so that none waits for its own
 _HESITATION_S = 10.0  # at most, before a person presses "Try again"
 _CHORES_EVERY_S = 1.0
-_LOOK_AHEAD_S = 0.01  # keeps a timer that fires early from filling one tick twice
+_LOOK_AHEAD_S = 0.01  # keeps a timer that fires early from filling one batch twice
 
 _QUESTIONS = Counter("cover_questions", "Cover questions, by how they ended.", ["ending"])
 
@@ -137,24 +137,24 @@ class Node:
                 self._lines.remove(line)
                 line.result()
             with contextlib.suppress(BlindpairError):
-                self._fill_ticks()
+                self._fill_batches()
 
-    def _fill_ticks(self) -> None:
+    def _fill_batches(self) -> None:
         """Each gateway has its own floor, since an observer sees which one a client uses."""
         roster = self._fresh.roster
         gateways = [machine.key for machine in roster.serving(Role.GATEWAY)]
         for gone in self._lookouts.keys() - gateways:
             self._lookouts.pop(gone).task.cancel()
             self._pacers.pop(gone, None)
-        crowds = {gateway: crowd for gateway in gateways if (crowd := self._crowd_at(gateway))}
-        allowed = self._allowance.questions_per_tick(roster)
-        for gateway, quota in quotas(roster, crowds, allowed).items():
+        statuses = {gateway: status for gateway in gateways if (status := self._status_at(gateway))}
+        allowed = self._allowance.questions_per_batch(roster)
+        for gateway, quota in quotas(roster, statuses, allowed).items():
             pacer = Pacer(self._settings.nodes, self._random)
-            count = self._pacers.setdefault(gateway, pacer).count(crowds[gateway], quota)
+            count = self._pacers.setdefault(gateway, pacer).count(statuses[gateway], quota)
             for _ in range(min(count, MAX_LINES - len(self._lines))):
                 self._lines.add(asyncio.create_task(self._visit(gateway)))
 
-    def _crowd_at(self, gateway: bytes) -> Crowd | None:
+    def _status_at(self, gateway: bytes) -> GatewayStatus | None:
         """From a line that only idles there. It wanders off if the gateway falls silent."""
         lookout = self._lookouts.get(gateway)
         if lookout is None or lookout.gateway != gateway or not lookout.is_free:
@@ -162,11 +162,11 @@ class Node:
                 lookout.task.cancel()
             lookout = self._lookouts[gateway] = Poller(self._fresh, self._caller, gateway)
         lookout.prolong()
-        return lookout.crowd
+        return lookout.status
 
     async def _visit(self, gateway: bytes) -> None:
         mirror = self._random.choice([self._fresh, self._aged])
-        await asyncio.sleep(self._random.uniform(0, self._rules.tick_s))
+        await asyncio.sleep(self._random.uniform(0, self._rules.batch_s))
         query = await self._stock.get()
         async with (
             Caller() as caller,

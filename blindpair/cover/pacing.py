@@ -1,6 +1,6 @@
-"""How many cover questions go into each tick of one gateway, and when each must set out.
+"""How many cover questions go into each batch of one gateway, and when each must set out.
 
-Nothing here hears of an arrival. The only news is the gateway's crowd, which everyone is told.
+Nothing here hears of an arrival. The only news is the gateway's status, which everyone is told.
 """
 
 import math
@@ -10,16 +10,16 @@ from random import Random
 from statistics import fmean
 from typing import NamedTuple
 
+from blindpair.protocol.assignment import in_order, open_count
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.crowd import CROWD_TICKS, Crowd
-from blindpair.protocol.gateways import in_order, open_count
-from blindpair.protocol.polls import next_multiple
+from blindpair.protocol.polls import BATCHES_COUNTED, GatewayStatus, next_multiple
 from blindpair.protocol.roster import Roster
 
 CANARY_SHARE = 0.25
-"""Of the floor, however many ask: canaries must go on, and a crowd may be an attacker's own."""
+"""Of the floor, however many ask: canaries must go on, and a large batch may be an attacker's
+own."""
 
-_CROWD_PER_CANARY = 64  # so that a thin floor does not let colluders last longer at the peak
+_QUESTIONS_PER_CANARY = 64  # so that a thin floor does not let colluders last longer at the peak
 _STANDBY_SHARE = 0.25  # of the floor, for a client that cannot reach an open gateway
 _PAIRS_SHARE = 2 / 3
 _LOOSE_SHARE = 0.25
@@ -28,7 +28,7 @@ _HANDLING_S = 0.03  # from an ask until its first poll has reached the gateway
 
 
 class Quota(NamedTuple):
-    """Questions in a tick of one gateway, from all cover nodes together."""
+    """Questions in a batch of one gateway, from all cover nodes together."""
 
     floor: float
     allowed: float = math.inf  # by the network's seats
@@ -57,24 +57,24 @@ class Pacer:
     def __init__(self, nodes: int, random: Random) -> None:
         self._nodes, self._random = nodes, random
         # As long as two of a gateway's headcounts, since the one that we hear of is already past.
-        self._recent: deque[float] = deque(maxlen=2 * CROWD_TICKS)
+        self._recent: deque[float] = deque(maxlen=2 * BATCHES_COUNTED)
 
-    def count(self, crowd: Crowd, quota: Quota) -> int:
-        """How many questions to ask for the next tick."""
-        if crowd.is_busy:
+    def count(self, status: GatewayStatus, quota: Quota) -> int:
+        """How many questions to ask for the next batch."""
+        if status.is_busy:
             return 0
-        others = max(0.0, crowd.size - fmean(self._recent or [quota.floor]))
-        # A crowd says what most ticks held, so it is no reason to leave the next one empty.
+        others = max(0.0, status.size - fmean(self._recent or [quota.floor]))
+        # A status says what most batches held, so it is no reason to leave the next one empty.
         least = max(CANARY_SHARE * quota.floor, min(quota.floor, _ONE_FOR_CERTAIN))
-        wanted = max(least, quota.floor - others, crowd.size // _CROWD_PER_CANARY)
+        wanted = max(least, quota.floor - others, status.size // _QUESTIONS_PER_CANARY)
         self._recent.append(min(quota.allowed, wanted))
         return self._draw(self._recent[-1])
 
     def _draw(self, mean: float) -> int:
-        """All but one for certain. The last is geometric, so that a tick with a real question in it
-        is at most twice as likely to look as it does as one without.
+        """All but one for certain. The last is geometric, so that a batch with a real question in
+        it is at most twice as likely to look as it does as one without.
 
-        Thin cover has less that is loose, or many of its ticks would hold none at all.
+        Thin cover has less that is loose, or many of its batches would hold none at all.
         """
         loose = min(1.0, _LOOSE_SHARE * mean) / self._nodes
         count = math.floor(mean / self._nodes - loose + self._random.random())
@@ -84,6 +84,6 @@ class Pacer:
 
 
 def next_window_s(rules: Rules, now_s: float) -> float:
-    """The asks of the `tick_s` that follow this moment all leave on one tick."""
+    """The asks of the `batch_s` that follow this moment all leave on one batch."""
     lead_s = rules.poll_period_s + _HANDLING_S  # a question goes in an ask's second poll
-    return next_multiple(now_s + lead_s, rules.tick_s) - lead_s
+    return next_multiple(now_s + lead_s, rules.batch_s) - lead_s

@@ -10,14 +10,13 @@ from blindpair.ledger import meter
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Side
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, hidden_tokens
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Stream, Submit
-from blindpair.protocol.question import Seat
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES, hidden_tokens
 
 SETTLE_AFTER_S = 9.0
 """From an ended attempt's last debit until its meter is closed, or given back what was not sent.
 
-A client has that long to doubt a finished attempt's last tag, and to submit another attempt.
+A client has that long to dispute a finished attempt's last tag, and to submit another attempt.
 """
 
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
@@ -44,7 +43,7 @@ class Ending(enum.Enum):
     MEMBER_LOST = enum.auto()  # its link dropped, or it was evicted
     MEMBER_QUIT = enum.auto()  # it reported trouble, or sent output that fails a check
     BAD_ENVELOPE = enum.auto()
-    OBJECTED = enum.auto()  # the client doubted a tag, or exposed a canary
+    OBJECTED = enum.auto()  # the client disputed a tag, or exposed a canary
     REPLACED = enum.auto()  # by a later attempt on its token, here or at another gateway
     SET_ASIDE = enum.auto()  # so that others can finish in time
     LATE = enum.auto()

@@ -19,7 +19,7 @@ from blindpair.ledger import meter
 from blindpair.ledger.meter import Close, Debit, Meter, Stop, Write
 from blindpair.ledger.records import TokenId
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.crowd import CROWD_TICKS, coarse
+from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
 
 _NO_LEDGER_AFTER_S = 3.0
 _OWN_PAUSE_S = 1.0
@@ -66,14 +66,14 @@ class Queue:
         would give that away (journal/what-the-attacker-found.md). So all wait for the batch that
         the unluckiest can reach: it needs one poll to hear, and one to submit.
         """
-        poll_s, batch_s = self._rules.poll_period_s, self._rules.tick_s
+        poll_s, batch_s = self._rules.poll_period_s, self._rules.batch_s
         reached_at_s = lost_at_s + 2 * poll_s + _POLL_JITTER_S
         batches = math.ceil((reached_at_s - self._gathered_at_s) / batch_s)
         return self._gathered_at_s + (batches - 1) * batch_s - poll_s
 
     def gather(self, now_s: float) -> None:
         """On every boundary. Chance orders those of one batch, so that their arrival does not."""
-        was_frozen = now_s - self._gathered_at_s > self._rules.tick_s + _OWN_PAUSE_S
+        was_frozen = now_s - self._gathered_at_s > self._rules.batch_s + _OWN_PAUSE_S
         self._gathered_at_s = now_s
         self._random.shuffle(self._arrivals)
         for attempt, is_restart in self._arrivals:
@@ -106,8 +106,8 @@ class Queue:
         It is the lower quartile, since a burst gives no company to whoever asks between bursts.
         """
         self._batch_sizes.append(size)
-        if len(self._batch_sizes) == CROWD_TICKS:
-            self.usual_size = coarse(sorted(self._batch_sizes)[CROWD_TICKS // 4])
+        if len(self._batch_sizes) == BATCHES_COUNTED:
+            self.usual_size = coarse_size(sorted(self._batch_sizes)[BATCHES_COUNTED // 4])
             self._batch_sizes.clear()
 
 

@@ -23,16 +23,23 @@ from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import PAD_MULTIPLE
 from blindpair.mpc.job import check_job
 from blindpair.protocol import polls
-from blindpair.protocol.canary import Expose
-from blindpair.protocol.committees import check_committee, has_committee
-from blindpair.protocol.crowd import Crowd
+from blindpair.protocol.assignment import check_committee, has_committee
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Cancel, Dispute, Doubt, Ended, Lease, Outcome, Run
-from blindpair.protocol.keyring import keyring
+from blindpair.protocol.dispatch import (
+    AdvertisedCapacity,
+    Cancel,
+    Dispute,
+    Ended,
+    Outcome,
+    Run,
+    TagMismatch,
+)
+from blindpair.protocol.envelopes import Seat
+from blindpair.protocol.evidence import Expose
 from blindpair.protocol.lengths import ANSWER_LENGTHS
-from blindpair.protocol.polls import Ask, Offer, Poll, Reason, Refusal, Reply, Submit
-from blindpair.protocol.question import Seat
-from blindpair.protocol.roster import Strike
+from blindpair.protocol.polls import Ask, GatewayStatus, Offer, Poll, Reason, Refusal, Reply, Submit
+from blindpair.protocol.privacy_pass import keyring
+from blindpair.protocol.roster import Removal
 
 MAX_IN_FLIGHT = 20_000
 MAX_REFUSALS = 100_000
@@ -44,7 +51,7 @@ _REASONS = {
     meter.Refusal.SUPERSEDED: Reason.STALE,
     meter.Refusal.EXPIRED: Reason.TOKEN_EXPIRED,
 }
-_FOR_CHEATING = (Strike.BENCHED, Strike.EVICTED)
+_FOR_CHEATING = (Removal.SUSPENDED, Removal.EVICTED)
 _POINTS = {
     Outcome.SILENT: health.STALL,
     Outcome.MISBEHAVED: health.BREACH,
@@ -77,7 +84,7 @@ class Core:
         self.health = Health()
         self.admission = Admission(self._rules)
         self.queue = Queue(random, self._rules)
-        self.accounts = Accounts(random, self._rules.tick_s)
+        self.accounts = Accounts(random, self._rules.batch_s)
         self.attempts: OrderedDict[bytes, Attempt] = OrderedDict()  # by manifest, oldest first
         self.in_flight: dict[Attempt, None] = {}  # those that have not ended
         # By holder: the attempt that waits for a batch, and the last that left in one.
@@ -88,7 +95,7 @@ class Core:
         # What a poll sets off waits for the boundary. If it left at once, a member who also
         # watched clients' links could pick out the one that had polled just then.
         self._deferred: list[Effect] = []
-        self.crowd = Crowd()
+        self.status = GatewayStatus()
         self.totals = Totals()
 
     def take_effects(self) -> list[Effect]:
@@ -119,13 +126,13 @@ class Core:
         attempt = self.attempts.get(manifest)
         return attempt if attempt and attempt.holder == holder and attempt.ordinal else None
 
-    def _object(self, holder: bytes, objection: Doubt | Expose) -> None:
+    def _object(self, holder: bytes, objection: TagMismatch | Expose) -> None:
         """Each attempt is objected to once, since that costs others far more than the client."""
         attempt = self._accepted(holder, objection.manifest)
         if attempt is None or attempt.ending is Ending.OBJECTED:
             return
-        if isinstance(objection, Doubt):
-            self._deferred += _to_members(attempt, disputes.of_doubt(attempt, objection))
+        if isinstance(objection, TagMismatch):
+            self._deferred += _to_members(attempt, disputes.of_mismatch(attempt, objection))
         elif prosecution := disputes.of_canary(attempt, objection):
             self._deferred.append(prosecution)
         self._deferred += self._withdraw(attempt, Ending.OBJECTED)
@@ -138,7 +145,7 @@ class Core:
             return members
         if current in self.in_flight and not self._is_better(ask, members, current, now_s):
             return self._refusal(Reason.UNAVAILABLE)
-        a, b, c, d = (member.heartbeat.stamp for member in members)
+        a, b, c, d = (member.heartbeat.nonce for member in members)
         return Offer((a, b, c, d))
 
     def _is_better(self, ask: Ask, members: list[Volunteer], than: Attempt, now_s: float) -> bool:
@@ -187,7 +194,8 @@ class Core:
         is_up = members is not None and self._directory.may_work(committee, ask.epoch)
         if members and is_up and self._fits(ask, members):
             return members
-        # Removals that leave no committee would strand the client, even if the machines came back.
+        # PackedRemovals that leave no committee would strand the client, even if the machines came
+        # back.
         is_news = ask.roster_version < roster.version and has_committee(roster)
         removals = polls.removals_for_reply(roster, roster.version) if is_news else None
         # A late heartbeat or an open circuit may pass in a moment, so it is no cause to give up.
@@ -256,7 +264,7 @@ class Core:
         length = terms.job.answer_length
         ask = Ask(terms.epoch, 0, terms.committee, length, submit.left_s, submit.is_retry)
         members = self._vet(ask, now_s)
-        if isinstance(members, Refusal) or all(map(Volunteer.honours, members, terms.stamps)):
+        if isinstance(members, Refusal) or all(map(Volunteer.honours, members, terms.nonces)):
             return members
         return self._refusal(Reason.STALE)
 
@@ -280,7 +288,7 @@ class Core:
     # Volunteers
 
     def hear(self, volunteer: bytes, report: Report, now_s: float) -> None:
-        if isinstance(report, Lease):
+        if isinstance(report, AdvertisedCapacity):
             self.health.hear(volunteer, report, now_s)
             return
         attempt = self.attempts.get(report.manifest)
@@ -347,7 +355,7 @@ class Core:
             self._fail(attempt, Ending.SET_ASIDE, now_s)
         seats = sum(min(a.heartbeat.hosting, b.heartbeat.hosting) for a, b in pairs)
         is_busy = 2 * len(self.in_flight) >= min(self.admission.limit, seats)
-        self.crowd = Crowd(self.queue.usual_size, is_busy, self.accounts.lacks_ledger)
+        self.status = GatewayStatus(self.queue.usual_size, is_busy, self.accounts.lacks_ledger)
 
     def _write_batch(self) -> None:
         for attempt in self.queue.release(len(self.health.volunteers)):
@@ -372,8 +380,8 @@ class Core:
 
     def _dismiss_cheaters(self, now_s: float) -> None:
         """Each may have an accomplice in a committee, so its work moves as if it had crashed."""
-        strikes = self._directory.newest.strikes if self._directory.rosters else {}
-        barred = {key for key, strike in strikes.items() if strike in _FOR_CHEATING}
+        removals = self._directory.newest.removals if self._directory.rosters else {}
+        barred = {key for key, removal in removals.items() if removal in _FOR_CHEATING}
         barred.update(self._directory.verdicts)
         for attempt in list(self.in_flight):
             if not barred.isdisjoint(attempt.name.committee):
@@ -390,7 +398,7 @@ class Core:
             # A stalled attempt is not given up until there is a better committee. If all have
             # stalled, the machines are short of time, and to start again would only add to that.
             was_stalled = attempt.is_stalled
-            attempt.idle_s += self._rules.tick_s
+            attempt.idle_s += self._rules.batch_s
             if attempt.is_stalled and not was_stalled:
                 self.health.note_failure(attempt.committee.hosts, health.STALL, now_s)
 

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 from blindpair.base.errors import ClientFault
 from blindpair.gateway.attempt import Attempt
 from blindpair.mpc.job import Side
-from blindpair.protocol.canary import Canary, Deposition, Expose, check_consent
-from blindpair.protocol.dispatch import BadTag, Dispute, Doubt, TokenConflict
+from blindpair.protocol.dispatch import BadTag, Dispute, TagMismatch, TokenConflict
+from blindpair.protocol.evidence import Canary, Deposition, Expose, check_consent
 
 
 @dataclass(frozen=True, repr=False)
@@ -27,9 +27,9 @@ def of_conflict(attempt: Attempt, index: int) -> Dispute | None:
     return Dispute(attempt.manifest, TokenConflict((a.as_proof(), b.as_proof())))
 
 
-def of_doubt(attempt: Attempt, doubt: Doubt) -> Dispute | None:
-    tokens = attempt.output.message_with(doubt.side, doubt.index)
-    return Dispute(attempt.manifest, BadTag(doubt, tokens.as_proof())) if tokens else None
+def of_mismatch(attempt: Attempt, mismatch: TagMismatch) -> Dispute | None:
+    tokens = attempt.output.message_with(mismatch.side, mismatch.index)
+    return Dispute(attempt.manifest, BadTag(mismatch, tokens.as_proof())) if tokens else None
 
 
 def of_canary(attempt: Attempt, expose: Expose) -> Prosecute | None:

@@ -8,11 +8,11 @@ import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
-from blindpair.protocol.committees import Committee
-from blindpair.protocol.dispatch import LEASE_INTERVAL_S, STAMP_LIFE_S, Lease
-from blindpair.protocol.question import Seat
+from blindpair.protocol.assignment import Committee
+from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, NONCE_LIFE_S, AdvertisedCapacity
+from blindpair.protocol.envelopes import Seat
 
-_SILENT_AFTER_S = 3 * LEASE_INTERVAL_S
+_SILENT_AFTER_S = 3 * ADVERTISE_EVERY_S
 _MOST_SPARE_SEATS = 24  # that a volunteer keeps for retries, beyond those that it advertises
 
 # A circuit opens at so many points in a row, and for twice as long at each further failure.
@@ -33,7 +33,7 @@ BREACH = 6 * _POINTS_TO_OPEN
 class Volunteer:
     """A volunteer on one link. When the link drops, it gives up all work that came by it."""
 
-    heartbeat: Lease
+    heartbeat: AdvertisedCapacity
     heard_at_s: float
     earlier_nonce: bytes = b""  # a volunteer honours its last two
     renewed_at_s: float = -math.inf
@@ -68,7 +68,7 @@ class Volunteer:
         return is_heard and not (self.heartbeat.is_leaving or self.said_full)
 
     def honours(self, nonce: bytes) -> bool:
-        return nonce in (self.heartbeat.stamp, self.earlier_nonce)
+        return nonce in (self.heartbeat.nonce, self.earlier_nonce)
 
 
 Hosts = tuple[bytes, bytes]
@@ -90,14 +90,14 @@ class Health:
         self.volunteers: dict[bytes, Volunteer] = {}
         self._circuits: dict[frozenset[bytes], _Circuit] = {}  # of one member, or of a couple
 
-    def hear(self, key: bytes, heartbeat: Lease, now_s: float) -> None:
+    def hear(self, key: bytes, heartbeat: AdvertisedCapacity, now_s: float) -> None:
         volunteer = self.volunteers.setdefault(key, Volunteer(heartbeat, now_s))
-        if heartbeat.stamp != volunteer.heartbeat.stamp:
+        if heartbeat.nonce != volunteer.heartbeat.nonce:
             # An attempt carries the nonce that was current when its client polled. A member who
             # changed it often could read that moment off, more finely than a batch.
-            if now_s < volunteer.renewed_at_s + STAMP_LIFE_S / 2:
+            if now_s < volunteer.renewed_at_s + NONCE_LIFE_S / 2:
                 return
-            volunteer.earlier_nonce = volunteer.heartbeat.stamp
+            volunteer.earlier_nonce = volunteer.heartbeat.nonce
             volunteer.renewed_at_s = now_s
         volunteer.heartbeat = heartbeat
         volunteer.heard_at_s = now_s

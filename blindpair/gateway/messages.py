@@ -7,9 +7,8 @@ It numbers its own polls and links.
 from blindpair.base.codec import Bytes32, Count, Message, encode
 from blindpair.base.hashing import fingerprints
 from blindpair.mpc.transcript import Transcript
-from blindpair.protocol.crowd import Crowd
-from blindpair.protocol.dispatch import Ended, FromVolunteer, Lease, Tokens
-from blindpair.protocol.polls import Poll
+from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Tokens
+from blindpair.protocol.polls import GatewayStatus, Poll
 
 FINGERPRINT_BYTES = 32
 
@@ -24,7 +23,7 @@ class Delivery(Message, tag="delivery"):
     encoded: bytes
 
 
-Report = Lease | Delivery | Ended
+Report = AdvertisedCapacity | Delivery | Ended
 
 
 def verified(volunteer: bytes, message: FromVolunteer) -> Report:
@@ -70,7 +69,7 @@ class Unlinked(Message, tag="unlinked"):
 
 
 class Pong(Message, tag="pong"):
-    crowd: Crowd
+    status: GatewayStatus
 
 
 class Answer(Message, tag="answer"):

@@ -8,7 +8,7 @@ from prometheus_client.registry import Collector
 
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Core, Totals
-from blindpair.ledger.bulletins import PERIOD_S, Bulletin
+from blindpair.ledger.reports import PERIOD_S, HourlyReport
 from blindpair.net.metrics import coarse
 from blindpair.protocol.polls import Reason
 
@@ -36,12 +36,12 @@ class CoreCollector(Collector):
 
 
 class LastHour:
-    """Totals are rounded before they are subtracted, so no two bulletins differ by one request."""
+    """Totals are rounded before they are subtracted, so no two reports differ by one request."""
 
     def __init__(self) -> None:
         self._history: deque[Counter[str | int]] = deque([Counter()], _WINDOW_S // PERIOD_S + 1)
 
-    def bulletin(self, totals: Totals, now_s: float) -> Bulletin:
+    def report(self, totals: Totals, now_s: float) -> HourlyReport:
         """Call it once a period, with the totals since the start."""
         counts: dict[str | int, int] = {
             "answered": totals.endings[Ending.FINISHED],
@@ -52,7 +52,7 @@ class LastHour:
         self._history.append(Counter({name: coarse(count) for name, count in counts.items()}))
         hour = self._history[-1] - self._history[0]
         within = {limit_s: hour[limit_s] for limit_s in _DURATIONS_S}
-        return Bulletin(int(now_s), hour["answered"], hour["refused"], hour["failed"], within)
+        return HourlyReport(int(now_s), hour["answered"], hour["refused"], hour["failed"], within)
 
 
 def _answered_within(totals: Totals, limit_s: int) -> int:

@@ -20,7 +20,7 @@ from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.metrics import CoreCollector, LastHour
 from blindpair.gateway.server import Server
 from blindpair.gateway.workers import Post
-from blindpair.ledger import bulletins
+from blindpair.ledger import reports
 from blindpair.ledger.metering import write_batch
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
@@ -31,8 +31,8 @@ from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.net.metrics import until_next
 from blindpair.protocol import evidence, ohttp
-from blindpair.protocol.canary import Canary, Finding, decode_findings
 from blindpair.protocol.charter import Role
+from blindpair.protocol.evidence import Canary, Finding, decode_findings
 from blindpair.protocol.notices import Attestation, Conviction, Verdict
 
 MAX_WORKERS = 32
@@ -119,17 +119,17 @@ class Gateway:
 
     async def keep_ticking(self) -> None:
         while True:
-            await asyncio.sleep(until_next(self._member.charter.rules.tick_s))
+            await asyncio.sleep(until_next(self._member.charter.rules.batch_s))
             self.core.tick(time.monotonic())
             self._carry_out()
 
     async def keep_posting(self) -> None:
         last_hour = LastHour()
         while True:
-            await asyncio.sleep(until_next(bulletins.PERIOD_S))
-            bulletin = last_hour.bulletin(self.core.totals, time.time())
+            await asyncio.sleep(until_next(reports.PERIOD_S))
+            report = last_hour.report(self.core.totals, time.time())
             with contextlib.suppress(Unavailable):
-                await bulletins.post_bulletin(self._store, self._member.signer.public, bulletin)
+                await reports.post_report(self._store, self._member.signer.public, report)
 
     def take(self, server: Post, batch: list[messages.ToCore]) -> None:
         now_s = time.monotonic()
@@ -153,7 +153,7 @@ class Gateway:
                 for report in reports:
                     self.core.hear(volunteer, report, now_s)
             case messages.Ping():
-                server(messages.Pong(self.core.crowd))
+                server(messages.Pong(self.core.status))
             case messages.Dialled(link, peer):
                 self._tasks.create_task(self._let_in(server, link, peer))
             case messages.Linked(link, volunteer):
@@ -217,9 +217,9 @@ class Gateway:
         with contextlib.suppress(BlindpairError):
             machine = await self._member.follower.identify(judge)
             with await self._member.links.dial(machine.address, judge) as link:
-                await link.call(canary, evidence.decode_proceed, evidence.PLEA_S)
+                await link.call(canary, evidence.decode_proceed, evidence.EVIDENCE_S)
                 await link.send(encode(case.depositions))
-                return decode_findings(await link.receive(evidence.PLEA_S, _FINDINGS_BYTES))
+                return decode_findings(await link.receive(evidence.EVIDENCE_S, _FINDINGS_BYTES))
         return ()
 
     async def _report(self, verdict: Verdict) -> None:

@@ -16,12 +16,11 @@ from blindpair.gateway import messages
 from blindpair.gateway.messages import verified
 from blindpair.net import http
 from blindpair.net.links import Link
-from blindpair.net.ration import Ration
-from blindpair.protocol import ohttp, parcels, polls
+from blindpair.net.rate_limit import RateLimit
+from blindpair.protocol import ohttp, polls
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.crowd import Crowd
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, decode_from_volunteer
-from blindpair.protocol.polls import Reason, Refusal, Reply
+from blindpair.protocol.polls import GatewayStatus, Reason, Refusal, Reply
 
 REPLY_AFTER_S = 0.15
 """Every reply leaves this long after its poll came. If the core is later, it leaves empty."""
@@ -71,18 +70,18 @@ class Server:
         self._replies: dict[int, bytes] = {}  # one for each poll that the server has in hand
         self._replays = Replays()
         self._visits: dict[int, _Visit] = {}
-        self._crowd = Crowd()
+        self._crowd = GatewayStatus()
         self._unanswered_pings = 0
         self._core_keeps_up = asyncio.Event()
         self._core_keeps_up.set()
 
     def routes(self) -> list[http.Route]:
         size = self._rules.poll_request_bytes
-        parcel_size = parcels.MAX_POLLS * size
+        batch_size = polls.MAX_BATCHED * size
         return [
             http.Route("POST", ohttp.GATEWAY_PATH, self._serve_poll, ohttp.REQUEST_TYPE, size),
             http.Route("GET", ohttp.GATEWAY_PATH, self._serve_keys),
-            http.Route("POST", parcels.PATH, self._serve_parcel, parcels.TYPE, parcel_size),
+            http.Route("POST", polls.BATCH_PATH, self._serve_batch, polls.BATCH_TYPE, batch_size),
         ]
 
     async def serve_volunteer(self, link: Link) -> None:
@@ -110,7 +109,7 @@ class Server:
             if message.number in self._replies:
                 self._replies[message.number] = message.reply
         elif isinstance(message, messages.Pong):
-            self._crowd = message.crowd
+            self._crowd = message.status
             self._count_pings(-1)
         elif visit := self._visits.get(message.link):
             _attend(visit, message)
@@ -132,14 +131,14 @@ class Server:
         (response,) = await self._answer([self._key.open_request(request.body)], is_due)
         return http.Reply(response, ohttp.RESPONSE_TYPE)
 
-    async def _serve_parcel(self, request: http.Request) -> http.Reply:
-        bodies = parcels.split(request.body, self._rules.poll_request_bytes)
+    async def _serve_batch(self, request: http.Request) -> http.Reply:
+        bodies = polls.split_batch(request.body, self._rules.poll_request_bytes)
         is_due = self._start_timer()
         opened = list(map(self._try_to_open, bodies))
         responses = iter(await self._answer([each for each in opened if each], is_due))
-        unread = parcels.unread(self._rules.poll_response_bytes)
-        parcel = b"".join([next(responses) if each else unread for each in opened])
-        return http.Reply(parcel, parcels.TYPE)
+        unread = polls.unread(self._rules.poll_response_bytes)
+        batch = b"".join([next(responses) if each else unread for each in opened])
+        return http.Reply(batch, polls.BATCH_TYPE)
 
     def _start_timer(self) -> asyncio.Event:
         """Call it before decrypting. The loop's clock stands still during that work, so a timer set
@@ -182,10 +181,10 @@ class Server:
             self._replies[number] = _MALFORMED
 
     async def _listen(self, number: int, link: Link) -> None:
-        ration = Ration()
+        rate_limit = RateLimit()
         while True:
             frame = await link.receive(_VOLUNTEER_SILENCE_S, _VOLUNTEER_FRAME_BYTES)
-            await ration.pay_for(frame)
+            await rate_limit.pay_for(frame)
             await self._core_keeps_up.wait()  # meanwhile TCP holds the volunteer up
             said = decode_from_volunteer(frame)
             self._tell(messages.Heard(number, [verified(link.peer, each) for each in said]))

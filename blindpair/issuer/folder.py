@@ -11,7 +11,7 @@ from blindpair.base.errors import BadInput, Unavailable
 from blindpair.issuer.members import code_hash
 from blindpair.ledger.codes import REVOKED
 from blindpair.net.folder import write_atomically
-from blindpair.protocol.tokens import IssuerKey, TokenKey
+from blindpair.protocol.privacy_pass import IssuerKey, TokenKey
 
 _MEMBERS = "members"
 _decode_members: Decoder[dict[str, str]] = Decoder(dict[str, str], BadInput)

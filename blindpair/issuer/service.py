@@ -12,10 +12,9 @@ from blindpair.issuer.folder import IssuerFolder
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.records import NoCredit, TokenExpired
 from blindpair.net.http import Reply, Request, Route
-from blindpair.protocol import tokens
-from blindpair.protocol.keyring import Keyring, keyring
+from blindpair.protocol import privacy_pass
+from blindpair.protocol.privacy_pass import IssuerKey, Keyring, TokenKey, keyring
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tokens import IssuerKey, TokenKey
 
 # At about a millisecond each, these are signed well within a client's patience.
 TOKENS_IN_FLIGHT_MAX = 4096
@@ -40,32 +39,42 @@ class Issuer:
         self._in_flight: Counter[str] = Counter()
 
     def routes(self) -> list[Route]:
-        one, batch = tokens.REQUEST_BYTES, tokens.REQUEST_BYTES * tokens.BATCH_MAX
+        one, batch = privacy_pass.REQUEST_BYTES, privacy_pass.REQUEST_BYTES * privacy_pass.BATCH_MAX
         return [
-            Route("GET", tokens.DIRECTORY_PATH, self._directory),
-            Route("POST", tokens.REQUEST_PATH, self._one, tokens.REQUEST_TYPE, one),
-            Route("POST", tokens.BATCH_PREFIX + "*", self._batch, tokens.BATCH_REQUEST_TYPE, batch),
+            Route("GET", privacy_pass.DIRECTORY_PATH, self._directory),
+            Route("POST", privacy_pass.REQUEST_PATH, self._one, privacy_pass.REQUEST_TYPE, one),
+            Route(
+                "POST",
+                privacy_pass.BATCH_PREFIX + "*",
+                self._batch,
+                privacy_pass.BATCH_REQUEST_TYPE,
+                batch,
+            ),
         ]
 
     async def _directory(self, _: Request) -> Reply:
         """For standard clients. Ours take the key from the roster, and trust no issuer for it."""
         key = base64.urlsafe_b64encode(self._keyring().current.encoded).decode()
         directory = {
-            "issuer-request-uri": tokens.REQUEST_PATH,
-            "token-keys": [{"token-type": tokens.TOKEN_TYPE, "token-key": key}],
+            "issuer-request-uri": privacy_pass.REQUEST_PATH,
+            "token-keys": [{"token-type": privacy_pass.TOKEN_TYPE, "token-key": key}],
         }
-        return Reply(json.dumps(directory).encode(), tokens.DIRECTORY_TYPE)
+        return Reply(json.dumps(directory).encode(), privacy_pass.DIRECTORY_TYPE)
 
     async def _one(self, request: Request) -> Reply:
         # A standard request names its key by a single byte, so the newest match is taken.
         ring = self._keyring()
         matches = (key for key in ring.keys[::-1] if request.body.startswith(key.request_header()))
-        return await self._draw(request, ring, next(matches, None), tokens.RESPONSE_TYPE)
+        return await self._draw(request, ring, next(matches, None), privacy_pass.RESPONSE_TYPE)
 
     async def _batch(self, request: Request) -> Reply:
         ring = self._keyring()
-        matches = (key for key in ring.keys if request.path == tokens.BATCH_PREFIX + key.id.hex())
-        return await self._draw(request, ring, next(matches, None), tokens.BATCH_RESPONSE_TYPE)
+        matches = (
+            key for key in ring.keys if request.path == privacy_pass.BATCH_PREFIX + key.id.hex()
+        )
+        return await self._draw(
+            request, ring, next(matches, None), privacy_pass.BATCH_RESPONSE_TYPE
+        )
 
     async def _draw(
         self, request: Request, ring: Keyring, key: TokenKey | None, response_type: str
@@ -94,7 +103,7 @@ class Issuer:
             raise Refused("the issuer is busy", _BUSY_RETRY_S)
         self._in_flight[group] += len(messages)
         try:
-            draw_id = tokens.draw_id(key.public, messages)
+            draw_id = privacy_pass.draw_id(key.public, messages)
             await self._accounts.draw(group, len(messages), draw_id, key_epoch)
             return b"".join([await _sign(key, message) for message in messages])
         finally:

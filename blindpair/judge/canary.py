@@ -16,9 +16,8 @@ from blindpair.mpc.dealer import due_digests
 from blindpair.mpc.job import Side
 from blindpair.mpc.rerun import Due, rerun
 from blindpair.mpc.transcript import first_astray
-from blindpair.protocol.canary import Deposition, Secrets
-from blindpair.protocol.question import Manifest
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES, reply_key, seal_tokens
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, reply_key, seal_tokens
+from blindpair.protocol.evidence import Deposition, Secrets
 
 
 def rule_on_canary(

@@ -10,6 +10,7 @@ from blindpair.model.model import Model
 from blindpair.mpc.replay import chunks_needed
 from blindpair.net.links import Link
 from blindpair.protocol import evidence
+from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES
 from blindpair.protocol.evidence import (
     Charge,
     DealerCharge,
@@ -18,7 +19,6 @@ from blindpair.protocol.evidence import (
     Seed,
     ViewedMessages,
 )
-from blindpair.protocol.teamwork import MAX_CHUNK_BYTES
 
 _SEED_BYTES = 64
 
@@ -46,7 +46,7 @@ class Exhibits:
         for link in {accuser, witness}:
             await link.send(encode(Proceed(self._chunk_count)))
         if isinstance(self._charge, HostCharge):
-            data = await accuser.receive(max_bytes=evidence.MAX_TRANSCRIPT_BYTES)
+            data = await accuser.receive(max_bytes=evidence.MAX_VIEWED_BYTES)
             self._transcript = evidence.decode_viewed_messages(data)
         self._seed = evidence.decode_seed(await witness.receive(max_bytes=_SEED_BYTES)).seed
         for _ in range(self._chunk_count):

@@ -13,8 +13,13 @@ from blindpair.net.folder import write_if_room
 from blindpair.net.links import Link
 from blindpair.net.logs import Event, Key, log
 from blindpair.net.member import Member
-from blindpair.protocol.canary import MAX_DEPOSITIONS_BYTES, Canary, decode_depositions, open_canary
-from blindpair.protocol.evidence import Proceed
+from blindpair.protocol.evidence import (
+    MAX_DEPOSITIONS_BYTES,
+    Canary,
+    Proceed,
+    decode_depositions,
+    open_canary,
+)
 from blindpair.protocol.notices import convict
 from blindpair.protocol.roster import Machine
 

@@ -15,15 +15,15 @@ from blindpair.judge.exhibits import Exhibits
 from blindpair.judge.inquest import Inquest
 from blindpair.judge.standing import Case, Heard, admit
 from blindpair.judge.waiting import Turns, Witnesses, limited_to
-from blindpair.net.court import Visit, sitting
 from blindpair.net.folder import write_if_room
+from blindpair.net.judges import JudgeCall, keeping_alive
 from blindpair.net.links import Link
 from blindpair.net.logs import Event, Key, log
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol import evidence
-from blindpair.protocol.canary import Canary
+from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.charter import Role, model_to_run
-from blindpair.protocol.evidence import Charge, HostCharge, Referral, View, Witness
+from blindpair.protocol.evidence import Canary, Charge, HostCharge, Referral, Witness
 from blindpair.protocol.notices import (
     Attestation,
     Conviction,
@@ -32,7 +32,6 @@ from blindpair.protocol.notices import (
     convict,
     siblings,
 )
-from blindpair.protocol.panels import panel
 
 _OPENING_S = 10.0
 _REFER_AGAIN_S = 1.0
@@ -88,11 +87,11 @@ class Node:
         if isinstance(opening, Canary):
             await self._inquest.hear(opening, bringer, link)
         elif isinstance(opening, Witness):
-            async with sitting(link):
+            async with keeping_alive(link):
                 await self._witnesses.wait(opening.manifest, link)
         else:
             case = await self._admit(opening, link.peer)
-            async with sitting(link):
+            async with keeping_alive(link):
                 await self._try(case, link)
 
     async def _admit(self, opening: Charge | Referral, bringer: bytes) -> Case:
@@ -187,11 +186,11 @@ class Node:
         referral = Referral(case.charge, conviction.spared)
         # One at a time, or the second would be turned away, and show the view to a spare too.
         turn = self._referring.setdefault(case.manifest_id, asyncio.Lock())
-        async with limited_to(evidence.PLEA_S), turn:
+        async with limited_to(evidence.EVIDENCE_S), turn:
             while conviction.key not in self._follower.directory.verdicts:
                 for key in self._seconders(case):
                     with contextlib.suppress(Unavailable):
-                        return await _refer(Visit(self.member, key), referral, exhibits, ours)
+                        return await _refer(JudgeCall(self.member, key), referral, exhibits, ours)
                 await asyncio.sleep(_REFER_AGAIN_S)
         return None
 
@@ -209,7 +208,7 @@ class Node:
 
 
 async def _refer(
-    visit: Visit, referral: Referral, exhibits: Exhibits, ours: Attestation
+    call: JudgeCall, referral: Referral, exhibits: Exhibits, ours: Attestation
 ) -> Attestation:
     """The seconder gets our signature in return for its own, so that either can publish."""
 
@@ -217,11 +216,11 @@ async def _refer(
         for frame in exhibits.frames():
             await link.send(frame)
 
-    async with visit.dial() as link:
+    async with call.dial() as link:
         await link.send(encode(referral))
-        evidence.decode_proceed(await visit.next_word(link))
+        evidence.decode_proceed(await call.next_message(link))
         async with background(show()):
-            seconding = evidence.decode_seconding(await visit.next_word(link))
+            seconding = evidence.decode_seconding(await call.next_message(link))
         link.post(encode(ours))
         return seconding
 

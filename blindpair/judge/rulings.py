@@ -13,8 +13,8 @@ from blindpair.mpc.dealer import dealt_wrongly
 from blindpair.mpc.replay import Evidence, SignedOutput, deviated
 from blindpair.mpc.transcript import Transcript
 from blindpair.protocol.dispatch import Tokens
+from blindpair.protocol.envelopes import ReplyKey, TokensDiffer, open_tokens, reply_key
 from blindpair.protocol.evidence import DealerCharge, HostCharge, ViewedMessages
-from blindpair.protocol.sealed_tokens import ReplyKey, TokensDiffer, open_tokens, reply_key
 
 
 def rule_on_host(

@@ -4,12 +4,10 @@ from dataclasses import dataclass
 
 from blindpair.base.errors import PeerFault
 from blindpair.mpc.job import check_job
-from blindpair.protocol.canary import Canary, check_consent
+from blindpair.protocol.assignment import HEARERS, check_committee, panel
 from blindpair.protocol.charter import Role
-from blindpair.protocol.committees import check_committee
-from blindpair.protocol.evidence import Charge, Referral
-from blindpair.protocol.panels import HEARERS, panel
-from blindpair.protocol.question import Manifest
+from blindpair.protocol.envelopes import Manifest
+from blindpair.protocol.evidence import Canary, Charge, Referral, check_consent
 from blindpair.protocol.roster import Machine, Roster
 
 

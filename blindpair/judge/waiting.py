@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from blindpair.base.errors import Unavailable
 from blindpair.judge.docket import Docket
 from blindpair.net.links import Link
-from blindpair.protocol.evidence import PLEA_S
+from blindpair.protocol.evidence import EVIDENCE_S
 
 MEETING_S = 5.0
 """An accuser and its witness set out within moments of each other."""
@@ -33,7 +33,7 @@ class Turns:
         self._docket.file(turn, operator)
         try:
             self._call()
-            await within(PLEA_S, turn.has_come)
+            await within(EVIDENCE_S, turn.has_come)
             yield turn
         finally:
             self._docket.close(turn, was_upheld=turn.was_upheld)

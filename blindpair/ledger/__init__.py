@@ -2,7 +2,7 @@
 
 the store         store.py, on batching.py and connection.py
 who may use it    credentials.py, rights.py
-what it holds     records.py, codes.py, bulletins.py
+what it holds     records.py, codes.py, reports.py
 for an issuer     accounts.py
 for a gateway     metering.py, by the rules in meter.py
 for the office    founding.py, audit.py, backup.py

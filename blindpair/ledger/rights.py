@@ -6,7 +6,7 @@ could still read everything (GHSA-rfx7-8w68-q57q).
 
 from typing import Any, NamedTuple
 
-from blindpair.ledger import bulletins, codes, records
+from blindpair.ledger import codes, records, reports
 from blindpair.ledger.store import NO_KEY
 
 _REGISTRIES = "registry/"
@@ -24,9 +24,7 @@ EVERYTHING = Rights(scan=("",), write=("",))
 
 BY_ROLE = {
     # It cannot scan the tokens, so it reads the records only of those that it was shown.
-    "gateway": Rights(
-        get=(records.FLOOR,), write=(records.TOKENS, records.BATCH, bulletins.PREFIX)
-    ),
+    "gateway": Rights(get=(records.FLOOR,), write=(records.TOKENS, records.BATCH, reports.PREFIX)),
     "issuer": Rights(
         get=(records.FLOOR,), scan=(codes.ROOT,), write=(records.GROUPS, records.DRAWS)
     ),

@@ -13,7 +13,7 @@ from blindpair.mpc.dealer import SignedDigest
 from blindpair.mpc.job import Side
 
 ROUND_HASH_BYTES = 12
-"""To frame its partner, a host must find a second preimage while the request's stamps are good."""
+"""To frame its partner, a host must find a second preimage while the request's nonces are good."""
 
 
 class Transcript(Message):

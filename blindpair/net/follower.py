@@ -14,7 +14,7 @@ from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.net.links import Link, Links
 from blindpair.net.logs import Event, Key, log
-from blindpair.net.ration import Ration
+from blindpair.net.rate_limit import RateLimit
 from blindpair.protocol import pulse
 from blindpair.protocol.charter import Charter, Registry
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
@@ -47,7 +47,7 @@ class Session:
         self.link = link
         self.wanted: asyncio.Queue[Certificate] = asyncio.Queue(4 * MAX_EPOCHS)
         self._turn = asyncio.Lock()
-        self._ration = Ration()
+        self._rate_limit = RateLimit()
         self._replies: asyncio.Queue[pulse.Reply] = asyncio.Queue(1)
 
     async def ask(self, request: pulse.Request) -> pulse.Reply:
@@ -71,7 +71,7 @@ class Session:
     async def next_tidings(self) -> pulse.Tidings:
         while True:
             frame = await self.link.receive(pulse.LINK_SILENCE_S)
-            await self._ration.pay_for(frame)
+            await self._rate_limit.pay_for(frame)
             reply = pulse.decode_reply(frame)
             if isinstance(reply, pulse.Tidings):
                 return reply
@@ -83,7 +83,7 @@ class Session:
 class Follower:
     def __init__(self, charter: Charter, links: Links, enrolment: Enrolment) -> None:
         self.directory = Directory(charter)
-        self.draining = False  # set it, and the registries strike this machine off
+        self.draining = False  # set it, and the registries remove this machine
         self.objection = ""  # a registry's reason, if the last to answer refused to enrol us
         self.endorsements: dict[bytes, tuple[Endorsement, ...]] = {}  # by registry, unchecked
         self._charter, self._links, self._enrolment = charter, links, enrolment

@@ -19,7 +19,7 @@ from blindpair.base.hashing import Buffer
 from blindpair.base.signing import Signer
 from blindpair.net import logs, tls
 from blindpair.net.listeners import listen_on
-from blindpair.net.metronome import Metronome, watcher
+from blindpair.net.slots import SlotScheduler, watcher
 from blindpair.net.stream import RECORD_BYTES, Stream, shake_hands
 
 T = TypeVar("T")
@@ -54,9 +54,9 @@ class Link:
         """What was sent is still delivered, if the peer takes it promptly."""
         self._stream.close()
 
-    def leave_metronome(self) -> None:
+    def leave_slots(self) -> None:
         """For a caller who may time us. Call it between frames, and before sending any."""
-        self._stream.leave_metronome()
+        self._stream.leave_slots()
 
     def break_if_unacknowledged(self, after_s: float) -> None:
         """For a peer that need not answer us. Otherwise TCP backs off for minutes after a cut."""
@@ -133,12 +133,12 @@ class Links:
         address: str,
         key: bytes,
         timeout_s: float = HANDSHAKE_TIMEOUT_S,
-        metronome: Metronome | None = None,
+        slots: SlotScheduler | None = None,
     ) -> Link:
         """Connect to the holder of `key`. Anyone else at that address is sent no frame."""
         try:
             async with asyncio.timeout(timeout_s):
-                stream = await _secure(await _connect(address), self._dialling, metronome)
+                stream = await _secure(await _connect(address), self._dialling, slots)
         except (OSError, ValueError, BadInput):
             raise Unavailable("the peer cannot be reached") from None
         with contextlib.suppress(PeerFault):
@@ -149,7 +149,7 @@ class Links:
 
     @contextlib.asynccontextmanager
     async def serve(
-        self, listen: str | socket.socket, handle: Handler, metronome: Metronome | None = None
+        self, listen: str | socket.socket, handle: Handler, slots: SlotScheduler | None = None
     ) -> AsyncIterator[int]:
         """Run `handle` for each link, then close it. Yields the port.
 
@@ -157,12 +157,12 @@ class Links:
         """
         with listen_on(*split_address(listen)) if isinstance(listen, str) else listen as listener:
             listener.setblocking(False)
-            door = _Door(tls.make_context(self._signer, server=True), handle, metronome)
-            watcher(metronome).add_reader(listener.fileno(), lambda: door.answer(listener))
+            door = _Door(tls.make_context(self._signer, server=True), handle, slots)
+            watcher(slots).add_reader(listener.fileno(), lambda: door.answer(listener))
             try:
                 yield listener.getsockname()[1]
             finally:
-                watcher(metronome).remove_reader(listener.fileno())
+                watcher(slots).remove_reader(listener.fileno())
                 listener.close()
                 await door.dismiss_all()
 
@@ -171,9 +171,9 @@ class _Door:
     """Turns away, before any handshake, the callers that it has no time or room for."""
 
     def __init__(
-        self, context: ssl.SSLContext, handle: Handler, metronome: Metronome | None
+        self, context: ssl.SSLContext, handle: Handler, slots: SlotScheduler | None
     ) -> None:
-        self._context, self._handle, self._metronome = context, handle, metronome
+        self._context, self._handle, self._slots = context, handle, slots
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._booked_until_s = 0.0
@@ -215,7 +215,7 @@ class _Door:
     async def _shake_hands(self, caller: socket.socket) -> Stream:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                return await _secure(caller, self._context, self._metronome)
+                return await _secure(caller, self._context, self._slots)
         except OSError:
             raise Unavailable("the handshake failed") from None
 
@@ -234,13 +234,13 @@ async def _connect(address: str) -> socket.socket:
 
 
 async def _secure(
-    connection: socket.socket, context: ssl.SSLContext, metronome: Metronome | None
+    connection: socket.socket, context: ssl.SSLContext, slots: SlotScheduler | None
 ) -> Stream:
     is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
     with connection:  # TLS has taken its descriptor over, unless wrapping failed
         connection.setblocking(False)
         wrapped = context.wrap_socket(connection, is_server, do_handshake_on_connect=False)
-    return await shake_hands(wrapped, metronome)
+    return await shake_hands(wrapped, slots)
 
 
 def split_address(address: str) -> tuple[str, int]:

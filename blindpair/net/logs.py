@@ -1,10 +1,10 @@
 """Logs that hold only declared fields, as JSON lines on standard error.
 
-    class Struck(Event):
+    class Removed(Event):
         machine: Key
-        strike: Strike
+        removal: Removal
 
-    log(Struck(key, Strike.GONE))
+    log(Removed(key, Removal.GONE))
 
 There is no free-text call, so an auditor can list all that a node may ever write.
 """

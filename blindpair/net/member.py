@@ -39,13 +39,13 @@ class MemberSettings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
 
 class State(Enum):
-    """Besides `WAITING` and `SERVING`, these are the roster's strikes."""
+    """Besides `WAITING` and `SERVING`, these are the roster's removals."""
 
     WAITING = "waiting"
     SERVING = "serving"
     GONE = "gone"
     DRAINING = "draining"
-    BENCHED = "benched"
+    SUSPENDED = "suspended"
     EVICTED = "evicted"
 
 
@@ -127,7 +127,7 @@ def status_of(directory: Directory, key: bytes, state: State) -> Status:
     if not directory.rosters:
         return Status(key.hex(), State.WAITING)
     roster = directory.newest
-    serving = len(roster.listing.machines) - len(roster.strikes)
+    serving = len(roster.listing.machines) - len(roster.removals)
     return Status(key.hex(), state, roster.epoch, roster.version, serving)
 
 
@@ -154,5 +154,5 @@ def _state(directory: Directory, machine: Machine) -> State:
         return State.EVICTED
     if not directory.rosters or not directory.newest.machine(machine.key):
         return State.WAITING
-    strike = directory.newest.strikes.get(machine.key)
-    return State(strike.value) if strike else State.SERVING
+    removal = directory.newest.removals.get(machine.key)
+    return State(removal.value) if removal else State.SERVING

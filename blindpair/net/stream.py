@@ -12,7 +12,7 @@ import ssl
 from collections import deque
 from collections.abc import Callable
 
-from blindpair.net.metronome import Metronome, watcher, when_allowed
+from blindpair.net.slots import SlotScheduler, watcher, when_allowed
 
 RECORD_BYTES = 2**14  # the most that TLS puts in one
 BEHIND_BYTES = 2**16
@@ -30,14 +30,15 @@ _MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
 class Stream:
     """It reads only what somebody waits for, and so holds at most one record more than that.
 
-    Under a metronome, only the metronome touches the socket. Its instants are few, so each moves
-    more: the stream reads ahead, and lets more be written before it calls the peer behind.
+    Under a slot scheduler, only the slot scheduler touches the socket. Its instants are few, so
+    each moves more: the stream reads ahead, and lets more be written before it calls the peer
+    behind.
     """
 
-    def __init__(self, connection: ssl.SSLSocket, metronome: Metronome | None) -> None:
+    def __init__(self, connection: ssl.SSLSocket, slots: SlotScheduler | None) -> None:
         self.connection, self._descriptor = connection, connection.fileno()
         self._loop = asyncio.get_running_loop()
-        self._metronome, self._watcher = metronome, watcher(metronome)
+        self._slots, self._watcher = slots, watcher(slots)
         self._pieces: deque[bytes] = deque()
         self._unsent: deque[memoryview] = deque()
         self._held_bytes = self._wanted_bytes = self._ahead_bytes = self.unsent_bytes = 0
@@ -50,11 +51,11 @@ class Stream:
         self.writable = asyncio.Event()  # also set at the end, so that nobody waits in vain
         self.writable.set()
 
-    def leave_metronome(self) -> None:
+    def leave_slots(self) -> None:
         """Only while nobody reads, and before anything is written."""
-        if self._metronome and not self._is_closing:
-            self._metronome.remove_reader(self._descriptor)
-            self._metronome, self._watcher = None, self._loop
+        if self._slots and not self._is_closing:
+            self._slots.remove_reader(self._descriptor)
+            self._slots, self._watcher = None, self._loop
 
     def deadline(self, after_s: float) -> float:
         return self._loop.time() + after_s
@@ -63,7 +64,7 @@ class Stream:
         """Wait for `size` bytes. False if the stream ends, or the loop's clock gets there first."""
         if self._held_bytes < size and not self._is_closing:
             self._wanted_bytes, self._arrival = size, self._loop.create_future()
-            self._ahead_bytes = ahead_bytes if self._metronome else 0
+            self._ahead_bytes = ahead_bytes if self._slots else 0
             self._wake_by(deadline_s)
             self._expect_the_rest()
             self._when_readable(self._read)
@@ -85,7 +86,7 @@ class Stream:
     def write(self, *parts: memoryview) -> None:
         self._unsent += parts
         self.unsent_bytes += sum(map(len, parts))
-        if self._metronome:
+        if self._slots:
             self._watch_for_room()
         elif not self._is_writing:
             self._write()
@@ -99,18 +100,18 @@ class Stream:
             self._alarm = self._loop.call_later(_LINGER_S, self.abort)
             # To close a socket with bytes unread would reset it, and lose those still on their way.
             self._when_readable(self._discard)
-            when_allowed(self._metronome, self._write)
+            when_allowed(self._slots, self._write)
 
     def abort(self) -> None:
         self._end()
         if self.connection.fileno() >= 0:
             self._watcher.remove_reader(self._descriptor)
             self._watcher.remove_writer(self._descriptor)
-            when_allowed(self._metronome, self.connection.close)
+            when_allowed(self._slots, self.connection.close)
             self._drop_unsent()
 
     def _is_behind(self) -> bool:
-        return self.unsent_bytes > (_BYTES_AN_INSTANT if self._metronome else BEHIND_BYTES)
+        return self.unsent_bytes > (_BYTES_AN_INSTANT if self._slots else BEHIND_BYTES)
 
     def _end(self) -> None:
         self._is_closing, self.can_write = True, False
@@ -145,7 +146,7 @@ class Stream:
         size = self._wanted_bytes - self._held_bytes - self._may_be_amid_record * RECORD_BYTES
         on_the_wire = size + math.ceil(size / RECORD_BYTES) * _WRAPPING_BYTES
         low_water_bytes = min(on_the_wire, _MOST_AWAITED_BYTES) if size > _PACKET_BYTES else 1
-        if low_water_bytes != self._low_water_bytes and not self._metronome:
+        if low_water_bytes != self._low_water_bytes and not self._slots:
             self._low_water_bytes = low_water_bytes
             with contextlib.suppress(OSError):  # not every system has it
                 self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water_bytes)
@@ -246,9 +247,9 @@ class Stream:
             self._arrival.set_result(None)
 
 
-async def shake_hands(connection: ssl.SSLSocket, metronome: Metronome | None) -> Stream:
+async def shake_hands(connection: ssl.SSLSocket, slots: SlotScheduler | None) -> Stream:
     """Raises `OSError`. Unless it succeeds, the connection is closed."""
-    descriptor, watching = connection.fileno(), watcher(metronome)
+    descriptor, watching = connection.fileno(), watcher(slots)
     done = asyncio.get_running_loop().create_future()
 
     def unwatch() -> None:
@@ -275,6 +276,6 @@ async def shake_hands(connection: ssl.SSLSocket, metronome: Metronome | None) ->
         await done
     except BaseException:
         unwatch()
-        when_allowed(metronome, connection.close)
+        when_allowed(slots, connection.close)
         raise
-    return Stream(connection, metronome)
+    return Stream(connection, slots)

@@ -25,7 +25,7 @@ from blindpair.ops.papers import Application, Card, Post, VolunteerInvitation, W
 from blindpair.ops.sites import CHARTER_FILE, SETTINGS_FILE, Port, Site, write_settings
 from blindpair.protocol.charter import Charter, Role, Rules, decode_charter
 from blindpair.protocol.enrolment import invite
-from blindpair.protocol.tokens import IssuerKey
+from blindpair.protocol.privacy_pass import IssuerKey
 
 ROLES = ("ledger", "registry", "gateway", "judge", "issuer", "relay", "cover", "mirror")
 # Each role has the same ports in every group, so that one firewall rule serves them all.

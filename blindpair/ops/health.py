@@ -10,17 +10,17 @@ from dataclasses import dataclass, field
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger.audit import COMMITTEE_SIZE
-from blindpair.ledger.bulletins import Bulletin, read_bulletins
 from blindpair.ledger.replica.settings import REPLICA_COUNT
+from blindpair.ledger.reports import HourlyReport, read_reports
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.links import Links
 from blindpair.net.metrics import STEP
 from blindpair.ops.books import Books
 from blindpair.ops.office import Office
 from blindpair.ops.renewal import fetch_roster
+from blindpair.protocol.assignment import judges_needed
 from blindpair.protocol.charter import Registry, Role
-from blindpair.protocol.panels import judges_needed
-from blindpair.protocol.roster import Roster, Strike
+from blindpair.protocol.roster import Removal, Roster
 
 UNKNOWN, TOO_FEW = "unknown", "too few"
 _TOLERABLE_REFUSALS = 0.01
@@ -43,7 +43,7 @@ class Health:
     replicas_up: int
     registries_up: dict[str, bool]  # by group
     roster: Roster | None = None
-    bulletins: list[Bulletin] = field(default_factory=list)
+    reports: list[HourlyReport] = field(default_factory=list)
     evictions: int | None = None
     ledger_bytes: int = 0
 
@@ -73,7 +73,9 @@ class Health:
         counts = {name: self._count(name) for name in ("answered", "refused", "failed")}
         times = {"half within": self._within(0.5), "99 in 100 within": self._within(0.99)}
         evicted = UNKNOWN if self.evictions is None else str(self.evictions)
-        benched = str([*self.roster.strikes.values()].count(Strike.BENCHED)) if self.roster else ""
+        suspended = (
+            str([*self.roster.removals.values()].count(Removal.SUSPENDED)) if self.roster else ""
+        )
         services = {
             "ledger replicas": f"{self.replicas_up} of {REPLICA_COUNT}",
             "registries": f"{sum(self.registries_up.values())} of {len(self.registries_up)}",
@@ -84,24 +86,22 @@ class Health:
             Section("The last hour", counts | times, "With cover questions, and counted in tens."),
             Section("Capacity", _capacity(self.roster) if self.roster else {"volunteers": UNKNOWN}),
             Section("Services", services, f"One that stops may take a minute to show.{frailty}"),
-            Section("Conduct", {"evicted, ever": evicted, "benched now": benched or UNKNOWN}),
+            Section("Conduct", {"evicted, ever": evicted, "suspended now": suspended or UNKNOWN}),
         ]
 
     def _total(self, name: str) -> int:
-        return sum(getattr(bulletin, name) for bulletin in self.bulletins)
+        return sum(getattr(report, name) for report in self.reports)
 
     def _count(self, name: str) -> str:
-        if not self.bulletins:
+        if not self.reports:
             return UNKNOWN
-        return (
-            f"{total:,}" if (total := self._total(name)) else f"under {STEP * len(self.bulletins)}"
-        )
+        return f"{total:,}" if (total := self._total(name)) else f"under {STEP * len(self.reports)}"
 
     def _within(self, share: float) -> str:
         """Only if the answers that are slower still are enough to outweigh the rounding."""
-        counts = sum((Counter(each.answered_within_s) for each in self.bulletins), Counter[int]())
+        counts = sum((Counter(each.answered_within_s) for each in self.reports), Counter[int]())
         answered = self._total("answered")
-        if (1 - share) * answered < STEP * len(self.bulletins):
+        if (1 - share) * answered < STEP * len(self.reports):
             return TOO_FEW
         enough = (limit_s for limit_s in sorted(counts) if counts[limit_s] >= share * answered)
         return next((f"{limit_s} s" for limit_s in enough), UNKNOWN)
@@ -117,7 +117,7 @@ async def examine(office: Office) -> Health:
         health.roster = await fetch_roster(office)
     with contextlib.suppress(Unavailable):
         async with office.store() as store:
-            health.bulletins = await read_bulletins(store, health.at_s)
+            health.reports = await read_reports(store, health.at_s)
             health.evictions = len(await Books(office, store).verdicts())
     return health
 

@@ -34,9 +34,8 @@ from blindpair.ops.sites import (
 )
 from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules, decode_charter
 from blindpair.protocol.enrolment import Credential, invite
-from blindpair.protocol.keyring import keyring
+from blindpair.protocol.privacy_pass import IssuerKey, keyring
 from blindpair.protocol.roster import Publication
-from blindpair.protocol.tokens import IssuerKey
 
 COVER_ACCOUNT = "federation/cover"  # no group's name has a slash
 _RECORD_FILE = "office.json"

@@ -8,7 +8,7 @@ import msgspec
 
 from blindpair.net.member import State
 from blindpair.protocol.charter import Charter
-from blindpair.protocol.question import Seat
+from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.roster import Machine
 from blindpair.volunteer.node import Settings
 
@@ -17,7 +17,7 @@ PATIENCE_S = 10.0  # twice as long as a registry's probe may take
 _TROUBLES = {
     State.EVICTED: "Evicted: two judges found that a machine of yours signed wrong work, which "
     "faulty memory can also cause. Your group can ask for the evidence, and for reinstatement.",
-    State.BENCHED: "Resting for up to an hour, because work kept stalling here. "
+    State.SUSPENDED: "Resting for up to an hour, because work kept stalling here. "
     "Check the connection, or lend less.",
     State.GONE: "The federation lost touch with this machine, and will take it back shortly.",
 }

@@ -17,7 +17,7 @@ _USUAL = Rules("", bytes(32))
 _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be positive
     "poll_request_bytes": (_USUAL.poll_request_bytes, 2**16),  # the longest question must fit
     "poll_response_bytes": (_USUAL.poll_response_bytes, 2**16),  # and so must an offer
-    "tick_s": (0.1, 1.9),  # batching may add at most 2 s
+    "batch_s": (0.1, 1.9),  # batching may add at most 2 s
     "cover_floor": (0, 1000),
     "pulse_s": (0.1, LINK_SILENCE_S / 3),
     "operator_share": (0.001, 1),
@@ -59,7 +59,7 @@ def _check_range(name: str, value: float) -> None:
 
 def _conflicts(rules: Rules) -> Iterator[str]:
     if rules.silence_s < _PULSES_MISSED * rules.pulse_s:
-        yield "silence_s must be twice pulse_s or more, or living machines would be struck off"
+        yield "silence_s must be twice pulse_s or more, or living machines would be removed"
     if rules.deadline_s < _FEWEST_POLLS * rules.poll_period_s:
         yield f"deadline_s must allow {_FEWEST_POLLS} polls or more"
     if rules.roster_grace_s < rules.deadline_s:

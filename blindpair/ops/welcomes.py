@@ -13,8 +13,8 @@ from blindpair.net.links import split_address
 from blindpair.ops import papers, sites
 from blindpair.ops.office import Office, open_office, require_unfounded
 from blindpair.ops.papers import Application, Post, Welcome
+from blindpair.protocol.assignment import FEWEST_JUDGES
 from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
-from blindpair.protocol.committees import FEWEST_JUDGES
 from blindpair.protocol.enrolment import may_serve_at
 
 _RECORD_FILE = "welcomes.json"

@@ -39,15 +39,15 @@ class Rules(Message):
     poll_request_bytes: int = 5120  # the longest question fits in one poll
     poll_response_bytes: int = 3072  # output, and the removals of a roster of 3,000
     poll_boundary_s: float = 15.0  # a client's polls end at a multiple of this, in Unix time
-    tick_s: float = 1.5
-    cover_floor: float = 0.25  # questions in a tick of each open gateway, on average, if few ask
+    batch_s: float = 1.5
+    cover_floor: float = 0.25  # questions in a batch of each open gateway, on average, if few ask
     deadline_s: float = 90.0
 
     epoch_s: float = 300.0
     roster_grace_s: float = 600.0  # how long a roster outlives its epoch, if no other follows
     pulse_s: float = 1.0
     silence_s: float = 4.0  # a volunteer that a majority has not heard for this long is gone
-    bench_s: float = 3600.0  # how long a stall is remembered
+    suspension_s: float = 3600.0  # how long a stall is remembered
 
     max_pairs: int = 250  # at work; up to a third as many again are drawn, as a reserve
     operator_share: float = 0.05

@@ -6,10 +6,10 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from blindpair.base.errors import Unavailable
+from blindpair.protocol.assignment import Committee
 from blindpair.protocol.charter import Charter, Role
-from blindpair.protocol.committees import Committee
 from blindpair.protocol.notices import Complaint, ConflictNotice, Notice, Verdict, check_notice
-from blindpair.protocol.roster import Machine, Roster, SignedRoster, Strike
+from blindpair.protocol.roster import Machine, Removal, Roster, SignedRoster
 
 MAX_EPOCHS = 32
 MAX_COMPLAINTS_PER_ACCUSER = 64  # bounds what one host can make us keep
@@ -87,7 +87,7 @@ class Directory:
 
     def is_evicted(self, key: bytes) -> bool:
         """Most machines hear of a verdict on another only through the roster."""
-        return key in self.verdicts or self.newest.strikes.get(key) is Strike.EVICTED
+        return key in self.verdicts or self.newest.removals.get(key) is Removal.EVICTED
 
     def may_work(self, committee: Committee, epoch: int) -> bool:
         """Whether a committee drawn in `epoch`, perhaps a past one, may be given new work now.
@@ -104,7 +104,9 @@ class Directory:
         return any((accuser, other) in self._breaches for other in others)
 
     def is_current(self, complaint: Complaint, now_s: float) -> bool:
-        return -MAX_CLOCK_SKEW_S < now_s - complaint.accusation.at_s < self.charter.rules.bench_s
+        return (
+            -MAX_CLOCK_SKEW_S < now_s - complaint.accusation.at_s < self.charter.rules.suspension_s
+        )
 
     def _add_verdict(self, verdict: Verdict) -> bool:
         conviction = verdict.conviction

@@ -14,14 +14,21 @@ from blindpair.base.merkle import Tree, root_above
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import Transcript
-from blindpair.protocol.question import Manifest, Part, Seat, Stamp
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES, hidden_tokens
+from blindpair.protocol.envelopes import (
+    SEALED_TOKEN_BYTES,
+    Manifest,
+    Nonce,
+    Part,
+    Seat,
+    hidden_tokens,
+)
 
-LEASE_INTERVAL_S = 1.0
-"""A volunteer repeats its lease this often, so silence for several means it is gone or frozen."""
+ADVERTISE_EVERY_S = 1.0
+"""A volunteer advertises its capacity this often, so silence for several means it is gone or
+frozen."""
 
-STAMP_LIFE_S = 60.0
-"""A stamp stays good at least this long after the last lease that carried it."""
+NONCE_LIFE_S = 60.0
+"""A nonce stays good at least this long after the last advert that carried it."""
 
 MAX_TRANSCRIPT_BYTES = 2**21
 """Of one host in one attempt. The longest answer of `small` leaves about half of this."""
@@ -36,19 +43,19 @@ _TREE = "tree of tokens"
 _TREE_HEIGHT = (MAX_BUNDLED - 1).bit_length()
 
 
-class Lease(Message, tag="lease"):
+class AdvertisedCapacity(Message, tag="seats"):
     """How many requests this gateway may have here at once, those now running included.
 
     A retry may overdraw it: the volunteer keeps spare seats, and says `FULL` beyond them.
     """
 
-    stamp: Stamp
+    nonce: Nonce
     hosting: Count
     dealing: Count
     round_trip_ms: Count = 0
     """To the host's present partner, or 0 if it has none."""
     is_leaving: bool = False
-    """Then it takes no retry either, which a lease of nothing does not say."""
+    """Then it takes no retry either, which an advert of nothing does not say."""
     tokens: Count | None = None
     """If given, it hosts a newcomer only while this gateway's answers here have fewer in all."""
 
@@ -159,7 +166,7 @@ def _digest(transcript: Transcript | bytes) -> bytes:
     )
 
 
-class Doubt(Message, tag="doubt"):
+class TagMismatch(Message, tag="mismatch"):
     """The client's signed word that this sealed token, as it came from that host, has a bad tag.
 
     It names the bytes, so a gateway that spoils a token on the way cannot open an honest view.
@@ -174,28 +181,29 @@ class Doubt(Message, tag="doubt"):
     @classmethod
     def signed(
         cls, holder: Signer, manifest: bytes, side: Side, index: int, sealed: bytes
-    ) -> "Doubt":
-        signature = holder.sign("doubt", encode((manifest, side, index, sealed)))
+    ) -> "TagMismatch":
+        signature = holder.sign("mismatch", encode((manifest, side, index, sealed)))
         return cls(manifest, side, index, sealed, signature)
 
     def is_from(self, holder: bytes) -> bool:
         claim = encode((self.manifest, self.side, self.index, self.sealed))
-        return is_signed(holder, self.signature, "doubt", claim)
+        return is_signed(holder, self.signature, "mismatch", claim)
 
 
 class BadTag(Message, tag="bad tag"):
-    """Proof against one host: the client's doubt, and the message in which it signed that token."""
+    """Proof against one host: the client's mismatch, and the message in which it signed that
+    token."""
 
-    doubt: Doubt
+    mismatch: TagMismatch
     tokens: Tokens
 
     def check(self, manifest: Manifest) -> None:
-        doubt = self.doubt
-        if doubt.manifest != manifest.id() or not doubt.is_from(manifest.holder):
-            raise PeerFault("the client did not sign this doubt")
-        self.tokens.check_as_proof(manifest, doubt.side)
-        if self.tokens.by_index().get(doubt.index) != doubt.sealed:
-            raise PeerFault("the host did not sign the token that is in doubt")
+        mismatch = self.mismatch
+        if mismatch.manifest != manifest.id() or not mismatch.is_from(manifest.holder):
+            raise PeerFault("the client did not sign this mismatch")
+        self.tokens.check_as_proof(manifest, mismatch.side)
+        if self.tokens.by_index().get(mismatch.index) != mismatch.sealed:
+            raise PeerFault("the host did not sign the token that is in dispute")
 
 
 class TokenConflict(Message, tag="token conflict"):
@@ -220,7 +228,7 @@ class Outcome(enum.IntEnum):
     FULL = 1
     """No seat is free, or the volunteer is leaving."""
     DECLINED = 2
-    """A stale stamp, a repeat, another model, or a committee that the roster does not allow."""
+    """A stale nonce, a repeat, another model, or a committee that the roster does not allow."""
     BAD_ENVELOPE = 3
     """The client's envelope contradicts its manifest."""
     SILENT = 4
@@ -246,7 +254,7 @@ class Ended(Message, tag="ended"):
 
 
 class Run(Message, tag="run"):
-    """Sent on the tick, and never before."""
+    """Sent on the batch boundary, and never before."""
 
     part: Part
 
@@ -262,7 +270,7 @@ class Dispute(Message, tag="dispute"):
     proof: BadTag | TokenConflict
 
 
-FromVolunteer = Lease | Tokens | Ended
+FromVolunteer = AdvertisedCapacity | Tokens | Ended
 FromGateway = Run | Cancel | Dispute
 
 

@@ -1,28 +1,109 @@
 """What is brought before a judge, and who may bring it.
 
 A link to a judge opens with a message that holds no secret. The exhibits follow only when the
-judge says `Proceed`. A member offers them only to the panel of their view (`panels.py`).
+judge says `Proceed`. A member offers them only to the panel of their view (`assignment.py`).
 """
 
-import enum
 from typing import Annotated
 
 import msgspec
 
-from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
-from blindpair.base.errors import PeerFault
+from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
+from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.hashing import digest
+from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.check import SignedStatement
 from blindpair.mpc.dealer import SignedDigest
-from blindpair.mpc.job import MAX_STEPS, Side
-from blindpair.protocol.canary import Canary
-from blindpair.protocol.dispatch import Tokens
-from blindpair.protocol.notices import Attestation, Spared
-from blindpair.protocol.question import Manifest
+from blindpair.mpc.job import MAX_POSITIONS, MAX_STEPS, Side
+from blindpair.protocol.assignment import View
+from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
+from blindpair.protocol.envelopes import (
+    SECRET_BYTES,
+    Envelope,
+    Manifest,
+    SealedInput,
+    open_input,
+    seal,
+    unseal,
+)
+from blindpair.protocol.notices import Attestation, Conviction, Spared
+
+# Canaries: an asker that knows its answer, and got another, opens its own question to the judges.
+#
+# The secrets come from the asker alone, under the signature of its token's one-time key. No
+# committee member is asked for anything, so there is no message by which to make one reveal a
+# question.
+
+MAX_DEPOSITIONS_BYTES = (
+    3 * MAX_TRANSCRIPT_BYTES
+)  # two transcripts, with their tokens and signatures
+
+Deposition = Annotated[tuple[Tokens, ...], msgspec.Meta(max_length=MAX_POSITIONS)]
+"""All that one host has released in an attempt, from the first token on."""
+
+
+class Expose(Message, tag="expose"):
+    """A step of a poll. There is an envelope for each of the committee's judges."""
+
+    manifest: Bytes32
+    consent: Bytes64
+    envelopes: Annotated[tuple[Envelope, ...], msgspec.Meta(max_length=3)]
+
+
+class Canary(Message, tag="canary"):
+    """From the gateway to one judge. After `Proceed` come the depositions of hosts A and B."""
+
+    manifest: Manifest
+    consent: Bytes64
+    envelope: Envelope
+    sealed_input: SealedInput
+
+
+class Secrets(Message):
+    master: Bytes32
+    input_key: Bytes32
+    masked_input: bytes
+
+
+Finding = tuple[Conviction, Attestation]
+
+decode_depositions: Decoder[tuple[Deposition, Deposition]] = Decoder(tuple[Deposition, Deposition])
+decode_findings: Decoder[tuple[Finding, ...]] = Decoder(
+    Annotated[tuple[Finding, ...], msgspec.Meta(max_length=4)]
+)
+
+
+def expose(
+    manifest: bytes, holder: Signer, master: bytes, input_key: bytes, sealing_keys: list[bytes]
+) -> Expose:
+    """`sealing_keys` are the judges'."""
+    envelopes = (seal(key, _context(manifest), master + input_key) for key in sealing_keys)
+    return Expose(manifest, holder.sign("canary", manifest), tuple(envelopes))
+
+
+def check_consent(manifest: Manifest, consent: bytes) -> None:
+    if not is_signed(manifest.holder, consent, "canary", manifest.id()):
+        raise ClientFault("the asker did not give this question up")
+
+
+def open_canary(canary: Canary, sealing_secret: bytes) -> Secrets:
+    """The secrets are checked against the manifest, so they are those that the committee had."""
+    manifest = canary.manifest
+    check_consent(manifest, canary.consent)
+    contents = unseal(sealing_secret, _context(manifest.id()), canary.envelope, 2 * SECRET_BYTES)
+    master, input_key = contents[:SECRET_BYTES], contents[SECRET_BYTES:]
+    if not manifest.commits_to_master(master):
+        raise ClientFault("the master seed is not the manifest's")
+    return Secrets(master, input_key, open_input(manifest, input_key, canary.sealed_input))
+
+
+def _context(manifest: bytes) -> bytes:
+    return digest("canary", manifest)
+
 
 MAX_OPENING_BYTES = 2**17  # a `Referral` with the longest transcript, and the most machines spared
-MAX_TRANSCRIPT_BYTES = 64 * 2**20
-PLEA_S = 60.0
+MAX_VIEWED_BYTES = 64 * 2**20
+EVIDENCE_S = 60.0
 """From dialling a judge until the last exhibit has gone, the wait for a turn included."""
 
 INSIST_S = 25.0
@@ -31,21 +112,13 @@ INSIST_S = 25.0
 KEPT_S = 180.0
 """And for this long in all, while no judge can be reached. Its roster may be gone after that."""
 
-SITTING = b"\0"
-SITTING_EVERY_S = 1.0
+KEEPALIVE = b"\0"
+KEEPALIVE_EVERY_S = 1.0
 ABSENT_S = 4.0
-"""A judge that takes this long to answer a call, or to say `SITTING` again, is passed over."""
+"""A judge that takes this long to answer a call, or to say `KEEPALIVE` again, is passed over."""
 
 CLOSED = b""
 """A judge's last frame, if there is no use in coming back."""
-
-
-class View(enum.IntEnum):
-    """What a judge gets to see of a request. It is also that judge's place in the manifest."""
-
-    HOST_A = 0
-    HOST_B = 1
-    DEALERS = 2
 
 
 class HostCharge(Message, tag="host"):
@@ -53,7 +126,7 @@ class HostCharge(Message, tag="host"):
 
     manifest: Manifest
     signed: SignedStatement
-    tokens: Tokens | None = None  # what the partner sent the gateway, if that is in doubt
+    tokens: Tokens | None = None  # what the partner sent the gateway, if that is in dispute
 
     @property
     def view(self) -> View:

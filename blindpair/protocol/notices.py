@@ -17,7 +17,7 @@ from blindpair.mpc.check import Conflict
 from blindpair.protocol.charter import Charter, Name, Role
 from blindpair.protocol.dispatch import MAX_PROOF_PART_BYTES, TokenConflict
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
-from blindpair.protocol.question import Manifest
+from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.roster import Machine, Roster
 
 MAX_SPARED = 1536  # otherwise an operator could grow until no verdict against it fitted in a frame

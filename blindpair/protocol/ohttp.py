@@ -1,6 +1,6 @@
 """Oblivious HTTP (RFC 9458), with one suite: X25519, HKDF-SHA256 and AES-128-GCM.
 
-One suite for all, because a choice of suites would sort clients into smaller crowds. The
+One suite for all, because a choice of suites would sort clients into smaller anonymity sets. The
 encapsulation hides content but not length (see `bhttp.pad`), and does not stop replays.
 """
 

@@ -8,6 +8,8 @@ Whatever they hold, they are padded to the charter's sizes.
 import enum
 import functools
 import math
+import re
+from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Annotated
 
@@ -17,14 +19,53 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, enco
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol import bhttp, ohttp
-from blindpair.protocol.canary import Expose
+from blindpair.protocol.assignment import Committee
+from blindpair.protocol.bhttp import Fields
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.committees import Committee
-from blindpair.protocol.crowd import Crowd
-from blindpair.protocol.dispatch import Doubt
-from blindpair.protocol.question import Question, Stamp
-from blindpair.protocol.roster import Certificate, Edition, Roster, Strike
-from blindpair.protocol.tokens import Token
+from blindpair.protocol.dispatch import TagMismatch
+from blindpair.protocol.envelopes import Nonce, Question
+from blindpair.protocol.evidence import Expose
+from blindpair.protocol.privacy_pass import Token
+from blindpair.protocol.roster import Certificate, Edition, Removal, Roster
+
+# What a gateway tells everyone, in every reply to a poll, of how many are asking.
+
+BATCHES_COUNTED = 10
+"""The anonymity set is counted over this many batches, and its size changes only between counts."""
+
+_FIELD = b"crowd"
+_VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?")
+
+
+@dataclass(frozen=True)
+class GatewayStatus:
+    """Most of the gateway's recent batches held at least `size` questions, cover included.
+
+    `is_busy` says that half of its seats are taken, and the rest are for real askers.
+    Idle clients are told `lacks_ledger` too, so that to change gateway does not mark an asker.
+    """
+
+    size: int = 0
+    is_busy: bool = False
+    lacks_ledger: bool = False
+
+    def fields(self) -> Fields:
+        busy = b";busy" if self.is_busy else b""
+        ledger = b";no-ledger" if self.lacks_ledger else b""
+        return ((_FIELD, b"%d%s%s" % (self.size, busy, ledger)),)
+
+    @classmethod
+    def read(cls, fields: Fields) -> "GatewayStatus":
+        """A gateway that says nothing intelligible has promised no company."""
+        found = _VALUE.fullmatch(dict(fields).get(_FIELD, b""))
+        return cls(int(found[1]), bool(found[2]), bool(found[3])) if found else cls()
+
+
+def coarse_size(count: int) -> int:
+    """Rounded down to two leading bits: 0, 1, 2, 3, 4, 6, 8, 12, 16, 24 and so on."""
+    dropped = max(0, count.bit_length() - 2)
+    return count >> dropped << dropped
+
 
 VERSION = 2
 POLL_PATH = f"/poll/{VERSION}"
@@ -32,7 +73,7 @@ TOKENS_PER_REPLY = 96
 RUN_BYTES = 8
 
 _REST_OF_REPLY_BYTES = 1400  # a full stream, a refusal, and the wrapping of both
-_STRIKE_CODES = (None, *Strike)
+_REMOVAL_CODES = (None, *Removal)
 
 
 class Fetch(Message):
@@ -72,7 +113,7 @@ class Submit(Message, tag="submit"):
 class Poll(Message):
     fetch: Fetch | None = None
     step: Ask | Submit | None = None
-    objection: Doubt | Expose | None = None
+    objection: TagMismatch | Expose | None = None
 
 
 class SignedPoll(Message):
@@ -104,10 +145,10 @@ class Stream(Message):
 class Offer(Message, tag="offer"):
     """Seal the rest of the answer for the committee that was named, with its members' nonces."""
 
-    stamps: tuple[Stamp, Stamp, Stamp, Stamp]
+    nonces: tuple[Nonce, Nonce, Nonce, Nonce]
 
 
-class Removals(Message):
+class PackedRemovals(Message):
     """A roster's certificate, at half a byte for each machine, so that it fits in a reply.
 
     A client that fetched it from an issuer instead would show that it had a question.
@@ -119,33 +160,33 @@ class Removals(Message):
     separated: tuple[tuple[Count, Count], ...] = ()
 
     @classmethod
-    def of(cls, roster: Roster) -> "Removals":
+    def of(cls, roster: Roster) -> "PackedRemovals":
         certificate = roster.signed.certificate
         codes = bytearray(math.ceil(len(roster.listing.machines) / 2))
-        for position, strike in certificate.edition.strikes:
-            codes[position // 2] |= _STRIKE_CODES.index(strike) << 4 * (position % 2)
+        for position, removal in certificate.edition.removals:
+            codes[position // 2] |= _REMOVAL_CODES.index(removal) << 4 * (position % 2)
         separated = certificate.edition.separated
         return cls(roster.version, bytes(codes).rstrip(b"\0"), certificate.signatures, separated)
 
     def certificate(self, roster: Roster) -> Certificate:
         """For `roster.amend`, which checks the signatures."""
         codes = [half for byte in self.codes for half in (byte & 15, byte >> 4)]
-        if max(codes, default=0) >= len(_STRIKE_CODES):
+        if max(codes, default=0) >= len(_REMOVAL_CODES):
             raise PeerFault("the removals have an unknown code")
-        strikes = tuple(
-            (position, strike)
+        removals = tuple(
+            (position, removal)
             for position, code in enumerate(codes)
-            if (strike := _STRIKE_CODES[code])
+            if (removal := _REMOVAL_CODES[code])
         )
         listing = roster.signed.certificate.edition.listing_digest
-        edition = Edition(roster.epoch, self.version, listing, strikes, self.separated)
+        edition = Edition(roster.epoch, self.version, listing, removals, self.separated)
         return Certificate(edition, self.signatures)
 
 
 @functools.lru_cache(maxsize=8)
-def removals_for_reply(roster: Roster, version: int) -> Removals | None:
+def removals_for_reply(roster: Roster, version: int) -> PackedRemovals | None:
     """`None` if they would not fit. `version` is the roster's, which changes in place."""
-    removals = Removals.of(roster)
+    removals = PackedRemovals.of(roster)
     room = roster.charter.rules.poll_response_bytes - _REST_OF_REPLY_BYTES
     return removals if len(encode(removals)) <= room else None
 
@@ -177,7 +218,7 @@ class Refusal(Message, tag="refusal"):
     reason: Reason
     retry_after_s: Count = 0
     fits: Count = 0  # with `TOO_LONG`: the longest answer that would finish in time
-    removals: Removals | None = None  # with `UNAVAILABLE`, if the client's roster is older
+    removals: PackedRemovals | None = None  # with `UNAVAILABLE`, if the client's roster is older
 
 
 class Reply(Message):
@@ -210,12 +251,12 @@ def unpack_poll(plaintext: bytes) -> SignedPoll | None:
     return _decode_signed_poll(request.content) if request.content else None
 
 
-def pack_reply(rules: Rules, reply: Reply | None, crowd: Crowd | None = None) -> bytes:
-    return pack_encoded_reply(rules, encode(reply) if reply else b"", crowd)
+def pack_reply(rules: Rules, reply: Reply | None, status: GatewayStatus | None = None) -> bytes:
+    return pack_encoded_reply(rules, encode(reply) if reply else b"", status)
 
 
-def pack_encoded_reply(rules: Rules, reply: bytes, crowd: Crowd | None) -> bytes:
-    response = bhttp.Response(HTTPStatus.OK, reply, crowd.fields() if crowd else ())
+def pack_encoded_reply(rules: Rules, reply: bytes, status: GatewayStatus | None) -> bytes:
+    response = bhttp.Response(HTTPStatus.OK, reply, status.fields() if status else ())
     size = rules.poll_response_bytes - ohttp.RESPONSE_OVERHEAD_BYTES
     return bhttp.pad(bhttp.encode_response(response), size)
 
@@ -227,10 +268,32 @@ def unpack_reply(plaintext: bytes) -> Reply | None:
     return _decode_reply(response.content) if response.content else None
 
 
-def unpack_crowd(plaintext: bytes) -> Crowd:
-    return Crowd.read(bhttp.decode_response(plaintext).headers)
+def unpack_status(plaintext: bytes) -> GatewayStatus:
+    return GatewayStatus.read(bhttp.decode_response(plaintext).headers)
 
 
 def next_multiple(now_s: float, period_s: float) -> float:
     """The first moment after `now_s` on a clock that all share, such as a batch boundary."""
     return (math.floor(now_s / period_s) + 1) * period_s
+
+
+# A batch of polls: many clients' sealed polls in one call from a busy relay, and their replies in
+# one.
+#
+# A call costs both ends more than a poll's cryptography does. Polls and replies each have one size,
+# so a batch is just those, end to end.
+
+BATCH_PATH = "/batch"
+BATCH_TYPE = "application/octet-stream"
+MAX_BATCHED = 32
+
+
+def split_batch(batch: bytes, size: int) -> list[bytes]:
+    if len(batch) % size or not 0 < len(batch) <= MAX_BATCHED * size:
+        raise PeerFault(f"a batch has 1 to {MAX_BATCHED} parts of {size} bytes")
+    return [batch[start : start + size] for start in range(0, len(batch), size)]
+
+
+def unread(size: int) -> bytes:
+    """In place of the reply to a poll that did not open. It spoils no other."""
+    return bytes(size)

@@ -1,6 +1,6 @@
 """The roster: every machine and every key, as a majority of registries signed them.
 
-An epoch's `Listing` is large and never changes. Its `Edition`s are small, and only strike off.
+An epoch's `Listing` is large and never changes. Its `Edition`s are small, and only remove.
 """
 
 from bisect import bisect_right
@@ -66,12 +66,12 @@ class Listing(Message):
     dealers: tuple[Count, ...]
 
 
-class Strike(Enum):
+class Removal(Enum):
     """In order of gravity."""
 
     GONE = "gone"
     DRAINING = "draining"
-    BENCHED = "benched"
+    SUSPENDED = "suspended"
     EVICTED = "evicted"
 
 
@@ -84,7 +84,7 @@ class Edition(Message):
     epoch: Count
     version: Count
     listing_digest: Bytes32
-    strikes: tuple[tuple[Count, Strike], ...] = ()
+    removals: tuple[tuple[Count, Removal], ...] = ()
     separated: tuple[tuple[Count, Count], ...] = ()
 
 
@@ -158,7 +158,7 @@ class Roster:
         self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
         self.dealer_lottery = Lottery([(self[key],) for key in self.dealers])
         self.judges_by_owner = {self.owner(judge.key): judge for judge in self.listed(Role.JUDGE)}
-        self.strikes: dict[bytes, Strike] = {}
+        self.removals: dict[bytes, Removal] = {}
         self.separated: set[frozenset[bytes]] = set()
         self._adopt(signed)
 
@@ -173,21 +173,21 @@ class Roster:
             self._adopt(SignedRoster(self.signed.listing, certificate))
 
     def machine(self, key: bytes) -> Machine | None:
-        """The machine with this key, struck off or not."""
+        """The machine with this key, removed or not."""
         return self._by_key.get(key)
 
     def __getitem__(self, key: bytes) -> Machine:
         return self._by_key[key]
 
     def listed(self, role: Role) -> tuple[Machine, ...]:
-        """Fixed for the epoch: it includes those struck off."""
+        """Fixed for the epoch: it includes those removed."""
         return self._by_role[role]
 
     def serving(self, role: Role) -> list[Machine]:
-        return [machine for machine in self._by_role[role] if machine.key not in self.strikes]
+        return [machine for machine in self._by_role[role] if machine.key not in self.removals]
 
     def is_serving(self, key: bytes) -> bool:
-        return key in self._by_key and key not in self.strikes
+        return key in self._by_key and key not in self.removals
 
     def allows(self, members: Sequence[bytes]) -> bool:
         """Whether all of them are in service, and no two of them have been separated."""
@@ -209,7 +209,7 @@ class Roster:
         return self._whole_pairs[: self.charter.rules.max_pairs]
 
     def reserve_pairs(self) -> list[tuple[bytes, bytes]]:
-        """They wait to replace broken ones. No strike makes a new pair, so none can be steered."""
+        """They wait to replace broken ones. No removal makes a new pair, so none can be steered."""
         return self._whole_pairs[self.charter.rules.max_pairs :]
 
     def seats_at(self, pairs: Iterable[tuple[bytes, bytes]]) -> int:
@@ -226,15 +226,15 @@ class Roster:
         edition, machines = signed.certificate.edition, self.listing.machines
         if (edition.epoch, edition.listing_digest) != (self.epoch, self._listing_digest):
             raise PeerFault("the signatures are for another listing")
-        positions = [position for position, _ in edition.strikes]
+        positions = [position for position, _ in edition.removals]
         positions += [position for couple in edition.separated for position in couple]
         if any(position >= len(machines) for position in positions):
-            raise PeerFault("the roster strikes a machine that it does not list")
-        strikes = {machines[position].key: strike for position, strike in edition.strikes}
+            raise PeerFault("the roster removes a machine that it does not list")
+        removals = {machines[position].key: removal for position, removal in edition.removals}
         separated = {frozenset(machines[at].key for at in couple) for couple in edition.separated}
-        if not (strikes.keys() >= self.strikes.keys() and separated >= self.separated):
-            raise PeerFault("a later version may only strike machines off")
-        self.signed, self.strikes, self.separated = signed, strikes, separated
+        if not (removals.keys() >= self.removals.keys() and separated >= self.separated):
+            raise PeerFault("a later version may only remove machines")
+        self.signed, self.removals, self.separated = signed, removals, separated
         self._whole_pairs = [pair for pair in self.pairs if self.allows(pair)]
 
 

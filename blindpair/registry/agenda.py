@@ -13,28 +13,28 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, enco
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.charter import Charter
-from blindpair.protocol.roster import Certificate, Publication, Strike
+from blindpair.protocol.roster import Certificate, Publication, Removal
 
-Strikes = dict[int, Strike]  # by position in the listing
+Removals = dict[int, Removal]  # by position in the listing
 Couples = set[tuple[int, int]]
 
-_GRAVITY = {strike: rank for rank, strike in enumerate(Strike)}
+_GRAVITY = {removal: rank for rank, removal in enumerate(Removal)}
 
 
-class Removals(NamedTuple):
+class Changes(NamedTuple):
     """All that the versions of one epoch's roster differ in. It only ever grows."""
 
-    strikes: Strikes
+    removals: Removals
     separated: Couples
 
-    def joined(self, other: "Removals") -> "Removals":
-        return Removals(_gravest(self.strikes, other.strikes), self.separated | other.separated)
+    def joined(self, other: "Changes") -> "Changes":
+        return Changes(_gravest(self.removals, other.removals), self.separated | other.separated)
 
-    def exceeds(self, earlier: "Removals") -> bool:
+    def exceeds(self, earlier: "Changes") -> bool:
         return earlier != self == self.joined(earlier)
 
-    def in_order(self) -> tuple[tuple[tuple[int, Strike], ...], tuple[tuple[int, int], ...]]:
-        return tuple(self.strikes.items()), tuple(sorted(self.separated))
+    def in_order(self) -> tuple[tuple[tuple[int, Removal], ...], tuple[tuple[int, int], ...]]:
+        return tuple(self.removals.items()), tuple(sorted(self.separated))
 
 
 class Call(Message, tag="call"):
@@ -55,7 +55,7 @@ class Reveal(Message, tag="reveal"):
 
 class Opinion(Message, tag="opinion"):
     opening_digest: Bytes32
-    strikes: tuple[tuple[Count, Strike], ...]
+    removals: tuple[tuple[Count, Removal], ...]
     separated: tuple[tuple[Count, Count], ...] = ()
 
 
@@ -140,15 +140,15 @@ def opinions_for(
 
 
 def is_justified(charter: Charter, agenda: Agenda) -> bool:
-    opening, (strikes, separated) = agenda.opening, agreed_removals(charter, agenda.opinions)
+    opening, (removals, separated) = agenda.opening, agreed_changes(charter, agenda.opinions)
     return (
         opening.calls == calls_for(charter, opening.epoch, opening.calls)
         and agreed_publication(charter, opening.calls) is not None
         and agenda.reveals == reveals_for(charter, opening, agenda.reveals)
         and (not agenda.reveals or len(agenda.reveals) >= charter.majority)
         and agenda.opinions == opinions_for(charter, opening, agenda.opinions)
-        # Nobody signs the version, but each one removed something, or made a strike graver.
-        and agenda.version <= len(separated) + sum(1 + _GRAVITY[each] for each in strikes.values())
+        # Nobody signs the version, but each one removed something, or made a removal graver.
+        and agenda.version <= len(separated) + sum(1 + _GRAVITY[each] for each in removals.values())
     )
 
 
@@ -156,7 +156,7 @@ def extends(charter: Charter, later: Agenda, earlier: Agenda) -> bool:
     """Whether `later` is of a later epoch, or has the same draw and further removals."""
     if later.opening.epoch != earlier.opening.epoch:
         return later.opening.epoch > earlier.opening.epoch
-    before, after = (agreed_removals(charter, each.opinions) for each in (earlier, later))
+    before, after = (agreed_changes(charter, each.opinions) for each in (earlier, later))
     return (
         (later.opening, later.reveals) == (earlier.opening, earlier.reveals)
         and later.version > earlier.version
@@ -169,26 +169,26 @@ def agreed_publication(charter: Charter, calls: Sequence[Signed[Call]]) -> Publi
     return next((each for each, count in votes.items() if count >= charter.majority), None)
 
 
-def agreed_removals(charter: Charter, opinions: Sequence[Signed[Opinion]]) -> Removals:
+def agreed_changes(charter: Charter, opinions: Sequence[Signed[Opinion]]) -> Changes:
     votes = Counter(couple for opinion in opinions for couple in set(opinion.claim.separated))
     separated = {couple for couple, count in votes.items() if count >= charter.majority}
-    return Removals(_agreed_strikes(charter, opinions), separated)
+    return Changes(_agreed_removals(charter, opinions), separated)
 
 
-def _agreed_strikes(charter: Charter, opinions: Sequence[Signed[Opinion]]) -> Strikes:
-    """For each machine, the gravest strike that a majority would at least give it."""
-    votes: dict[int, list[Strike]] = defaultdict(list)
+def _agreed_removals(charter: Charter, opinions: Sequence[Signed[Opinion]]) -> Removals:
+    """For each machine, the gravest removal that a majority would at least give it."""
+    votes: dict[int, list[Removal]] = defaultdict(list)
     for opinion in opinions:
-        for position, strike in dict(opinion.claim.strikes).items():
-            votes[position].append(strike)
+        for position, removal in dict(opinion.claim.removals).items():
+            votes[position].append(removal)
     return {
-        position: sorted(strikes, key=_GRAVITY.__getitem__)[-charter.majority]
-        for position, strikes in sorted(votes.items())
-        if len(strikes) >= charter.majority
+        position: sorted(removals, key=_GRAVITY.__getitem__)[-charter.majority]
+        for position, removals in sorted(votes.items())
+        if len(removals) >= charter.majority
     }
 
 
-def _gravest(first: Strikes, second: Strikes) -> Strikes:
+def _gravest(first: Removals, second: Removals) -> Removals:
     return {
         position: max(
             (each[position] for each in (first, second) if position in each),

@@ -1,20 +1,20 @@
-"""One registry's own view: who is here, who should be struck off, and whether to draw anew."""
+"""One registry's own view: who is here, who should be removed, and whether to draw anew."""
 
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
+from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee
 from blindpair.protocol.charter import Role
-from blindpair.protocol.committees import FEWEST_JUDGES, has_committee
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
-from blindpair.protocol.roster import Listing, Machine, Roster, Strike
-from blindpair.registry.agenda import Removals, Strikes
+from blindpair.protocol.roster import Listing, Machine, Removal, Roster
+from blindpair.registry.agenda import Changes, Removals
 from blindpair.registry.rolls import Roll, by_position
 from blindpair.registry.suspension import separated, suspended
 
-# Clients and volunteers find out for themselves that a service is down, and one that was struck
+# Clients and volunteers find out for themselves that a service is down, and one that was removed
 # off for a restart would be missed until the next epoch.
 SERVICE_SILENCE_S = 60.0
 JUDGE_SILENCE_S = 10.0  # clients cannot see it for themselves, and should name other judges
@@ -43,15 +43,15 @@ class Attendance:
     def __init__(self, directory: Directory, now_s: float) -> None:
         self._directory, self._rules = directory, directory.charter.rules
         self._presences: dict[bytes, Presence] = {}
-        self._benched: dict[bytes, float] = {}  # until when, whatever becomes of its accusers
+        self._suspended: dict[bytes, float] = {}  # until when, whatever becomes of its accusers
         self._needed: set[bytes] = set()
         self.lying_mirrors: set[str] = set()  # their operators, by this registry's own watcher
         self._ticked_s, self._clock_s, self._last_arrival_s = now_s, 0.0, 0.0
         self.has_heard_all = False  # since our start, every living machine has had time to find us
 
     @property
-    def benched(self) -> set[bytes]:
-        return set(self._benched)
+    def suspended(self) -> set[bytes]:
+        return set(self._suspended)
 
     def knows(self, roster: Roster) -> bool:
         return all(m.key in self._presences for role in Role for m in roster.serving(role))
@@ -65,9 +65,11 @@ class Attendance:
         for key, presence in list(self._presences.items()):
             if not presence.linked and self._is_silent(presence.enrolment.machine):
                 del self._presences[key]
-        self._benched = {key: at_s for key, at_s in self._benched.items() if at_s > self._clock_s}
-        for key in suspended(self._directory, self._is_present, self._benched.keys()):
-            self._benched[key] = self._clock_s + self._rules.bench_s
+        self._suspended = {
+            key: at_s for key, at_s in self._suspended.items() if at_s > self._clock_s
+        }
+        for key in suspended(self._directory, self._is_present, self._suspended.keys()):
+            self._suspended[key] = self._clock_s + self._rules.suspension_s
 
     def join(self, peer: bytes, enrolment: Enrolment) -> Presence:
         machine = enrolment.machine
@@ -105,13 +107,13 @@ class Attendance:
             tuple(sorted((min(couple), max(couple)) for couple in separated(directory))),
         )
 
-    def removals(self, listing: Listing) -> Removals:
+    def changes(self, listing: Listing) -> Changes:
         couples = by_position(listing, separated(self._directory, listing.epoch))
-        return Removals(self.strikes(listing.machines), couples)
+        return Changes(self.removals(listing.machines), couples)
 
-    def strikes(self, machines: tuple[Machine, ...]) -> Strikes:
-        strikes = enumerate(map(self._strike, machines))
-        return {position: strike for position, strike in strikes if strike}
+    def removals(self, machines: tuple[Machine, ...]) -> Removals:
+        removals = enumerate(map(self._removal, machines))
+        return {position: removal for position, removal in removals if removal}
 
     def wants_new_epoch(self, roster: Roster | None, now_s: float) -> bool:
         """`now_s` is Unix time. An epoch is cut short only when it leaves out too much."""
@@ -133,7 +135,7 @@ class Attendance:
         """Pairs count as well as machines, since a lost or accused host idles its partner too."""
         volunteers = roster.listed(Role.VOLUNTEER)
         changed = {machine.key for machine in newcomers if machine.role is Role.VOLUNTEER}
-        changed |= {machine.key for machine in volunteers if machine.key in roster.strikes}
+        changed |= {machine.key for machine in volunteers if machine.key in roster.removals}
         parted = roster.separated & self._recent_quarrels(roster.epoch)
         idle = sum(not changed.isdisjoint(p) or frozenset(p) in parted for p in roster.pairs)
         shares = ((len(changed), len(volunteers)), (idle, len(roster.pairs)))
@@ -154,31 +156,33 @@ class Attendance:
         return set(list(latest.values())[:FEWEST_JUDGES])
 
     def _fit(self) -> list[Presence]:
-        # Otherwise a benched machine would come straight back under a new key.
+        # Otherwise a suspended machine would come straight back under a new key.
         watched = {
             presence.enrolment.machine.operator
-            for key in self._benched
+            for key in self._suspended
             if (presence := self._presences.get(key))
-        } | {machine.operator for key in self._benched if (machine := self._directory.machine(key))}
+        } | {
+            machine.operator for key in self._suspended if (machine := self._directory.machine(key))
+        }
         return [
             presence
             for key, presence in self._presences.items()
             if presence.reachable is not None
-            and not self._strike(machine := presence.enrolment.machine)
+            and not self._removal(machine := presence.enrolment.machine)
             and (machine.operator not in watched or self._directory.machine(key))
         ]
 
-    def _strike(self, machine: Machine) -> Strike | None:
+    def _removal(self, machine: Machine) -> Removal | None:
         if self._directory.verdict_on(machine):
-            return Strike.EVICTED
+            return Removal.EVICTED
         if machine.role is Role.MIRROR and machine.operator in self.lying_mirrors:
-            return Strike.EVICTED
-        if machine.key in self._benched and machine.role is Role.VOLUNTEER:
-            return Strike.BENCHED
+            return Removal.EVICTED
+        if machine.key in self._suspended and machine.role is Role.VOLUNTEER:
+            return Removal.SUSPENDED
         presence = self._presences.get(machine.key)
         if presence and presence.draining:
-            return Strike.DRAINING
-        return Strike.GONE if self._is_silent(machine) else None
+            return Removal.DRAINING
+        return Removal.GONE if self._is_silent(machine) else None
 
     def _is_present(self, key: bytes) -> bool:
         presence = self._presences.get(key)
@@ -223,7 +227,7 @@ def _succeeds(machine: Machine, earlier: Presence) -> bool:
 
 def _has_lost_judges(roster: Roster) -> bool:
     """Committees can do without one group's. Nor may one group have the draw repeated at will."""
-    lost = {judge.group for judge in roster.listed(Role.JUDGE) if judge.key in roster.strikes}
+    lost = {judge.group for judge in roster.listed(Role.JUDGE) if judge.key in roster.removals}
     return len(lost) > 1
 
 

@@ -30,10 +30,10 @@ from blindpair.registry import agenda as agendas
 from blindpair.registry.agenda import (
     Agenda,
     Call,
+    Changes,
     Claim,
     Opening,
     Opinion,
-    Removals,
     Reveal,
     Signed,
     Statement,
@@ -62,7 +62,7 @@ class _Drawn(NamedTuple):
     listing: Listing
     encoded: bytes
     digest: bytes
-    removals: Removals  # of version 0
+    changes: Changes  # of version 0
 
 
 class Council:
@@ -125,17 +125,17 @@ class Council:
         self.statement = replace(self.statement, call=call)
         self._since_s["call"] = (call, self._now_s)
 
-    def speak(self, removals_from: Callable[[Listing], Removals]) -> None:
-        """Bring our statement up to date. `removals_from` gives our own opinion of a listing."""
+    def speak(self, changes_from: Callable[[Listing], Changes]) -> None:
+        """Bring our statement up to date. `changes_from` gives our own opinion of a listing."""
         if not self.agenda or self._opened_rolls() is None:
             return
         self._reveal(self.agenda.opening)
         if edition := self._edition():
             assert self._drawn
             self._vote(edition)
-            agreed = Removals(dict(edition.strikes), set(edition.separated))
-            removals = agreed.joined(removals_from(self._drawn.listing))
-            opinion = self._sign(Opinion(self.agenda.opening.digest(), *removals.in_order()))
+            agreed = Changes(dict(edition.removals), set(edition.separated))
+            changes = agreed.joined(changes_from(self._drawn.listing))
+            opinion = self._sign(Opinion(self.agenda.opening.digest(), *changes.in_order()))
             self.statement = replace(self.statement, opinion=opinion)
 
     def motion(self) -> Agenda | None:
@@ -201,8 +201,8 @@ class Council:
     def _amend(self, agenda: Agenda) -> Agenda | None:
         said = (statement.opinion for statement in self._statements)
         opinions = agendas.opinions_for(self._charter, agenda.opening, said)
-        before = agendas.agreed_removals(self._charter, agenda.opinions)
-        after = agendas.agreed_removals(self._charter, opinions)
+        before = agendas.agreed_changes(self._charter, agenda.opinions)
+        after = agendas.agreed_changes(self._charter, opinions)
         if not after.exceeds(before) or not self.certified():
             return None
         return Agenda(agenda.opening, agenda.reveals, agenda.version + 1, opinions)
@@ -214,12 +214,12 @@ class Council:
         if not self._drawn or self._drawn.randomness != agenda.randomness():
             listing = derive_listing(self._charter, agenda, rolls)
             encoded = encode(listing)
-            first = Removals({}, carried_over(self._charter, listing, rolls))
+            first = Changes({}, carried_over(self._charter, listing, rolls))
             digest = listing_digest(encoded)
             self._drawn = _Drawn(agenda.randomness(), listing, encoded, digest, first)
-        agreed = agendas.agreed_removals(self._charter, agenda.opinions)
-        removals = agreed.joined(self._drawn.removals).in_order()
-        return Edition(agenda.opening.epoch, agenda.version, self._drawn.digest, *removals)
+        agreed = agendas.agreed_changes(self._charter, agenda.opinions)
+        changes = agreed.joined(self._drawn.changes).in_order()
+        return Edition(agenda.opening.epoch, agenda.version, self._drawn.digest, *changes)
 
     def _recall(self, vote: Certificate | None) -> None:
         """After a wipe or a rewind, the ledger knows of a later vote of ours than we do."""
@@ -270,6 +270,6 @@ def _follows(edition: Edition, last: Edition) -> bool:
     return (
         edition.version > last.version
         and edition.listing_digest == last.listing_digest
-        and dict(edition.strikes).keys() >= dict(last.strikes).keys()
+        and dict(edition.removals).keys() >= dict(last.removals).keys()
         and set(edition.separated) >= set(last.separated)
     )

@@ -10,7 +10,7 @@ from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.net.links import Link, Links
 from blindpair.net.member import background
-from blindpair.net.ration import Ration
+from blindpair.net.rate_limit import RateLimit
 from blindpair.protocol import launching, pulse
 from blindpair.protocol.charter import Role
 from blindpair.protocol.directory import Directory
@@ -22,7 +22,7 @@ PROBE_TIMEOUT_S = 5.0
 FIRST_REPROBE_S = 1.0
 LAST_REPROBE_S = 1200.0
 MAX_PROBES = 256
-# Volunteers need a new epoch at once, but strikes can wait: they only show them their own state.
+# Volunteers need a new epoch at once, but removals can wait: they only show them their own state.
 TIDINGS_PER_S = 500
 
 
@@ -120,7 +120,7 @@ class Desk:
 
     async def handle(self, link: Link) -> None:
         try:
-            if isinstance(join := await _receive(link, Ration()), pulse.Join):
+            if isinstance(join := await _receive(link, RateLimit()), pulse.Join):
                 await self._attend(link, self._attendance.join(link.peer, join.enrolment))
         except PeerFault as fault:
             link.post(encode(pulse.Ruling(str(fault))))
@@ -141,9 +141,9 @@ class Desk:
     async def _answer(self, link: Link, presence: Presence) -> None:
         """Never waits for the machine to read, so a slow download cannot hide its pulses."""
         fetched: set[int] = set()
-        ration = Ration()
+        rate_limit = RateLimit()
         while True:
-            match await _receive(link, ration):
+            match await _receive(link, rate_limit):
                 case pulse.Pulse(draining):
                     self._attendance.hear(presence, draining)
                 case pulse.Fetch(epoch) if epoch not in fetched:
@@ -192,7 +192,7 @@ class Desk:
         return True
 
 
-async def _receive(link: Link, ration: Ration) -> pulse.Request:
+async def _receive(link: Link, rate_limit: RateLimit) -> pulse.Request:
     frame = await link.receive(pulse.LINK_SILENCE_S, pulse.MAX_REQUEST_BYTES)
-    await ration.pay_for(frame)
+    await rate_limit.pay_for(frame)
     return pulse.decode_request(frame)

@@ -19,7 +19,7 @@ from blindpair.net.member import State, background, status_of, write_status
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.charter import Charter, Role, decode_charter
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import Publication, Roster, Strike
+from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.board import Board, Table
@@ -35,7 +35,7 @@ BUSY_ROUND_S = 0.05
 IDLE_ROUND_S = 0.5
 BUSY_FOR_S = 0.5
 
-SERVING = Gauge("blindpair_roster_serving", "Machines on the roster and not struck off", ["role"])
+SERVING = Gauge("blindpair_roster_serving", "Machines on the roster and not removed", ["role"])
 EPOCH = Gauge("blindpair_roster_epoch", "The newest roster's epoch")
 EVICTIONS = Gauge("blindpair_evictions", "Verdicts in force")
 
@@ -59,10 +59,10 @@ class NewEpoch(Event):
     dealers: int
 
 
-class Struck(Event):
+class Removed(Event):
     epoch: int
     machine: Key
-    strike: Strike
+    removal: Removal
 
 
 class Unlisted(Event):
@@ -78,8 +78,8 @@ class Separated(Event):
     partner: Key
 
 
-class Benched(Event):
-    """A strike need not follow, since a new epoch can leave the machine out first."""
+class Suspended(Event):
+    """A removal need not follow, since a new epoch can leave the machine out first."""
 
     machine: Key
 
@@ -126,10 +126,10 @@ class Node:
             await asyncio.sleep(TICK_S)
             self._directory.forget(time.time())
             self._attendance.lying_mirrors = self._watcher.liars
-            benched = self._attendance.benched
+            suspended = self._attendance.suspended
             self._attendance.tick(time.monotonic())
-            for key in self._attendance.benched - benched:
-                log(Benched(key))
+            for key in self._attendance.suspended - suspended:
+                log(Suspended(key))
 
     async def _sit(self) -> None:
         """Without the ledger nothing new is signed, and the desk serves what we have."""
@@ -157,7 +157,7 @@ class Node:
         await self._load_rolls()
         self._publish()
         await self._shelf.keep()
-        council.speak(self._attendance.removals)
+        council.speak(self._attendance.changes)
         if self._may_call() and council.should_call(self._wants_new_epoch()):
             await self._call()
         await self._save_memory()
@@ -236,8 +236,8 @@ class Node:
                 for machine in last.serving(Role.VOLUNTEER):
                     if not roster.machine(machine.key):
                         log(Unlisted(roster.epoch, machine.key))
-        for key, strike in roster.strikes.items() - (before.strikes if before else {}).items():
-            log(Struck(roster.epoch, key, strike))
+        for key, removal in roster.removals.items() - (before.removals if before else {}).items():
+            log(Removed(roster.epoch, key, removal))
         for couple in roster.separated - (before.separated if before else set()):
             log(Separated(roster.epoch, *sorted(couple)))
         EPOCH.set(roster.epoch)

@@ -1,7 +1,7 @@
 """From each registry's roll of the machines it sees, to the one listing that all derive.
 
 A machine is left out, or kept from hosting, only if a majority of registries say so. A liar can
-thus add a dead machine, which is struck off at once, but cannot thin the roster to its friends.
+thus add a dead machine, which is removed at once, but cannot thin the roster to its friends.
 """
 
 from collections import Counter, defaultdict

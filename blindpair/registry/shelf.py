@@ -29,7 +29,7 @@ class Shelf:
         self._directory.forget(time.time())
 
     async def keep(self) -> None:
-        """Each is written as its epoch begins, and again with its strikes when that has ended."""
+        """Each is written as its epoch begins, and again with its removals when that has ended."""
         rosters = self._directory.rosters
         if list(rosters) != self._epochs:
             self._epochs = list(rosters)

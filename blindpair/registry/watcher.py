@@ -1,7 +1,7 @@
 """Each registry fetches the page from every mirror, and remembers which served something else.
 
 A reply carries no signature, so one watcher cannot prove a lie to another. Each only forms its own
-opinion, and the roster strikes a mirror when a majority hold it. A mirror that recognises the
+opinion, and the roster removes a mirror when a majority hold it. A mirror that recognises the
 watchers, or lies to one person alone, is not caught: only a launcher protects against that.
 """
 

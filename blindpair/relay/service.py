@@ -1,7 +1,9 @@
 """An Oblivious HTTP relay. It passes on the ciphertext and nothing else, and records nothing."""
 
+import asyncio
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
 from functools import partial
 from http import HTTPStatus
 
@@ -9,15 +11,59 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.http import Reply, Request, Route
-from blindpair.protocol import ohttp, parcels
+from blindpair.protocol import ohttp, polls
 from blindpair.protocol.charter import Role
-from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Machine, Roster, Strike
-from blindpair.relay.parcelling import Parcelling
+from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Machine, Removal, Roster
+
+# Gathers the polls for one gateway into batches. Only their times of arrival decide how.
+
+EVERY_S = 0.025
+"""Batches leave at multiples of this. It divides a poll's period, so that a client's polls are
+all held up alike, and a gateway can still tell when the next will come."""
+
+
+@dataclass(repr=False)
+class _Batch:
+    polls: list[bytes] = field(default_factory=list)
+    callers: list[asyncio.Future[bytes | None]] = field(default_factory=list)
+
+
+class PollBatcher:
+    """`post` gives a reply for each poll, or none at all."""
+
+    def __init__(self, post: Callable[[list[bytes]], Awaitable[list[bytes]]]) -> None:
+        self._post = post
+        self._open: _Batch | None = None
+        self._under_way: set[asyncio.Task[None]] = set()
+
+    def send(self, poll: bytes) -> asyncio.Future[bytes | None]:
+        """Its reply, unless the gateway failed."""
+        if self._open is None or len(self._open.polls) == polls.MAX_BATCHED:
+            self._open = _Batch()
+            task = asyncio.create_task(self._dispatch(self._open))
+            self._under_way.add(task)
+            task.add_done_callback(self._under_way.discard)
+        self._open.polls.append(poll)
+        self._open.callers.append(asyncio.get_running_loop().create_future())
+        return self._open.callers[-1]
+
+    async def _dispatch(self, batch: _Batch) -> None:
+        await asyncio.sleep(EVERY_S - asyncio.get_running_loop().time() % EVERY_S)
+        if self._open is batch:
+            self._open = None
+        replies: list[bytes] = []
+        try:
+            replies = await self._post(batch.polls)
+        finally:
+            for at, caller in enumerate(batch.callers):
+                if not caller.done():
+                    caller.set_result(replies[at] if replies else None)
+
 
 MESSAGE_MAX_BYTES = 16 * 1024
 # For each gateway, so that a frozen one cannot use up what the others need.
 IN_FLIGHT_MAX = 1024
-PARCELS_FROM_IN_FLIGHT = 16  # about 100 polls a second; with fewer, most parcels would hold one
+BATCHES_FROM_IN_FLIGHT = 16  # about 100 polls a second; with fewer, most batches would hold one
 _GATEWAY_TIMEOUT_S = 5.0
 _BUSY_RETRY_S = 1.0
 _UNREAD = "the gateway could not read the request"
@@ -32,7 +78,7 @@ class Relay:
         self._roster = roster
         self._in_flight_max = in_flight_max
         self._in_flight: Counter[bytes] = Counter()
-        self._parcelling: dict[str, Parcelling] = {}  # by URL, while any poll is in flight there
+        self._batcher: dict[str, PollBatcher] = {}  # by URL, while any poll is in flight there
 
     def routes(self) -> list[Route]:
         path = ohttp.RELAY_PREFIX + "*"
@@ -61,38 +107,38 @@ class Relay:
         finally:
             self._in_flight[gateway.key] -= 1
             if not self._in_flight[gateway.key]:
-                self._parcelling.pop(gateway.url, None)
+                self._batcher.pop(gateway.url, None)
 
     async def _forward(self, gateway: Machine, sealed: bytes) -> Reply:
-        is_busy = self._in_flight[gateway.key] >= PARCELS_FROM_IN_FLIGHT
+        is_busy = self._in_flight[gateway.key] >= BATCHES_FROM_IN_FLIGHT
         if is_busy and len(sealed) == self._roster().charter.rules.poll_request_bytes:
-            return await self._forward_in_parcel(gateway.url, sealed)
+            return await self._forward_in_batch(gateway.url, sealed)
         return await self._forward_alone(gateway, sealed)
 
-    async def _forward_in_parcel(self, url: str, sealed: bytes) -> Reply:
-        if url not in self._parcelling:
-            self._parcelling[url] = Parcelling(partial(self._post_parcel, url))
-        response = await self._parcelling[url].send(sealed)
+    async def _forward_in_batch(self, url: str, sealed: bytes) -> Reply:
+        if url not in self._batcher:
+            self._batcher[url] = PollBatcher(partial(self._post_batch, url))
+        response = await self._batcher[url].send(sealed)
         if response is None:
             return _NO_ANSWER
-        if response == parcels.unread(len(response)):
+        if response == polls.unread(len(response)):
             return Reply.error(HTTPStatus.BAD_REQUEST, _UNREAD)
         return Reply(response, ohttp.RESPONSE_TYPE)
 
-    async def _post_parcel(self, url: str, polls: list[bytes]) -> list[bytes]:
+    async def _post_batch(self, url: str, sealed: list[bytes]) -> list[bytes]:
         size = self._roster().charter.rules.poll_response_bytes
         try:
-            parcel = await self._caller.post(
-                url + parcels.PATH,
-                parcels.TYPE,
-                b"".join(polls),
+            batch = await self._caller.post(
+                url + polls.BATCH_PATH,
+                polls.BATCH_TYPE,
+                b"".join(sealed),
                 timeout_s=_GATEWAY_TIMEOUT_S,
-                max_bytes=len(polls) * size,
+                max_bytes=len(sealed) * size,
             )
-            replies = parcels.split(parcel, size)
+            replies = polls.split_batch(batch, size)
         except BlindpairError:
             return []
-        return replies if len(replies) == len(polls) else []
+        return replies if len(replies) == len(sealed) else []
 
     async def _forward_alone(self, gateway: Machine, sealed: bytes) -> Reply:
         try:
@@ -118,4 +164,4 @@ def _named_gateway(roster: Roster, path: str) -> Machine | None:
         return None
     if machine is None or machine.role is not Role.GATEWAY:
         return None
-    return None if roster.strikes.get(machine.key) is Strike.EVICTED else machine
+    return None if roster.removals.get(machine.key) is Removal.EVICTED else machine

@@ -1,7 +1,7 @@
 """Content side: a machine that hosts shares or deals preprocessing.
 
 the core, with no I/O   core.py, on `context`, `channels`, `clock` and `watch`
-which work it takes     capacity.py, leases.py, admission.py, stamps.py
+which work it takes     capacity.py, advertiser.py, admission.py, nonces.py
 as a host               hosting.py has a `pair` for each partner, and a `hosted` for each request
 as a dealer             dealing.py
 against a cheater       disputes.py with proof, complaints.py without; pleading.py carries both

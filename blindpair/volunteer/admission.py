@@ -1,10 +1,10 @@
 """Which committees a volunteer will serve in, and which links it keeps for that."""
 
 from blindpair.base.errors import PeerFault
+from blindpair.protocol.assignment import check_committee
 from blindpair.protocol.charter import Role
-from blindpair.protocol.committees import check_committee
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.question import Terms
+from blindpair.protocol.envelopes import Terms
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer.channels import Channel, Peer
 

@@ -30,7 +30,7 @@ class Capacity:
 
 
 def seats_for(capacity: int) -> int:
-    """More seats than are leased. The spare ones are for retries, and for leases in flight."""
+    """More seats than are advertised. The spare ones are for retries, and for adverts in flight."""
     return capacity + min(capacity, _MOST_SPARE_SEATS)
 
 

@@ -6,9 +6,9 @@ from dataclasses import dataclass
 from typing import NamedTuple, Protocol
 
 from blindpair.base.codec import Message
+from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.evidence import DealerCharge, HostCharge, Witness
 from blindpair.protocol.notices import Complaint, ConflictNotice
-from blindpair.protocol.question import Manifest
 
 
 class Peer(enum.IntEnum):

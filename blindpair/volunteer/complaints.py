@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment
+from blindpair.protocol.envelopes import Terms
 from blindpair.protocol.notices import Accusation, Complaint, attest
-from blindpair.protocol.question import Terms
 from blindpair.volunteer.context import Context
 
 

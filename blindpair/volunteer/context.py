@@ -10,13 +10,14 @@ from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import Host
 from blindpair.mpc.job import Job, Side
 from blindpair.protocol.dispatch import Outcome
-from blindpair.protocol.question import Manifest, Seat
+from blindpair.protocol.envelopes import Manifest, Seat
 from blindpair.volunteer.channels import Channel, Outbox, Peer
 from blindpair.volunteer.clock import Clock
 from blindpair.volunteer.watch import Watch
 
 ARRIVAL_S = 4.0
-"""All members get their envelopes on one tick, so none should take longer than this to call."""
+"""All members get their envelopes at one batch boundary, so none should take longer than this to
+call."""
 
 
 @dataclass(frozen=True)

@@ -9,13 +9,14 @@ from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.base.signing import Signer
 from blindpair.model.model import Model
 from blindpair.net.logs import Event, log, log_bug
-from blindpair.protocol import dispatch, teamwork
+from blindpair.protocol import committee_messages, dispatch
+from blindpair.protocol.assignment import places_in_line
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import MAX_BUNDLED, Bundle, Ended, FromVolunteer, Outcome
 from blindpair.protocol.enrolment import Enrolment
-from blindpair.protocol.gateways import places_in_line
-from blindpair.protocol.question import Seat, Terms, open_as_dealer, open_as_host
+from blindpair.protocol.envelopes import Seat, Terms, open_as_dealer, open_as_host
 from blindpair.volunteer.admission import is_lawful, standing_channels
+from blindpair.volunteer.advertiser import Advertiser
 from blindpair.volunteer.capacity import Capacity, seats_for
 from blindpair.volunteer.channels import Channel, Outbox, Peer
 from blindpair.volunteer.clock import Clock
@@ -24,24 +25,23 @@ from blindpair.volunteer.context import Context, Engine, Request
 from blindpair.volunteer.dealing import Dealing
 from blindpair.volunteer.disputes import Disputes
 from blindpair.volunteer.hosting import Hosting
-from blindpair.volunteer.leases import Leases
+from blindpair.volunteer.nonces import Nonces
 from blindpair.volunteer.pair import NoSeat
-from blindpair.volunteer.stamps import Stamps
 from blindpair.volunteer.watch import Watch
 
 FEW_REQUESTS = 8
-"""With more, news waits for the next lease. Gateways could not bear more from a busy network."""
+"""With more, news waits for the next advert. Gateways could not bear more from a busy network."""
 
-_DOUBT_S = 5.0
+_OBJECTION_S = 5.0
 """A client reads its last tokens after the committee is done. If we had left, a liar would go free.
 """
 
 _DECODERS: dict[Peer, Callable[[bytes], object]] = {
     Peer.GATEWAY: dispatch.decode_from_gateway,
-    Peer.HOST_A: teamwork.decode_from_partner,
-    Peer.HOST_B: teamwork.decode_from_partner,
-    Peer.DEALER: teamwork.decode_from_dealer,
-    Peer.FED_HOST: teamwork.decode_from_host,
+    Peer.HOST_A: committee_messages.decode_from_partner,
+    Peer.HOST_B: committee_messages.decode_from_partner,
+    Peer.DEALER: committee_messages.decode_from_dealer,
+    Peer.FED_HOST: committee_messages.decode_from_host,
 }
 
 
@@ -75,7 +75,7 @@ class Volunteer:
         self._own, self._directory, self._outbox = equipment, directory, outbox
         self._clock = Clock(equipment.monotonic)
         self._watch = Watch(self._clock, outbox)
-        self._stamps = Stamps(equipment.random_bytes)
+        self._nonces = Nonces(equipment.random_bytes)
         context = Context(
             equipment.model,
             equipment.signer,
@@ -90,7 +90,7 @@ class Volunteer:
         self._complaints = Complaints(context, directory, equipment.enrolment, equipment.unix_time)
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context)
-        self._leases = Leases(context, equipment.capacity, self._stamps)
+        self._advertiser = Advertiser(context, equipment.capacity, self._nonces)
         self._requests: dict[bytes, Request] = {}
         self._standing: set[Channel] = set()
         self.finished: Counter[Seat] = Counter()
@@ -111,12 +111,12 @@ class Volunteer:
     def read_directory(self) -> None:
         self._standing = standing_channels(self._directory, self._own.signer.public)
         places = places_in_line(self._directory.newest) if self._directory.rosters else {}
-        self._leases.standing_by = {gateway for gateway, place in places.items() if place}
+        self._advertiser.standing_by = {gateway for gateway, place in places.items() if place}
         for notice in self._disputes.read_directory():
             self._take_stale_conflict(notice.manifest.terms)
 
     def drain(self) -> None:
-        self._leases.withdraw()
+        self._advertiser.withdraw()
         self._tell_gateways(at_once=True)
 
     @property
@@ -125,7 +125,7 @@ class Volunteer:
 
     @property
     def is_drained(self) -> bool:
-        may_get_more = self._watch.channels(Peer.GATEWAY) and not self._leases.is_closed
+        may_get_more = self._watch.channels(Peer.GATEWAY) and not self._advertiser.is_closed
         return self.is_idle and not may_get_more and self._clock.now_s() >= self._needed_until_s
 
     def connect(self, channel: Channel) -> None:
@@ -152,7 +152,7 @@ class Volunteer:
     def owes_preprocessing(self, host: Channel) -> bool:
         return self._dealing.next_turn(host) is not None
 
-    def deal(self, host: Channel) -> teamwork.Preprocessing | None:
+    def deal(self, host: Channel) -> committee_messages.Preprocessing | None:
         """The next chunk for that host. The shell asks when the link has room."""
         if request := self._dealing.next_turn(host):
             with self._confined_to_request(request):
@@ -161,7 +161,7 @@ class Volunteer:
 
     def tick(self) -> None:
         self._clock.tick()
-        self._stamps.tick(self._clock.now_s())
+        self._nonces.tick(self._clock.now_s())
         unwanted = set(self._watch.channels(*Peer)) - self.channels()
         for channel in {*self._watch.tick(), *unwanted}:
             self._cut(channel, Outcome.SILENT)
@@ -175,23 +175,29 @@ class Volunteer:
 
     def _tell_gateways(self, *, at_once: bool) -> None:
         for gateway in self._watch.channels(Peer.GATEWAY):
-            if at_once or self._leases.is_due(gateway):
+            if at_once or self._advertiser.is_due(gateway):
                 news: tuple[FromVolunteer, ...] = (*self._hosting.take_tokens(gateway),)
-                news += (*self._leases.renew(gateway),)
+                news += (*self._advertiser.renew(gateway),)
                 for start in range(0, len(news), MAX_BUNDLED):
                     self._outbox.send(gateway, Bundle(news[start : start + MAX_BUNDLED]))
 
     def _route(self, channel: Channel, message: object) -> None:
         match message:
-            case teamwork.Frame():
+            case committee_messages.Frame():
                 self._hosting.receive_frame(channel, message)
-            case teamwork.Want() | teamwork.Stop() if channel.peer is Peer.FED_HOST:
+            case committee_messages.Want() | committee_messages.Stop() if (
+                channel.peer is Peer.FED_HOST
+            ):
                 self._dealing.receive(channel, message)
-            case teamwork.Ready() | teamwork.Preprocessing() | teamwork.Stop():
+            case (
+                committee_messages.Ready()
+                | committee_messages.Preprocessing()
+                | committee_messages.Stop()
+            ):
                 if request := self._requests.get(message.manifest):
                     with self._confined_to_request(request):
                         self._hosting.receive_from_dealer(channel, message)
-            case teamwork.Contradiction():
+            case committee_messages.Contradiction():
                 self._disputes.take_contradiction(channel, message)
             case _:
                 self._obey(channel, message)
@@ -214,7 +220,7 @@ class Volunteer:
             self._outbox.send(gateway, Ended(request.id, refusal))
             return
         self._requests[request.id] = request
-        self._leases.take(request)
+        self._advertiser.take(request)
         with self._confined_to_request(request):
             if request.seat.is_host:
                 self._hosting.start(request, open_as_host(part, self._own.sealing_secret))
@@ -241,9 +247,9 @@ class Volunteer:
             return Outcome.DECLINED
         if not is_lawful(self._directory, terms) or self._has_accused_member(request):
             return Outcome.DECLINED
-        if not self._stamps.use(terms.stamps[seat], request.id):
+        if not self._nonces.use(terms.nonces[seat], request.id):
             return Outcome.DECLINED
-        return None if self._leases.has_room_for(request) else Outcome.FULL
+        return None if self._advertiser.has_room_for(request) else Outcome.FULL
 
     def _end(self, request: Request, outcome: Outcome, suspect: Seat | None = None) -> None:
         if request.id not in self._requests:
@@ -257,8 +263,8 @@ class Volunteer:
 
     def _release(self, request: Request) -> None:
         del self._requests[request.id]
-        self._needed_until_s = self._clock.now_s() + _DOUBT_S
-        self._leases.free(request)
+        self._needed_until_s = self._clock.now_s() + _OBJECTION_S
+        self._advertiser.free(request)
         self._disputes.note_end(request)
         (self._hosting if request.seat.is_host else self._dealing).stop(request)
 
@@ -281,7 +287,7 @@ class Volunteer:
     def _cut(self, channel: Channel, outcome: Outcome) -> None:
         self._outbox.close(channel)
         self._watch.remove(channel)
-        self._leases.forget(channel)
+        self._advertiser.forget(channel)
         self._hosting.lose(channel, outcome)
         self._dealing.lose(channel, outcome)
         for request in [r for r in self._requests.values() if r.gateway == channel]:

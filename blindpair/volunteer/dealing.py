@@ -4,8 +4,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from blindpair.mpc.dealer import Chunk
+from blindpair.protocol.committee_messages import Preprocessing, Ready, Stop, Want
 from blindpair.protocol.dispatch import Outcome
-from blindpair.protocol.teamwork import Preprocessing, Ready, Stop, Want
 from blindpair.volunteer.channels import Channel
 from blindpair.volunteer.context import ARRIVAL_S, Context, Request
 

@@ -21,12 +21,12 @@ from blindpair.mpc.dealer import deal
 from blindpair.mpc.job import Side
 from blindpair.mpc.replay import Evidence, Record
 from blindpair.mpc.seeds import host_seed
+from blindpair.protocol.committee_messages import Contradiction
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import BadTag, Dispute, Tokens
+from blindpair.protocol.envelopes import HostSecrets
 from blindpair.protocol.evidence import DealerCharge, HostCharge, Seed, ViewedMessages, Witness
 from blindpair.protocol.notices import ConflictNotice
-from blindpair.protocol.question import HostSecrets
-from blindpair.protocol.teamwork import Contradiction
 from blindpair.volunteer.channels import Channel, Plea
 from blindpair.volunteer.context import Context, Request
 
@@ -100,7 +100,7 @@ class Disputes:
         if not isinstance(proof, BadTag):
             if isinstance(part, _Hosted):
                 self._context.outbox.report(ConflictNotice(part.request.manifest, proof))
-        elif proof.doubt.side is part.request.seat.side.other:
+        elif proof.mismatch.side is part.request.seat.side.other:
             self._speak(part, proof.tokens)
 
     def read_directory(self) -> list[ConflictNotice]:

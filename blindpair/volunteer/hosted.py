@@ -2,17 +2,16 @@
 
 from blindpair.mpc.replay import Record
 from blindpair.mpc.transcript import Transcript, joined
+from blindpair.protocol.committee_messages import Stop, Want
 from blindpair.protocol.dispatch import Draft, Tokens
-from blindpair.protocol.question import HostSecrets, Seat
-from blindpair.protocol.sealed_tokens import reply_key, seal_tokens
-from blindpair.protocol.teamwork import Stop, Want
+from blindpair.protocol.envelopes import HostSecrets, Seat, reply_key, seal_tokens
 from blindpair.volunteer.context import ARRIVAL_S, Context, Request
 
 # These are for a member that answers pings and does no work; a frozen one is caught far sooner.
 # The dealer's is the shorter, so that the host it starves speaks before that host's partner does.
 PREPROCESSING_S = 5.0
 PROGRESS_S = 7.0
-STARTING_S = 6.0  # added to both until the first token: a tick's prompts all fall due at once
+STARTING_S = 6.0  # added to both until the first token: a batch's prompts all fall due at once
 
 
 class Hosted:

@@ -2,10 +2,10 @@
 
 from blindpair.base.errors import DealerFault
 from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Dropped, Event, Finished, Released
+from blindpair.protocol.committee_messages import Contradiction, Frame, Preprocessing, Ready, Stop
 from blindpair.protocol.dispatch import Outcome, Tokens
+from blindpair.protocol.envelopes import HostSecrets, Seat
 from blindpair.protocol.notices import ConflictNotice
-from blindpair.protocol.question import HostSecrets, Seat
-from blindpair.protocol.teamwork import Contradiction, Frame, Preprocessing, Ready, Stop
 from blindpair.volunteer.channels import Channel
 from blindpair.volunteer.complaints import Complaints
 from blindpair.volunteer.context import Context, Request

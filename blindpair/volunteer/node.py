@@ -76,7 +76,7 @@ class Node:
         """Serve until cancelled, then drain. A second cancellation stops it at once."""
         async with contextlib.AsyncExitStack() as stack:
             if listen := self._settings.listen:
-                serving = self.member.links.serve(listen, self._accept, self._switchboard.metronome)
+                serving = self.member.links.serve(listen, self._accept, self._switchboard.slots)
                 await stack.enter_async_context(serving)
             await stack.enter_async_context(belong(self.member, self._settings.metrics_listen))
             await stack.enter_async_context(background(self._switchboard.run(), self._trim_heap()))

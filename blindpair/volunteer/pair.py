@@ -5,8 +5,8 @@ from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Chunk
 from blindpair.mpc.events import Event
 from blindpair.mpc.job import Side
-from blindpair.protocol.question import HostSecrets
-from blindpair.protocol.teamwork import Frame
+from blindpair.protocol.committee_messages import Frame
+from blindpair.protocol.envelopes import HostSecrets
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.context import Context, Request
 from blindpair.volunteer.hosted import Hosted

@@ -9,13 +9,13 @@ from typing import Any
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Unavailable
-from blindpair.net.court import Visit
+from blindpair.net.judges import JudgeCall
 from blindpair.net.links import Link
 from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, background
+from blindpair.protocol.assignment import HEARERS, panel
 from blindpair.protocol.evidence import CLOSED, INSIST_S, KEPT_S, decode_proceed
 from blindpair.protocol.notices import Complaint, ConflictNotice
-from blindpair.protocol.panels import HEARERS, panel
 from blindpair.volunteer.channels import Plea
 from blindpair.volunteer.disputes import MEMORY_S
 
@@ -83,19 +83,19 @@ class Pleading:
         until_s = time.monotonic() + INSIST_S
         while time.monotonic() < until_s:
             for judge in judges:
-                visit = Visit(self._member, judge)
+                call = JudgeCall(self._member, judge)
                 with contextlib.suppress(Unavailable):
-                    await self._present(plea, visit)
+                    await self._present(plea, call)
                     return
-                if visit.was_sitting:
+                if call.was_present:
                     break
             else:
                 until_s = time.monotonic() + INSIST_S
             await asyncio.sleep(_PLEAD_AGAIN_S)
 
-    async def _present(self, plea: Plea, visit: Visit) -> None:
-        async with visit.dial() as link:
+    async def _present(self, plea: Plea, call: JudgeCall) -> None:
+        async with call.dial() as link:
             await link.send(encode(plea.opening))
-            if (word := await visit.next_word(link)) != CLOSED:
+            if (word := await call.next_message(link)) != CLOSED:
                 async with background(self._show(link, plea.exhibits(decode_proceed(word).chunks))):
-                    await visit.next_word(link)
+                    await call.next_message(link)

@@ -1,7 +1,8 @@
 """The shell around the core: it dials, accepts, carries messages and keeps the time.
 
 A dealer knows the masks, so it could test a guessed prompt against the time that its host's work
-takes. So every caller but our partner, and every host that we deal for, is served by a metronome.
+takes. So every caller but our partner, and every host that we deal for, is served by a slot
+scheduler.
 """
 
 import asyncio
@@ -20,10 +21,10 @@ from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.net.links import MAX_FRAME_BYTES, Link
 from blindpair.net.member import Member, background
-from blindpair.net.metronome import Metronome
+from blindpair.net.slots import SlotScheduler
+from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, Hello, decode_hello
 from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
 from blindpair.protocol.notices import Complaint, ConflictNotice
-from blindpair.protocol.teamwork import MAX_CHUNK_BYTES, SILENCE_S, Hello, decode_hello
 from blindpair.volunteer.channels import DIALLED, Channel, Peer, Plea
 from blindpair.volunteer.clock import TICK_S
 from blindpair.volunteer.core import Equipment, Volunteer
@@ -57,7 +58,7 @@ class Switchboard:
     def __init__(self, member: Member, equipment: Equipment, throttle: Throttle) -> None:
         self.core = Volunteer(equipment, member.follower.directory, self)
         self._member, self._throttle = member, throttle
-        self.metronome = Metronome()
+        self.slots = SlotScheduler()
         self._links: dict[Channel, Link] = {}
         self._dialling: set[Channel] = set()
         self._news = asyncio.Event()  # the core may want other links now
@@ -113,7 +114,7 @@ class Switchboard:
                     await self._news.wait()
         if channel in self.core.channels():
             if hello.is_partner:
-                link.leave_metronome()
+                link.leave_slots()
             await self._converse(channel, link)
 
     async def _tick(self) -> None:
@@ -144,8 +145,8 @@ class Switchboard:
 
     async def _dial(self, channel: Channel) -> None:
         machine = await self._member.follower.identify(channel.key)
-        metronome = self.metronome if channel.peer is Peer.FED_HOST else None
-        dialling = self._member.links.dial(machine.address, channel.key, metronome=metronome)
+        slots = self.slots if channel.peer is Peer.FED_HOST else None
+        dialling = self._member.links.dial(machine.address, channel.key, slots=slots)
         with await dialling as link:
             if channel.peer is Peer.GATEWAY:
                 link.break_if_unacknowledged(_GATEWAY_CUT_OFF_S)

@@ -4,7 +4,7 @@ import math
 from collections import deque
 from dataclasses import dataclass, field
 
-from blindpair.protocol.teamwork import (
+from blindpair.protocol.committee_messages import (
     DEALER_PING_INTERVAL_S,
     PING_INTERVAL_S,
     SILENCE_S,

@@ -17,7 +17,8 @@ _PRESENT, _SWAPPED, _OF_A_FILE, _EXCLUSIVE = (np.uint64(1 << bit) for bit in (63
 
 
 def written_pages(process: Process, *, inherited_too: bool = False) -> Iterator[bytes]:
-    """Freed memory included. A page that it still shares with the nursery predates every secret."""
+    """Freed memory included. A page that it still shares with the fork server predates every
+    secret."""
     folder = Path(f"/proc/{process.pid}")
     with (
         contextlib.suppress(FileNotFoundError, ProcessLookupError),

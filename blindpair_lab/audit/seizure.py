@@ -46,7 +46,9 @@ class Seizures:
         sources = package.rglob("*.py")
         programs = (path.read_bytes() for path in (*sources, find_etcd()))
         await self._keep((), Place.DISK, programs)
-        await self._keep((), Place.MEMORY, written_pages(self._network.nursery, inherited_too=True))
+        await self._keep(
+            (), Place.MEMORY, written_pages(self._network.fork_server, inherited_too=True)
+        )
         for node in {node.role: node for node in self._network.nodes}.values():
             await self._seize(node, holders=())
 

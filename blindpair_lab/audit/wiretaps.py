@@ -18,13 +18,12 @@ from blindpair.judge.node import Node as Judge
 from blindpair.ledger import connection
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.attempt import Attempt
-from blindpair.net.court import Visit
 from blindpair.net.folder import Folder
+from blindpair.net.judges import JudgeCall
 from blindpair.net.links import Link
-from blindpair.protocol import hpke, question, teamwork
-from blindpair.protocol.evidence import View
-from blindpair.protocol.panels import panel
-from blindpair.protocol.sealed_tokens import ReplyKey
+from blindpair.protocol import committee_messages, envelopes, hpke
+from blindpair.protocol.assignment import View, panel
+from blindpair.protocol.envelopes import ReplyKey
 from blindpair_lab.audit import spool
 from blindpair_lab.audit.facts import Secret
 from blindpair_lab.audit.spool import (
@@ -54,8 +53,8 @@ def tag_of(message: type[Message]) -> bytes:
     return encode(message.__struct_config__.tag)
 
 
-_FRAME = tag_of(teamwork.Frame)
-_PREPROCESSING = tag_of(teamwork.Preprocessing) + encode(bytes(32))[:-32]
+_FRAME = tag_of(committee_messages.Frame)
+_PREPROCESSING = tag_of(committee_messages.Preprocessing) + encode(bytes(32))[:-32]
 
 
 def is_chunk(frame: Buffer) -> bool:
@@ -90,18 +89,18 @@ class NodeTaps(_Taps):
         self._tap_visits()
 
     def _tap_visits(self) -> None:
-        dial = Visit.dial
+        dial = JudgeCall.dial
 
         @contextlib.asynccontextmanager
-        async def tapped(visit: Visit) -> AsyncIterator[Link]:
+        async def tapped(call: JudgeCall) -> AsyncIterator[Link]:
             try:
-                async with dial(visit) as link:
+                async with dial(call) as link:
                     yield link
             except Unavailable:
-                self._truth.write(Missed(visit._judge))
+                self._truth.write(Missed(call._judge))
                 raise
 
-        mock.patch.object(Visit, "dial", tapped).start()
+        mock.patch.object(JudgeCall, "dial", tapped).start()
 
     def _passed_over(self, judge: Judge, _: object, seconders: list[bytes]) -> None:
         for key in seconders:
@@ -117,8 +116,8 @@ class NodeTaps(_Taps):
             self._traffic.write(Sent(link.peer, bytes(frame)))
 
     def _without_words(self, link: Link, frame: Buffer) -> bytes:
-        preprocessing = teamwork.decode_from_dealer(frame)
-        assert isinstance(preprocessing, teamwork.Preprocessing)
+        preprocessing = committee_messages.decode_from_dealer(frame)
+        assert isinstance(preprocessing, committee_messages.Preprocessing)
         if self._is_askers(preprocessing.manifest):
             self._truth.write(
                 Dealt(link.peer, preprocessing.manifest, preprocessing.chunk.digest())
@@ -152,7 +151,7 @@ class ClientTaps(_Taps):
         after(hpke, "seal", self._sealed)
         after(client_attempt, "seal_question", self._attempted)
         after(client_attempt.Attempt, "__init__", self._entrusted)
-        after(question, "reply_key", self._keyed)
+        after(envelopes, "reply_key", self._keyed)
         after(Asker, "unmask", self._unmasked)
 
     def _sealed(self, recipient: bytes, _: bytes, data: bytes, __: object) -> None:

@@ -22,8 +22,8 @@ from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.net.member import State, background, read_status
+from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.charter import decode_charter
-from blindpair.protocol.committees import draw_committee
 from blindpair.protocol.roster import Roster
 from blindpair_lab.cheating.colluders import Coalition, Ring
 from blindpair_lab.local.network import MODEL, Network, launch

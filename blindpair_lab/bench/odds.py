@@ -16,11 +16,9 @@ from numpy.typing import NDArray
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.client.shortlist import Shortlist
+from blindpair.protocol.assignment import HEARERS, MAX_COMMITTEES, Committee, View, panel
 from blindpair.protocol.charter import Charter, Registry, Role, Rules
-from blindpair.protocol.committees import MAX_COMMITTEES, Committee
 from blindpair.protocol.draw import draw
-from blindpair.protocol.evidence import View
-from blindpair.protocol.panels import HEARERS, panel
 from blindpair.protocol.roster import (
     Certificate,
     Edition,

@@ -28,7 +28,7 @@ from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, belong, make_member
 from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import Credential, invite
-from blindpair.protocol.roster import Publication, Strike
+from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry import node as registry
 from blindpair_lab.bench.standins import stand_in
 from blindpair_lab.local.ports import LOOPBACK, Ports
@@ -86,7 +86,7 @@ class _Bench:
         await asyncio.sleep(STEADY_S)  # until everyone has the listing
         self.report["steady_core_share"] = await self._busiest_share(asyncio.sleep(STEADY_S))
         self.report["memory_mb"] = max(each.memory_info().rss for each in self._registries) / 1e6
-        self.report["struck_while_steady"] = len(self._directory.newest.strikes)
+        self.report["struck_while_steady"] = len(self._directory.newest.removals)
 
     async def pass_epoch(self) -> None:
         """From one listing to the next: the downloads, the pulses and a draw."""
@@ -106,8 +106,8 @@ class _Bench:
         await asyncio.sleep(STEADY_S)
         roster, survivors = self._directory.newest, self._serving() * (CROWDS - 1) // CROWDS
         self._crowds[0].kill()
-        self.report["fifth_struck_off_s"] = await self._time(lambda: self._serving() <= survivors)
-        self.report["struck_as_gone"] = list(roster.strikes.values()).count(Strike.GONE)
+        self.report["fifth_removed_s"] = await self._time(lambda: self._serving() <= survivors)
+        self.report["struck_as_gone"] = list(roster.removals.values()).count(Removal.GONE)
 
     def weigh_volunteer(self) -> None:
         """It has had no work, and has read every roster since the start."""

@@ -20,9 +20,9 @@ from blindpair.mpc.events import Aborted, Disputed, Dropped, Event, Released
 from blindpair.mpc.host import Host, Round, decode_frame
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
-from blindpair.protocol.dispatch import Doubt
+from blindpair.protocol.dispatch import TagMismatch
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import Stream
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
 from blindpair.volunteer.context import Engine
 from blindpair_lab.cheating.orders import DEALERS_TRICKS, Orders, Trick
 
@@ -188,8 +188,10 @@ def framing_client(on_lie: Callable[[], None] = lambda: None) -> Iterator[None]:
             return honest_read(attempt, stream, have)
         on_lie()
         sealed = stream.sealed[Side.A][:SEALED_TOKEN_BYTES]
-        doubt = Doubt.signed(attempt._holder, attempt.manifest, Side.A, stream.index, sealed)
-        attempt.is_spoilt, attempt.objection = True, doubt
+        mismatch = TagMismatch.signed(
+            attempt._holder, attempt.manifest, Side.A, stream.index, sealed
+        )
+        attempt.is_spoilt, attempt.objection = True, mismatch
         return ""
 
     with mock.patch.object(client.Attempt, "read", misread):

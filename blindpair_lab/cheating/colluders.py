@@ -22,7 +22,7 @@ from blindpair.mpc.host import Host
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
 from blindpair.net.folder import write_atomically
-from blindpair.protocol.committees import Committee
+from blindpair.protocol.assignment import Committee
 from blindpair.volunteer.context import Engine
 
 _ERROR_BITS = 10

@@ -22,7 +22,14 @@ from blindpair.mpc.dealer import Chunk
 from blindpair.mpc.job import Side
 from blindpair.net.links import split_address
 from blindpair.net.tls import make_context
-from blindpair.protocol.teamwork import Hello, Preprocessing, Ready, Stop, Want, decode_from_host
+from blindpair.protocol.committee_messages import (
+    Hello,
+    Preprocessing,
+    Ready,
+    Stop,
+    Want,
+    decode_from_host,
+)
 from blindpair_lab.bench.committee import Committee
 
 Seconds = NDArray[np.float64]

@@ -17,7 +17,7 @@ Volunteers = Annotated[int | None, typer.Option(help="By default, to suit this m
 RoundTrip = Annotated[float, typer.Option(help="Delay on the links between volunteers.")]
 CoverFloor = Annotated[
     float | None,
-    typer.Option(help="Questions a tick at each gateway. By default, to suit this machine."),
+    typer.Option(help="Questions a batch at each gateway. By default, to suit this machine."),
 ]
 Workers = Annotated[
     int | None,

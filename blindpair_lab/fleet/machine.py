@@ -20,9 +20,9 @@ class Machine(Network):
     """A troupe of stand-ins goes by the name of its first member, and plays its own faults."""
 
     def __init__(
-        self, layout: Layout, script: Script, address: str, start_unix_s: float, nursery: Helper
+        self, layout: Layout, script: Script, address: str, start_unix_s: float, fork_server: Helper
     ) -> None:
-        super().__init__(layout, Plan(4), [nursery], Ports())
+        super().__init__(layout, Plan(4), [fork_server], Ports())
         self.script, self.address, self.start_unix_s = script, address, start_unix_s
         parts = [part for part in script.parts if part.machine == address]
         self._volunteers = [part for part in parts if part.role == "volunteer"]

@@ -33,7 +33,7 @@ class Look(msgspec.Struct, array_like=True):
     span_s: float  # since the last
     busy_core_s: float  # of the whole machine, with its kernel and any tunnel
     sent_bytes: int  # to other machines, with headers
-    serving: int  # volunteers here whom the roster lists, and has not struck off
+    serving: int  # volunteers here whom the roster lists, and has not removed
     use: dict[str, Use]  # by node
     stolen_core_s: float  # for which a virtual machine was ready to run, and was not let
 

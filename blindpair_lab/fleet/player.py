@@ -24,7 +24,7 @@ from blindpair_lab.local.processes import Process
 from blindpair_lab.trial.crowd import Gather, Play
 from blindpair_lab.trial.history import Blow, Record
 from blindpair_lab.trial.people import Person
-from blindpair_lab.trial.run import SETTLE_WITHIN_S, mishaps
+from blindpair_lab.trial.run import SETTLE_WITHIN_S, node_violations
 from blindpair_lab.trial.witness import Witness
 
 _LOOK_EVERY_S = 5.0
@@ -38,9 +38,9 @@ async def play(layout: Layout, address: str, start_unix_s: float, out: Path) -> 
         raise BadInput(f"the map gives {address} nothing to do")
     allow_many_files()
     async with contextlib.AsyncExitStack() as stack:
-        nursery = await Helper.start("blindpair_lab.local.nursery")
-        stack.push_async_callback(nursery.stop)
-        machine = Machine(layout, script, address, start_unix_s, nursery)
+        fork_server = await Helper.start("blindpair_lab.local.fork_server")
+        stack.push_async_callback(fork_server.stop)
+        machine = Machine(layout, script, address, start_unix_s, fork_server)
         machine.office = Office(layout.office)
         store = await stack.enter_async_context(machine.office.store())
         await _Player(machine, Witness(machine, store, start_unix_s), out).run()
@@ -130,7 +130,7 @@ class _Player:
             witness.evictions(),
             witness.removals(),
             faults.blows,
-            mishaps(self._machine, faults, witness),
+            node_violations(self._machine, faults, witness),
             witness.batch_wait_max_s,
             witness.tamperings(),
             witness.cover_tokens(),

@@ -27,7 +27,7 @@ class OfNodes(msgspec.Struct):
     evictions: list[tuple[float, str]]
     removals: list[Removal]
     blows: list[Blow]
-    mishaps: list[Violation]
+    node_violations: list[Violation]
     batch_wait_max_s: float
     tamperings: int
     cover_tokens: frozenset[str]

@@ -45,7 +45,9 @@ def judge(
 
     history = _history(layout, script, list(nodes.values()), askers)
     violations = [Violation(Kind.CRASH, machine, "was lost") for machine in sorted(missing)]
-    violations += checker.check(history) + [each for of in nodes.values() for each in of.mishaps]
+    violations += checker.check(history) + [
+        each for of in nodes.values() for each in of.node_violations
+    ]
     if not history.is_settled:
         violations.append(Violation(Kind.CRASH, "the ledger", "never came back"))
     summary = _summarise(script, history, violations, list(nodes.values()))

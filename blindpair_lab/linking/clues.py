@@ -65,7 +65,7 @@ def session_clues(view: View) -> tuple[Clue, Clue, Clue]:
 
     def polls_in_batch(visits: Indices, stints: Indices) -> Floats:
         at_s = started_s[stints] + visits * _APART_S
-        counts = np.searchsorted(passed_s, at_s) - np.searchsorted(passed_s, at_s - _RULES.tick_s)
+        counts = np.searchsorted(passed_s, at_s) - np.searchsorted(passed_s, at_s - _RULES.batch_s)
         return counts.astype(np.float64)
 
     return (
@@ -83,13 +83,13 @@ def manner(visit: Visit) -> str:
 
 def batch_due(visit: Visit) -> float:
     """The number of the batch that its question catches, if it asks at once."""
-    return _second_at_s(visit) // _RULES.tick_s
+    return _second_at_s(visit) // _RULES.batch_s
 
 
 def batches(times_s: Floats) -> Iterator[Indices]:
     """For each time, the positions of all that are in one batch with it."""
     order = np.argsort(times_s)
-    reach_s = _RULES.tick_s / 3
+    reach_s = _RULES.batch_s / 3
     firsts, ends = (np.searchsorted(times_s[order], times_s + by_s) for by_s in (-reach_s, reach_s))
     return (order[first:end] for first, end in zip(firsts, ends, strict=True))
 
@@ -111,7 +111,7 @@ def _order(view: View, moment: Callable[[Stint], tuple[float, float]]) -> Clue:
     ready_s = _each(lambda v: _second_at_s(v) + lanes.get(v.gateway, 0), view.visits)
     in_turn_s = np.sort(ready_s)
     turns = np.searchsorted(in_turn_s, ready_s)
-    firsts, ends = (np.searchsorted(in_turn_s, times_s - by_s) for by_s in (_RULES.tick_s, 0))
+    firsts, ends = (np.searchsorted(in_turn_s, times_s - by_s) for by_s in (_RULES.batch_s, 0))
     sizes = np.where(np.isnan(times_s), math.nan, np.maximum(1, ends - firsts))
     return lambda v, s: places[s] - (turns[v] - firsts[s] + 0.5) / sizes[s]
 

@@ -7,8 +7,7 @@ import msgspec
 
 from blindpair.base.codec import Message
 from blindpair.protocol.dispatch import Bundle, Run, Tokens, decode_from_gateway
-from blindpair.protocol.question import Seat
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.core import Volunteer
 from blindpair.volunteer.switchboard import Switchboard

@@ -7,9 +7,9 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from blindpair.ops.office import Office
-from blindpair.protocol import tokens
-from blindpair.protocol.keyring import keyring
+from blindpair.protocol import privacy_pass
 from blindpair.protocol.ohttp import RELAY_PREFIX
+from blindpair.protocol.privacy_pass import keyring
 from blindpair_lab.linking import curious
 from blindpair_lab.linking.attacker import Linking, assess
 from blindpair_lab.linking.hosts import read_stints
@@ -65,7 +65,7 @@ def _part_of(whole: View, layout: Layout, coalition: Coalition) -> View:
     writes, visits, stints = _writes(layout, coalition), [], []
     key_id = keyring(Office(layout.office).publication).current.id
     for stint in whole.stints:
-        own = writes[tokens.Token(key_id, tokens._nonce(stint.holder), b"").id.hex()]
+        own = writes[privacy_pass.Token(key_id, privacy_pass._nonce(stint.holder), b"").id.hex()]
         if "volunteer" in coalition.roles:
             stints.append(replace(stint, writes=own))
         else:

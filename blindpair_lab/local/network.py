@@ -29,11 +29,11 @@ from blindpair.ops.office import Office, found
 from blindpair.ops.roles import allow_many_files
 from blindpair.ops.sites import PORTS, Site
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.tokens import BATCH_MAX
+from blindpair.protocol.privacy_pass import BATCH_MAX
 from blindpair_lab.local import disks
+from blindpair_lab.local.fork_server import Birth
 from blindpair_lab.local.helper import Helper
 from blindpair_lab.local.layout import Census, Layout, NodeEntry
-from blindpair_lab.local.nursery import Birth
 from blindpair_lab.local.plan import GROUP_NAMES, Plan, cores
 from blindpair_lab.local.ports import Ports
 from blindpair_lab.local.processes import Process
@@ -66,7 +66,7 @@ class Node:
 
     async def power_off(self) -> None:
         self.process.send_to_group(signal.SIGKILL)
-        while self.alive:  # noqa: ASYNC110 (it is the nursery's child, not ours)
+        while self.alive:  # noqa: ASYNC110 (it is the fork server's child, not ours)
             await asyncio.sleep(_LOOK_EVERY_S)
 
     def freeze(self) -> None:
@@ -90,7 +90,7 @@ class Network:
         self.layout, self.plan = layout, plan
         self.nodes: list[Node] = []
         self._helpers = helpers
-        self._nursery, *wires = helpers
+        self._fork_server, *wires = helpers
         self.wiring = Wiring(wires, ports)
         self.operator_numbers = itertools.count(plan.volunteers)  # for those who join later
         self._numbers = {role: itertools.count() for role in PORTS}
@@ -98,8 +98,8 @@ class Network:
         self._group_by_code: dict[str, str] = {}
 
     @property
-    def nursery(self) -> Process:
-        return self._nursery.process
+    def fork_server(self) -> Process:
+        return self._fork_server.process
 
     def of_role(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
@@ -139,15 +139,18 @@ class Network:
     async def start(self, node: Node) -> None:
         model = MODEL if node.role == "volunteer" else None
         birth = Birth(self.program_of(node), self.layout.log(node.name), model)
-        node.process = await self._nursery.call(birth)
+        node.process = await self._fork_server.call(birth)
         self._write_census()
 
     def program_of(self, node: Node) -> Callable[[], None]:
         return Program(self.layout.root, node.name, node.role, self.plan)
 
     def core_s(self) -> float:
-        """Of all nodes so far, with etcd. The nursery reaps the dead, and inherits their time."""
-        return sum(process.core_s() for process in (self.nursery, *self.nursery.descendants()))
+        """Of all nodes so far, with etcd. The fork server reaps the dead, and inherits their
+        time."""
+        return sum(
+            process.core_s() for process in (self.fork_server, *self.fork_server.descendants())
+        )
 
     async def ledger_leader(self) -> Node | None:
         async with self.office.store() as store:
@@ -194,8 +197,8 @@ class Network:
         statuses = [read_status(node.site.folder) for node in members]
         if not all(s and s.state is State.SERVING and s.serving == len(members) for s in statuses):
             return False
-        leases = [await self.gauge(node, "gateway_volunteers") for node in self.of_role("gateway")]
-        return all(count == self.plan.volunteers for count in leases)
+        adverts = [await self.gauge(node, "gateway_volunteers") for node in self.of_role("gateway")]
+        return all(count == self.plan.volunteers for count in adverts)
 
     def _require_all_alive(self) -> None:
         if dead := next((node for node in self.nodes if not node.alive), None):
@@ -253,11 +256,11 @@ async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
 
 
 async def _start_helpers(stack: contextlib.AsyncExitStack, plan: Plan) -> list[Helper]:
-    """The nursery, then the wires. It is stopped first, so no node sees the wires go."""
+    """The fork server, then the wires. It is stopped first, so no node sees the wires go."""
     wires = 1 if plan.uplink_mbit_s else math.ceil(cores() / _CORES_PER_WIRE)
     modules = ["blindpair_lab.local.wire"] * wires
     helpers: list[Helper] = []
-    for module in [*modules, "blindpair_lab.local.nursery"]:
+    for module in [*modules, "blindpair_lab.local.fork_server"]:
         helpers.insert(0, await Helper.start(module))
         stack.push_async_callback(helpers[0].stop)
     return helpers

@@ -108,7 +108,7 @@ class Plan:
     def __str__(self) -> str:
         return (
             f"{self.volunteers} volunteers of {self.volunteer_seats()} seats each, and a cover "
-            f"floor of {self.cover_floor:g} questions a tick (a real federation's is "
+            f"floor of {self.cover_floor:g} questions a batch (a real federation's is "
             f"{USUAL_COVER_FLOOR:g})"
         )
 

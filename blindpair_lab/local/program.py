@@ -15,9 +15,9 @@ from blindpair.net.member import background
 from blindpair.net.metrics import Snapshot
 from blindpair.ops.roles import Run, module_of, run_node
 from blindpair.ops.sites import PORTS, SETTINGS_FILE
-from blindpair.protocol.committees import Committee
+from blindpair.protocol.assignment import Committee
+from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tokens import Credit
 from blindpair.volunteer import node as volunteer
 from blindpair_lab.audit.plants import plant_leaks
 from blindpair_lab.audit.wiretaps import NodeTaps
@@ -36,7 +36,7 @@ from blindpair_lab.local.taps import Taps
 _LOOK_EVERY_S = 0.1
 
 for _role in PORTS:
-    module_of(_role)  # Imported once in the nursery, and not again by each node that it forks.
+    module_of(_role)  # Imported once in the fork server, and not again by each node that it forks.
 
 
 @dataclass(frozen=True)

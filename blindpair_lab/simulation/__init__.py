@@ -1,7 +1,7 @@
 """A whole federation in one process, on a made-up clock and network, repeatable from a seed.
 
 running seeds      runs.py starts a `worker`, which gives a `result` for each
-one seed           story.py plays a `schedule` of `troubles` on a `world`
+one seed           scenario.py plays a `schedule` of `faults` on a `world`
 what is replaced   seams.py puts in loops.py, wires.py and etcd.py; sketch.py is an engine
 judging            the trial's checker, and leaks.py
 """

@@ -39,7 +39,8 @@ def _at_gateway(core: Core) -> dict[str, int]:
 def _at_volunteer(core: Volunteer) -> dict[str, int]:
     return {
         "requests": len(core._requests),
-        "leased seats": core._leases._hosting._used.total() + core._leases._dealing._used.total(),
+        "advertised seats": core._advertiser._hosting._used.total()
+        + core._advertiser._dealing._used.total(),
         "hosted requests": len(core._hosting._hosted),
         "seats in a pair": sum(len(pair._host) for pair in core._hosting._pairs.values()),
         "deals": len(core._dealing._deals),

@@ -49,8 +49,8 @@ class Scheduler:
         at_s = max(at_s, self.now_s + _LEAST_WAIT_S)
         heapq.heappush(self._timers, (at_s, next(self._order), call))
 
-    def run(self, story: Coroutine[Any, Any, None]) -> None:
-        task = self.nature.create_task(story)
+    def run(self, scenario: Coroutine[Any, Any, None]) -> None:
+        task = self.nature.create_task(scenario)
         while not task.done():
             if self.ready:
                 call = self.ready.popleft()

@@ -31,7 +31,7 @@ class Harm(enum.Enum):
 
 
 @dataclass(frozen=True)
-class Trouble:
+class ScheduledFault:
     """`role` "committee" is a volunteer that has work at that moment. `others` narrows a cut."""
 
     at_s: float
@@ -63,7 +63,7 @@ class Schedule:
     epoch_s: float
     delay_s: float  # one way
     asks: list[tuple[float, Ask]]
-    troubles: list[Trouble]
+    faults: list[ScheduledFault]
 
 
 _OUTAGES = (Harm.RESTART, Harm.POWER_CUT, Harm.PAUSE, Harm.CUT, Harm.CUT, Harm.SLOW)
@@ -104,7 +104,7 @@ def draw_schedule(seed: int) -> Schedule:
         epoch_s=random.choice((15.0, 300.0, 300.0)),
         delay_s=random.choice((0.01, 0.03, 0.06) if is_real else (0.001, 0.005, 0.01)),
         asks=sorted(((random.uniform(0, 5), _ask(random, lengths)) for _ in range(count)), key=_at),
-        troubles=_troubles(random, is_real),
+        faults=_faults(random, is_real),
     )
 
 
@@ -125,19 +125,23 @@ def _ask(random: Random, lengths: tuple[int, int]) -> Ask:
     )
 
 
-def _troubles(random: Random, is_real: bool) -> list[Trouble]:
+def _faults(random: Random, is_real: bool) -> list[ScheduledFault]:
     """Most come while the first attempts run, and the rest during the recovery from those."""
     count = random.choice((0, 1, 1, 2, 2, 3, 4, 6))
-    troubles = [_trouble(random, random.uniform(0, 8 + 4 * number)) for number in range(count)]
+    faults = [_fault(random, random.uniform(0, 8 + 4 * number)) for number in range(count)]
     for _ in range(random.choice((0, 1, 1, 2)) if is_real else 0):
-        troubles.append(Trouble(0, Harm.CHEAT, "committee", 0, trick=random.choice(list(Trick))))
-    return sorted(troubles, key=lambda trouble: trouble.at_s)
+        faults.append(
+            ScheduledFault(0, Harm.CHEAT, "committee", 0, trick=random.choice(list(Trick)))
+        )
+    return sorted(faults, key=lambda fault: fault.at_s)
 
 
-def _trouble(random: Random, at_s: float) -> Trouble:
+def _fault(random: Random, at_s: float) -> ScheduledFault:
     [role] = random.choices(list(_HARMS), _WEIGHTS)
     harm = random.choice(_HARMS[role])
     [longest_s] = random.choices((2, 8, 25, 100), (5, 8, 3, 0.5))
     others = random.choice(_CUT_FROM.get(role, ("",))) if harm is Harm.CUT else ""
     delay_s = random.choice((0.1, 0.4, 1.2)) if harm is Harm.SLOW else 0.0
-    return Trouble(at_s, harm, role, random.uniform(longest_s / 4, longest_s), others, delay_s)
+    return ScheduledFault(
+        at_s, harm, role, random.uniform(longest_s / 4, longest_s), others, delay_s
+    )

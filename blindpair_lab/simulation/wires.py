@@ -210,7 +210,7 @@ class Link(links.Link):
             self._transmit(None)
             self._take(None)
 
-    def leave_metronome(self) -> None:
+    def leave_slots(self) -> None:
         """Computing takes no time here, so there is nothing to hide."""
 
     def pace(self, bytes_per_s: float) -> None:

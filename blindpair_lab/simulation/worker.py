@@ -24,8 +24,8 @@ from blindpair.ops.roles import module_of
 from blindpair.ops.sites import PORTS
 from blindpair_lab.simulation.result import Result
 from blindpair_lab.simulation.runs import Order
+from blindpair_lab.simulation.scenario import Scenario
 from blindpair_lab.simulation.schedule import draw_schedule
-from blindpair_lab.simulation.story import Story
 from blindpair_lab.simulation.world import MODEL, token_key
 
 _PROCESSOR_LIMIT_S = 120  # for one seed, in case it loops without ever waiting
@@ -65,7 +65,7 @@ def _play(order: Order, seed: int, folder: Path) -> NoReturn:
         schedule = draw_schedule(seed)
         if order.alteration:
             schedule = pkgutil.resolve_name(order.alteration)(schedule) or schedule
-        result = (story := Story(schedule, folder)).tell()  # noqa: F841 (kept until the exit)
+        result = (scenario := Scenario(schedule, folder)).play()  # noqa: F841 (kept until the exit)
         (folder / _RESULT_FILE).write_bytes(msgspec.json.encode(result))
     except BaseException:
         traceback.print_exc()

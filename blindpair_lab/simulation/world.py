@@ -28,8 +28,8 @@ from blindpair.ops.sites import PORTS, Port, Site
 from blindpair.protocol.blind_rsa import EXPONENT, MODULUS_BYTES
 from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import invite
+from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
-from blindpair.protocol.tokens import IssuerKey
 from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.orders import Orders
@@ -204,7 +204,7 @@ class World:
 
 
 async def _grant_credit() -> None:
-    """The ledger's process lives on, so that troubles can strike it."""
+    """The ledger's process lives on, so that faults can strike it."""
     async with Store(StoreSettings(_LEDGER, "")) as store:
         for group in ("issuer-0", COVER_ACCOUNT):
             await Accounts(store).grant(group, _CREDIT, b"opening credit")

@@ -14,8 +14,8 @@ from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.logs import log_bug
 from blindpair.protocol.charter import Role
+from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tokens import Credit
 from blindpair_lab.trial.checker import DEADLINE_S
 from blindpair_lab.trial.history import Attempt, Outcome, Piece, Record, Replay
 from blindpair_lab.trial.people import Person

@@ -26,7 +26,11 @@ _SEARCH_S = 10.0  # for a host or a leader, when there is none at that moment
 _DRAIN_S = 100.0
 _LOOK_EVERY_S = 0.05
 _LOOK_FOR_EVICTIONS_S = 1.0
-_OUT = (State.EVICTED, State.BENCHED, State.WAITING)  # a new epoch simply leaves out the suspended
+_OUT = (
+    State.EVICTED,
+    State.SUSPENDED,
+    State.WAITING,
+)  # a new epoch simply leaves out the suspended
 _FIXED_BY_CHARTER = ("ledger", "registry")
 
 

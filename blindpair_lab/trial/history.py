@@ -130,7 +130,7 @@ class Conduct:
     corruptions: list[Corruption]  # in order of time
     evicted_at: float | None
     stopped_at: float | None = None  # for good
-    benched_at: float | None = None
+    suspended_at: float | None = None
     signs_its_lies: bool = True
     only_drops: bool = False  # then its corruptions are attempts that it gave up, and fail no check
 

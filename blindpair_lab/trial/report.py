@@ -83,8 +83,8 @@ class Report(msgspec.Struct, kw_only=True):
     honest_evicted: int
     exclusion_max_s: float
     exclusion_p50_s: float | None
-    cheaters_benched: int
-    honest_benched: int
+    cheaters_suspended: int
+    honest_suspended: int
     never_signed: list[Career]
     judges_share: float | None
     setbacks: dict[str, Setback]
@@ -123,7 +123,7 @@ def summarise(
     outcomes = Counter(record.outcome for record in records)
     subjects = Counter(kind for kind, _ in {(each.kind, each.subject) for each in violations})
     charged = history.books[-1].meters if history.books else {}
-    benched = [each for each in volunteers if each.benched_at is not None]
+    suspended = [each for each in volunteers if each.suspended_at is not None]
     exclusions_s = [s for each in volunteers if (s := exclusion_s(history, each)) is not None]
     answers = outcomes["finished"]
     finish_s = service.finish_s(records)
@@ -157,8 +157,8 @@ def summarise(
         honest_evicted=honest_evicted,
         exclusion_max_s=round(max(exclusions_s, default=0.0), 3),
         exclusion_p50_s=percentile(exclusions_s, 50),
-        cheaters_benched=sum(bool(each.corruptions) for each in benched),
-        honest_benched=sum(not each.corruptions for each in benched),
+        cheaters_suspended=sum(bool(each.corruptions) for each in suspended),
+        honest_suspended=sum(not each.corruptions for each in suspended),
         never_signed=[
             _career(history, each)
             for each in volunteers
@@ -200,7 +200,7 @@ def add_linking(report: Report, linking: Linking) -> None:
 def _career(history: History, cheater: Conduct) -> Career:
     first_at = cheater.corruptions[0].at
     last_at = max([first_at, *(attempt.at for attempt in history.attempts_with(cheater))])
-    is_out = cheater.benched_at is not None
+    is_out = cheater.suspended_at is not None
     return Career(len(cheater.corruptions), round(last_at - first_at, 3), is_out)
 
 

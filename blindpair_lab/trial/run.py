@@ -104,7 +104,7 @@ def write_results(folder: Path, summary: report.Report, records: list[Record]) -
     (folder / "report.html").write_text(page.render(summary, records), encoding="utf-8")
 
 
-def mishaps(network: Network, faults: Faults, witness: Witness) -> list[Violation]:
+def node_violations(network: Network, faults: Faults, witness: Witness) -> list[Violation]:
     found = [Violation(Kind.CRASH, node.name, "stopped") for node in faults.crashed()]
     for node in network.nodes:
         found += [
@@ -206,7 +206,7 @@ class _Trial:
             cover_attempts=self._witness.cover_attempts(),
             references=await self._references(records),
         )
-        violations = checker.check(history) + self._mishaps(is_settled)
+        violations = checker.check(history) + self._node_violations(is_settled)
         wait_s = self._witness.batch_wait_max_s
         return report.summarise(history, violations, self._network.plan, cost, wait_s)
 
@@ -217,8 +217,8 @@ class _Trial:
         shares = await asyncio.gather(*map(Helper.call, self._crowds, requests))
         return [shares[number % count][number // count] for number in range(len(wanted))]
 
-    def _mishaps(self, is_settled: bool) -> list[Violation]:
-        found = mishaps(self._network, self._faults, self._witness)
+    def _node_violations(self, is_settled: bool) -> list[Violation]:
+        found = node_violations(self._network, self._faults, self._witness)
         if not is_settled and not self._ledger_is_lost():
             found.append(Violation(Kind.CRASH, "the ledger", "never came back"))
         return found

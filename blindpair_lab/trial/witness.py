@@ -77,38 +77,38 @@ class Witness:
         return [removal for removal in found if removal]
 
     def evictions(self) -> list[tuple[float, str]]:
-        return self._struck("evicted")
+        return self._removed("evicted")
 
-    def _struck(self, strike: str) -> list[tuple[float, str]]:
+    def _removed(self, kind: str) -> list[tuple[float, str]]:
         """Each one's time, and the start of the machine's key."""
         return [
             (line["at"] - self._origin_unix_s, line["machine"])
             for registry in self._network.of_role("registry")
             for line in self._log(registry)
-            if strike in (line.get("strike"), line.get("event", "").lower())
+            if kind in (line.get("removal"), line.get("event", "").lower())
         ]
 
     def conduct(self, stopped_at: Mapping[str, float]) -> list[Conduct]:
-        volunteers, struck = (
+        volunteers, removed = (
             self._network.of_role("volunteer"),
-            (self.evictions(), self._struck("benched")),
+            (self.evictions(), self._removed("suspended")),
         )
-        return [self._conduct(node, *struck, stopped_at.get(node.name)) for node in volunteers]
+        return [self._conduct(node, *removed, stopped_at.get(node.name)) for node in volunteers]
 
     def _conduct(
         self,
         node: Node,
         evictions: list[tuple[float, str]],
-        benchings: list[tuple[float, str]],
+        suspensions: list[tuple[float, str]],
         stopped_at: float | None,
     ) -> Conduct:
         notes = Notes(self._network.layout, node.name)
         keys = notes.known_keys()
         origin_s, outputs = self._origin_unix_s, notes.false_outputs()
         lies = [Corruption(at - origin_s, lie, lie in outputs) for at, lie in notes.corruptions()]
-        evicted_at, benched_at = (first_eviction(keys, each) for each in (evictions, benchings))
+        evicted_at, suspended_at = (first_eviction(keys, each) for each in (evictions, suspensions))
         habits = (notes.orders.signs_its_lies, notes.orders.only_drops)
-        return Conduct(node.name, keys, lies, evicted_at, stopped_at, benched_at, *habits)
+        return Conduct(node.name, keys, lies, evicted_at, stopped_at, suspended_at, *habits)
 
     def cover_tokens(self) -> frozenset[str]:
         notes = (Notes(self._network.layout, node.name) for node in self._network.of_role("cover"))
@@ -148,7 +148,7 @@ def first_eviction(keys: frozenset[str], evictions: list[tuple[float, str]]) -> 
 
 def removal_in(at: float, line: dict[str, Any]) -> Removal | None:
     """If this line of a registry's log tells of one."""
-    if line.get("event") in ("Struck", "Unlisted"):
+    if line.get("event") in ("Removed", "Unlisted"):
         return Removal(at, (line["machine"],))
     if line.get("event") == "Separated":
         return Removal(at, (line["machine"], line["partner"]))

@@ -15,8 +15,7 @@ from blindpair.client.attempt import Attempt
 from blindpair.gateway.core import Core
 from blindpair.gateway.messages import verified
 from blindpair.protocol.dispatch import Cancel, FromGateway, Run, Tokens
-from blindpair.protocol.question import Part, Seat
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Part, Seat
 from blindpair_lab.linking.view import Packet, Stint
 from tests.support.stand_ins import Volunteer
 
@@ -68,7 +67,7 @@ class Committees:
         self._random, self._jitter_s = random, jitter_s
         for volunteer in volunteers.values():
             volunteer.round_trip_ms = _ROUND_TRIP_MS
-        self._leases = {key: volunteer.lease() for key, volunteer in volunteers.items()}
+        self._adverts = {key: volunteer.advertise() for key, volunteer in volunteers.items()}
         self._running: dict[bytes, _Running] = {}  # these three by the token's holder
         self._latest: dict[bytes, Stint] = {}
         self.firsts: dict[bytes, Stint] = {}
@@ -76,9 +75,9 @@ class Committees:
         self.started_at_s: dict[bytes, float] = {}  # by manifest
         self.slow: set[tuple[bytes, bytes]] = set()
 
-    def lease(self, now_s: float) -> None:
-        for core, (key, lease) in itertools.product(self._cores.values(), self._leases.items()):
-            core.hear(key, lease, now_s)
+    def advertise(self, now_s: float) -> None:
+        for core, (key, advert) in itertools.product(self._cores.values(), self._adverts.items()):
+            core.hear(key, advert, now_s)
 
     def is_working(self, holder: bytes) -> bool:
         return holder in self._running
@@ -120,7 +119,7 @@ class Committees:
             self._running[holder].due = deque(Packet(at_s + _PAUSE_S, size) for at_s, size in due)
 
     def cut(self, hosts: tuple[bytes, bytes], now_s: float) -> None:
-        """Host A's links drop, and are back with its next lease."""
+        """Host A's links drop, and are back with its next advert."""
         for holder in self._at_work(hosts, now_s):
             del self._running[holder]
         for core in self._cores.values():

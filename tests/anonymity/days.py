@@ -19,8 +19,7 @@ from scipy.sparse import coo_array
 
 from blindpair.client.session import Session
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.crowd import coarse
-from blindpair.protocol.polls import next_multiple
+from blindpair.protocol.polls import coarse_size, next_multiple
 from blindpair_lab.linking.attacker import Score, suspects
 from blindpair_lab.linking.view import Floats, Packet, Stint, View, Visit
 from tests.support.rehearsal import Rehearsal
@@ -82,7 +81,7 @@ class Story:
         for at_s in self._arrivals_s(day.rate):
             self._ask(self._random.choices(KINDS, day.shares)[0], at_s)
         for gateway in () if day.knows_cover else world.cores:
-            for at_s in self._arrivals_s(day.cover_floor / self._rules.tick_s):
+            for at_s in self._arrivals_s(day.cover_floor / self._rules.batch_s):
                 self.view.stints.append(self._stint(gateway, at_s))
         visits = np.arange(len(self._authors))
         authors = coo_array((np.ones(len(visits)), (visits, self._authors)))
@@ -147,8 +146,8 @@ class Story:
         own = Random(f"{author} {opened_s:.3f}")  # so that one session is the same for all it asks
         session = Session(self._roster, own, opened_s, is_early=is_early)
         session.prolong(opened_s + _STANDING_SESSION_S if is_early and kind == SERVE else at_s)
-        crowd = (day.rate / day.gateways * self._rules.tick_s) + day.cover_floor
-        session.place(self._roster, coarse(int(crowd)))
+        crowd = (day.rate / day.gateways * self._rules.batch_s) + day.cover_floor
+        session.place(self._roster, coarse_size(int(crowd)))
         polls_s = np.arange(opened_s, session.ends_at_s, self._rules.poll_period_s)
         passed_s = self._tag(polls_s, own.randrange(day.tag.lanes))
         submit = np.searchsorted(polls_s, at_s) + 1  # a question goes in an ask's second poll
@@ -167,13 +166,13 @@ class Story:
             )
 
     def _tag(self, polls_s: Floats, lane: int) -> Floats:
-        tick_s, (lanes, hold_s) = self._rules.tick_s, self._day.tag
-        into_turn_s = (polls_s - lane * tick_s) % (lanes * tick_s)
-        holds_s = lanes * tick_s - into_turn_s + 1e-3
-        return polls_s + holds_s * ((into_turn_s > tick_s) & (holds_s <= hold_s))
+        batch_s, (lanes, hold_s) = self._rules.batch_s, self._day.tag
+        into_turn_s = (polls_s - lane * batch_s) % (lanes * batch_s)
+        holds_s = lanes * batch_s - into_turn_s + 1e-3
+        return polls_s + holds_s * ((into_turn_s > batch_s) & (holds_s <= hold_s))
 
     def _stint(self, gateway: bytes, submitted_at_s: float) -> Stint:
-        at_s = next_multiple(submitted_at_s, self._rules.tick_s)
+        at_s = next_multiple(submitted_at_s, self._rules.batch_s)
         last = Packet(at_s + self._random.uniform(*_ANSWER_S), 0)
         return Stint(b"", gateway, Packet(at_s, 0), tokens=[last])
 

@@ -42,9 +42,9 @@ def test_members_cannot_use_their_nonces_as_a_clock() -> None:
     world, nonces = Rehearsal(seats=100), (b"nonce: a", b"nonce: b")
     for step in range(80):
         for volunteer in world.volunteers.values():
-            volunteer.stamp = nonces[step % 2]
-            world.tell(world.core, volunteer, volunteer.lease())
+            volunteer.nonce = nonces[step % 2]
+            world.tell(world.core, volunteer, volunteer.advertise())
         world.ask(16)
         world.run(STEP_S)
     runs = (send.message for _, send in world.sent if isinstance(send.message, Run))
-    assert len({nonce for run in runs for nonce in run.part.manifest.terms.stamps}) == 1
+    assert len({nonce for run in runs for nonce in run.part.manifest.terms.nonces}) == 1

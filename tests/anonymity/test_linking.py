@@ -56,7 +56,7 @@ def test_with_defences_the_attacker_does_little_better_than_guessing(scenario: S
     # Nobody chooses committees, so some pair gets several of a batch. Naming it needs no clue.
     # The bound is what that would get from fair dice, so a lopsided draw cannot raise it.
     stints, dice = (view.stints[own] for own in view.truth), Random(0)
-    batches = Counter((it.gateway, round(it.question.at_s / scenario.tick_s)) for it in stints)
+    batches = Counter((it.gateway, round(it.question.at_s / scenario.batch_s)) for it in stints)
     draws = (dice.choices(range(scenario.pairs), k=size) for size in 100 * [*batches.values()])
     busiest = sum(max(Counter(draw).values()) for draw in draws) / 100 / len(view.visits)
     assert best(hits, len(view.visits), named="pair").interval[0] < busiest

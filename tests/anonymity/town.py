@@ -29,9 +29,9 @@ from blindpair.gateway.pace import Paces
 from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.protocol import polls
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.dispatch import LEASE_INTERVAL_S
+from blindpair.protocol.dispatch import ADVERTISE_EVERY_S
 from blindpair.protocol.polls import Refusal, Reply, SignedPoll, Submit
-from blindpair.protocol.tokens import Credit
+from blindpair.protocol.privacy_pass import Credit
 from blindpair_lab.linking.curious import FIRST_MARK_AFTER_S, rest_of_mark_s
 from blindpair_lab.linking.view import Packet, View, Visit
 from blindpair_lab.workloads.traffic import Traffic, generate
@@ -62,7 +62,7 @@ class Scenario:
     pairs: int = 200
     reserve: int = 0  # pairs more
     gateways: int = 3
-    tick_s: float = _RULES.tick_s
+    batch_s: float = _RULES.batch_s
     strike_every_s: float = 0.0  # for each pair; half of the strikes pause it, and half cut it
     slow_share: float = 0.0  # of the pairs
     is_typed: bool = False  # the client polls for a while before it asks, as a page does
@@ -130,11 +130,11 @@ class Town:
             hosts,
             10_000,
             scenario.gateways,
-            tick_s=scenario.tick_s,
+            batch_s=scenario.batch_s,
             max_pairs=scenario.pairs,
             cover_floor=scenario.cover_floor,
         )
-        self._rules, self._now_s = world.rules, _OPENS_AT_S - 2 * world.rules.tick_s
+        self._rules, self._now_s = world.rules, _OPENS_AT_S - 2 * world.rules.batch_s
         world.now_s = self._now_s
         self._cores = {key: world.new_core() for key in world.cores}
         for core in self._cores.values():
@@ -196,19 +196,19 @@ class Town:
 
     def _open(self) -> None:
         scenario, rules = self.scenario, self._rules
-        self._every(LEASE_INTERVAL_S, self._now_s, lambda: self._committees.lease(self._now_s))
+        self._every(ADVERTISE_EVERY_S, self._now_s, lambda: self._committees.advertise(self._now_s))
         for number, (key, core) in enumerate(self._cores.items()):
             skew_s = _SKEW_S * (number / max(1, scenario.gateways - 1) - 0.5)
-            self._open_gateway(key, core, polls.next_multiple(self._now_s, rules.tick_s) + skew_s)
+            self._open_gateway(key, core, polls.next_multiple(self._now_s, rules.batch_s) + skew_s)
         if scenario.strike_every_s:
             self._strike()
 
     def _open_gateway(self, key: bytes, core: Core, ticks_at_s: float) -> None:
-        self._every(self._rules.tick_s, ticks_at_s, partial(self._tick, key))
+        self._every(self._rules.batch_s, ticks_at_s, partial(self._tick, key))
         if self.scenario.cover:
             pacer = Pacer(1, self._random)
             fill = partial(self._fill, key, pacer, self._compose_cover())
-            self._every(self._rules.tick_s, next_window_s(self._rules, self._now_s), fill)
+            self._every(self._rules.batch_s, next_window_s(self._rules, self._now_s), fill)
 
     def _compose_cover(self) -> list[Query]:
         """With the lengths of another day's askers."""
@@ -221,12 +221,12 @@ class Town:
         """Cover that could share a tick with no asker is only counted, which saves much time."""
         arrivals_s, reach_s = (
             self._arrivals_s[gateway],
-            self._rules.tick_s + self._rules.poll_period_s,
+            self._rules.batch_s + self._rules.poll_period_s,
         )
         quota = quotas(self._world.roster, self._cores, math.inf)[gateway]
-        for _ in range(pacer.count(self._cores[gateway].crowd, quota)):
+        for _ in range(pacer.count(self._cores[gateway].status, quota)):
             self.cover_questions += self._now_s < _OPENS_AT_S + self.scenario.seconds
-            at_s = self._now_s + self._random.uniform(0, self._rules.tick_s)
+            at_s = self._now_s + self._random.uniform(0, self._rules.batch_s)
             if bisect.bisect(arrivals_s, at_s - reach_s) < bisect.bisect(
                 arrivals_s, at_s + reach_s
             ):

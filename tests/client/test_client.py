@@ -24,9 +24,8 @@ from blindpair.net import http
 from blindpair.net.calls import Caller
 from blindpair.net.member import background
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.crowd import Crowd
-from blindpair.protocol.polls import Poll, Reply
-from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Listing, SignedRoster, Strike
+from blindpair.protocol.polls import GatewayStatus, Poll, Reply
+from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Listing, Removal, SignedRoster
 from tests.support.network import COMMAND
 from tests.support.puppets import TRICKS, Fisher, Puppet
 from tests.support.tokens import mint
@@ -49,9 +48,9 @@ class Front:
         self.epoch, self.registries, self.url = 1, (0, 1), ""
         self.seen: list[tuple[float, str, int, int]] = []
         self.listings: dict[int, Listing] = {}
-        self.strikes: dict[bytes, Strike] = {}
+        self.removals: dict[bytes, Removal] = {}
         self.downloads = self.certificates = 0
-        self.crowd = Crowd()
+        self.status = GatewayStatus()
         self.without_ledger: set[bytes] = set()
         self.wallet = Wallet("code", caller)
 
@@ -78,15 +77,15 @@ class Front:
         listing, config = self.federation.listing(self.epoch), self.key.config.encode()
         machines = tuple(replace(m, url=self.url, ohttp_config=config) for m in listing.machines)
         listing = self.listings.setdefault(self.epoch, replace(listing, machines=machines))
-        return self.federation.sign(listing, self.strikes, self.registries)
+        return self.federation.sign(listing, self.removals, self.registries)
 
     async def serve_poll(self, request: http.Request) -> http.Reply:
         plaintext, exchange = self.key.open_request(request.body)
         gateway = bytes.fromhex(request.path.rpartition("/")[2])
         poll = polls.unpack_poll(plaintext)
         reply = self.say(poll.open(gateway)) if poll else None
-        crowd = dataclasses.replace(self.crowd, lacks_ledger=gateway in self.without_ledger)
-        response = exchange.seal_response(polls.pack_reply(self.world.charter.rules, reply, crowd))
+        status = dataclasses.replace(self.status, lacks_ledger=gateway in self.without_ledger)
+        response = exchange.seal_response(polls.pack_reply(self.world.charter.rules, reply, status))
         self.seen.append((time.time(), request.path, len(request.body), len(response)))
         return http.Reply(response, ohttp.RESPONSE_TYPE)
 
@@ -150,7 +149,7 @@ async def test_a_question_waits_until_its_early_session_has_chosen_a_gateway(fro
         polls_before.append(len(front.seen))
         return front.puppet.say(poll)
 
-    front.say, front.crowd = say, Crowd(128)
+    front.say, front.status = say, GatewayStatus(128)
     client.idle()
     assert await answer(client, []) == ANSWER
     client.hang_up()
@@ -194,12 +193,12 @@ async def test_a_client_idles_until_its_crowd_is_large_enough(front: Front) -> N
 
     def grow(event: Event) -> None:
         events.append(event)
-        front.crowd = Crowd(front.crowd.size + 4)
+        front.status = GatewayStatus(front.status.size + 4)
 
     async with await front.client(tokens=1) as client:
         with pytest.raises(Refused):
-            await client.wait_for_crowd(8, lambda _: None, patience_s=PERIOD_S)
-        await client.wait_for_crowd(8, grow)
+            await client.wait_for_anonymity_set(8, lambda _: None, patience_s=PERIOD_S)
+        await client.wait_for_anonymity_set(8, grow)
         assert not front.puppet.accepted
         assert await answer(client, events) == ANSWER
         client.hang_up()
@@ -276,15 +275,15 @@ async def test_a_roster_without_a_majority_is_not_used(front: Front) -> None:
         await front.client(tokens=0)
 
 
-async def test_a_listing_is_downloaded_once_and_its_strikes_still_arrive(
+async def test_a_listing_is_downloaded_once_and_its_removals_still_arrive(
     front: Front, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("blindpair.client.mirror._LEAST_GAP_S", 0)
     mirror = Mirror(front.federation.charter, [front.url], front.caller)
     first, second, *_ = (await mirror.refresh()).dealers
-    front.strikes[first] = Strike.EVICTED
-    assert ((await mirror.refresh()).strikes, front.downloads) == (front.strikes, 1)
-    front.strikes[second], front.registries = Strike.EVICTED, (0, 0)
+    front.removals[first] = Removal.EVICTED
+    assert ((await mirror.refresh()).removals, front.downloads) == (front.removals, 1)
+    front.removals[second], front.registries = Removal.EVICTED, (0, 0)
     assert (await mirror.refresh()).is_serving(second)
     front.epoch, front.registries = 2, (0, 1)
     assert ((await mirror.refresh()).epoch, front.downloads) == (2, 2)

@@ -15,12 +15,21 @@ from blindpair.client.request import State
 from blindpair.client.shortlist import MEMORY_S
 from blindpair.model import catalogue
 from blindpair.protocol import lengths
-from blindpair.protocol.committees import Committee
-from blindpair.protocol.dispatch import Doubt
-from blindpair.protocol.polls import Ask, Poll, Reason, Refusal, Removals, Reply, Stream, Submit
-from blindpair.protocol.question import Seat, open_as_dealer
-from blindpair.protocol.roster import Roster, Strike
-from blindpair.protocol.tokens import Credit
+from blindpair.protocol.assignment import Committee
+from blindpair.protocol.dispatch import TagMismatch
+from blindpair.protocol.envelopes import Seat, open_as_dealer
+from blindpair.protocol.polls import (
+    Ask,
+    PackedRemovals,
+    Poll,
+    Reason,
+    Refusal,
+    Reply,
+    Stream,
+    Submit,
+)
+from blindpair.protocol.privacy_pass import Credit
+from blindpair.protocol.roster import Removal, Roster
 from tests.support.puppets import OFFER, TRICKS, Fisher, Puppet
 from tests.support.tokens import mint
 from tests.web.world import World
@@ -151,12 +160,12 @@ def test_a_lasting_lie_ends_in_an_explicit_failure(world: World, lie: str) -> No
     assert isinstance(person.ask(on_streams(person, LIES[lie], times=1000)), Failed)
 
 
-def test_a_doubt_names_the_bad_tag_and_none_is_signed_for_good_ones(world: World) -> None:
+def test_a_mismatch_names_the_bad_tag_and_none_is_signed_for_good_ones(world: World) -> None:
     person = Person(world)
     person.ask(on_streams(person, LIES["alters one host"], times=1))
-    [doubt] = {poll.objection for poll in person.said if poll.objection}
-    assert isinstance(doubt, Doubt)
-    assert (doubt.side, doubt.index) == (1, 1)
+    [mismatch] = {poll.objection for poll in person.said if poll.objection}
+    assert isinstance(mismatch, TagMismatch)
+    assert (mismatch.side, mismatch.index) == (1, 1)
 
     person = Person(world)
     person.puppet.answer = "\x1b" * 300
@@ -165,7 +174,7 @@ def test_a_doubt_names_the_bad_tag_and_none_is_signed_for_good_ones(world: World
     assert not any(poll.objection for poll in person.said)
 
 
-def test_a_doubt_is_sent_even_if_an_offer_came_with_the_bad_tag(world: World) -> None:
+def test_a_mismatch_is_sent_even_if_an_offer_came_with_the_bad_tag(world: World) -> None:
     person = Person(world)
     lie = on_streams(person, LIES["alters one host"], times=1)
 
@@ -337,18 +346,18 @@ def test_a_new_process_that_asks_again_after_a_refusal_names_the_same_committees
 def test_only_signed_removals_buy_more_committees_and_they_mark_no_other_question(
     world: World,
 ) -> None:
-    person, strikes = Person(world), dict[bytes, Strike]()
+    person, removals = Person(world), dict[bytes, Removal]()
 
     def remove_five(poll: Poll) -> Reply:
-        if len(strikes) == 5 or not isinstance(poll.step, Ask):
+        if len(removals) == 5 or not isinstance(poll.step, Ask):
             return person.puppet.say(poll)
-        strikes[poll.step.committee.hosts[0]] = Strike.GONE
-        newer = Roster(world.charter, world.federation.sign(world.listing, strikes))
-        return Reply(None, Refusal(Reason.UNAVAILABLE, removals=Removals.of(newer)))
+        removals[poll.step.committee.hosts[0]] = Removal.GONE
+        newer = Roster(world.charter, world.federation.sign(world.listing, removals))
+        return Reply(None, Refusal(Reason.UNAVAILABLE, removals=PackedRemovals.of(newer)))
 
     assert person.ask(remove_five) is None
-    assert strikes.keys().isdisjoint(person.committees[0].members)
-    assert not world.roster.strikes
+    assert removals.keys().isdisjoint(person.committees[0].members)
+    assert not world.roster.removals
 
 
 def test_nothing_is_sealed_for_a_committee_that_the_client_knows_to_be_removed(
@@ -357,8 +366,8 @@ def test_nothing_is_sealed_for_a_committee_that_the_client_knows_to_be_removed(
     person = Person(world)
 
     def evict(poll: Poll) -> Reply:
-        strikes = {person.committees[0].hosts[0]: Strike.EVICTED}
-        person.roster = Roster(world.charter, world.federation.sign(world.listing, strikes))
+        removals = {person.committees[0].hosts[0]: Removal.EVICTED}
+        person.roster = Roster(world.charter, world.federation.sign(world.listing, removals))
         person.gateway = world.gateways[1]
         return TRICKS["forces retries"](poll)
 

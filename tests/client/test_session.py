@@ -5,10 +5,10 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from blindpair.client.session import BUSY_DAY_CROWD, Route, Session
+from blindpair.client.session import BUSY_DAY_BATCH, Route, Session
+from blindpair.protocol.assignment import in_order, open_count
 from blindpair.protocol.charter import Role
-from blindpair.protocol.gateways import in_order, open_count
-from blindpair.protocol.roster import Machine, Roster, Strike
+from blindpair.protocol.roster import Machine, Removal, Roster
 from tests.support.federation import Federation
 from tests.support.rehearsal import Rehearsal
 
@@ -123,8 +123,8 @@ def test_clients_share_as_few_gateways_as_the_seats_need(seats: int, used: int) 
 
     assert starts(federation.roster(1)) == starts(federation.roster(2))
     assert starts(federation.roster()) == set([first, second, last][:used])
-    struck = federation.sign(federation.listing(), {first: Strike.GONE})
-    assert starts(Roster(federation.charter, struck)) == set([second, last][:used])
+    removed = federation.sign(federation.listing(), {first: Removal.GONE})
+    assert starts(Roster(federation.charter, removed)) == set([second, last][:used])
 
 
 def test_two_hosts_cannot_split_the_crowd_by_boasting_of_seats() -> None:
@@ -160,7 +160,7 @@ def early_sessions(roster: Roster, *crowds: int) -> list[Session]:
 def test_on_a_quiet_day_early_sessions_meet_at_one_gateway_and_end_at_any_time(
     wide: Roster,
 ) -> None:
-    sessions = early_sessions(wide, BUSY_DAY_CROWD - 1, 1000)
+    sessions = early_sessions(wide, BUSY_DAY_BATCH - 1, 1000)
     assert {session.route.gateway for session in sessions} == {in_order(wide)[0]}
     ends_s = [session.ends_at_s for session in sessions]
     assert wide.charter.rules.deadline_s < min(ends_s) < max(ends_s) - 240
@@ -170,7 +170,7 @@ def test_on_a_quiet_day_early_sessions_meet_at_one_gateway_and_end_at_any_time(
 
 
 def test_on_a_busy_day_they_spread_out_and_cost_no_more_polls(wide: Roster) -> None:
-    sessions = early_sessions(wide, BUSY_DAY_CROWD, 0)
+    sessions = early_sessions(wide, BUSY_DAY_BATCH, 0)
     assert {session.route.gateway for session in sessions} == set(in_order(wide))
     assert {session.ends_at_s for session in sessions} == {Session(wide, Random(), 0).ends_at_s}
 

@@ -15,7 +15,7 @@ from blindpair.client.purse import Contents, FilePurse
 from blindpair.client.wallet import OutOfCredit, Wallet
 from blindpair.issuer.members import new_code
 from blindpair.net.http import Reply
-from blindpair.protocol.keyring import keyring
+from blindpair.protocol.privacy_pass import keyring
 from tests.support.issuers import OPENING_CREDIT, Issuers, issuer_key
 from tests.support.tokens import mint
 

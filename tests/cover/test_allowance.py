@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from blindpair.cover.allowance import SEATS_SHARE, Allowance
 from blindpair.cover.pacing import Pacer, Quota
 from blindpair.protocol.charter import Role
-from blindpair.protocol.crowd import Crowd
+from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import Roster
 from blindpair_lab.local.plan import FULL_COVER_FLOOR
 from tests.support.federation import Federation
@@ -23,7 +23,7 @@ def allowed(roster: Roster, pace_s: float) -> float:
     allowance = Allowance()
     for tokens in range(1, 300):
         allowance.observe(tokens, tokens * pace_s, 300)
-    return allowance.questions_per_tick(roster)
+    return allowance.questions_per_batch(roster)
 
 
 @pytest.mark.parametrize("pace_s", [0.02, 0.18])
@@ -31,7 +31,7 @@ def test_on_a_small_network_cover_keeps_to_its_share_of_the_seats(pace_s: float)
     roster = roster_of(pairs=4, seats=24)
     rules, most = roster.charter.rules, allowed(roster, pace_s)
     pacer, quota = Pacer(1, Random(1)), Quota(2 * FULL_COVER_FLOOR, most)
-    per_s = sum(pacer.count(Crowd(), quota) for _ in range(5000)) / (5000 * rules.tick_s)
+    per_s = sum(pacer.count(GatewayStatus(), quota) for _ in range(5000)) / (5000 * rules.batch_s)
     assert per_s * (2.5 + 300 * pace_s) == pytest.approx(SEATS_SHARE * 4 * 24, rel=0.05)
 
 

@@ -1,4 +1,4 @@
-"""How much cover is sent, when, and what the crowd that steers it gives away."""
+"""How much cover is sent, when, and what the status that steers it gives away."""
 
 from collections import Counter
 from random import Random
@@ -11,9 +11,9 @@ from hypothesis import strategies as st
 from blindpair.cover.pacing import CANARY_SHARE, Pacer, Quota, next_window_s, quotas
 from blindpair.gateway.batch import Queue
 from blindpair.protocol import polls
+from blindpair.protocol.assignment import in_order
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.crowd import CROWD_TICKS, Crowd, coarse
-from blindpair.protocol.gateways import in_order
+from blindpair.protocol.polls import BATCHES_COUNTED, GatewayStatus, coarse_size
 from tests.support.rehearsal import Rehearsal
 from tests.support.stand_ins import round_trip_ms_for
 
@@ -26,7 +26,9 @@ def cover_beside(real: list[int], nodes: int = 1, floor: float = FLOOR) -> list[
     pacers = [Pacer(nodes, random) for _ in range(nodes)]
     counts = []
     for arrivals in real:
-        counts.append(sum(pacer.count(Crowd(queue.usual_size), Quota(floor)) for pacer in pacers))
+        counts.append(
+            sum(pacer.count(GatewayStatus(queue.usual_size), Quota(floor)) for pacer in pacers)
+        )
         queue._count(counts[-1] + arrivals)
     return counts
 
@@ -42,17 +44,17 @@ def test_a_small_floor_is_kept_on_average() -> None:
     assert fmean(cover_beside([0] * 20_000, floor=0.05)) == pytest.approx(0.05, rel=0.1)
 
 
-def test_thin_cover_leaves_no_tick_empty() -> None:
+def test_thin_cover_leaves_no_batch_empty() -> None:
     counts = cover_beside([0] * 5000, floor=1.5)
     assert min(counts) == 1
     assert fmean(1 / (1 + count) for count in counts) < 0.45
 
 
 def test_scattered_arrivals_do_not_move_the_cover() -> None:
-    assert cover_beside([int(tick % 7 == 0) for tick in range(2000)]) == cover_beside([0] * 2000)
+    assert cover_beside([int(batch % 7 == 0) for batch in range(2000)]) == cover_beside([0] * 2000)
 
 
-def test_a_tick_with_an_arrival_is_a_likely_size_without_one() -> None:
+def test_a_batch_with_an_arrival_is_a_likely_size_without_one() -> None:
     sizes = Counter(cover_beside([0] * 20_000))
     assert all(
         sizes[size] < 2.3 * sizes[size + 1] for size in range(int(FLOOR) - 1, int(FLOOR) + 3)
@@ -72,7 +74,7 @@ def test_a_thin_floor_keeps_as_many_canaries_at_the_peak_as_a_thick_one() -> Non
 
 
 def test_none_goes_to_a_busy_gateway() -> None:
-    assert Pacer(1, Random(1)).count(Crowd(0, is_busy=True), Quota(FLOOR)) == 0
+    assert Pacer(1, Random(1)).count(GatewayStatus(0, is_busy=True), Quota(FLOOR)) == 0
 
 
 def test_what_a_small_network_allows_goes_to_the_gateway_that_its_clients_reach() -> None:
@@ -105,32 +107,34 @@ def test_a_gateway_is_busy_while_half_its_seats_are_still_free() -> None:
     for taken in range(1, seats // 2 + 1):
         person = rehearsal.ask(800)  # about the longest that is admitted at this pace
         rehearsal.run_until(lambda: person.text)  # noqa: B023 (it is called at once)
-        assert rehearsal.core.crowd.is_busy == (taken == seats // 2)
+        assert rehearsal.core.status.is_busy == (taken == seats // 2)
 
 
 @given(st.floats(0, 2e9), st.floats(0.001, 0.999))
-def test_a_window_of_asks_meets_one_tick(now_s: float, share: float) -> None:
+def test_a_window_of_asks_meets_one_batch(now_s: float, share: float) -> None:
     ready_s = next_window_s(RULES, now_s) + RULES.poll_period_s + 0.03
-    ticks = {polls.next_multiple(ready_s + at * RULES.tick_s, RULES.tick_s) for at in (share, 0.5)}
-    assert len(ticks) == 1
+    batches = {
+        polls.next_multiple(ready_s + at * RULES.batch_s, RULES.batch_s) for at in (share, 0.5)
+    }
+    assert len(batches) == 1
 
 
 def test_a_burst_is_no_crowd() -> None:
     queue = Queue(Random(1), RULES)
-    for released in [50] * (CROWD_TICKS // 2) + [0] * (CROWD_TICKS // 2):
+    for released in [50] * (BATCHES_COUNTED // 2) + [0] * (BATCHES_COUNTED // 2):
         queue._count(released)
     assert queue.usual_size == 0
 
 
 @given(st.integers(0, 20_000), st.booleans())
 def test_the_crowd_is_never_overstated_and_survives_the_wire(count: int, is_busy: bool) -> None:
-    crowd = Crowd(coarse(count), is_busy)
-    assert 2 / 3 * count <= crowd.size <= count
+    status = GatewayStatus(coarse_size(count), is_busy)
+    assert 2 / 3 * count <= status.size <= count
     stream = polls.Stream(bytes(32), 1000, (bytes(6 * polls.TOKENS_PER_REPLY),) * 2)
     fullest = polls.Reply(stream, polls.Offer((bytes(8),) * 4))
-    assert polls.unpack_crowd(polls.pack_reply(RULES, fullest, crowd)) == crowd
+    assert polls.unpack_status(polls.pack_reply(RULES, fullest, status)) == status
 
 
 @given(st.binary(max_size=20))
 def test_any_field_reads_as_a_crowd(value: bytes) -> None:
-    assert Crowd.read(((b"crowd", value),)).size >= 0
+    assert GatewayStatus.read(((b"crowd", value),)).size >= 0

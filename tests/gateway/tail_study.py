@@ -29,11 +29,10 @@ from blindpair.gateway.core import Core, Send
 from blindpair.gateway.messages import Delivery
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job
-from blindpair.protocol.committees import MAX_COMMITTEES, Committee
-from blindpair.protocol.dispatch import Cancel, Ended, Lease, Outcome, Run
+from blindpair.protocol.assignment import MAX_COMMITTEES, Committee
+from blindpair.protocol.dispatch import AdvertisedCapacity, Cancel, Ended, Outcome, Run
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Question, Seat, Terms
 from blindpair.protocol.polls import Ask, Fetch, Offer, Poll, Reason, Refusal, Reply, Submit
-from blindpair.protocol.question import Manifest, Question, Seat, Terms
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
 from tests.support.rehearsal import Rehearsal, issuer_key
 from tests.support.tokens import mint
 
@@ -109,7 +108,7 @@ class _Job:
 class Model:
     def __init__(self, scenario: Scenario, seed: int) -> None:
         self._scenario, self._random = scenario, Random(seed)
-        self._world = world = Rehearsal(2 * _PAIRS, _SEATS, max_pairs=_PAIRS, tick_s=1.65)
+        self._world = world = Rehearsal(2 * _PAIRS, _SEATS, max_pairs=_PAIRS, batch_s=1.65)
         self.core, self._now_s = world.core, world.now_s
         self._token = mint(issuer_key()).token
         self._machines = dict(zip(world.volunteers, itertools.cycle(_STOLEN[scenario.record])))
@@ -124,7 +123,7 @@ class Model:
     def run(self) -> dict[str, float]:
         end_s = _LAST_ASK_S + self._world.rules.deadline_s
         periods: dict[Callable[[], object], float]
-        periods = {self._lease: 1.0, self._tick: 1.65}
+        periods = {self._advertise: 1.0, self._tick: 1.65}
         for act, period_s in periods.items():
             for at_s in np.arange(self._now_s, end_s, period_s):
                 self._at(float(at_s), act)
@@ -213,7 +212,7 @@ class Model:
     def _seal(self, asker: _Asker, choice: Choice, offer: Offer, left_s: int) -> Submit:
         job = Job(640 + self._scenario.tokens - asker.missing, asker.missing)
         model, epoch = self._world.model.digest, choice.roster.epoch
-        terms = Terms(model, epoch, job, choice.committee, offer.stamps)
+        terms = Terms(model, epoch, job, choice.committee, offer.nonces)
         manifest = Manifest(terms, asker.holder, (bytes(32),) * 2, self._random.randbytes(32))
         question = Question(manifest, bytes(64), (b"", b"", b"", b""), b"")
         return Submit(self._token, asker.polls, question, left_s, bool(asker.committees))
@@ -278,10 +277,10 @@ class Model:
 
     # The gateway's shell
 
-    def _lease(self) -> None:
-        lease = Lease(bytes(8), _SEATS, _SEATS, round(20 * self._scenario.wire))
+    def _advertise(self) -> None:
+        advert = AdvertisedCapacity(bytes(8), _SEATS, _SEATS, round(20 * self._scenario.wire))
         for key in self._machines:
-            self.core.hear(key, lease, self._now_s)
+            self.core.hear(key, advert, self._now_s)
 
     def _tick(self) -> None:
         self.core.tick(self._now_s)

@@ -12,7 +12,8 @@ from blindpair.client.events import Accepted, BadToken, TooLong
 from blindpair.gateway import core as core_module
 from blindpair.gateway.attempt import Ending
 from blindpair.mpc.job import Job, masked_input_bytes
-from blindpair.protocol.dispatch import Lease, Outcome
+from blindpair.protocol.dispatch import AdvertisedCapacity, Outcome
+from blindpair.protocol.envelopes import seal_question
 from blindpair.protocol.polls import (
     Ask,
     Fetch,
@@ -24,9 +25,8 @@ from blindpair.protocol.polls import (
     SignedPoll,
     Submit,
 )
-from blindpair.protocol.question import seal_question
-from blindpair.protocol.roster import Strike
-from blindpair.protocol.tokens import Credit, IssuerKey
+from blindpair.protocol.privacy_pass import Credit, IssuerKey
+from blindpair.protocol.roster import Removal
 from tests.support.rehearsal import Person, Rehearsal, issuer_key, midway
 from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
@@ -203,7 +203,9 @@ def test_short_answers_take_less_of_a_volunteers_capacity(
 ) -> None:
     world = Rehearsal(volunteers=4, seats=20)
     for volunteer in world.volunteers.values():
-        monkeypatch.setattr(volunteer, "lease", lambda: Lease(bytes(8), 20, 20, tokens=600))
+        monkeypatch.setattr(
+            volunteer, "advertise", lambda: AdvertisedCapacity(bytes(8), 20, 20, tokens=600)
+        )
     world.run(1)
     people = [world.ask(length) for _ in range(20)]
     world.finish()
@@ -319,19 +321,19 @@ def test_an_old_roster_is_replaced_without_troubling_the_asker() -> None:
 
 
 @pytest.mark.parametrize("is_queued", [False, True])
-def test_a_machine_struck_off_gets_no_work_even_if_it_was_already_offered(is_queued: bool) -> None:
+def test_a_machine_removed_gets_no_work_even_if_it_was_already_offered(is_queued: bool) -> None:
     world = Rehearsal()
     person = world.ask()
     world.run_until(lambda: world.core.in_flight if is_queued else person.replies)
     ask = person.said[0][1].open(person.said[0][0]).step
     assert isinstance(ask, Ask)
-    struck = ask.committee.hosts[0]
-    world.directory.add_roster(world.federation.sign(world.listing, {struck: Strike.EVICTED}))
+    removed = ask.committee.hosts[0]
+    world.directory.add_roster(world.federation.sign(world.listing, {removed: Removal.EVICTED}))
     for _ in range(6):
         world.ask()
     world.finish()
     assert all(each.is_answered for each in world.people)
-    assert all(send.volunteer != struck for _, send in world.sent)
+    assert all(send.volunteer != removed for _, send in world.sent)
 
 
 def committees_with(world: Rehearsal, member: bytes, asks: int, gap_s: float) -> int:

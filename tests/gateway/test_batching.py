@@ -9,7 +9,7 @@ from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Send
 from blindpair.ledger.meter import Debit
 from blindpair.protocol.dispatch import Cancel, Dispute, Run
-from blindpair.protocol.question import Seat
+from blindpair.protocol.envelopes import Seat
 from tests.support.rehearsal import STEP_S, Rehearsal, midway
 
 
@@ -34,8 +34,8 @@ def test_writes_and_questions_leave_only_on_the_boundary_and_in_no_telling_order
         descents = sum(a > b for a, b in pairwise(places))
         assert len(places) / 3 < descents < 2 * len(places) / 3
     times_s = [at_s for at_s, _ in (*world.sent, *world.ledger.batches)]
-    assert all(at_s % world.rules.tick_s == 0 for at_s in times_s)
-    assert 1 < world.core.queue.longest_wait_s <= world.rules.tick_s
+    assert all(at_s % world.rules.batch_s == 0 for at_s in times_s)
+    assert 1 < world.core.queue.longest_wait_s <= world.rules.batch_s
 
 
 def test_cancellations_come_in_no_telling_order_either() -> None:
@@ -87,13 +87,13 @@ def test_nothing_goes_to_a_volunteer_before_the_ledger_has_counted_the_attempt()
     world = Rehearsal()
     world.ask()
     world.run_until(lambda: world.core.in_flight)
-    core, tick_s = world.core, world.rules.tick_s
-    core.tick(world.now_s + tick_s)
+    core, batch_s = world.core, world.rules.batch_s
+    core.tick(world.now_s + batch_s)
     [save] = core.take_effects()
     assert isinstance(save, Save)
-    core.tick(world.now_s + 2 * tick_s)
+    core.tick(world.now_s + 2 * batch_s)
     assert core.take_effects() == []
-    core.saved(world.ledger.save(save.writes, world.now_s), world.now_s + 2 * tick_s)
+    core.saved(world.ledger.save(save.writes, world.now_s), world.now_s + 2 * batch_s)
     assert [type(effect) for effect in core.take_effects()] == [Send] * len(Seat)
 
 
@@ -121,7 +121,7 @@ def test_a_committee_that_makes_trouble_hears_of_it_on_the_boundary_and_not_on_i
     world.finish()
     assert person.is_answered
     assert any(isinstance(send.message, news) for _, send in world.sent)
-    assert all(at_s % world.rules.tick_s == 0 for at_s, _ in world.sent)
+    assert all(at_s % world.rules.batch_s == 0 for at_s, _ in world.sent)
 
 
 def test_hosts_that_differ_hear_of_it_at_once_whenever_their_asker_polls() -> None:
@@ -136,7 +136,7 @@ def test_hosts_that_differ_hear_of_it_at_once_whenever_their_asker_polls() -> No
         person.session.next_at_s += phase_s
         world.finish()
         assert person.is_answered
-        return frozenset((s, type(it.message)) for s, it in world.sent if s % world.rules.tick_s)
+        return frozenset((s, type(it.message)) for s, it in world.sent if s % world.rules.batch_s)
 
     [told] = {told_between_boundaries(phase_s) for phase_s in (0, 0.25, 0.5, 0.75)}
     assert {news for _, news in told} == {Dispute, Cancel}
@@ -156,7 +156,7 @@ def test_those_who_lose_a_pair_together_start_again_together(after_s: float) -> 
     # Its link alone, so that each fallback can take the retry: a step down the list takes a poll.
     host = world.committee_of(world.people[0])[0]
     world.core.lose(host.key, world.now_s)
-    world.tell(world.core, host, host.lease())
+    world.tell(world.core, host, host.advertise())
     world.run(5)
     runs_at_s = [at_s for at_s, send in world.sent if isinstance(send.message, Run)]
     again_at_s = [at_s for at_s in runs_at_s if at_s > lost_at_s]

@@ -14,14 +14,14 @@ from blindpair.protocol.dispatch import (
     MAX_TRANSCRIPT_BYTES,
     BadTag,
     Dispute,
-    Doubt,
     Ended,
     Outcome,
+    TagMismatch,
     TokenConflict,
     Tokens,
 )
+from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Poll
-from blindpair.protocol.question import Seat
 from blindpair_lab.cheating.cheaters import flipped
 from tests.support.rehearsal import Person, Rehearsal, midway
 from tests.support.stand_ins import Volunteer
@@ -56,7 +56,7 @@ class Scene:
         self.world.tell(self.world.core, self.work.committee[Seat.DEALER_A], ended)
 
     def proofs(self) -> list[BadTag | TokenConflict]:
-        self.world.run(2 * self.world.rules.tick_s)
+        self.world.run(2 * self.world.rules.batch_s)
         return proofs(self.world)
 
 
@@ -111,9 +111,9 @@ def test_a_host_cannot_have_its_committee_flooded_with_disputes() -> None:
 def test_nor_can_a_client() -> None:
     scene = Scene()
     holder, manifest = scene.person.request.credit.holder, scene.work.manifest
-    doubt = Doubt.signed(holder, manifest, Side.A, 0, scene.work.sealed[Side.A][:6])
+    mismatch = TagMismatch.signed(holder, manifest, Side.A, 0, scene.work.sealed[Side.A][:6])
     for _ in range(20):
-        scene.world.core.poll(holder.public, Poll(objection=doubt), scene.world.now_s)
+        scene.world.core.poll(holder.public, Poll(objection=mismatch), scene.world.now_s)
     assert len(scene.proofs()) == 1
 
 

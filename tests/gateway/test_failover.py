@@ -7,12 +7,12 @@ import pytest
 
 from blindpair.client.events import Accepted, Failed
 from blindpair.ledger.meter import SPARE_TOKENS
-from blindpair.protocol.committees import MAX_COMMITTEES
+from blindpair.protocol.assignment import MAX_COMMITTEES
+from blindpair.protocol.committee_messages import SILENCE_S
 from blindpair.protocol.dispatch import Cancel, Ended, Outcome, Tokens
+from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Reply
-from blindpair.protocol.question import Seat
-from blindpair.protocol.roster import Strike
-from blindpair.protocol.teamwork import SILENCE_S
+from blindpair.protocol.roster import Removal
 from tests.support.rehearsal import Rehearsal, midway, undisturbed_s
 from tests.support.stand_ins import Volunteer
 
@@ -51,8 +51,8 @@ def test_a_committee_that_is_cut_off_whole_is_replaced_though_nobody_reports_it(
 
 
 def suspend(world: Rehearsal, volunteer: Volunteer) -> None:
-    strikes = {volunteer.key: Strike.BENCHED}
-    world.directory.add_roster(world.federation.sign(world.listing, strikes))
+    removals = {volunteer.key: Removal.SUSPENDED}
+    world.directory.add_roster(world.federation.sign(world.listing, removals))
 
 
 @pytest.mark.parametrize("seat", Seat)
@@ -73,7 +73,7 @@ def test_a_cheater_loses_its_work_within_a_batch_just_as_if_it_had_crashed(
         if lose is bar:
             bar(world, member)
         world.run(0.25)
-        world.run_until(lambda: world.now_s % world.rules.tick_s == 0)
+        world.run_until(lambda: world.now_s % world.rules.batch_s == 0)
         if lose is not bar:
             lose(world, member)
             world._carry_out(world.core)
@@ -118,7 +118,7 @@ def test_the_gateways_removals_take_a_client_past_any_number_of_broken_committee
     gone = world.random.sample(list(world.volunteers.values()), 10)
     for volunteer in gone:
         world.kill(volunteer)
-    world.strike_off(*gone)
+    world.remove(*gone)
     world.finish()
     assert all(person.is_answered for person in people)
 
@@ -136,7 +136,7 @@ def test_an_ask_whose_pairs_are_all_gone_goes_on_in_the_next_epoch(hears_of_it: 
     federation.machines = [
         each for each in federation.machines if world.volunteers.get(each.key) not in gone
     ]
-    world.strike_off(*gone)
+    world.remove(*gone)
     world.directory.add_roster((newer := federation.roster(2)).signed)
     if hears_of_it:
         world.roster = newer
@@ -238,7 +238,7 @@ def test_under_random_faults_all_that_is_accepted_ends_in_time_and_is_charged_on
         world.run(1)
     world.ledger.is_up = True
     # As the registries would. Without their word a client never gets past three committees.
-    world.strike_off(*(each for each in volunteers if not each.is_awake))
+    world.remove(*(each for each in volunteers if not each.is_awake))
     world.finish()
     meters = {token.digest: meter for token, meter in world.ledger.meters.items()}
     assert sum(person.is_answered for person in world.people) > 12

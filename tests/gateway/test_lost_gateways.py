@@ -111,7 +111,7 @@ def test_a_gateway_that_was_frozen_blames_nobody(after_s: float) -> None:
     assert person.is_answered
     assert not any(isinstance(send.message, Cancel) for _, send in world.sent)
     assert not world.core.health._circuits
-    assert world.core.queue.longest_wait_s <= world.rules.tick_s
+    assert world.core.queue.longest_wait_s <= world.rules.batch_s
     later = world.ask()
     world.finish()
     assert later.is_answered

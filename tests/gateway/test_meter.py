@@ -9,9 +9,9 @@ from blindpair.client.events import Accepted, BadToken, Failed
 from blindpair.client.session import Route
 from blindpair.ledger.meter import MAX_ATTEMPTS, SPARE_TOKENS
 from blindpair.mpc.job import Side
-from blindpair.protocol.dispatch import Doubt, Outcome
+from blindpair.protocol.dispatch import Outcome, TagMismatch
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import Fetch, Poll, SignedPoll, Submit
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
 from tests.support.rehearsal import STEP_S, Person, Rehearsal, issuer_key, midway
 from tests.support.tokens import mint
 
@@ -115,12 +115,12 @@ def test_a_client_that_never_heard_of_its_finished_attempt_can_submit_another(to
     assert world.ledger.payouts == [person.attempts[-1].committee.members]
 
 
-def test_a_doubt_that_no_retry_follows_does_not_keep_a_committee_from_its_pay() -> None:
+def test_a_mismatch_that_no_retry_follows_does_not_keep_a_committee_from_its_pay() -> None:
     world = Rehearsal()
     person = world.ask()
     world.run_until(lambda: person.is_answered)
-    doubt = Doubt(person.attempts[0].manifest, Side.A, 0, b"", bytes(64))
-    world.core.poll(person.holder, Poll(objection=doubt), world.now_s)
+    mismatch = TagMismatch(person.attempts[0].manifest, Side.A, 0, b"", bytes(64))
+    world.core.poll(person.holder, Poll(objection=mismatch), world.now_s)
     world.finish()
     assert world.ledger.payouts == [person.attempts[0].committee.members]
 
@@ -146,7 +146,7 @@ def test_a_late_copy_of_a_refused_question_is_not_charged(restarts: bool) -> Non
     for seats in (0, 4):
         for volunteer in world.volunteers.values():
             volunteer.seats = seats
-            world.tell(world.core, volunteer, volunteer.lease())
+            world.tell(world.core, volunteer, volunteer.advertise())
         world.finish()
     if restarts:
         world.cores[world.gateways[0].key] = world.new_core()
@@ -223,7 +223,7 @@ def test_without_a_ledger_newcomers_are_refused_for_free() -> None:
     world.run(5)
     person = world.ask()
     world.finish()
-    assert world.core.crowd.lacks_ledger
+    assert world.core.status.lacks_ledger
     assert person.is_refused
     assert not any(writes for _, writes in world.ledger.batches)
 

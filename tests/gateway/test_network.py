@@ -29,10 +29,10 @@ from blindpair.net.folder import read_file
 from blindpair.net.links import Links
 from blindpair.protocol import bhttp, ohttp, polls
 from blindpair.protocol.charter import Role, decode_charter
-from blindpair.protocol.dispatch import Lease
+from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.polls import Offer, Reason, Refusal, Reply
+from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Machine
-from blindpair.protocol.tokens import Credit, IssuerKey
 from blindpair_lab.local.processes import Process
 from tests.support.network import LocalNetwork, blindpair
 from tests.support.tokens import mint
@@ -186,10 +186,10 @@ async def test_malformed_and_huge_polls_get_an_error_and_disturb_nobody(
     assert (await outsider.converse(gateway, credit)).text == expected(1, _TOKENS)
 
 
-async def test_a_stranger_may_not_lease_slots(outsider: Outsider) -> None:
+async def test_a_stranger_may_not_advertise_slots(outsider: Outsider) -> None:
     gateway = outsider.gateways[0]
     with await Links(Signer.generate()).dial(gateway.address, gateway.key) as link:
-        await link.send(encode(Lease(bytes(8), 99, 99)))
+        await link.send(encode(AdvertisedCapacity(bytes(8), 99, 99)))
         async with asyncio.timeout(25):  # less than the silence that a volunteer is allowed
             with pytest.raises(Unavailable):
                 await link.receive()

@@ -11,12 +11,12 @@ from blindpair.gateway import messages
 from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.gateway.workers import Pipe, _Supervisor
 from blindpair.net.listeners import shared_listeners
-from blindpair.protocol.dispatch import Lease
+from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.polls import Fetch, Poll
 from blindpair_lab.local.ports import LOOPBACK, Ports
 
 POLLED = messages.Polled(1, bytes(32), Poll(Fetch(bytes(32), 0)))
-HEARD = messages.Heard(2, [Lease(bytes(8), 1, 1)])
+HEARD = messages.Heard(2, [AdvertisedCapacity(bytes(8), 1, 1)])
 
 
 async def test_messages_arrive_together_and_in_order_until_the_other_end_goes() -> None:

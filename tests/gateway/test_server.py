@@ -14,8 +14,16 @@ from blindpair.net import http
 from blindpair.net.member import background
 from blindpair.protocol import ohttp, polls
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.crowd import Crowd
-from blindpair.protocol.polls import Fetch, Offer, Poll, Reason, Refusal, Reply, SignedPoll
+from blindpair.protocol.polls import (
+    Fetch,
+    GatewayStatus,
+    Offer,
+    Poll,
+    Reason,
+    Refusal,
+    Reply,
+    SignedPoll,
+)
 from tests.support.waiting import eventually
 
 RULES, NAME, KEY = Rules("tiny", bytes(32)), b"g" * 32, ohttp.GatewayKey(b"k" * 32)
@@ -34,7 +42,7 @@ class Counter:
             if isinstance(message := self.told.pop(), messages.Polled):
                 self.server.obey(messages.Answer(message.number, encode(REPLY)))
             else:
-                self.server.obey(messages.Pong(Crowd(48)))
+                self.server.obey(messages.Pong(GatewayStatus(48)))
 
     async def poll(
         self, poll: SignedPoll | None, meanwhile: Callable[[], None] = lambda: None
@@ -75,4 +83,4 @@ async def test_without_a_core_all_polls_fail_alike_until_it_is_back() -> None:
                 await counter.poll(poll)
         assert all(isinstance(message, messages.Ping) for message in counter.told)
         counter.answer_all()
-        assert polls.unpack_crowd(await counter.poll(None)) == Crowd(48)
+        assert polls.unpack_status(await counter.poll(None)) == GatewayStatus(48)

@@ -7,9 +7,9 @@ from blindpair.client.events import Accepted
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Core
 from blindpair.mpc.job import Side
-from blindpair.protocol.dispatch import Doubt, FromGateway, Run
+from blindpair.protocol.dispatch import FromGateway, Run, TagMismatch
+from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Ask, Poll, Refusal
-from blindpair.protocol.question import Seat
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
 
 _START_S = 0.06  # of the processor. So 400 starts stall it for 24 s, and 64 for 4 s
@@ -178,14 +178,14 @@ def one_a_second(world: Rehearsal, count: int) -> list[Person]:
     return world.people[-count:]
 
 
-@pytest.mark.parametrize("doubts", [False, True])
-def test_clients_cannot_shut_newcomers_out_by_leaving_their_committees(doubts: bool) -> None:
+@pytest.mark.parametrize("mismatches", [False, True])
+def test_clients_cannot_shut_newcomers_out_by_leaving_their_committees(mismatches: bool) -> None:
     def hostile() -> Person:
         def leave(poll: Poll) -> Poll:
             if not (poll.fetch and isinstance(poll.step, Ask)):
                 return poll
-            doubt = Doubt(poll.fetch.manifest, Side.A, 0, b"", bytes(64))
-            return replace(poll, fetch=None, objection=doubt if doubts else None)
+            mismatch = TagMismatch(poll.fetch.manifest, Side.A, 0, b"", bytes(64))
+            return replace(poll, fetch=None, objection=mismatch if mismatches else None)
 
         person = world.ask(32)
         person.alter_poll = leave

@@ -24,9 +24,8 @@ from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol import ohttp, polls
 from blindpair.protocol.charter import Role, decode_charter
-from blindpair.protocol.keyring import keyring
+from blindpair.protocol.privacy_pass import Credit, Token, keyring
 from blindpair.protocol.roster import Machine
-from blindpair.protocol.tokens import Credit, Token
 from tests.support.network import LocalNetwork
 from tests.support.peers import nginx, run_script
 from tests.support.waiting import PATIENCE_S

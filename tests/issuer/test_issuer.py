@@ -10,8 +10,8 @@ from blindpair.issuer import service
 from blindpair.issuer.folder import add_members
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.net.calls import Rejected
-from blindpair.protocol import tokens
-from blindpair.protocol.tokens import Draw, TokenKey
+from blindpair.protocol import privacy_pass
+from blindpair.protocol.privacy_pass import Draw, TokenKey
 from tests.support.issuers import GROUP, OPENING_CREDIT, Issuers, issuer_key
 from tests.support.ledger import LocalLedger
 from tests.support.web import PATIENCE_S, exchange, raw_post
@@ -23,20 +23,20 @@ def new_draw(count: int, key_epoch: int = 0) -> Draw:
 
 async def send(issuers: Issuers, draw: Draw, index: int = 0, code: str = "") -> bytes:
     return await issuers.caller.post(
-        issuers.url(index) + tokens.BATCH_PREFIX + TokenKey(draw.key).id.hex(),
-        tokens.BATCH_REQUEST_TYPE,
+        issuers.url(index) + privacy_pass.BATCH_PREFIX + TokenKey(draw.key).id.hex(),
+        privacy_pass.BATCH_REQUEST_TYPE,
         draw.requests(),
         timeout_s=PATIENCE_S,
-        max_bytes=tokens.BATCH_MAX * tokens.RESPONSE_BYTES,
+        max_bytes=privacy_pass.BATCH_MAX * privacy_pass.RESPONSE_BYTES,
         authorization=f"Bearer {code or issuers.code}",
     )
 
 
 async def test_a_draw_sent_to_both_issuers_at_once_is_paid_once(issuers: Issuers) -> None:
-    draw = new_draw(tokens.BATCH_MAX)
+    draw = new_draw(privacy_pass.BATCH_MAX)
     replies = await asyncio.gather(*(send(issuers, draw, index % 2) for index in range(4)))
     assert len(set(replies)) == 1
-    assert len(draw.finalize(replies[0])) == await issuers.paid() == tokens.BATCH_MAX
+    assert len(draw.finalize(replies[0])) == await issuers.paid() == privacy_pass.BATCH_MAX
 
 
 async def test_racing_draws_never_overdraw_a_group(issuers: Issuers) -> None:
@@ -60,8 +60,8 @@ async def test_bad_requests_get_a_clear_status_and_cost_nothing(issuers: Issuers
     member = f"Authorization: Bearer {issuers.code}"
 
     def batch(body: bytes, credential: str = member, key_id: bytes = key.id) -> bytes:
-        path = tokens.BATCH_PREFIX + key_id.hex()
-        return raw_post(path, tokens.BATCH_REQUEST_TYPE, body, credential)
+        path = privacy_pass.BATCH_PREFIX + key_id.hex()
+        return raw_post(path, privacy_pass.BATCH_REQUEST_TYPE, body, credential)
 
     expected_status = [
         (batch(good, "X: y"), 401),
@@ -74,9 +74,9 @@ async def test_bad_requests_get_a_clear_status_and_cost_nothing(issuers: Issuers
         (batch(b"\x00\x01" + good[2:]), 422),
         (batch(good + key.request_header() + b"\xff" * 256), 422),
         (batch(good * 33), 413),
-        (raw_post(tokens.REQUEST_PATH, tokens.REQUEST_TYPE, good, member), 413),
-        (raw_post(tokens.REQUEST_PATH, tokens.REQUEST_TYPE, good[:5], member), 422),
-        (raw_post(tokens.REQUEST_PATH, "text/plain", good[:259], member), 415),
+        (raw_post(privacy_pass.REQUEST_PATH, privacy_pass.REQUEST_TYPE, good, member), 413),
+        (raw_post(privacy_pass.REQUEST_PATH, privacy_pass.REQUEST_TYPE, good[:5], member), 422),
+        (raw_post(privacy_pass.REQUEST_PATH, "text/plain", good[:259], member), 415),
     ]
     for request, status in expected_status:
         assert (await exchange(issuers.ports[0], request))[0] == status
@@ -87,8 +87,8 @@ async def test_bad_requests_get_a_clear_status_and_cost_nothing(issuers: Issuers
 async def test_one_groups_flood_is_refused_and_spares_the_others(
     issuers: Issuers, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(service, "GROUP_IN_FLIGHT_MAX", tokens.BATCH_MAX)
-    neighbour, repeated = new_code(), new_draw(tokens.BATCH_MAX)
+    monkeypatch.setattr(service, "GROUP_IN_FLIGHT_MAX", privacy_pass.BATCH_MAX)
+    neighbour, repeated = new_code(), new_draw(privacy_pass.BATCH_MAX)
     add_members(issuers.folder, {neighbour: "neighbours"})
     await issuers.accounts.grant("neighbours", 1, b"opening")
     flood = [send(issuers, repeated) for _ in range(8)]

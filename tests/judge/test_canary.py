@@ -16,11 +16,10 @@ from blindpair.judge.canary import rule_on_canary
 from blindpair.judge.standing import admit_canary
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import Transcript
-from blindpair.protocol import canary
-from blindpair.protocol.canary import Canary, Deposition, expose, open_canary
+from blindpair.protocol import evidence
 from blindpair.protocol.dispatch import Outcome, Tokens
-from blindpair.protocol.question import Seat
-from blindpair.protocol.sealed_tokens import seal_tokens
+from blindpair.protocol.envelopes import Seat, seal_tokens
+from blindpair.protocol.evidence import Canary, Deposition, expose, open_canary
 from blindpair_lab.cheating.colluders import Coalition, Colluder, Ring
 from tests.support.asking import MODEL, Asking
 from tests.support.rig import Rig
@@ -182,6 +181,6 @@ def test_nobody_but_its_asker_can_open_a_question_even_knowing_its_secrets() -> 
 
 @given(st.binary(max_size=200))
 def test_decoders_blame_the_peer(data: bytes) -> None:
-    for decode in (canary.decode_depositions, canary.decode_findings):
+    for decode in (evidence.decode_depositions, evidence.decode_findings):
         with contextlib.suppress(PeerFault):
             decode(data)

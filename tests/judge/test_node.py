@@ -11,9 +11,9 @@ from blindpair.base.errors import Unavailable
 from blindpair.judge.waiting import MEETING_S
 from blindpair.mpc.job import Side
 from blindpair.net.links import Link
-from blindpair.protocol.evidence import SITTING, View, Witness
-from blindpair.protocol.panels import AMPLE_JUDGES, panel
-from blindpair.protocol.question import Seat
+from blindpair.protocol.assignment import AMPLE_JUDGES, View, panel
+from blindpair.protocol.envelopes import Seat
+from blindpair.protocol.evidence import KEEPALIVE, Witness
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.committee import LiveCommittee
 from tests.support.disks import full_disk
@@ -126,7 +126,7 @@ async def test_a_caller_without_a_case_gets_nothing(live: LiveCommittee) -> None
                 await hear_out(link)
 
     async def hear_out(link: Link) -> None:
-        while await link.receive(timeout_s=600) == SITTING:
+        while await link.receive(timeout_s=600) == KEEPALIVE:
             pass
 
     async with asyncio.timeout(60):

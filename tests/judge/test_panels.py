@@ -8,10 +8,8 @@ from msgspec.structs import replace
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ops.health import Health
+from blindpair.protocol.assignment import Committee, View, draw_committee, judges_needed, panel
 from blindpair.protocol.charter import Group, Role
-from blindpair.protocol.committees import Committee, draw_committee
-from blindpair.protocol.evidence import View
-from blindpair.protocol.panels import judges_needed, panel
 from blindpair.protocol.roster import Roster
 from tests.support.federation import Federation
 

@@ -23,31 +23,23 @@ from blindpair.mpc.replay import chunks_needed
 from blindpair.mpc.seeds import host_seed
 from blindpair.mpc.transcript import Transcript
 from blindpair.protocol import evidence, pulse
+from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.charter import Role
+from blindpair.protocol.committee_messages import Contradiction, Preprocessing
 from blindpair.protocol.dispatch import (
     MAX_PROOF_PART_BYTES,
     BadTag,
     Cancel,
     Dispute,
-    Doubt,
     Draft,
     Outcome,
+    TagMismatch,
     TokenConflict,
     Tokens,
 )
-from blindpair.protocol.evidence import (
-    DealerCharge,
-    HostCharge,
-    Referral,
-    View,
-    ViewedMessages,
-    Witness,
-)
+from blindpair.protocol.envelopes import Seat, TokensDiffer
+from blindpair.protocol.evidence import DealerCharge, HostCharge, Referral, ViewedMessages, Witness
 from blindpair.protocol.notices import MAX_SPARED, Verdict, attest, convict, siblings
-from blindpair.protocol.panels import panel
-from blindpair.protocol.question import Seat
-from blindpair.protocol.sealed_tokens import TokensDiffer
-from blindpair.protocol.teamwork import Contradiction, Preprocessing
 from blindpair.volunteer.channels import Channel, Peer, Plea
 from blindpair.volunteer.disputes import MEMORY_S
 from blindpair_lab.cheating.cheaters import Cheater, flipped
@@ -95,7 +87,7 @@ def tokens_at(asking: Asking, side: Side, index: int) -> Tokens:
 def bad_tag(asking: Asking, side: Side, tokens: Tokens) -> BadTag:
     """The client's word against the first of these tokens, whether it is true or not."""
     sealed = tokens.by_index()[tokens.index]
-    return BadTag(Doubt.signed(asking.holder, asking.id, side, tokens.index, sealed), tokens)
+    return BadTag(TagMismatch.signed(asking.holder, asking.id, side, tokens.index, sealed), tokens)
 
 
 def pleas(rig: Rig) -> list[Plea]:
@@ -189,7 +181,7 @@ def test_a_gateway_and_a_host_cannot_open_a_view_without_a_lie_that_convicts() -
     other = rig.ask()
     rig.until(other.has_ended)
     of_a, of_b = (tokens_at(asking, side, 0) for side in Side)
-    spoilt, doubt = flipped(of_b.sealed, 0), bad_tag(asking, Side.A, of_a).doubt
+    spoilt, mismatch = flipped(of_b.sealed, 0), bad_tag(asking, Side.A, of_a).mismatch
     padding = Transcript((*of_b.round_hashes(), bytes(MAX_PROOF_PART_BYTES)))
     for proof in (
         TokenConflict((of_a, of_b)),
@@ -199,10 +191,13 @@ def test_a_gateway_and_a_host_cannot_open_a_view_without_a_lie_that_convicts() -
         TokenConflict((of_a, replace(of_b, sealed=spoilt))),
         TokenConflict((of_a, signed_by_b(rig, asking, 0, spoilt[:1], Transcript()))),
         TokenConflict((of_a, signed_by_b(rig, asking, 0, spoilt, padding))),
-        BadTag(replace(doubt, signature=bytes(64)), of_a),
-        BadTag(bad_tag(other, Side.A, of_a).doubt, of_a),
+        BadTag(replace(mismatch, signature=bytes(64)), of_a),
+        BadTag(bad_tag(other, Side.A, of_a).mismatch, of_a),
         # The gateway spoils a tag on the way, and the honest client objects to what it got.
-        BadTag(Doubt.signed(asking.holder, asking.id, Side.A, 0, flipped(doubt.sealed, 3)), of_a),
+        BadTag(
+            TagMismatch.signed(asking.holder, asking.id, Side.A, 0, flipped(mismatch.sealed, 3)),
+            of_a,
+        ),
     ):
         forward(rig, asking, proof)
     assert not pleas(rig)
@@ -279,7 +274,7 @@ def test_a_false_accuser_opens_no_view() -> None:
 
 
 @pytest.fixture(scope="module")
-def doubted() -> tuple[Rig, Asking, dict[Side, Dossier]]:
+def disputed() -> tuple[Rig, Asking, dict[Side, Dossier]]:
     """An honest committee, and a client who says that its tokens were wrong."""
     rig, asking = play()
     for side in Side:
@@ -287,11 +282,11 @@ def doubted() -> tuple[Rig, Asking, dict[Side, Dossier]]:
     return rig, asking, dossiers(rig, asking)
 
 
-Doubted = tuple[Rig, Asking, dict[Side, Dossier]]
+Disputed = tuple[Rig, Asking, dict[Side, Dossier]]
 
 
-def test_a_lying_client_convicts_nobody_and_each_judge_gets_one_seed(doubted: Doubted) -> None:
-    _, asking, found = doubted
+def test_a_lying_client_convicts_nobody_and_each_judge_gets_one_seed(disputed: Disputed) -> None:
+    _, asking, found = disputed
     for side in Side:
         assert found[side].rule() is None
         assert found[side].seed == host_seed(asking.master, side)
@@ -303,8 +298,8 @@ def test_a_lying_client_convicts_nobody_and_each_judge_gets_one_seed(doubted: Do
     "forgery",
     ["transcript", "input", "seed", "tape", "short preprocessing", "manifest", "step", "tokens"],
 )
-def test_no_forged_exhibit_frames_an_honest_host(doubted: Doubted, forgery: str) -> None:
-    rig, asking, found = doubted
+def test_no_forged_exhibit_frames_an_honest_host(disputed: Disputed, forgery: str) -> None:
+    rig, asking, found = disputed
     true, other = found[Side.A], rig.seal()
     charge, transcript, seed, preprocessing = (
         true.charge,
@@ -339,8 +334,8 @@ def test_no_forged_exhibit_frames_an_honest_host(doubted: Doubted, forgery: str)
         Dossier(charge, transcript, seed, preprocessing).rule()
 
 
-def test_a_judge_hears_only_its_own_view_from_the_right_machine(doubted: Doubted) -> None:
-    rig, asking, found = doubted
+def test_a_judge_hears_only_its_own_view_from_the_right_machine(disputed: Disputed) -> None:
+    rig, asking, found = disputed
     charge, committee = found[Side.A].charge, asking.committee
     first, second = panel(rig.roster, committee, View.HOST_A)
     lawful = {(False, committee.hosts[1], judge) for judge in (first, second)}
@@ -355,8 +350,8 @@ def test_a_judge_hears_only_its_own_view_from_the_right_machine(doubted: Doubted
     assert admitted == lawful
 
 
-def test_no_judge_hears_a_charge_twice(doubted: Doubted) -> None:
-    rig, asking, found = doubted
+def test_no_judge_hears_a_charge_twice(disputed: Disputed) -> None:
+    rig, asking, found = disputed
     committee, heard = asking.committee, Heard()
     case = admit(found[Side.A].charge, rig.roster, committee.hosts[1], committee.judges[0])
     heard.claim(case)
@@ -436,9 +431,9 @@ def test_a_host_cannot_talk_its_dealer_out_of_the_master(flaw: str) -> None:
 
 @given(st.data())
 def test_a_mangled_opening_is_refused_as_the_peers_fault(
-    doubted: Doubted, data: st.DataObject
+    disputed: Disputed, data: st.DataObject
 ) -> None:
-    rig, asking, found = doubted
+    rig, asking, found = disputed
     true = encode(found[Side.A].charge)
     mangled = bytearray(true)
     mangled[data.draw(st.integers(0, len(true) - 1))] ^= data.draw(st.integers(1, 255))
@@ -462,12 +457,12 @@ def test_the_other_decoders_blame_the_peer(data: bytes) -> None:
 
 
 @pytest.mark.parametrize("machines", [575, 1500])
-def test_no_operator_is_too_large_to_convict(doubted: Doubted, machines: int) -> None:
+def test_no_operator_is_too_large_to_convict(disputed: Disputed, machines: int) -> None:
     """A verdict names the machines that it spares, and must still fit every frame on its way."""
     federation = Federation().populate(0)
     for index in range(machines):
         culprit = federation.add(Role.VOLUNTEER, "gate/large", address=f"x:{index}")
-    roster, charge = federation.roster(), doubted[2][Side.A].charge
+    roster, charge = federation.roster(), disputed[2][Side.A].charge
     conviction = convict(roster, culprit.key, bytes(32), siblings(culprit, [roster]))
     referral = encode(Referral(charge, conviction.spared))
     assert len(referral) <= evidence.MAX_OPENING_BYTES
@@ -484,9 +479,9 @@ def test_no_operator_is_too_large_to_convict(doubted: Doubted, machines: int) ->
 
 
 def test_a_large_operator_cannot_pad_its_transcript_until_no_seconder_takes_the_case(
-    doubted: Doubted,
+    disputed: Disputed,
 ) -> None:
-    charge = doubted[2][Side.A].charge
+    charge = disputed[2][Side.A].charge
     padded = Tokens(bytes(32), 0, bytes(6), bytes(64), Transcript((bytes(MAX_PROOF_PART_BYTES),)))
     referral = Referral(replace(charge, tokens=padded), (bytes(32),) * MAX_SPARED)
     assert len(encode(referral)) <= evidence.MAX_OPENING_BYTES

@@ -18,9 +18,9 @@ from hypothesis import strategies as st
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.mpc.dealer import SignedDigest, sign_chunk
-from blindpair.protocol.committees import draw_committee
+from blindpair.protocol.assignment import draw_committee
+from blindpair.protocol.committee_messages import Preprocessing
 from blindpair.protocol.evidence import DealerCharge
-from blindpair.protocol.teamwork import Preprocessing
 from blindpair_lab.audit.exhibits import Place
 from blindpair_lab.audit.facts import Fact, Secret
 from blindpair_lab.audit.memory import written_pages

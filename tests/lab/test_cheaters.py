@@ -12,8 +12,8 @@ from blindpair.model import catalogue, reference
 from blindpair.net.member import State, read_status
 from blindpair.ops.cases import describe_cases
 from blindpair.ops.office import Office
-from blindpair.protocol.committees import Committee
-from blindpair.protocol.question import Seat
+from blindpair.protocol.assignment import Committee
+from blindpair.protocol.envelopes import Seat
 from blindpair_lab.cheating.cheaters import framing_client
 from blindpair_lab.cheating.orders import Orders, Trick
 from blindpair_lab.local.notes import Notes

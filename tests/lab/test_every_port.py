@@ -20,9 +20,9 @@ from blindpair.net import tls
 from blindpair.net.folder import Folder
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, make_member
-from blindpair.net.ration import FRAMES_PER_S
+from blindpair.net.rate_limit import FRAMES_PER_S
 from blindpair.protocol.charter import Role
-from blindpair.protocol.dispatch import Lease
+from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.pulse import Join, Pulse
 from blindpair_lab.local import control
 from tests.support.network import LocalNetwork
@@ -93,7 +93,7 @@ async def test_a_member_that_floods_its_link_is_read_at_a_set_rate(
     """Read as fast as they come, one volunteer's messages leave no time for anyone else's."""
     folder = Path(network.nodes(role)[0].dir)
     address = tomllib.loads((folder / "settings.toml").read_text())["listen"]
-    opening = Lease(bytes(8), 0, 0) if role == "gateway" else Join(turncoat.enrolment)
+    opening = AdvertisedCapacity(bytes(8), 0, 0) if role == "gateway" else Join(turncoat.enrolment)
     filler = opening if role == "gateway" else Pulse(draining=False)
     with await turncoat.links.dial(address, Folder(folder).signer().public) as link:
         started_at_s = time.monotonic()

@@ -14,10 +14,10 @@ from blindpair.client.attempt import Query
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
 from blindpair.ops.commands.main import app
-from blindpair.protocol.committees import Committee
+from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Ask, Reply
+from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.tokens import Credit, IssuerKey
 from blindpair_lab.bench import odds
 from blindpair_lab.bench.odds import COALITIONS, MACHINES, Coalition, measure
 from tests.support.asking import MODEL

@@ -25,7 +25,7 @@ def test_every_promise_holds_in_every_schedule(at_scale: Callable[[int, int], in
     for result in results:
         tally.update(result.tally)
     assert len(results) == count
-    assert all(tally[f"trouble: {harm.value}"] for harm in Harm)
+    assert all(tally[f"fault: {harm.value}"] for harm in Harm)
     assert all(
         tally[each] for each in ("refused", "hung_up", "retries", "evictions", "replayed tokens")
     )

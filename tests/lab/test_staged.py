@@ -1,4 +1,4 @@
-"""Troubles at the worst moment, which random schedules seldom hit."""
+"""FaultPlayer at the worst moment, which random schedules seldom hit."""
 
 from collections import Counter
 from collections.abc import Callable
@@ -65,7 +65,7 @@ def test_a_short_outage_of_the_ledger_fails_nothing() -> None:
 
 def test_a_standby_that_has_just_been_out_can_still_take_over() -> None:
     tally = play(staged.the_standby_suffers_first, 8)
-    assert sum(count for name, count in tally.items() if name.startswith("trouble")) == 16
+    assert sum(count for name, count in tally.items() if name.startswith("fault")) == 16
     assert tally["finished"] == 8
     assert tally["retries"] >= 8
 

@@ -8,7 +8,7 @@ import pytest
 from blindpair.client.events import Attempting, Event
 from blindpair.model import catalogue, reference
 from blindpair.net.member import State, Status, read_status
-from blindpair.protocol.committees import Committee
+from blindpair.protocol.assignment import Committee
 from blindpair.registry.suspension import PARTNER_POINTS, POINTS_TO_SUSPEND
 from blindpair_lab.cheating.orders import Orders, Trick
 from blindpair_lab.local.control import NodeStatus
@@ -34,7 +34,7 @@ async def ask_a_few(network: LocalNetwork) -> list[Committee]:
     return [event.committee for event in events if isinstance(event, Attempting)]
 
 
-async def test_a_staller_is_benched_and_its_partners_work_again(network: LocalNetwork) -> None:
+async def test_a_staller_is_suspended_and_its_partners_work_again(network: LocalNetwork) -> None:
     def status(node: NodeStatus) -> Status:
         found = read_status(Path(node.dir))
         assert found

@@ -16,7 +16,7 @@ from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Job, Side
 from blindpair.mpc.mac_check import COIN_DIGESTS_BYTES
 from blindpair.mpc.replay import Record
 from blindpair.mpc.schedule import engine_for
-from blindpair.protocol.sealed_tokens import TokensDiffer, open_tokens, reply_key, seal_tokens
+from blindpair.protocol.envelopes import TokensDiffer, open_tokens, reply_key, seal_tokens
 from blindpair_lab.bench.committee import Committee, Request
 from blindpair_lab.cheating.cheaters import miscount
 from tests.support import engine

@@ -32,7 +32,7 @@ from blindpair.mpc.kernel.pcg import BLOCK_BYTES, BLOCK_LEVELS
 from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES, MacCheck
 from blindpair.mpc.replay import BadEvidence, Evidence, deviated
-from blindpair.protocol import question, sealed_tokens
+from blindpair.protocol import envelopes
 from blindpair_lab.bench.committee import Committee, Request
 from blindpair_lab.cheating.cheaters import flipped
 from tests.support import engine
@@ -213,15 +213,15 @@ def test_reading_the_token_from_its_comparisons(defended: bool, remove: Remove) 
 
 def test_a_dealer_reading_the_answer(defended: bool, remove: Remove) -> None:
     """It knows the word that a token's pads add up to, so the hosts keep a pad of their own."""
-    remove(sealed_tokens, "_pad", lambda key, index: 0)
+    remove(envelopes, "_pad", lambda key, index: 0)
     committee = Committee(TINY, 1)
     request = committee.ask("help", 1, 8, master=MASTER)
     committee.run()
     view = request.assignments[Side.A]
-    key = sealed_tokens.reply_key(view.manifest, view.seed, view.blinder)
-    sealed = sealed_tokens.seal_tokens(key, 0, bytes(request.released[Side.A]))
+    key = envelopes.reply_key(view.manifest, view.seed, view.blinder)
+    sealed = envelopes.seal_tokens(key, 0, bytes(request.released[Side.A]))
     guessed = seeds.mask_output(request.answer().encode(), MASTER, view.job)
-    assert (sealed_tokens.hidden_tokens(sealed) == guessed) != defended
+    assert (envelopes.hidden_tokens(sealed) == guessed) != defended
 
 
 @pytest.mark.parametrize("path", supported_paths())
@@ -378,11 +378,11 @@ def test_a_dealer_reading_the_question(defended: bool, remove: Remove) -> None:
         def __init__(self, key: bytes) -> None:
             self.encrypt = lambda nonce, data, context: data + bytes(16)
 
-    remove(question, "AESGCM", InTheClear)
+    remove(envelopes, "AESGCM", InTheClear)
     asker = Asker(TINY, "help me", 1, 1, "", MASTER)
-    terms = question.Terms(TINY.digest, 0, asker.job, None, (bytes(8),) * 4)  # type: ignore[arg-type]
+    terms = envelopes.Terms(TINY.digest, 0, asker.job, None, (bytes(8),) * 4)  # type: ignore[arg-type]
     keys = [b"\x09" * 32] * 4
-    sealed = question.seal_question(terms, Signer.generate(), keys, MASTER, asker.masked_input)
+    sealed = envelopes.seal_question(terms, Signer.generate(), keys, MASTER, asker.masked_input)
     seen = np.frombuffer(sealed.question.sealed_input, np.uint8)[:64]
     read = (seen - np.frombuffer(seeds.input_masks(MASTER, asker.job), np.uint8)[:64]).tobytes()
     assert (b"help me" in read) != defended

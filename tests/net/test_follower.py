@@ -11,7 +11,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.net.follower import Follower
 from blindpair.net.links import Handler, Link, Links
-from blindpair.net.ration import FRAMES_PER_S
+from blindpair.net.rate_limit import FRAMES_PER_S
 from blindpair.protocol import pulse
 from blindpair.protocol.roster import SignedRoster
 from blindpair_lab.local.ports import LOOPBACK, Ports

@@ -167,7 +167,7 @@ async def test_a_crowd_of_callers_is_turned_away_and_open_links_go_on(
 async def test_one_address_that_floods_the_door_shuts_out_no_other(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    """Or a stranger could keep a host's dealers out, and have the host benched for it."""
+    """Or a stranger could keep a host's dealers out, and have the host suspended for it."""
     monkeypatch.setattr(links_module, "HANDSHAKES_PER_S", 0.001)
     monkeypatch.setattr(links_module, "HANDSHAKE_BURST", 3)
     async with serving(echo) as address:

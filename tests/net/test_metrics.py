@@ -27,13 +27,13 @@ def test_scraping_faster_shows_nothing_new() -> None:
     assert snapshot.read() == before != Snapshot().read()
 
 
-def test_a_bulletin_covers_an_hour_in_tens() -> None:
+def test_a_report_covers_an_hour_in_tens() -> None:
     last_hour, answered = LastHour(), []
     for minute in range(1, 121):
         endings = Counter({Ending.FINISHED: 3 * minute})
         totals = Totals(endings, Counter({Reason.BUSY: 1}), Counter({20: 3 * minute}))
-        bulletin = last_hour.bulletin(totals, 60 * minute)
-        assert (bulletin.refused, bulletin.answered_within_s[20]) == (0, bulletin.answered)
-        answered.append(bulletin.answered)
+        report = last_hour.report(totals, 60 * minute)
+        assert (report.refused, report.answered_within_s[20]) == (0, report.answered)
+        answered.append(report.answered)
     assert answered[:4] == [0, 0, 0, 10]
     assert set(answered[60:]) == {180}

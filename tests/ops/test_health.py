@@ -24,7 +24,7 @@ from tests.support.federation import Federation
 def test_rounding_hides_no_slow_answers(durations: dict[int, int], half: str, most: str) -> None:
     endings = Counter({Ending.FINISHED: sum(durations.values())})
     totals = Totals(endings, Counter(), Counter(durations))
-    health = Health("test", 0, 3, {}, bulletins=[LastHour().bulletin(totals, 0)])
+    health = Health("test", 0, 3, {}, reports=[LastHour().report(totals, 0)])
     figures = health.sections()[0].figures
     assert (figures["half within"], figures["99 in 100 within"]) == (half, most)
 

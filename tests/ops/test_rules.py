@@ -30,7 +30,7 @@ def test_no_rule_takes_what_is_no_quantity(text: str) -> None:
         *(
             "max_pairs=0",
             "epoch_s=0",
-            "tick_s=3",
+            "batch_s=3",
         ),
         *("poll_request_bytes=1024", "min_operators=3", "plain_http=2", "operator_share=5"),
         *("silence_s=1", "deadline_s=5", "roster_grace_s=1", "aim_s=100", "model_name=1"),

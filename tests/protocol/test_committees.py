@@ -10,10 +10,10 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
+from blindpair.protocol.assignment import check_committee, draw_committee, has_committee
 from blindpair.protocol.charter import Role, Rules
-from blindpair.protocol.committees import check_committee, draw_committee, has_committee
 from blindpair.protocol.draw import draw
-from blindpair.protocol.roster import Machine, Roster, Strike, check_listing
+from blindpair.protocol.roster import Machine, Removal, Roster, check_listing
 from blindpair.registry.attendance import UPHEAVAL_SHARE
 from tests.support.federation import JUDGES, Federation
 
@@ -60,7 +60,7 @@ def test_a_removal_changes_only_the_committees_that_it_touches() -> None:
     seeds = [bytes([number]) for number in range(200)]
     before = [draw_committee(roster, seed) for seed in seeds]
     gone, couple = before[0].hosts[0], (before[1].hosts[0], before[1].dealers[1])
-    signed = federation.sign(roster.listing, {gone: Strike.GONE}, separated=[couple])
+    signed = federation.sign(roster.listing, {gone: Removal.GONE}, separated=[couple])
     roster.amend(signed.certificate)
     for seed, committee in zip(seeds, before, strict=True):
         assert roster.allows((drawn := draw_committee(roster, seed)).members)
@@ -106,7 +106,7 @@ def test_a_committee_is_found_after_the_loss_of_any_quarter(count: int, operator
     federation, chance = Federation().populate(count, operators), random.Random(1)
     listing = federation.listing()
     for _ in range(100):
-        lost = {m.key: Strike.GONE for m in chance.sample(listing.machines[JUDGES:], count // 4)}
+        lost = {m.key: Removal.GONE for m in chance.sample(listing.machines[JUDGES:], count // 4)}
         roster = Roster(federation.charter, federation.sign(listing, lost))
         assert lost.keys().isdisjoint(draw_committee(roster, chance.randbytes(32)).members)
 
@@ -130,11 +130,11 @@ def test_the_reserve_keeps_the_pairs_at_work_until_a_new_epoch_is_due() -> None:
     drawn = roster.pairs
     assert (len(roster.working_pairs()), len(roster.reserve_pairs())) == (30, 10)
     assert {host for pair in roster.reserve_pairs() for host in pair} <= set(roster.dealers)
-    strikes: dict[bytes, Strike] = {}
-    while len(strikes) < UPHEAVAL_SHARE * len(drawn):
+    removals: dict[bytes, Removal] = {}
+    while len(removals) < UPHEAVAL_SHARE * len(drawn):
         before = set(roster.working_pairs())
-        strikes[chance.choice(chance.choice(roster.working_pairs()))] = chance.choice([*Strike])
-        roster.amend(federation.sign(roster.listing, strikes).certificate)
+        removals[chance.choice(chance.choice(roster.working_pairs()))] = chance.choice([*Removal])
+        roster.amend(federation.sign(roster.listing, removals).certificate)
         assert len(roster.working_pairs()) == 30
         assert len(set(roster.working_pairs()) - before) == 1
     assert set(roster.working_pairs()) < set(drawn)

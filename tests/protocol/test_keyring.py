@@ -1,9 +1,8 @@
 import pytest
 
 from blindpair.base.errors import ClientFault, Unavailable
-from blindpair.protocol.keyring import keyring
+from blindpair.protocol.privacy_pass import IssuerKey, keyring
 from blindpair.protocol.roster import Publication
-from blindpair.protocol.tokens import IssuerKey
 from tests.support.tokens import mint
 
 

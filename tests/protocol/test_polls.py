@@ -10,23 +10,23 @@ from blindpair.base.errors import PeerFault
 from blindpair.client.attempt import Attempt, Query
 from blindpair.client.shortlist import Shortlist
 from blindpair.protocol import bhttp, ohttp, polls
-from blindpair.protocol.canary import Expose
 from blindpair.protocol.charter import Rules
-from blindpair.protocol.crowd import Crowd
+from blindpair.protocol.evidence import Expose
 from blindpair.protocol.polls import (
     Ask,
     Fetch,
+    GatewayStatus,
     Offer,
+    PackedRemovals,
     Poll,
     Reason,
     Refusal,
-    Removals,
     Reply,
     SignedPoll,
     Stream,
     Submit,
 )
-from blindpair.protocol.roster import Roster, Strike
+from blindpair.protocol.roster import Removal, Roster
 from tests.support.federation import Federation
 from tests.support.rehearsal import Rehearsal, issuer_key
 from tests.support.tokens import mint
@@ -53,18 +53,18 @@ def test_every_poll_has_one_size_even_with_the_longest_question() -> None:
         assert polls.unpack_poll(KEY.open_request(request)[0]) == poll
 
 
-def struck_roster(volunteers: int) -> tuple[Roster, Roster]:
+def removed_roster(volunteers: int) -> tuple[Roster, Roster]:
     """Before and after every third machine is removed, for each reason in turn."""
     federation = Federation().populate(volunteers)
     listing = federation.listing()
     removed = enumerate(listing.machines[::3])
-    strikes = {machine.key: list(Strike)[at % len(Strike)] for at, machine in removed}
-    before, after = (federation.sign(listing, each) for each in ({}, strikes))
+    removals = {machine.key: list(Removal)[at % len(Removal)] for at, machine in removed}
+    before, after = (federation.sign(listing, each) for each in ({}, removals))
     return Roster(federation.charter, before), Roster(federation.charter, after)
 
 
 def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None:
-    _, roster = struck_roster(2600)
+    _, roster = removed_roster(2600)
     removals = polls.removals_for_reply(roster, roster.version)
     assert removals
     sealed = bytes(6 * polls.TOKENS_PER_REPLY)
@@ -74,7 +74,9 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
     room = RULES.poll_response_bytes - len(encode(removals))
     assert room >= polls._REST_OF_REPLY_BYTES
     for reply in (None, Reply(), Reply(stream, OFFER), Reply(stream, largest)):
-        packed = polls.pack_reply(RULES, reply, Crowd(999_999, is_busy=True, lacks_ledger=True))
+        packed = polls.pack_reply(
+            RULES, reply, GatewayStatus(999_999, is_busy=True, lacks_ledger=True)
+        )
         assert len(packed.rstrip(b"\0")) + ohttp.RESPONSE_OVERHEAD_BYTES + 8 < (
             len(encode(removals)) + polls._REST_OF_REPLY_BYTES
         )
@@ -84,21 +86,21 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
 
 
 def test_removals_amend_a_roster_only_as_the_registries_signed_them() -> None:
-    stale, fresh = struck_roster(20)
-    removals = Removals.of(fresh)
+    stale, fresh = removed_roster(20)
+    removals = PackedRemovals.of(fresh)
     for codes in (removals.codes + b"\x01", removals.codes[:-1], b"\xff"):
-        forged = Removals(removals.version, codes, removals.signatures)
+        forged = PackedRemovals(removals.version, codes, removals.signatures)
         with pytest.raises(PeerFault):
             stale.amend(forged.certificate(stale))
     stale.amend(removals.certificate(stale))
-    assert stale.strikes == fresh.strikes
+    assert stale.removals == fresh.removals
 
 
 VALUES = st.recursive(
     st.none()
     | st.booleans()
     | st.integers(-1, 2**33)
-    | st.sampled_from(["ask", "submit", "doubt", "expose", "offer", "refusal"])
+    | st.sampled_from(["ask", "submit", "mismatch", "expose", "offer", "refusal"])
     | st.sampled_from([bytes(size) for size in (0, 8, 16, 32, 64)]),
     lambda inner: st.lists(inner, max_size=5),
 )

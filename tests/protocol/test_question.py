@@ -13,8 +13,8 @@ from blindpair.base.signing import Signer
 from blindpair.mpc.job import Job, Side, masked_input_bytes
 from blindpair.mpc.seeds import host_seed
 from blindpair.mpc.transcript import Transcript
-from blindpair.protocol import question as module
-from blindpair.protocol.committees import Committee
+from blindpair.protocol import envelopes as module
+from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import (
     MAX_BUNDLED,
     Draft,
@@ -23,20 +23,18 @@ from blindpair.protocol.dispatch import (
     decode_from_gateway,
     decode_from_volunteer,
 )
-from blindpair.protocol.question import (
+from blindpair.protocol.envelopes import (
+    SEALED_TOKEN_BYTES,
     Sealed,
     Seat,
     Terms,
-    open_as_dealer,
-    open_as_host,
-    seal_question,
-)
-from blindpair.protocol.sealed_tokens import (
-    SEALED_TOKEN_BYTES,
     TokensDiffer,
     hidden_tokens,
+    open_as_dealer,
+    open_as_host,
     open_tokens,
     reply_key,
+    seal_question,
     seal_tokens,
 )
 
@@ -46,9 +44,9 @@ HOLDER = Signer.generate()
 MASTER = os.urandom(32)
 JOB = Job(640, 300)
 INPUT = os.urandom(masked_input_bytes(JOB))
-NAME, STAMP = bytes(32), bytes(8)
+NAME, NONCE = bytes(32), bytes(8)
 COMMITTEE = Committee((NAME, NAME), (NAME, NAME), (NAME, NAME, NAME))
-TERMS = Terms(NAME, 2**32 - 1, JOB, COMMITTEE, (STAMP, STAMP, STAMP, STAMP))
+TERMS = Terms(NAME, 2**32 - 1, JOB, COMMITTEE, (NONCE, NONCE, NONCE, NONCE))
 INPUT_KEY = os.urandom(32)
 REPLY_KEYS = (reply_key(bytes(32), b"A", INPUT_KEY), reply_key(bytes(32), b"B", INPUT_KEY))
 

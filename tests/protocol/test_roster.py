@@ -14,7 +14,7 @@ from blindpair.base.signing import Signer
 from blindpair.protocol import pulse
 from blindpair.protocol.charter import Charter, Group, Role, decode_charter
 from blindpair.protocol.enrolment import check_enrolment, decode_credential, enrol, invite
-from blindpair.protocol.roster import Certificate, Roster, SignedRoster, Strike, open_roster
+from blindpair.protocol.roster import Certificate, Removal, Roster, SignedRoster, open_roster
 from tests.support.federation import JUDGES, Federation
 
 FEDERATION = Federation().populate(8)
@@ -44,13 +44,13 @@ def test_a_roster_expires() -> None:
         open_roster(CHARTER, encode(SIGNED), LISTING.expires_at_s)
 
 
-def test_later_versions_only_strike_off() -> None:
+def test_later_versions_only_remove() -> None:
     roster, (first, second, third) = Roster(CHARTER, SIGNED), LISTING.machines[3:6]
-    roster.amend(FEDERATION.sign(LISTING, {first.key: Strike.GONE}).certificate)
+    roster.amend(FEDERATION.sign(LISTING, {first.key: Removal.GONE}).certificate)
     roster.amend(SIGNED.certificate)
     assert not roster.is_serving(first.key)
-    pardon = FEDERATION.sign(LISTING, {second.key: Strike.GONE, third.key: Strike.GONE})
-    with pytest.raises(PeerFault, match="only strike"):
+    pardon = FEDERATION.sign(LISTING, {second.key: Removal.GONE, third.key: Removal.GONE})
+    with pytest.raises(PeerFault, match="only remove"):
         roster.amend(pardon.certificate)
 
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from blindpair.base.errors import BadInput, ClientFault, PeerFault
 from blindpair.base.signing import Signer
 from blindpair.protocol import blind_rsa
-from blindpair.protocol.tokens import Credit, Draw, IssuerKey, TokenKey, draw_id
+from blindpair.protocol.privacy_pass import Credit, Draw, IssuerKey, TokenKey, draw_id
 from tests.support.tokens import mint
 
 KEY = IssuerKey.generate()

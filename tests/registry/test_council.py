@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.protocol.roster import Edition, Publication, Roster, Strike
+from blindpair.protocol.roster import Edition, Publication, Removal, Roster
 from blindpair.registry import agenda as agendas
-from blindpair.registry.agenda import Agenda, Couples, Opening, Removals, Statement, Strikes
+from blindpair.registry.agenda import Agenda, Changes, Couples, Opening, Removals, Statement
 from blindpair.registry.council import Council, Memory, decode_memory
 from blindpair.registry.rolls import Roll, open_roll, roll_digest
 from blindpair_lab.local.plan import FEDERATION
@@ -28,7 +28,7 @@ class Chamber:
         self.enrolments = tuple(map(self.federation.enrolment, self.federation.machines))
         self.councils = [self.seat(index, Memory()) for index in self.seats]
         self.sees = [self.enrolments] * size
-        self.strikes: list[Strikes] = [{} for _ in self.seats]
+        self.removals: list[Removals] = [{} for _ in self.seats]
         self.separated: list[Couples] = [set() for _ in self.seats]
         self.lasting: list[tuple[tuple[bytes, bytes], ...]] = [()] * size
         self.wants_epoch = [1] * size
@@ -47,7 +47,7 @@ class Chamber:
         for call in council.wanted_rolls():
             digest = call.claim.roll_digest
             council.rolls[digest] = open_roll(self.charter, self.rolls[digest], digest)
-        council.speak(lambda _: Removals(self.strikes[index], self.separated[index]))
+        council.speak(lambda _: Changes(self.removals[index], self.separated[index]))
         if council.should_call(council.next_epoch <= self.wants_epoch[index]):
             seen = self.sees[index]
             roll = encode(
@@ -87,18 +87,18 @@ def test_a_bare_majority_makes_a_roster_and_one_fewer_does_not(
 
 
 @pytest.mark.parametrize("sitting", [(0, 1, 2), (0, 1)])
-def test_one_registry_can_neither_thin_the_roster_nor_strike_nor_force_a_draw(
+def test_one_registry_can_neither_thin_the_roster_nor_remove_nor_force_a_draw(
     sitting: tuple[int, ...],
 ) -> None:
     chamber = Chamber()
     chamber.sees[0], chamber.wants_epoch[0] = chamber.enrolments[:5], 99
-    chamber.strikes[0] = {4: Strike.EVICTED}
+    chamber.removals[0] = {4: Removal.EVICTED}
     chamber.sit(*sitting, rounds=60)
     roster = chamber.roster()
-    assert (roster.epoch, len(roster.listing.machines), roster.strikes) == (1, 14, {})
-    chamber.strikes[1] = {4: Strike.GONE}
+    assert (roster.epoch, len(roster.listing.machines), roster.removals) == (1, 14, {})
+    chamber.removals[1] = {4: Removal.GONE}
     chamber.sit(*sitting)
-    assert list(chamber.roster().strikes.values()) == [Strike.GONE]
+    assert list(chamber.roster().removals.values()) == [Removal.GONE]
 
 
 def test_an_epochs_first_edition_already_has_the_separations_that_a_majority_remember() -> None:
@@ -140,7 +140,7 @@ def test_an_agenda_without_its_proof_is_put_right() -> None:
     chamber.sit()
     honest = chamber.agenda
     assert honest
-    opinion = agendas.Opinion(honest.opening.digest(), ((4, Strike.EVICTED),))
+    opinion = agendas.Opinion(honest.opening.digest(), ((4, Removal.EVICTED),))
     liars = agendas.sign_claim(chamber.charter, chamber.federation.registries[0], 0, opinion)
     for forged in (
         None,
@@ -157,7 +157,7 @@ def test_an_agenda_without_its_proof_is_put_right() -> None:
 @pytest.mark.parametrize("trick", ["other reveals", "a later version", "last version", "erasing"])
 def test_a_registry_that_dislikes_the_draw_cannot_spoil_it(trick: str) -> None:
     chamber = Chamber()
-    chamber.strikes[1] = chamber.strikes[2] = {4: Strike.GONE}
+    chamber.removals[1] = chamber.removals[2] = {4: Removal.GONE}
     chamber.sit()
     chamber.wants_epoch[0] = 99
     chamber.sit(rounds=60)
@@ -171,11 +171,11 @@ def test_a_registry_that_dislikes_the_draw_cannot_spoil_it(trick: str) -> None:
     else:
         chamber.agenda = replace(honest, reveals=honest.reveals[:2], version=version or 1)
     chamber.think(1), chamber.think(2)
-    chamber.strikes[1] = chamber.strikes[2] = {4: Strike.GONE, 5: Strike.GONE}
+    chamber.removals[1] = chamber.removals[2] = {4: Removal.GONE, 5: Removal.GONE}
     chamber.sit(rounds=60)
     assert chamber.roster().listing == drawn
     assert agendas.decode_agenda(encode(chamber.agenda)).version == honest.version + 1
-    assert len(chamber.roster().strikes) == 2
+    assert len(chamber.roster().removals) == 2
 
 
 @pytest.mark.parametrize("loses", ["its disk", "its statement in the ledger"])
@@ -242,7 +242,7 @@ def test_any_schedule_of_races_and_wipes_agrees_and_then_recovers(seed: int) -> 
         elif luck < 0.06:
             chamber.wants_epoch[index] = chamber.councils[index].next_epoch
         elif luck < 0.2:
-            chamber.strikes[index] = {chance.randrange(3, 6): chance.choice(list(Strike))}
+            chamber.removals[index] = {chance.randrange(3, 6): chance.choice(list(Removal))}
             chamber.separated[index] = {(6, chance.randrange(7, 9))}
         elif index in motions:
             read, motion = motions.pop(index)

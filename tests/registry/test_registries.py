@@ -16,11 +16,11 @@ from blindpair.mpc.job import Side
 from blindpair.net.links import Link, Links
 from blindpair.net.member import Member, State, read_status
 from blindpair.protocol import pulse
+from blindpair.protocol.assignment import check_committee, draw_committee
 from blindpair.protocol.charter import Role
-from blindpair.protocol.committees import check_committee, draw_committee
 from blindpair.protocol.dispatch import TokenConflict, Tokens
 from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, Verdict, convict
-from blindpair.protocol.roster import Publication, Roster, Strike
+from blindpair.protocol.roster import Publication, Removal, Roster
 from tests.support.asking import Asking
 from tests.support.federation import JUDGES
 from tests.support.ledger import LocalLedger, ledger
@@ -49,8 +49,8 @@ class World:
         await self.until(lambda: self.directory.rosters)
         await self.until(lambda: all(self.roster.is_serving(key(each)) for each in members))
 
-    async def until_struck(self, member: Member, strike: Strike) -> None:
-        await self.until(lambda: self.roster.strikes.get(key(member)) is strike, EXCLUSION_S)
+    async def until_removed(self, member: Member, removal: Removal) -> None:
+        await self.until(lambda: self.roster.removals.get(key(member)) is removal, EXCLUSION_S)
 
     async def until_later_epoch(self) -> None:
         """One that is drawn after now."""
@@ -124,7 +124,7 @@ async def test_the_first_rosters_give_committees_and_keep_the_unreachable_from_h
     await world.until(lambda: roster.epoch in latecomer.follower.directory.rosters)
 
 
-async def test_the_dead_and_the_draining_are_struck_off_while_a_registry_is_down(
+async def test_the_dead_and_the_draining_are_removed_while_a_registry_is_down(
     world: World,
 ) -> None:
     # Enough of them that two are no upheaval, which would end the epoch.
@@ -134,10 +134,10 @@ async def test_the_dead_and_the_draining_are_struck_off_while_a_registry_is_down
     epoch = world.roster
     await world.registries.stop(0, key(dead))
     leaving.follower.draining = True
-    await world.until_struck(leaving, Strike.DRAINING)
-    await world.until_struck(dead, Strike.GONE)
+    await world.until_removed(leaving, Removal.DRAINING)
+    await world.until_removed(dead, Removal.GONE)
     assert world.roster is epoch
-    assert len(epoch.strikes) == 2
+    assert len(epoch.removals) == 2
 
     await world.until_later_epoch()
     assert not world.roster.machine(key(dead))
@@ -200,7 +200,7 @@ async def test_a_false_accuser_benches_only_itself(
     # The last complaint idles a quarter of the pairs, so a new epoch may leave it out first.
     await world.until(lambda: not world.roster.is_serving(key(liar)), EXCLUSION_S)
     is_listed = world.roster.machine(key(liar)) is not None
-    assert world.roster.strikes.get(key(liar)) is (Strike.BENCHED if is_listed else None)
+    assert world.roster.removals.get(key(liar)) is (Removal.SUSPENDED if is_listed else None)
     assert not world.directory.verdict_on(listing)
 
     reborn = world.registries.join(Role.VOLUNTEER, "gate/v0")
@@ -209,19 +209,19 @@ async def test_a_false_accuser_benches_only_itself(
     await world.until_serving(*honest)
     assert not world.roster.machine(key(liar))
     assert not world.roster.machine(key(reborn))
-    benched = re.findall(r'"Benched", "machine": "(\w{8})"', capfd.readouterr().err)
-    assert benched.count(key(liar).hex()[:8]) >= world.registries.federation.charter.majority
-    assert not {key(each).hex()[:8] for each in honest} & set(benched)
+    suspended = re.findall(r'"Suspended", "machine": "(\w{8})"', capfd.readouterr().err)
+    assert suspended.count(key(liar).hex()[:8]) >= world.registries.federation.charter.majority
+    assert not {key(each).hex()[:8] for each in honest} & set(suspended)
 
 
-async def test_a_false_accuser_is_struck_off_within_an_epoch_that_goes_on(world: World) -> None:
+async def test_a_false_accuser_is_removed_within_an_epoch_that_goes_on(world: World) -> None:
     # Enough of them that one separated pair is no upheaval.
     more = [world.registries.join(Role.VOLUNTEER, f"gate/v{index}") for index in range(8, 18)]
     await world.until_serving(*more)
     everyone = [*world.volunteers, *more]
     liar, *honest = everyone
     await world.accuse_six(liar, honest)
-    await world.until_struck(liar, Strike.BENCHED)
+    await world.until_removed(liar, Removal.SUSPENDED)
 
     reborn = world.registries.join(Role.VOLUNTEER, liar.enrolment.machine.operator)
     await world.until(lambda: reborn.follower.directory.rosters)

@@ -69,7 +69,7 @@ def test_a_complaint_needs_its_makers_signature_and_lapses() -> None:
     with pytest.raises(PeerFault):
         town.directory.add_notice(replace(complaint, accuser=other.accuser), 0)
     assert town.directory.add_notice(complaint, 0)
-    town.directory.forget(town.federation.charter.rules.bench_s + 5)
+    town.directory.forget(town.federation.charter.rules.suspension_s + 5)
     assert not town.directory.complaints
 
 
@@ -146,7 +146,7 @@ def test_a_suspension_lasts_though_a_stall_that_led_to_it_is_later_forgiven() ->
             attendance.join(machine.key, town.federation.enrolment(machine))
         attendance.tick(now_s)
     assert town.suspended(dead=4) == set()
-    assert attendance.benched == {town.keys[1]}
+    assert attendance.suspended == {town.keys[1]}
 
 
 def wants_new_epoch(town: Town, epoch: int = 1) -> bool:

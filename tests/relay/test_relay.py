@@ -14,8 +14,8 @@ from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MAX_ROSTER_BYTES,
     MIRROR_PATH,
+    Removal,
     Roster,
-    Strike,
     decode_certificate,
     open_roster,
 )
@@ -69,7 +69,9 @@ async def test_only_gateways_that_are_not_evicted_are_reached() -> None:
     async with recorder(relays.MARKING_REPLY) as (gateway_port, seen):
         gone, evicted = (add_gateway(federation, gateway_port) for _ in range(2))
         issuer = federation.add(Role.ISSUER, "front", url=f"http://127.0.0.1:{gateway_port}").key
-        signed = federation.sign(federation.listing(), {gone: Strike.GONE, evicted: Strike.EVICTED})
+        signed = federation.sign(
+            federation.listing(), {gone: Removal.GONE, evicted: Removal.EVICTED}
+        )
         async with relay_for(Roster(federation.charter, signed)) as port:
             assert [await status_of_poll(port, key) for key in (evicted, issuer)] == [404, 404]
             assert not seen

@@ -6,11 +6,10 @@ from collections.abc import Mapping
 from blindpair.base.signing import Signer
 from blindpair.model import catalogue, reference
 from blindpair.mpc.asker import Asker
-from blindpair.protocol.committees import Committee
+from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import Ended, FromVolunteer, Outcome, Run, Tokens
-from blindpair.protocol.question import Seat, Terms, seal_question
+from blindpair.protocol.envelopes import Seat, Terms, open_tokens, seal_question
 from blindpair.protocol.roster import Roster
-from blindpair.protocol.sealed_tokens import open_tokens
 
 MODEL = catalogue.load("tiny")
 
@@ -20,7 +19,7 @@ class Asking:
         self,
         roster: Roster,
         committee: Committee,
-        stamps: Mapping[bytes, bytes],
+        nonces: Mapping[bytes, bytes],
         length: int = 8,
         prompt: str = "",
         master: bytes = b"",
@@ -29,7 +28,7 @@ class Asking:
         prompt = prompt or os.urandom(8).hex()
         self._asker = asker = Asker(MODEL, prompt, 7, length, "", self.master)
         self.expected = reference.answer(MODEL, prompt, 7, length)
-        a, b, c, d = (stamps[member] for member in committee.members)
+        a, b, c, d = (nonces[member] for member in committee.members)
         terms = Terms(MODEL.digest, roster.epoch, asker.job, committee, (a, b, c, d))
         keys = [roster[member].sealing_key for member in committee.members]
         self.holder = Signer.generate()

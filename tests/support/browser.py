@@ -10,9 +10,8 @@ from playwright.async_api import Browser, Page, Request, Route, expect
 from blindpair.model import catalogue, reference
 from blindpair.net.folder import Folder
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.crowd import Crowd
-from blindpair.protocol.polls import Poll, Reply
-from blindpair.protocol.question import Manifest
+from blindpair.protocol.envelopes import Manifest
+from blindpair.protocol.polls import GatewayStatus, Poll, Reply
 from blindpair_lab.local import control
 from tests.support.network import LocalNetwork
 from tests.support.waiting import PATIENCE_S
@@ -153,7 +152,7 @@ class Meddler:
         self.plaintexts: list[bytes] = []
         self.polls: list[Poll] = []
         self.holders: set[bytes] = set()  # one for each credit token
-        self.crowd = Crowd()
+        self.status = GatewayStatus()
         self.instead: Callable[[Poll], Reply | None] = lambda _: None
         self.alter: Callable[[Reply], Reply] = lambda reply: reply
 
@@ -177,7 +176,7 @@ class Meddler:
             self.polls.append(poll := signed.open(gateway))
             self.holders.add(signed.holder)
             reply = self.instead(poll) or await self._forward(route, exchange)
-        body = exchange.seal_response(polls.pack_reply(self._rules, reply, self.crowd))
+        body = exchange.seal_response(polls.pack_reply(self._rules, reply, self.status))
         await route.fulfill(body=body, headers={"Access-Control-Allow-Origin": "*"})
 
     async def _forward(self, route: Route, exchange: ohttp.Exchange) -> Reply | None:

@@ -11,11 +11,11 @@ from blindpair.base.codec import Message, encode
 from blindpair.judge import node as judge
 from blindpair.net.links import Link, Links
 from blindpair.net.member import Member
+from blindpair.protocol.assignment import FEWEST_JUDGES, Committee
 from blindpair.protocol.charter import Role
-from blindpair.protocol.committees import FEWEST_JUDGES, Committee
-from blindpair.protocol.dispatch import Lease, decode_from_volunteer
+from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_volunteer
+from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import ConflictNotice, Notice
-from blindpair.protocol.question import Seat
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.context import Engine
 from blindpair_lab.cheating.cheaters import Cheater
@@ -46,7 +46,7 @@ class LiveCommittee:
         self.judges = {node.member.signer.public: node for node in judges}
         self._publish([*(node.member for node in nodes), *(node.member for node in judges)])
         self.tasks: dict[bytes, asyncio.Task[None]] = {}
-        self.leases: dict[bytes, Lease] = {}
+        self.adverts: dict[bytes, AdvertisedCapacity] = {}
         self.late: set[bytes] = set()  # members that hear of conflicts only at `catch_up`
         self._conflicts: list[ConflictNotice] = []
         self._links: dict[bytes, Link] = {}
@@ -60,7 +60,7 @@ class LiveCommittee:
         }
         try:
             async with links.serve(self.gateway.address, self._listen):
-                await eventually(lambda: len(self.leases) == 4)
+                await eventually(lambda: len(self.adverts) == 4)
                 yield self
         finally:
             await asyncio.gather(*map(self.kill, self.tasks))
@@ -71,8 +71,8 @@ class LiveCommittee:
         return Committee(self.roster.pairs[pair], self.roster.pairs[1 - pair], judges)
 
     def seal(self, pair: int, length: int, prompt: str = "", master: bytes = b"") -> Asking:
-        stamps = {key: lease.stamp for key, lease in self.leases.items()}
-        asking = Asking(self.roster, self.committee(pair), stamps, length, prompt, master)
+        nonces = {key: advert.nonce for key, advert in self.adverts.items()}
+        asking = Asking(self.roster, self.committee(pair), nonces, length, prompt, master)
         self._askings[asking.id] = asking
         return asking
 
@@ -137,7 +137,7 @@ class LiveCommittee:
         self._links[link.peer] = link
         while True:
             for message in decode_from_volunteer(await link.receive()):
-                if isinstance(message, Lease):
-                    self.leases[link.peer] = message
+                if isinstance(message, AdvertisedCapacity):
+                    self.adverts[link.peer] = message
                 else:
                     self._askings[message.manifest].hear(link.peer, message)

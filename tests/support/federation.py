@@ -7,20 +7,19 @@ from typing import Any
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
+from blindpair.protocol.assignment import AMPLE_JUDGES, FEWEST_JUDGES
 from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
-from blindpair.protocol.committees import FEWEST_JUDGES
 from blindpair.protocol.draw import draw
 from blindpair.protocol.enrolment import Credential, Enrolment, enrol, invite
-from blindpair.protocol.panels import AMPLE_JUDGES
 from blindpair.protocol.roster import (
     Certificate,
     Edition,
     Listing,
     Machine,
     Publication,
+    Removal,
     Roster,
     SignedRoster,
-    Strike,
     listing_digest,
     sign_edition,
 )
@@ -86,16 +85,16 @@ class Federation:
     def sign(
         self,
         listing: Listing,
-        strikes: Mapping[bytes, Strike] | None = None,
+        removals: Mapping[bytes, Removal] | None = None,
         registries: Iterable[int] = (0, 1),
         separated: Iterable[tuple[bytes, bytes]] = (),
     ) -> SignedRoster:
         """The version is the number of removals."""
         keys = [machine.key for machine in listing.machines]
-        struck = tuple(sorted((keys.index(key), kind) for key, kind in (strikes or {}).items()))
+        removed = tuple(sorted((keys.index(key), kind) for key, kind in (removals or {}).items()))
         couples = tuple((keys.index(one), keys.index(other)) for one, other in separated)
-        version = len(struck) + len(couples)
-        edition = Edition(listing.epoch, version, listing_digest(encode(listing)), struck, couples)
+        version = len(removed) + len(couples)
+        edition = Edition(listing.epoch, version, listing_digest(encode(listing)), removed, couples)
         signatures = tuple(
             (index, sign_edition(self.charter, self.registries[index], edition))
             for index in registries

@@ -16,8 +16,8 @@ from blindpair.ledger.store import Store
 from blindpair.net.calls import Caller
 from blindpair.net.http import Reply, Request, Route, serve
 from blindpair.protocol.charter import Role
+from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
-from blindpair.protocol.tokens import IssuerKey
 from tests.support.federation import Federation
 from tests.support.ledger import LocalLedger
 

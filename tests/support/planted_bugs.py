@@ -14,10 +14,10 @@ from blindpair.gateway.core import Core
 from blindpair.judge.node import Node
 from blindpair.ledger import meter
 from blindpair.ledger.meter import Meter
+from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Reason, Stream
-from blindpair.protocol.question import Seat
-from blindpair.volunteer.leases import Leases
-from blindpair_lab.simulation.schedule import Harm, Schedule, Trouble
+from blindpair.volunteer.advertiser import Advertiser
+from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
 from blindpair_lab.simulation.seams import substitute
 
 
@@ -103,13 +103,13 @@ def an_attempt_is_refused_after_its_debit_has_left(_: object) -> None:
 
 def a_client_shows_its_question_to_a_fourth_committee(schedule: Schedule) -> Schedule:
     substitute("blindpair.client.shortlist", MAX_COMMITTEES=4)
-    return _with(schedule, Trouble(0, Harm.ABORT, "gateway", 60))
+    return _with(schedule, ScheduledFault(0, Harm.ABORT, "gateway", 60))
 
 
 def a_client_waits_past_its_deadline(schedule: Schedule) -> Schedule:
     """A gateway that answers would end the request in time anyway, so both are frozen."""
     substitute(request.Request, check_time=lambda *_: None)
-    return _with(schedule, *[Trouble(6, Harm.PAUSE, "gateway", 100)] * 2)
+    return _with(schedule, *[ScheduledFault(6, Harm.PAUSE, "gateway", 100)] * 2)
 
 
 def a_dealers_seat_is_never_returned(_: object) -> None:
@@ -123,7 +123,7 @@ def a_dealers_seat_is_never_returned(_: object) -> None:
 
 
 def a_seat_is_never_returned(_: object) -> None:
-    substitute(Leases, free=lambda *_: None)
+    substitute(Advertiser, free=lambda *_: None)
 
 
 def whoever_is_accused_is_convicted(_: object) -> None:
@@ -136,9 +136,9 @@ def a_verdict_is_never_published(_: object) -> None:
 
 def a_verdict_is_never_published_while_others_meddle(schedule: Schedule) -> Schedule:
     a_verdict_is_never_published(schedule)
-    meddling = [Trouble(0, Harm.MEDDLE, role, 0) for role in ("relay", "gateway")]
-    return _with(schedule, *meddling, Trouble(0, Harm.FRAME, "client", 0))
+    meddling = [ScheduledFault(0, Harm.MEDDLE, role, 0) for role in ("relay", "gateway")]
+    return _with(schedule, *meddling, ScheduledFault(0, Harm.FRAME, "client", 0))
 
 
-def _with(schedule: Schedule, *troubles: Trouble) -> Schedule:
-    return dataclasses.replace(schedule, troubles=[*troubles, *schedule.troubles])
+def _with(schedule: Schedule, *faults: ScheduledFault) -> Schedule:
+    return dataclasses.replace(schedule, faults=[*faults, *schedule.faults])

@@ -5,20 +5,27 @@ from random import Random
 
 from blindpair.model.tokenizer import ALPHABET
 from blindpair.mpc.seeds import output_masks
-from blindpair.protocol.committees import Committee
+from blindpair.protocol.assignment import Committee
+from blindpair.protocol.envelopes import (
+    SEALED_TOKEN_BYTES,
+    Question,
+    Seat,
+    open_as_dealer,
+    open_as_host,
+    reply_key,
+    seal_tokens,
+)
 from blindpair.protocol.polls import (
     Ask,
     Offer,
+    PackedRemovals,
     Poll,
     Reason,
     Refusal,
-    Removals,
     Reply,
     Stream,
     Submit,
 )
-from blindpair.protocol.question import Question, Seat, open_as_dealer, open_as_host
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES, reply_key, seal_tokens
 
 OFFER = Offer((bytes([1] * 8), bytes(8), bytes(8), bytes(range(8))))
 
@@ -83,7 +90,7 @@ def _saying(reason: Reason) -> Callable[[Poll], Reply]:
     return lambda _: Reply(None, Refusal(reason, 0, 50))
 
 
-_UNSIGNED_REMOVALS = Removals(99, b"\x11" * 8, ((0, bytes(64)), (1, bytes(64))))
+_UNSIGNED_REMOVALS = PackedRemovals(99, b"\x11" * 8, ((0, bytes(64)), (1, bytes(64))))
 TRICKS: dict[str, Callable[[Poll], Reply]] = {
     "stalls": lambda _: Reply(),
     "offers": lambda _: Reply(None, OFFER),

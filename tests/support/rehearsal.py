@@ -24,14 +24,14 @@ from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.messages import verified
 from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import polls
+from blindpair.protocol.assignment import Committee, draw_committee
 from blindpair.protocol.charter import Role
-from blindpair.protocol.committees import Committee, draw_committee
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Cancel, FromGateway, FromVolunteer, Run
 from blindpair.protocol.notices import Verdict, attest, convict
 from blindpair.protocol.polls import Poll, Reason, Refusal, Reply, SignedPoll
-from blindpair.protocol.roster import Publication, Roster, Strike
-from blindpair.protocol.tokens import Credit, IssuerKey
+from blindpair.protocol.privacy_pass import Credit, IssuerKey
+from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair_lab.simulation.sketch import continuation
 from tests.support.federation import Federation
 from tests.support.stand_ins import Ledger, Volunteer, Work
@@ -161,10 +161,10 @@ class Rehearsal:
         for core in self.cores.values():
             core.lose(volunteer.key, self.now_s)
 
-    def strike_off(self, *volunteers: Volunteer) -> None:
+    def remove(self, *volunteers: Volunteer) -> None:
         """Only the gateways hear of it."""
-        strikes = self.directory.newest.strikes | {each.key: Strike.GONE for each in volunteers}
-        self.directory.add_roster(self.federation.sign(self.listing, strikes))
+        removals = self.directory.newest.removals | {each.key: Removal.GONE for each in volunteers}
+        self.directory.add_roster(self.federation.sign(self.listing, removals))
 
     def evict(self, volunteer: Volunteer) -> None:
         conviction, signers = (
@@ -221,13 +221,13 @@ class Rehearsal:
 
     def _step_core(self, core: Core) -> None:
         for volunteer in self.volunteers.values() if self.now_s % 1 == 0 else ():
-            self.tell(core, volunteer, volunteer.lease())
+            self.tell(core, volunteer, volunteer.advertise())
         for work in list(self.work[core].values()):
             for host, tokens in work.run(STEP_S):
                 self.tell(core, host, tokens)
             if work.is_done:
                 del self.work[core][work.manifest]
-        if self.now_s % self.rules.tick_s == 0:
+        if self.now_s % self.rules.batch_s == 0:
             core.tick(self.now_s)
 
     def tell(self, core: Core, volunteer: Volunteer, message: FromVolunteer) -> None:
@@ -251,7 +251,7 @@ class Rehearsal:
         core = self.cores[route.gateway.key]
         if person.is_cut_off or core in self.unreachable or {route.relay.key, core} & self.down:
             return False
-        if not core.crowd.lacks_ledger:
+        if not core.status.lacks_ledger:
             person.session.answered(route)
         return True
 

@@ -11,12 +11,12 @@ from dataclasses import dataclass
 from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.codec import Message, encode
+from blindpair.protocol.assignment import Committee
 from blindpair.protocol.charter import Role
-from blindpair.protocol.committees import Committee
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.dispatch import Lease, decode_from_volunteer
+from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_volunteer
+from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Complaint, ConflictNotice
-from blindpair.protocol.question import Seat
 from blindpair.volunteer.capacity import Capacity
 from blindpair.volunteer.channels import Channel, Peer, Plea
 from blindpair.volunteer.clock import TICK_S
@@ -108,7 +108,7 @@ class Rig:
         self.directory.add_roster(self.federation.roster().signed)
         self.roster = self.directory.newest
         self.machines = {key: Machine(self, key, Engine()) for key in self.sealing_secrets}
-        self.leases: dict[tuple[bytes, bytes], Lease] = {}  # by gateway and volunteer
+        self.adverts: dict[tuple[bytes, bytes], AdvertisedCapacity] = {}  # by gateway and volunteer
         self._gateway_ends: dict[tuple[bytes, bytes], End] = {}
         self._askings: dict[bytes, Asking] = {}
         self.wait(TICK_S)
@@ -122,8 +122,8 @@ class Rig:
         return self.machines[self.committee().members[seat]]
 
     def seal(self, committee: Committee | None = None, length: int = 8) -> Asking:
-        stamps = {volunteer: lease.stamp for (_, volunteer), lease in self.leases.items()}
-        asking = Asking(self.roster, committee or self.committee(), stamps, length)
+        nonces = {volunteer: advert.nonce for (_, volunteer), advert in self.adverts.items()}
+        asking = Asking(self.roster, committee or self.committee(), nonces, length)
         self._askings[asking.id] = asking
         return asking
 
@@ -201,7 +201,7 @@ class Rig:
         for (gateway, volunteer), end in self._gateway_ends.items():
             while end.inbox and (data := end.inbox.popleft()):
                 for message in decode_from_volunteer(data):
-                    if isinstance(message, Lease):
-                        self.leases[gateway, volunteer] = message
+                    if isinstance(message, AdvertisedCapacity):
+                        self.adverts[gateway, volunteer] = message
                     elif asking := self._askings.get(message.manifest):
                         asking.hear(volunteer, message)

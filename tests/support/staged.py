@@ -1,4 +1,4 @@
-"""Schedules with one chosen trouble, at the worst moment. The seed decides the rest."""
+"""Schedules with one chosen fault, at the worst moment. The seed decides the rest."""
 
 import asyncio
 import dataclasses
@@ -11,15 +11,15 @@ from msgspec.structs import replace
 from blindpair.gateway.core import Core
 from blindpair.judge import node as judge
 from blindpair.protocol.dispatch import Ended, Outcome
-from blindpair.protocol.sealed_tokens import ReplyKey, seal_tokens
+from blindpair.protocol.envelopes import ReplyKey, seal_tokens
 from blindpair.registry.agenda import Opening
 from blindpair.registry.council import Council
 from blindpair.volunteer import hosted
 from blindpair_lab.cheating.cheaters import Cheater, flipped
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, Trick
-from blindpair_lab.simulation.schedule import Harm, Schedule, Trouble
+from blindpair_lab.simulation.faults import FaultPlayer
+from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
 from blindpair_lab.simulation.seams import substitute
-from blindpair_lab.simulation.troubles import Troubles
 from blindpair_lab.simulation.world import Machine, World
 from blindpair_lab.trial.history import Corruption
 from blindpair_lab.workloads.workload import Ask
@@ -32,7 +32,7 @@ _QUIT_AFTER_S = 0.02  # for a last message to leave
 
 def a_judge_is_away(schedule: Schedule) -> Schedule:
     harm = Random(schedule.seed).choice(_LOSSES)
-    return _with_a_liar(schedule, SIGNED_TRICKS, Trouble(0, harm, "judge", _LONG_S))
+    return _with_a_liar(schedule, SIGNED_TRICKS, ScheduledFault(0, harm, "judge", _LONG_S))
 
 
 def a_judge_is_lost_as_it_convicts(schedule: Schedule) -> Schedule:
@@ -66,7 +66,7 @@ def a_gateway_is_lost_as_it_hears_of_a_dispute(schedule: Schedule) -> Schedule:
 
     deaf: set[Core] = set()
     substitute(Core, hear=falter)
-    substitute(Troubles, _note=lambda *_: None)
+    substitute(FaultPlayer, _note=lambda *_: None)
     return _with_a_liar(schedule, (Trick.OPENING, Trick.CHECK))
 
 
@@ -86,8 +86,8 @@ def a_liar_quits_before_it_is_reported(schedule: Schedule) -> Schedule:
 
 def a_host_signs_no_lie_while_the_roster_cannot_change(schedule: Schedule) -> Schedule:
     """The ledger is away for 40 s. Then its asker tries the token again, at either gateway."""
-    outage = Trouble(4, Harm.NO_MAJORITY, "ledger", 40)
-    cheats = [Trouble(0, Harm.CHEAT, "committee", 0, trick=Trick.UNSIGNED)] * 2
+    outage = ScheduledFault(4, Harm.NO_MAJORITY, "ledger", 40)
+    cheats = [ScheduledFault(0, Harm.CHEAT, "committee", 0, trick=Trick.UNSIGNED)] * 2
     asks = [(1.0, Ask("question", 16, schedule.seed, 0, replay=True))]
     plain = _with_one_ask(schedule, *cheats, outage)
     return dataclasses.replace(plain, is_engine_real=True, delay_s=0.06, asks=asks)
@@ -95,12 +95,12 @@ def a_host_signs_no_lie_while_the_roster_cannot_change(schedule: Schedule) -> Sc
 
 def a_host_sends_a_wrong_token_and_dies(schedule: Schedule) -> Schedule:
     """It is back 2 s later."""
-    strike = _striker(schedule, "committee", Trouble(0, Harm.RESTART, "committee", 2))
+    strike = _striker(schedule, "committee", ScheduledFault(0, Harm.RESTART, "committee", 2))
     return _with_a_false_output(schedule, _wrong_token, strike)
 
 
 def a_host_sends_a_wrong_tag_and_dies(schedule: Schedule) -> Schedule:
-    strike = _striker(schedule, "committee", Trouble(0, Harm.RESTART, "committee", 2))
+    strike = _striker(schedule, "committee", ScheduledFault(0, Harm.RESTART, "committee", 2))
     return _with_a_false_output(schedule, _wrong_tag, strike)
 
 
@@ -120,35 +120,35 @@ def the_ledger_goes_as_the_first_debit_is_saved(schedule: Schedule) -> Schedule:
             strike()
 
     substitute(Core, saved=falter)
-    restarts = [Trouble(30, Harm.RESTART, "gateway", 1)] * (schedule.seed % 2 * 2)
+    restarts = [ScheduledFault(30, Harm.RESTART, "gateway", 1)] * (schedule.seed % 2 * 2)
     return _with_one_ask(schedule, *restarts, tokens=100)
 
 
 def the_ledger_has_no_majority_for_15_s(schedule: Schedule) -> Schedule:
     """At any moment of an answer that takes about 55 s, or just as it is being accepted."""
     at_s = Random(schedule.seed).uniform(1, 5 if schedule.seed % 2 else 50)
-    return _with_one_ask(schedule, Trouble(at_s, Harm.NO_MAJORITY, "ledger", 15), tokens=200)
+    return _with_one_ask(schedule, ScheduledFault(at_s, Harm.NO_MAJORITY, "ledger", 15), tokens=200)
 
 
 def the_standby_suffers_first(schedule: Schedule) -> Schedule:
-    """In mid-answer, and then the gateway in use is killed. Random troubles spare a standby."""
-    random, candidates = Random(f"standby {schedule.seed}"), Troubles._candidates
+    """In mid-answer, and then the gateway in use is killed. Random faults spare a standby."""
+    random, candidates = Random(f"standby {schedule.seed}"), FaultPlayer._candidates
     harm = _OUTAGES[schedule.seed % len(_OUTAGES)]
-    outage = Trouble(5, harm, "gateway", random.uniform(2, 12))
-    loss = Trouble(random.uniform(6, 12), Harm.KILL, "gateway", 0)
+    outage = ScheduledFault(5, harm, "gateway", random.uniform(2, 12))
+    loss = ScheduledFault(random.uniform(6, 12), Harm.KILL, "gateway", 0)
 
-    def aim(troubles: Troubles, trouble: Trouble) -> list[Machine]:
-        busy = candidates(troubles, trouble)
-        others = [each for each in troubles._world.living("gateway") if each not in busy]
-        return others if trouble is outage else busy
+    def aim(faults: FaultPlayer, fault: ScheduledFault) -> list[Machine]:
+        busy = candidates(faults, fault)
+        others = [each for each in faults._world.living("gateway") if each not in busy]
+        return others if fault is outage else busy
 
-    substitute(Troubles, _candidates=aim)
+    substitute(FaultPlayer, _candidates=aim)
     return _with_one_ask(schedule, outage, loss, tokens=120)
 
 
 def the_open_gateway_loses_the_ledger(schedule: Schedule) -> Schedule:
     """In mid-answer, and two more ask later. For odd seeds, the standby loses it too."""
-    cuts = [Trouble(5, Harm.CUT, "gateway", _LONG_S, "ledger")] * (1 + schedule.seed % 2)
+    cuts = [ScheduledFault(5, Harm.CUT, "gateway", _LONG_S, "ledger")] * (1 + schedule.seed % 2)
     plain = _with_one_ask(schedule, *cuts)
     asks = [(1.0, Ask("question", 200, 0, 0)), *((at_s, plain.asks[0][1]) for at_s in (16.0, 30.0))]
     return dataclasses.replace(plain, asks=asks)
@@ -159,8 +159,10 @@ def everything_loses_power(schedule: Schedule, for_s: float = 8) -> Schedule:
     at_s = Random(schedule.seed).uniform(18, 22)
     counts = {"registry": schedule.registries, "gateway": 2, "relay": 2, "issuer": 1, "judge": 9}
     roles = [role for role, count in (counts | {"committee": 6}).items() for _ in range(count)]
-    cuts = (Trouble(at_s, Harm.POWER_CUT, role, for_s) for role in roles)
-    plain = _with_one_ask(schedule, Trouble(at_s, Harm.NO_MAJORITY, "ledger", for_s + 2), *cuts)
+    cuts = (ScheduledFault(at_s, Harm.POWER_CUT, role, for_s) for role in roles)
+    plain = _with_one_ask(
+        schedule, ScheduledFault(at_s, Harm.NO_MAJORITY, "ledger", for_s + 2), *cuts
+    )
     return dataclasses.replace(plain, epoch_s=15.0, asks=[(1.0, Ask("question", 120, 0, 0))])
 
 
@@ -171,39 +173,41 @@ def everything_loses_power_until_after_the_deadline(schedule: Schedule) -> Sched
 def everything_loses_power_as_an_epoch_is_drawn(schedule: Schedule) -> Schedule:
     """The ledger then has an unfinished draw, in place of the roster that the question names."""
     is_asked, is_cut = [], []
-    tick, cut, reveal = Core.tick, Troubles._power_cut, Council._reveal
+    tick, cut, reveal = Core.tick, FaultPlayer._power_cut, Council._reveal
 
     def note_ask(core: Core, now_s: float) -> None:
         if core.in_flight:
             is_asked.append(True)
         tick(core, now_s)
 
-    async def note_cut(troubles: Troubles, *arguments: Any) -> None:
+    async def note_cut(faults: FaultPlayer, *arguments: Any) -> None:
         is_cut.append(True)
-        await cut(troubles, *arguments)
+        await cut(faults, *arguments)
 
     def dawdle(council: Council, opening: Opening) -> None:
         if is_cut or not is_asked:
             reveal(council, opening)
 
     substitute(Core, tick=note_ask)
-    substitute(Troubles, _power_cut=note_cut)
+    substitute(FaultPlayer, _power_cut=note_cut)
     substitute(Council, _reveal=dawdle)
     return everything_loses_power(schedule)
 
 
-def _striker(schedule: Schedule, role: str, chosen: Trouble | None = None) -> Callable[[], None]:
+def _striker(
+    schedule: Schedule, role: str, chosen: ScheduledFault | None = None
+) -> Callable[[], None]:
     """Its first call has the running machine killed, frozen or cut off; or stops the ledger."""
     worlds: list[World] = []
     losses = (Harm.NO_MAJORITY,) if role == "ledger" else _LOSSES
-    trouble = chosen or Trouble(0, Random(schedule.seed).choice(losses), role, _LONG_S)
+    fault = chosen or ScheduledFault(0, Random(schedule.seed).choice(losses), role, _LONG_S)
     boot = World.boot
 
     def strike() -> None:
         if worlds and (world := worlds.pop()):
             victim = world.machines[world.scheduler.current.name]
-            harm = getattr(Troubles(world), f"_{trouble.harm.name.lower()}")
-            world.scheduler.nature.create_task(harm(victim, trouble))
+            harm = getattr(FaultPlayer(world), f"_{fault.harm.name.lower()}")
+            world.scheduler.nature.create_task(harm(victim, fault))
 
     def note_boot(world: World) -> None:
         worlds.append(world)
@@ -213,7 +217,9 @@ def _striker(schedule: Schedule, role: str, chosen: Trouble | None = None) -> Ca
     return strike
 
 
-def _with_a_liar(schedule: Schedule, tricks: tuple[Trick, ...], *troubles: Trouble) -> Schedule:
+def _with_a_liar(
+    schedule: Schedule, tricks: tuple[Trick, ...], *faults: ScheduledFault
+) -> Schedule:
     """It lies once, so that no later lie can make up for a lost conviction."""
     trick = Random(f"trick {schedule.seed}").choice(tricks)
     lies = [trick]
@@ -222,7 +228,7 @@ def _with_a_liar(schedule: Schedule, tricks: tuple[Trick, ...], *troubles: Troub
         return lies.pop() if lies and as_dealer == (trick is Trick.PREPROCESSING) else None
 
     substitute(Cheater, pick=pick)
-    plain = _with_one_ask(schedule, *troubles)
+    plain = _with_one_ask(schedule, *faults)
     asks = [(1.0, Ask("question", 16, schedule.seed, 0))]
     return dataclasses.replace(plain, is_engine_real=True, asks=asks)
 
@@ -261,7 +267,7 @@ def _with_a_false_output(
     return dataclasses.replace(_with_one_ask(schedule), is_engine_real=True, asks=asks)
 
 
-def _with_one_ask(schedule: Schedule, *troubles: Trouble, tokens: int = 32) -> Schedule:
+def _with_one_ask(schedule: Schedule, *faults: ScheduledFault, tokens: int = 32) -> Schedule:
     return dataclasses.replace(
         schedule,
         is_engine_real=False,
@@ -271,5 +277,5 @@ def _with_one_ask(schedule: Schedule, *troubles: Trouble, tokens: int = 32) -> S
         epoch_s=300.0,
         delay_s=0.01,
         asks=[(1.0, Ask("question", tokens, schedule.seed, 0))],
-        troubles=list(troubles),
+        faults=list(faults),
     )

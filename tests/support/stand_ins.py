@@ -13,9 +13,16 @@ from blindpair.ledger.records import Committee, TokenId
 from blindpair.model.tokenizer import ALPHABET
 from blindpair.mpc import seeds
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
-from blindpair.protocol.dispatch import Ended, FromVolunteer, Lease, Outcome, Tokens
-from blindpair.protocol.question import HostSecrets, Part, Seat, open_as_dealer, open_as_host
-from blindpair.protocol.sealed_tokens import reply_key, seal_tokens
+from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Outcome, Tokens
+from blindpair.protocol.envelopes import (
+    HostSecrets,
+    Part,
+    Seat,
+    open_as_dealer,
+    open_as_host,
+    reply_key,
+    seal_tokens,
+)
 from blindpair_lab.cheating.cheaters import flipped
 from blindpair_lab.simulation.sketch import continuation
 
@@ -36,7 +43,7 @@ class Volunteer:
     pace_s: float = 0.02
     first_token_s: float = 0.0
     round_trip_ms: int = 0
-    stamp: bytes = bytes(8)
+    nonce: bytes = bytes(8)
     is_awake: bool = True
     is_leaving: bool = False
     garbles: bool = False  # a tag, which only the asker can tell
@@ -53,8 +60,10 @@ class Volunteer:
     def sealing_key(self) -> bytes:
         return crypto_scalarmult_base(self.sealing_secret)
 
-    def lease(self) -> Lease:
-        return Lease(self.stamp, self.seats, self.seats, self.round_trip_ms, self.is_leaving)
+    def advertise(self) -> AdvertisedCapacity:
+        return AdvertisedCapacity(
+            self.nonce, self.seats, self.seats, self.round_trip_ms, self.is_leaving
+        )
 
 
 @dataclass(eq=False)

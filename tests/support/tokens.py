@@ -2,7 +2,7 @@
 
 import os
 
-from blindpair.protocol.tokens import Credit, Draw, IssuerKey
+from blindpair.protocol.privacy_pass import Credit, Draw, IssuerKey
 
 
 def mint(key: IssuerKey) -> Credit:

@@ -10,23 +10,23 @@ from blindpair.base.codec import encode
 from blindpair.mpc.agreement import CHUNKS_AHEAD
 from blindpair.mpc.dealer import Chunk, Dealer
 from blindpair.mpc.job import Side
+from blindpair.protocol.committee_messages import SILENCE_S, Ping, Preprocessing, Stop, Want
 from blindpair.protocol.dispatch import (
-    STAMP_LIFE_S,
+    NONCE_LIFE_S,
+    AdvertisedCapacity,
     Cancel,
-    Lease,
     Outcome,
     Run,
     Tokens,
     decode_from_volunteer,
 )
-from blindpair.protocol.question import Seat
-from blindpair.protocol.teamwork import SILENCE_S, Ping, Preprocessing, Stop, Want
+from blindpair.protocol.envelopes import Seat
+from blindpair.volunteer.advertiser import PROMISE_S
 from blindpair.volunteer.capacity import seats_for
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.context import Engine
 from blindpair.volunteer.dealing_share import DealingShare
 from blindpair.volunteer.hosted import PREPROCESSING_S, STARTING_S
-from blindpair.volunteer.leases import PROMISE_S
 from tests.support.rig import SEATS, Rig
 
 LONG = 200
@@ -211,17 +211,17 @@ def test_no_envelope_runs_twice_even_after_a_restart(rig: Rig) -> None:
     for then in ("at once", "restarted", "much later"):
         if then == "restarted":
             rig.restart(asking.committee.hosts[0])
-        rig.wait(3 * STAMP_LIFE_S if then == "much later" else 0)
+        rig.wait(3 * NONCE_LIFE_S if then == "much later" else 0)
         asking.ended.clear()
         rig.release(asking, *Seat, gateway=1)
         rig.until(asking.has_ended)
         assert {asking.report(seat) for seat in Seat} == {(Outcome.DECLINED, None)}
 
 
-def test_a_stamp_outlasts_its_lease(rig: Rig) -> None:
-    rig.wait(STAMP_LIFE_S - 2)
+def test_a_nonce_outlasts_its_advertise(rig: Rig) -> None:
+    rig.wait(NONCE_LIFE_S - 2)
     asking = rig.seal(length=1)
-    rig.wait(STAMP_LIFE_S)
+    rig.wait(NONCE_LIFE_S)
     rig.release(asking, *Seat)
     rig.until(asking.is_answered)
 
@@ -277,7 +277,7 @@ def test_a_cancel_that_comes_after_the_partners_drop_frees_every_seat(rig: Rig) 
         rig.tell(member, Cancel(cancelled.id))
     rig.wait(1)
     assert {ended.outcome for ended in cancelled.ended.values()} == {Outcome.ABANDONED}
-    assert {(lease.hosting, lease.dealing) for lease in rig.leases.values()} == ALL_FREE
+    assert {(advert.hosting, advert.dealing) for advert in rig.adverts.values()} == ALL_FREE
     rig.until(rig.ask().is_answered)
 
 
@@ -292,18 +292,18 @@ def test_cancelling_or_losing_the_gateway_frees_every_seat(rig: Rig) -> None:
         rig.tell(member, None, gateway=1)
     rig.wait(1)
     assert not cancelled.ended
-    assert {(lease.hosting, lease.dealing) for lease in rig.leases.values()} == ALL_FREE
+    assert {(advert.hosting, advert.dealing) for advert in rig.adverts.values()} == ALL_FREE
     rig.until(rig.ask().is_answered)
 
 
-def test_leases_follow_the_load_and_the_spare_seats_end(rig: Rig) -> None:
-    host, leased = rig.committee().hosts[0], []
+def test_adverts_follow_the_load_and_the_spare_seats_end(rig: Rig) -> None:
+    host, advertised = rig.committee().hosts[0], []
     for _ in range(seats_for(SEATS) + 1):
-        leased.append(tuple(rig.leases[gateway, host].hosting for gateway in rig.gateways))
+        advertised.append(tuple(rig.adverts[gateway, host].hosting for gateway in rig.gateways))
         asking = rig.seal()
         rig.release(asking, Seat.HOST_A)
         rig.wait(0.25)
-    assert leased[: SEATS + 1] == [(4, 2), (4, 2), (4, 1), (4, 1), (4, 0)]  # one stands by
+    assert advertised[: SEATS + 1] == [(4, 2), (4, 2), (4, 1), (4, 1), (4, 0)]  # one stands by
     assert asking.report(Seat.HOST_A) == (Outcome.FULL, None)
 
 
@@ -311,7 +311,7 @@ def test_draining_keeps_its_promises_and_takes_nothing_more(rig: Rig) -> None:
     host, promised, late = rig.member(Seat.HOST_A), rig.seal(length=LONG), rig.seal()
     host.core.drain()
     rig.wait(1)
-    assert rig.leases[rig.gateways[0], host.key].hosting == 0
+    assert rig.adverts[rig.gateways[0], host.key].hosting == 0
     assert not host.core.is_drained
     rig.release(promised, *Seat)
     rig.wait(PROMISE_S)
@@ -359,4 +359,6 @@ def test_a_busy_volunteer_sends_a_gateway_one_bundle_a_second(
     host.sent.clear()
     rig.wait(2.0)
     frames = [decode_from_volunteer(encode(sent)) for to, sent in host.sent if to == gateway]
-    assert [list(map(type, frame)) for frame in frames] == 2 * [[Tokens, Tokens, Lease]]
+    assert [list(map(type, frame)) for frame in frames] == 2 * [
+        [Tokens, Tokens, AdvertisedCapacity]
+    ]

@@ -1,6 +1,6 @@
 """A lone dealer times its host, to test guessed prompts. Each member is a process of its own.
 
-`tests/net/test_metronome.py` holds the defence to its rule, without statistics.
+`tests/net/test_slots.py` holds the defence to its rule, without statistics.
 To attack the real engine: python -m tests.volunteer.test_dealers_clock PATH GUESSES TOKENS TRIALS
 """
 
@@ -31,7 +31,7 @@ from blindpair.mpc.job import Side
 from blindpair.mpc.kernel.native.run import NativeKernel
 from blindpair.mpc.replay import Record
 from blindpair.mpc.schedule import engine_for
-from blindpair.protocol.question import Seat
+from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer import switchboard
 from blindpair.volunteer.node import Node
 from blindpair_lab.cheating import timing
@@ -66,10 +66,12 @@ class Attack:
         self._work_s = work_s.reshape(repeats, guesses, -1).swapaxes(0, 1)
         self._asked_in = rehearsals[0].asked_in
 
-    def run(self, folder: Path, truths: Sequence[int], *, has_metronome: bool) -> list[Scores]:
+    def run(self, folder: Path, truths: Sequence[int], *, is_slotted: bool) -> list[Scores]:
         with contextlib.ExitStack() as stack:
-            if not has_metronome:
-                stack.enter_context(mock.patch.object(switchboard, "Metronome", return_value=None))
+            if not is_slotted:
+                stack.enter_context(
+                    mock.patch.object(switchboard, "SlotScheduler", return_value=None)
+                )
             live = LiveCommittee(folder)
             stack.enter_context(_apart(live))
             return asyncio.run(self._ask(live, truths))
@@ -142,34 +144,34 @@ def _plant_a_leak(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(Host, "receive", receiving)
 
 
-@pytest.mark.parametrize("has_metronome", [True, False])
+@pytest.mark.parametrize("is_slotted", [True, False])
 def test_a_dealer_times_a_host_whose_work_follows_the_prompt(
-    has_metronome: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, at_scale: AtScale
+    is_slotted: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, at_scale: AtScale
 ) -> None:
     """The verdict needs many runs, and a core for each member. Otherwise the attack only runs."""
     _plant_a_leak(monkeypatch)
     # A shorter answer is dealt in too few chunks for their times to say anything.
     attack = Attack(guesses=4, tokens=100, repeats=1)
     truths = [trial % 4 for trial in range(at_scale(1, 40))]
-    results = attack.run(tmp_path, truths, has_metronome=has_metronome)
+    results = attack.run(tmp_path, truths, is_slotted=is_slotted)
     of_truth = [scores.by_exchange[0] for scores in results]
     assert np.isfinite(results).all()
     if len(results) > 1:
         deviations = np.mean(of_truth) / scipy.stats.sem(of_truth)
-        assert (deviations < 4) == has_metronome
+        assert (deviations < 4) == is_slotted
 
 
 def main(path: str, guesses: int, tokens: int, trials: int) -> None:
     engine_for(MODEL).kernel = NativeKernel(path)
     attack = Attack(guesses, tokens, repeats=4, processes=4)
-    for has_metronome in (False, True):
+    for is_slotted in (False, True):
         with tempfile.TemporaryDirectory() as folder:
             truths = [random.randrange(guesses) for _ in range(trials)]
-            results = attack.run(Path(folder), truths, has_metronome=has_metronome)
+            results = attack.run(Path(folder), truths, is_slotted=is_slotted)
         for clock, scores in zip(Scores._fields, zip(*results, strict=True), strict=True):
             ranks = [int((each >= each[0]).sum()) for each in scores]
             summary = f"first {ranks.count(1)} times, mean rank {np.mean(ranks):.1f}, of {ranks}"
-            sys.stdout.write(f"{path}, {has_metronome=}, {clock}: {summary}\n")
+            sys.stdout.write(f"{path}, {is_slotted=}, {clock}: {summary}\n")
 
 
 if __name__ == "__main__":

@@ -9,9 +9,9 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.net.links import Links, split_address
+from blindpair.protocol.committee_messages import Frame, Hello
 from blindpair.protocol.dispatch import Outcome
-from blindpair.protocol.question import Seat
-from blindpair.protocol.teamwork import Frame, Hello
+from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer.capacity import Capacity, capacity_for
 from tests.support.committee import LiveCommittee
 from tests.support.waiting import eventually
@@ -61,7 +61,7 @@ async def test_a_member_that_leaves_finishes_its_work_first(
     await eventually(live.tasks[leaver].done)
     await eventually(asking.has_ended)
     assert asking.is_answered()
-    assert (live.leases[leaver].hosting, live.leases[leaver].dealing) == (0, 0)
+    assert (live.adverts[leaver].hosting, live.adverts[leaver].dealing) == (0, 0)
 
 
 async def test_a_vanished_partner_is_reported(live: LiveCommittee) -> None:

@@ -16,10 +16,10 @@ from blindpair.client.events import Attempting, Event
 from blindpair.client.question import Question
 from blindpair.client.session import Session
 from blindpair.client.shortlist import MEMORY_S
-from blindpair.protocol import polls, question
-from blindpair.protocol.committees import Committee
-from blindpair.protocol.polls import Ask, Offer, Reason, Refusal, Removals, Reply, Submit
-from blindpair.protocol.roster import Roster, SignedRoster, Strike
+from blindpair.protocol import envelopes, polls
+from blindpair.protocol.assignment import Committee
+from blindpair.protocol.polls import Ask, Offer, PackedRemovals, Reason, Refusal, Reply, Submit
+from blindpair.protocol.roster import Removal, Roster, SignedRoster
 from tests.support.puppets import OFFER, stream_of
 from tests.support.tokens import mint
 from tests.web.world import World
@@ -44,7 +44,7 @@ class Scene:
         self.question = Question(world.roster, self._entropy)
         self.gateway, self.opinion, self.now_s = 0, 0, 0.0
         self._named: list[Committee] = []
-        self._sealed: dict[int, question.Question] = {}  # each opinion's latest
+        self._sealed: dict[int, envelopes.Question] = {}  # each opinion's latest
         self.ask(opinions)
 
     def ask(self, opinions: int = 1, seed: int = SEED) -> None:
@@ -104,12 +104,12 @@ class Scene:
         """The committee is unavailable, since a dealer of each one so far has been removed."""
 
         def reply() -> Reply:
-            strikes = {committee.dealers[0]: Strike.BENCHED for committee in self._named}
+            removals = {committee.dealers[0]: Removal.SUSPENDED for committee in self._named}
             federation, listing = self._world.federation, self._world.listing
-            roster = Roster(self._world.charter, federation.sign(listing, strikes))
-            signatures = federation.sign(listing, strikes, registries).certificate.signatures
-            removals = replace(Removals.of(roster), signatures=signatures)
-            return Reply(None, Refusal(Reason.UNAVAILABLE, 5, 0, removals))
+            roster = Roster(self._world.charter, federation.sign(listing, removals))
+            signatures = federation.sign(listing, removals, registries).certificate.signatures
+            packed = replace(PackedRemovals.of(roster), signatures=signatures)
+            return Reply(None, Refusal(Reason.UNAVAILABLE, 5, 0, packed))
 
         self.turn(reply)
 

@@ -9,16 +9,15 @@ import pytest
 from msgspec.structs import replace
 from playwright.async_api import Browser, Route, expect
 
-from blindpair.client.session import BUSY_DAY_CROWD
+from blindpair.client.session import BUSY_DAY_BATCH
 from blindpair.ledger.accounts import Accounts
 from blindpair.ops.office import Office
 from blindpair.ops.renewal import fetch_roster
 from blindpair.protocol.charter import IDENTITY_SIDE
-from blindpair.protocol.crowd import Crowd
-from blindpair.protocol.dispatch import Doubt
-from blindpair.protocol.polls import Poll, Reason, Refusal, Reply
-from blindpair.protocol.sealed_tokens import SEALED_TOKEN_BYTES
-from blindpair.protocol.tokens import BATCH_PREFIX
+from blindpair.protocol.dispatch import TagMismatch
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
+from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply
+from blindpair.protocol.privacy_pass import BATCH_PREFIX
 from blindpair_lab.local.plan import GROUP_NAMES
 from tests.support.browser import DESKTOP, PROMPT, Meddler, Visit, expected, visiting
 from tests.support.network import LocalNetwork
@@ -118,8 +117,10 @@ async def test_a_tampered_token_is_never_shown(visit: Visit) -> None:
     await visit.ask(PROMPT)
     assert await visit.answer() == expected()
     assert await visit.was_always_right()
-    doubts = [poll.objection for poll in meddler.polls if isinstance(poll.objection, Doubt)]
-    assert {doubt.manifest for doubt in doubts} == tampered != set()
+    mismatches = [
+        poll.objection for poll in meddler.polls if isinstance(poll.objection, TagMismatch)
+    ]
+    assert {mismatch.manifest for mismatch in mismatches} == tampered != set()
     first, second = dict.fromkeys(meddler.manifests)
     assert set(first.seed_hashes).isdisjoint(second.seed_hashes)
 
@@ -143,7 +144,7 @@ async def test_it_can_wait_for_a_crowd_and_be_cancelled(visit: Visit) -> None:
     await visit.is_told("Your question has not been sent")
     await expect(visit.page.locator("#crowd")).to_contain_text("Few people are asking")
     await visit.page.click("#back")
-    meddler.crowd = Crowd(12)
+    meddler.status = GatewayStatus(12)
     await expect(visit.page.locator("#crowd")).to_contain_text("about 12")
     await visit.page.wait_for_event("requestfinished")
     assert not meddler.polls
@@ -177,10 +178,10 @@ async def test_a_question_stopped_while_it_waits_is_not_sent_and_polls_as_long(
     visit: Visit,
 ) -> None:
     meddler = await Meddler(visit).start()
-    meddler.crowd = Crowd(BUSY_DAY_CROWD)  # so that the session does not linger by chance
+    meddler.status = GatewayStatus(BUSY_DAY_BATCH)  # so that the session does not linger by chance
     await visit.enter()
     await visit.page.wait_for_selector("#crowd[data-text=crowd]")
-    meddler.crowd = Crowd()
+    meddler.status = GatewayStatus()
     await visit.page.wait_for_selector("#crowd[data-text=alone]")
     await visit.ask(PROMPT, "#wait-for-crowd")
     await visit.is_told("Your question has not been sent")
@@ -188,7 +189,7 @@ async def test_a_question_stopped_while_it_waits_is_not_sent_and_polls_as_long(
     for _ in range(5):  # past the end of any session that had stopped being prolonged
         await visit.page.evaluate("steadySkewMs += 50_000")
         await visit.poll_on(2)
-    meddler.crowd = Crowd(12)
+    meddler.status = GatewayStatus(12)
     await expect(visit.page.locator("#crowd")).to_contain_text("about 12")
     await visit.poll_on(3)
     assert not meddler.polls

@@ -19,19 +19,19 @@ from blindpair.model import tokenizer
 from blindpair.mpc.job import Job
 from blindpair.ops.page import Federation
 from blindpair.protocol import (
+    assignment,
     bhttp,
     charter,
-    committees,
+    envelopes,
     lengths,
     ohttp,
     polls,
-    question,
+    privacy_pass,
     roster,
-    tokens,
 )
-from blindpair.protocol.crowd import Crowd
-from blindpair.protocol.dispatch import Doubt
-from blindpair.protocol.roster import Certificate, Listing, SignedRoster, Strike
+from blindpair.protocol.dispatch import TagMismatch
+from blindpair.protocol.polls import GatewayStatus
+from blindpair.protocol.roster import Certificate, Listing, Removal, SignedRoster
 from tests.support.puppets import OFFER
 from tests.web import scenes
 from tests.web.world import EPHEMERAL_SEED, NOW_S, World, fixed_randomness
@@ -42,15 +42,15 @@ _MESSAGES: tuple[type[Message], ...] = (
     *(charter.Charter, charter.Rules, charter.Group, charter.Registry, Federation),
     *(roster.Machine, roster.Publication, Listing, roster.Edition, Certificate, SignedRoster),
     *(
-        committees.Committee,
+        assignment.Committee,
         Job,
-        question.Terms,
-        question.Manifest,
-        question.Question,
-        tokens.Token,
+        envelopes.Terms,
+        envelopes.Manifest,
+        envelopes.Question,
+        privacy_pass.Token,
     ),
-    *(polls.SignedPoll, polls.Poll, polls.Fetch, polls.Ask, polls.Submit, Doubt),
-    *(polls.Reply, polls.Stream, polls.Offer, polls.Refusal, polls.Removals),
+    *(polls.SignedPoll, polls.Poll, polls.Fetch, polls.Ask, polls.Submit, TagMismatch),
+    *(polls.Reply, polls.Stream, polls.Offer, polls.Refusal, polls.PackedRemovals),
 )
 
 
@@ -130,14 +130,14 @@ def _certify(world: World, edition: roster.Edition) -> Certificate:
 def _certificates(world: World) -> dict[str, SignedRoster]:
     good, sign = world.roster.signed, world.federation.sign
     edition, (first, second) = good.certificate.edition, good.certificate.signatures
-    beyond = replace(edition, strikes=((99, Strike.GONE),))
+    beyond = replace(edition, removals=((99, Removal.GONE),))
     certificates = {
         "a minority": sign(world.listing, registries=[2]).certificate,
         "one registry twice": Certificate(edition, (first, first)),
         "a registry off the charter": Certificate(edition, (first, (3, second[1]))),
         "an edited edition": Certificate(replace(edition, version=1), (first, second)),
         "another listing's": sign(replace(world.listing, randomness=bytes(32))).certificate,
-        "a strike off the list": _certify(world, beyond),
+        "a removal off the list": _certify(world, beyond),
         "a couple off the list": _certify(world, replace(edition, separated=((0, 99),))),
     }
     return {name: SignedRoster(good.listing, each) for name, each in certificates.items()}
@@ -161,7 +161,7 @@ def _amendments(world: World) -> Iterator[Case]:
     a, b, c = (volunteer.key for volunteer in world.volunteers[:3])
     for name, later in (("later", (a, b)), ("earlier", ()), ("reinstating", (b, c))):
         pair = [
-            world.federation.sign(world.listing, dict.fromkeys(keys, Strike.GONE))
+            world.federation.sign(world.listing, dict.fromkeys(keys, Removal.GONE))
             for keys in ((a,), later)
         ]
         yield {
@@ -172,13 +172,13 @@ def _amendments(world: World) -> Iterator[Case]:
 
 
 def _draws(drawn_from: roster.Roster, seed: bytes) -> list[list[int] | None]:
-    """Four in a row, by position. Each shuns those before it, and the last excludes the first."""
+    """Four in a row, by position. Each avoids those before it, and the last excludes the first."""
     keys = [machine.key for machine in drawn_from.listing.machines]
     found, tried = list[list[int] | None](), list[bytes]()
     for number in range(4):
         excluded = {drawn_from[key].operator for key in tried[:4] if number == 3}
         try:
-            drawn = committees.draw_committee(drawn_from, seed + bytes([number]), tried, excluded)
+            drawn = assignment.draw_committee(drawn_from, seed + bytes([number]), tried, excluded)
         except Unavailable:
             found.append(None)
         else:
@@ -204,8 +204,8 @@ def _committees(world: World) -> Iterator[Case]:
         "many groups": with_volunteers(lambda at: {"operator": f"group{at % 9}/v{at}"}),
         "judges' groups": with_volunteers(lambda at: {"operator": f"court{at % 11}/v{at}"}),
         "uneven capacities": with_volunteers(lambda at: {"capacity": (at % 5) ** 3}),
-        "removed machines": sign(good, dict.fromkeys(world.roster.dealers[:3], Strike.GONE)),
-        "absent judges": sign(good, dict.fromkeys(judges[1:], Strike.GONE)),
+        "removed machines": sign(good, dict.fromkeys(world.roster.dealers[:3], Removal.GONE)),
+        "absent judges": sign(good, dict.fromkeys(judges[1:], Removal.GONE)),
         "separated pairs": SignedRoster(encode(good), _certify(world, apart)),
         "too few operators": sign(replace(good, pairs=good.pairs[:1], dealers=good.pairs[1][:1])),
     }.items():
@@ -222,12 +222,12 @@ def _token_keys(world: World) -> Iterator[Case]:
         ("cut short", good[:100]),
         ("an even modulus", good[:-6] + b"\x00" + good[-5:]),
     ):
-        yield {"name": name, "key": key, **_outcome(lambda key: tokens.TokenKey(key).id, key)}
+        yield {"name": name, "key": key, **_outcome(lambda key: privacy_pass.TokenKey(key).id, key)}
 
 
 def _draw(world: World) -> Case:
     key = world.issuer_key.public
-    draw = tokens.Draw(key.encoded, os.urandom(32), 1)
+    draw = privacy_pass.Draw(key.encoded, os.urandom(32), 1)
     [blinded] = key.blinded_messages(draw.requests())
     response, modulus = world.issuer_key.sign(blinded), key.rsa.modulus
     [credit] = draw.finalize(response)
@@ -264,19 +264,19 @@ def _exchange(world: World) -> Case:
 def _replies(world: World) -> Iterator[Case]:
     def read(data: bytes) -> Case:
         reply = polls.unpack_reply(data)
-        crowd = polls.unpack_crowd(data)
+        crowd = polls.unpack_status(data)
         said = reply and encode(reply)
-        return {"reply": said, "crowd": crowd.size, "lacksLedger": crowd.lacks_ledger}
+        return {"reply": said, "anonymitySet": crowd.size, "lacksLedger": crowd.lacks_ledger}
 
     def carrying(content: object) -> bytes:
         return bhttp.encode_response(bhttp.Response(200, encode(content)))
 
     rules, stream = world.charter.rules, polls.Stream(bytes(32), 3, (b"a" * 6, b"b" * 6))
     for name, data in {
-        "idle": polls.pack_reply(rules, None, Crowd(12)),
-        "a stream": polls.pack_reply(rules, polls.Reply(stream, OFFER), Crowd(8, True)),
+        "idle": polls.pack_reply(rules, None, GatewayStatus(12)),
+        "a stream": polls.pack_reply(rules, polls.Reply(stream, OFFER), GatewayStatus(8, True)),
         "a refusal": carrying(polls.Reply(None, polls.Refusal(polls.Reason.TOO_LONG, 4, 90))),
-        "no ledger": polls.pack_reply(rules, None, Crowd(3, lacks_ledger=True)),
+        "no ledger": polls.pack_reply(rules, None, GatewayStatus(3, lacks_ledger=True)),
         "a crowd in words": bhttp.encode_response(
             bhttp.Response(200, b"", ((b"crowd", b"9 or so"),))
         ),
@@ -289,7 +289,7 @@ def _replies(world: World) -> Iterator[Case]:
         "a field too many": carrying([None, ["refusal", 10, 0, 0, None, 0], b""]),
         "a negative count": carrying([None, ["refusal", 10, -1, 0, None], b""]),
         "a count too large": carrying([None, ["refusal", 10, 2**32, 0, None], b""]),
-        "a short stamp": carrying([None, ["offer", [b"x"] * 4], b""]),
+        "a short nonce": carrying([None, ["offer", [b"x"] * 4], b""]),
         "a short manifest": carrying([[b"x", 0, [b"", b""]], None, b""]),
     }.items():
         yield {"name": name, "data": data, **_outcome(read, data)}

@@ -18,8 +18,8 @@ from blindpair.model import catalogue
 from blindpair.protocol.blind_rsa import EXPONENT
 from blindpair.protocol.charter import Role
 from blindpair.protocol.ohttp import GatewayKey
+from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Machine, Publication, Roster
-from blindpair.protocol.tokens import IssuerKey
 from tests.support.federation import Federation
 
 NOW_S = 1_800_000_000

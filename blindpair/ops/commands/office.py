@@ -37,7 +37,7 @@ def found(
     from blindpair.net.folder import read_file
     from blindpair.ops import papers, welcomes
     from blindpair.ops.rules import make_rules
-    from blindpair.protocol.panels import AMPLE_JUDGES
+    from blindpair.protocol.assignment import AMPLE_JUDGES
 
     groups = [papers.read_application(read_file(path)) for path in applications]
     rules = make_rules(model, dict(each.partition("=")[::2] for each in rule or ()))

@@ -4,7 +4,13 @@ import { type Bytes, type Id, item, type Pair } from "../base/bytes.ts";
 import { expected } from "../base/errors.ts";
 import type { Signer } from "../base/signing.ts";
 import { Asker, type Query } from "../mpc/asker.ts";
-import { type Doubt, type Fetch, type Offer, type Stream, signDoubt } from "../protocol/polls.ts";
+import {
+  type Fetch,
+  type Offer,
+  type Stream,
+  signMismatch,
+  type TagMismatch,
+} from "../protocol/polls.ts";
 import { type Question, type Sealed, type Secrets, sealQuestion } from "../protocol/question.ts";
 import { isAuthentic, openToken, SEALED_TOKEN_BYTES } from "../protocol/sealed-tokens.ts";
 import type { Choice } from "./shortlist.ts";
@@ -20,7 +26,7 @@ export class Attempt {
   /** `null` if a member published a key that nothing can be sealed to. */
   readonly question: Promise<Question | null>;
   isSpoilt = false;
-  objection: Doubt | null = null;
+  objection: TagMismatch | null = null;
 
   constructor(
     query: Query,
@@ -33,7 +39,7 @@ export class Attempt {
     const { roster, committee, members } = choice;
     const asker = new Asker(query, given, secrets.master);
     const model = roster.charter.rules.modelDigest;
-    const terms = { model, epoch: roster.epoch, job: asker.job, committee, stamps: offer.stamps };
+    const terms = { model, epoch: roster.epoch, job: asker.job, committee, nonces: offer.nonces };
     this.#asker = asker;
     this.#sealed = sealQuestion(terms, holder, secrets, asker.maskedInput);
     this.#start = given.length;
@@ -73,19 +79,19 @@ export class Attempt {
     } catch (error) {
       expected(error);
       this.isSpoilt = true;
-      this.objection = this.#doubt(sealedAt(stream, index), index);
+      this.objection = this.#mismatch(sealedAt(stream, index), index);
     }
     return text;
   }
 
   /** Our signature can open a host's view, so it goes only on a tag that is really wrong. */
-  #doubt(sealed: Pair<Bytes>, index: number): Doubt | null {
+  #mismatch(sealed: Pair<Bytes>, index: number): TagMismatch | null {
     const side = this.#sealed.replyKeys.findIndex(
       (key, side) => !isAuthentic(key, index, item(sealed, side)),
     );
     return side < 0
       ? null
-      : signDoubt(this.#holder, this.manifest, side, index, item(sealed, side));
+      : signMismatch(this.#holder, this.manifest, side, index, item(sealed, side));
   }
 }
 

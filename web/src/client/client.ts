@@ -26,14 +26,14 @@ export interface Listener {
 export class Client {
   readonly #mirror: Mirror;
   readonly #wallet: Wallet;
-  readonly #onCrowd: (crowd: number) => void;
+  readonly #onAnonymitySet: (anonymitySet: number) => void;
   readonly #unanswered = new Map<string, Question>(); // by prompt
   #poller: Poller | null = null;
 
-  constructor(mirror: Mirror, wallet: Wallet, onCrowd: (crowd: number) => void) {
+  constructor(mirror: Mirror, wallet: Wallet, onAnonymitySet: (anonymitySet: number) => void) {
     this.#mirror = mirror;
     this.#wallet = wallet;
-    this.#onCrowd = onCrowd;
+    this.#onAnonymitySet = onAnonymitySet;
   }
 
   get isOnline(): boolean {
@@ -98,7 +98,7 @@ export class Client {
 
   #livePoller(): Poller {
     if (!this.#poller || this.#poller.isOver)
-      this.#poller = new Poller(this.#mirror, this.#onCrowd);
+      this.#poller = new Poller(this.#mirror, this.#onAnonymitySet);
     return this.#poller;
   }
 }

@@ -29,13 +29,13 @@ export class Poller {
   readonly #mirror: Mirror;
   readonly #unixOffsetS = wallNowS() - steadyNowS();
   readonly #session: Session;
-  readonly #onCrowd: (crowd: number) => void;
+  readonly #onAnonymitySet: (anonymitySet: number) => void;
   #aboard: Aboard[] = [];
 
-  constructor(mirror: Mirror, onCrowd: (crowd: number) => void) {
+  constructor(mirror: Mirror, onAnonymitySet: (anonymitySet: number) => void) {
     this.#mirror = mirror;
     this.#session = new Session(mirror.roster, this.#nowS() + PREPARE_S);
-    this.#onCrowd = onCrowd;
+    this.#onAnonymitySet = onAnonymitySet;
     void this.#run();
   }
 
@@ -99,11 +99,11 @@ export class Poller {
   /** The session hears only of what an idle poll would also have met. */
   async #post(route: Route, poll: SignedPoll | null, atS: number): Promise<Reply | null> {
     try {
-      const { reply, crowd, lacksLedger } = await this.#send(route, poll, atS);
+      const { reply, anonymitySet, lacksLedger } = await this.#send(route, poll, atS);
       if (!lacksLedger) this.#session.answered(route);
       if (route.gateway.key === this.#session.route.gateway.key) {
-        this.#session.place(this.#mirror.roster, crowd);
-        this.#onCrowd(crowd);
+        this.#session.place(this.#mirror.roster, anonymitySet);
+        this.#onAnonymitySet(anonymitySet);
       }
       return reply;
     } catch (error) {

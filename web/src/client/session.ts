@@ -6,7 +6,7 @@
  * relay. It moves only if the probes are answered while its own polls are not.
  *
  * A session begins before its question is written, so it hides among all who are online. It starts
- * at the first gateway, whose crowd tells it once what kind of day this is. On a quiet day it stays,
+ * at the first gateway, whose anonymity set tells it once what kind of day this is. On a quiet day it stays,
  * and lingers for a random time, so that its end looks like a page being closed. On a busy one it
  * takes any open gateway. It also leaves a slow relay, which could be letting its polls into chosen
  * batches only.
@@ -23,7 +23,7 @@ import { shuffled, uniform } from "./chance.ts";
 // Silence counts once it has lasted for so many polls, or so many probes. An error counts at once.
 const PATIENCE = 2;
 // In a batch. One gateway can carry many times more, and over 150 then share each boundary.
-export const BUSY_DAY_CROWD = 16;
+export const BUSY_DAY_BATCH = 16;
 const LINGER_DEADLINES = 3;
 
 export interface Route {
@@ -65,11 +65,11 @@ export class Session {
     this.endsAtS = Math.max(this.endsAtS, boundaryS + this.#lingerS);
   }
 
-  /** Our gateway has told us its crowd. Only the first time counts, and it revives nothing. */
-  place(roster: Roster, crowd: number): void {
+  /** Our gateway has told us its anonymity set. Only the first time counts, and it revives nothing. */
+  place(roster: Roster, anonymitySet: number): void {
     if (this.isPlaced || this.isOver) return;
     this.isPlaced = true;
-    if (crowd >= BUSY_DAY_CROWD) {
+    if (anonymitySet >= BUSY_DAY_BATCH) {
       this.#settle({ ...this.route, gateway: this.#pick(roster, "gateway") });
     } else {
       this.#lingerS = uniform() * LINGER_DEADLINES * this.#rules.deadlineS;

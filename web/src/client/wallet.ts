@@ -1,7 +1,7 @@
 /**
  * A member's tokens. A page that keeps nothing loses its unspent ones, so it draws one at a time.
  *
- * A draw is saved before it is sent, and struck out in the same write that saves its token. So a
+ * A draw is saved before it is sent, and deleted in the same write that saves its token. So a
  * draw whose reply was lost is sent again, to any issuer, and the ledger charges for it only once.
  */
 

@@ -7,7 +7,7 @@ import { Client, type Listener, type Wish } from "../client/client.ts";
 import { sleep, steadyNowS, wallNowS } from "../client/clock.ts";
 import { TooLong } from "../client/events.ts";
 import type { Mirror } from "../client/mirror.ts";
-import { BUSY_DAY_CROWD } from "../client/session.ts";
+import { BUSY_DAY_BATCH } from "../client/session.ts";
 import { MEMORY_S } from "../client/shortlist.ts";
 import type { Wallet } from "../client/wallet.ts";
 import { revealSlowly } from "./slow-reveal.ts";
@@ -115,7 +115,7 @@ export class Visit {
   }
 
   #takesTime(order: Order): boolean {
-    return order.takesTime && this.#crowd < BUSY_DAY_CROWD;
+    return order.takesTime && this.#crowd < BUSY_DAY_BATCH;
   }
 
   #stayOnline(): void {

@@ -41,10 +41,10 @@ export function drawCommittee(
   const working = new Set<readonly Machine[]>(roster.isThin ? [] : roster.workingPairs());
 
   function* seat(lottery: Lottery, lots: number[], taken: Machine[]): Generator<Machine[]> {
-    for (const shunned of [tried, new Set<Id>()]) {
+    for (const avoided of [tried, new Set<Id>()]) {
       for (const entry of lottery.winners(lots)) {
         const isFree = entry.every(
-          (each) => !shunned.has(each.key) && !excluded.has(each.operator),
+          (each) => !avoided.has(each.key) && !excluded.has(each.operator),
         );
         const members = [...taken, ...entry];
         if (isFree && (taken.length || working.has(entry)) && mayServe(roster, members)) {

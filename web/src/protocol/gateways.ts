@@ -1,7 +1,7 @@
 /**
  * Which gateways take newcomers. It follows from the roster, so all clients agree.
  *
- * An asker hides among the questions of one gateway's tick, so a network uses as few as it needs.
+ * An asker hides among the questions of one gateway's batch, so a network uses as few as it needs.
  */
 
 import type { Id } from "../base/bytes.ts";

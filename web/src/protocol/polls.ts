@@ -10,8 +10,8 @@ import { decodeResponse, encodePost } from "./bhttp.ts";
 import type { Rules } from "./charter.ts";
 import { Committee } from "./committees.ts";
 import { REQUEST_OVERHEAD_BYTES } from "./ohttp.ts";
-import { Question, Stamps } from "./question.ts";
-import { type Certificate, Couples, type Roster, Signatures, STRIKES } from "./roster.ts";
+import { Nonces, Question } from "./question.ts";
+import { type Certificate, Couples, REMOVALS, type Roster, Signatures } from "./roster.ts";
 import { Token } from "./tokens.ts";
 
 export const VERSION = 2;
@@ -44,20 +44,20 @@ export const Submit = message({
 });
 
 /** Our signed word that this sealed token, as it came from that host, has a bad tag. */
-export const Doubt = message({
-  tag: oneOf("doubt"),
+export const TagMismatch = message({
+  tag: oneOf("mismatch"),
   manifest: id,
   side: count,
   index: count,
   sealed: bytes(),
   signature: wire.bytes64,
 });
-export type Doubt = Of<typeof Doubt>;
+export type TagMismatch = Of<typeof TagMismatch>;
 
 export const Poll = message({
   fetch: optional(Fetch),
   step: optional(wire.union({ ask: Ask, submit: Submit })),
-  objection: optional(Doubt),
+  objection: optional(TagMismatch),
 });
 export type Poll = Of<typeof Poll>;
 
@@ -69,11 +69,11 @@ export type SignedPoll = Of<typeof SignedPoll>;
 export const Stream = message({ manifest: id, index: count, sealed: tuple(bytes(), bytes()) });
 export type Stream = Of<typeof Stream>;
 
-export const Offer = message({ tag: oneOf("offer"), stamps: Stamps });
+export const Offer = message({ tag: oneOf("offer"), nonces: Nonces });
 export type Offer = Of<typeof Offer>;
 
 /** A roster's certificate, at half a byte for each machine, so that it fits in a reply. */
-export const Removals = message({
+export const PackedRemovals = message({
   version: count,
   codes: bytes(),
   signatures: Signatures,
@@ -99,7 +99,7 @@ export const Refusal = message({
   reason: oneOf(...Object.values(Reason)),
   retryAfterS: count,
   fits: count,
-  removals: optional(Removals),
+  removals: optional(PackedRemovals),
 });
 export type Refusal = Of<typeof Refusal>;
 
@@ -111,10 +111,10 @@ export const Reply = message({
 });
 export type Reply = Of<typeof Reply>;
 
-/** `crowd` is how many questions leave together, by the gateway's word. */
+/** `anonymitySet` is how many questions leave together, by the gateway's word. */
 export interface Heard {
   readonly reply: Reply | null;
-  readonly crowd: number;
+  readonly anonymitySet: number;
   readonly lacksLedger: boolean;
 }
 
@@ -124,27 +124,34 @@ export function signPoll(holder: Signer, gateway: Id, poll: Poll): SignedPoll {
   return { holder: holder.public, poll: encoded, signature };
 }
 
-export function signDoubt(
+export function signMismatch(
   holder: Signer,
   manifest: Id,
   side: number,
   index: number,
   sealed: Bytes,
-): Doubt {
+): TagMismatch {
   const claim = wire.encode(tuple(id, count, count, bytes()), [manifest, side, index, sealed]);
-  return { tag: "doubt", manifest, side, index, sealed, signature: holder.sign("doubt", claim) };
+  return {
+    tag: "mismatch",
+    manifest,
+    side,
+    index,
+    sealed,
+    signature: holder.sign("mismatch", claim),
+  };
 }
 
 /** For `roster.amend`, which checks the signatures. */
-export function certificateOf(removals: Of<typeof Removals>, roster: Roster): Certificate {
-  const { version, signatures, separated } = removals;
-  const codes = [...removals.codes].flatMap((byte) => [byte & 15, byte >> 4]);
-  const strikes = codes.flatMap((code, position) => {
-    const strike = STRIKES[code - 1];
-    if (code && !strike) throw new PeerFault("the removals have an unknown code");
-    return strike ? [[position, strike] as const] : [];
+export function certificateOf(packed: Of<typeof PackedRemovals>, roster: Roster): Certificate {
+  const { version, signatures, separated } = packed;
+  const codes = [...packed.codes].flatMap((byte) => [byte & 15, byte >> 4]);
+  const removals = codes.flatMap((code, position) => {
+    const removal = REMOVALS[code - 1];
+    if (code && !removal) throw new PeerFault("the removals have an unknown code");
+    return removal ? [[position, removal] as const] : [];
   });
-  return { edition: { ...roster.certificate.edition, version, strikes, separated }, signatures };
+  return { edition: { ...roster.certificate.edition, version, removals, separated }, signatures };
 }
 
 /** The plaintext of an Oblivious HTTP request. `null` is a poll that only idles. */
@@ -158,7 +165,7 @@ export function unpackReply(plaintext: Bytes): Heard {
   if (status !== 200) throw new PeerFault("the response is not a reply to a poll");
   const found = /^(\d{1,6})(;busy)?(;no-ledger)?$/.exec(headers.get("crowd") ?? "");
   const reply = content.length ? wire.decode(Reply, content) : null;
-  return { reply, crowd: Number(found?.[1] ?? 0), lacksLedger: Boolean(found?.[3]) };
+  return { reply, anonymitySet: Number(found?.[1] ?? 0), lacksLedger: Boolean(found?.[3]) };
 }
 
 /** The first moment after `nowS` on a clock that all share. */

@@ -21,15 +21,15 @@ import { SUITE } from "./suite.ts";
 export const SECRET_BYTES = 32;
 const INPUT_NONCE = new Uint8Array(12); // an input key encrypts one message in its life
 
-const Stamp = bytes(8, 8);
-export const Stamps = tuple(Stamp, Stamp, Stamp, Stamp);
+const Nonce = bytes(8, 8);
+export const Nonces = tuple(Nonce, Nonce, Nonce, Nonce);
 
 export const Terms = message({
   model: id,
   epoch: count,
   job: Job,
   committee: Committee,
-  stamps: Stamps,
+  nonces: Nonces,
 });
 export const Manifest = message({
   terms: Terms,

@@ -46,7 +46,7 @@ export const Listing = message({
 });
 export type Listing = Of<typeof Listing>;
 
-export const STRIKES = ["gone", "draining", "benched", "evicted"] as const;
+export const REMOVALS = ["gone", "draining", "suspended", "evicted"] as const;
 export const Couples = list(tuple(count, count));
 export const Signatures = list(tuple(count, bytes64));
 
@@ -55,7 +55,7 @@ export const Edition = message({
   epoch: count,
   version: count,
   listingDigest: id,
-  strikes: list(tuple(count, wire.oneOf(...STRIKES))),
+  removals: list(tuple(count, wire.oneOf(...REMOVALS))),
   separated: Couples,
 });
 
@@ -125,7 +125,7 @@ export class Roster {
   readonly #listingDigest: Id;
   readonly #byKey: ReadonlyMap<Id, Machine>;
   #certificate: Certificate;
-  #struck: ReadonlySet<Id> = new Set();
+  #removed: ReadonlySet<Id> = new Set();
   #separated: ReadonlySet<string> = new Set(); // each couple's two keys, end to end, both ways
 
   constructor(charter: Charter, signed: Of<typeof SignedRoster>) {
@@ -172,7 +172,7 @@ export class Roster {
     this.#adopt(certificate);
   }
 
-  /** Fixed for the epoch: it includes those struck off. */
+  /** Fixed for the epoch: it includes those removed. */
   listed(role: Role): Machine[] {
     return this.listing.machines.filter((machine) => machine.role === role);
   }
@@ -182,7 +182,7 @@ export class Roster {
   }
 
   isServing(key: Id): boolean {
-    return this.#byKey.has(key) && !this.#struck.has(key);
+    return this.#byKey.has(key) && !this.#removed.has(key);
   }
 
   /** Whether all of them are in service, and no two of them have been separated. */
@@ -214,18 +214,18 @@ export class Roster {
     }
     const keyAt = (position: number) => {
       const machine = machines[position];
-      if (!machine) throw new PeerFault("the roster strikes a machine that it does not list");
+      if (!machine) throw new PeerFault("the roster removes a machine that it does not list");
       return machine.key;
     };
-    const struck = new Set(edition.strikes.map(([position]) => keyAt(position)));
+    const removed = new Set(edition.removals.map(([position]) => keyAt(position)));
     const separated = new Set(
       edition.separated.flatMap(([a, b]) => [keyAt(a) + keyAt(b), keyAt(b) + keyAt(a)]),
     );
-    if (!includes(struck, this.#struck) || !includes(separated, this.#separated)) {
-      throw new PeerFault("a later version may only strike machines off");
+    if (!includes(removed, this.#removed) || !includes(separated, this.#separated)) {
+      throw new PeerFault("a later version may only remove machines");
     }
     this.#certificate = certificate;
-    this.#struck = struck;
+    this.#removed = removed;
     this.#separated = separated;
   }
 }

@@ -1,4 +1,4 @@
-"""A peer of a link under a metronome can see nothing happen but at its instants."""
+"""A peer of a link under a slot scheduler can see nothing happen but at its instants."""
 
 import asyncio
 import contextlib
@@ -14,7 +14,7 @@ import pytest
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
 from blindpair.net.links import MAX_FRAME_BYTES, Link, Links, split_address
-from blindpair.net.metronome import MARGIN_S, PERIOD_S, Metronome
+from blindpair.net.slots import MARGIN_S, PERIOD_S, SlotScheduler
 from blindpair.volunteer import switchboard
 from blindpair.volunteer.channels import Peer
 from tests.support.committee import LiveCommittee
@@ -32,14 +32,14 @@ class Spy:
         self.outside: set[str] = set()
         self.served_outside: set[ssl.SSLSocket] = set()  # of either side
         self._now, self._server_side = self.outside, server_side
-        serve = Metronome._serve
+        serve = SlotScheduler._serve
 
         def serving(*arguments: Any) -> None:
             self._now = self.within
             serve(*arguments)
             self._now = self.outside
 
-        monkeypatch.setattr(Metronome, "_serve", serving)
+        monkeypatch.setattr(SlotScheduler, "_serve", serving)
         for name in VISIBLE:
             monkeypatch.setattr(ssl.SSLSocket, name, self._noting(name))
 
@@ -66,10 +66,10 @@ async def test_handshakes_reads_writes_and_the_end_all_wait_for_an_instant(
     server_side: bool, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     spy = Spy(monkeypatch, server_side=server_side)
-    serving, dialling = (Metronome(), None) if server_side else (None, Metronome())
+    serving, dialling = (SlotScheduler(), None) if server_side else (None, SlotScheduler())
     async with Links(SERVER).serve("127.0.0.1:0", _echo, serving) as port:
         address = f"127.0.0.1:{port}"
-        with await Links(CLIENT).dial(address, SERVER.public, metronome=dialling) as link:
+        with await Links(CLIENT).dial(address, SERVER.public, slots=dialling) as link:
             for size in (1, 2**14, MAX_FRAME_BYTES, 5):
                 await link.send(frame := os.urandom(size))
                 assert await link.receive() == frame
@@ -91,11 +91,11 @@ async def test_a_caller_who_is_let_off_it_is_served_at_once(
 ) -> None:
     async def greet(link: Link) -> None:
         await link.receive()
-        link.leave_metronome()
+        link.leave_slots()
         await _echo(link)
 
     spy = Spy(monkeypatch, server_side=True)
-    async with Links(SERVER).serve("127.0.0.1:0", greet, Metronome()) as port:
+    async with Links(SERVER).serve("127.0.0.1:0", greet, SlotScheduler()) as port:
         with await Links(CLIENT).dial(f"127.0.0.1:{port}", SERVER.public) as link:
             link.post(b"hello")
             for frame in (b"first", b"second"):
@@ -109,7 +109,7 @@ async def test_only_a_volunteers_partner_and_gateway_are_served_between_instants
     defended: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     if not defended:
-        monkeypatch.setattr(switchboard, "Metronome", lambda: None)
+        monkeypatch.setattr(switchboard, "SlotScheduler", lambda: None)
     spy = Spy(monkeypatch, server_side=True)
     async with LiveCommittee(tmp_path).running() as live:
         asking = live.ask(length=100)
@@ -136,6 +136,6 @@ async def test_work_moves_an_instant_only_by_whole_margins(
     with monkeypatch.context() as patch:
         patch.setattr(time, "monotonic", lambda: rung_at_s)
         patch.setattr(time, "sleep", slept.append)
-        Metronome()._strike(instant_s)
+        SlotScheduler()._open_slot(instant_s)
     late_margins = (rung_at_s + sum(slept) - instant_s) / MARGIN_S
     assert late_margins == pytest.approx(int(busy_margins), abs=1e-6)

@@ -7,7 +7,7 @@ _BYTES_PER_FRAME = 1024  # a larger one counts as several
 _BURST_S = 1.0
 
 
-class Ration:
+class RateLimit:
     """One link's. What we do not read stays with the sender, which TCP then holds up."""
 
     def __init__(self) -> None:

@@ -11,7 +11,7 @@ PERIOD_S = 60
 PREFIX = "status/gateway/"
 
 
-class Bulletin(Message):
+class HourlyReport(Message):
     at_s: Count  # Unix time
     answered: Count
     refused: Count
@@ -19,18 +19,18 @@ class Bulletin(Message):
     answered_within_s: dict[Count, Count]  # for each of a few times, how many took no longer
 
 
-_decode_bulletin: Decoder[Bulletin] = Decoder(Bulletin)
+_decode_report: Decoder[HourlyReport] = Decoder(HourlyReport)
 
 
-async def post_bulletin(store: Store, gateway: bytes, bulletin: Bulletin) -> None:
+async def post_report(store: Store, gateway: bytes, report: HourlyReport) -> None:
     entry = await store.get(key := PREFIX + gateway.hex())
-    await store.compare_and_set(key, entry.version if entry else ABSENT, encode(bulletin))
+    await store.compare_and_set(key, entry.version if entry else ABSENT, encode(report))
 
 
-async def read_bulletins(store: Store, now_s: float) -> list[Bulletin]:
+async def read_reports(store: Store, now_s: float) -> list[HourlyReport]:
     """Of the gateways that are still posting."""
     found = []
     for entry in (await store.list(PREFIX)).values():
         with contextlib.suppress(PeerFault):
-            found.append(_decode_bulletin(entry.value))
-    return [bulletin for bulletin in found if now_s - bulletin.at_s < 3 * PERIOD_S]
+            found.append(_decode_report(entry.value))
+    return [report for report in found if now_s - report.at_s < 3 * PERIOD_S]

@@ -1,4 +1,4 @@
-"""A link to a judge, who says every second that it is still sitting.
+"""A link to a judge, who says every second that it is still there.
 
 So a caller can tell a judge that is away from one that is busy, or is waiting for another party.
 """
@@ -10,28 +10,28 @@ from collections.abc import AsyncIterator
 from blindpair.base.errors import Unavailable
 from blindpair.net.links import Link
 from blindpair.net.member import Member, background
-from blindpair.protocol.evidence import ABSENT_S, SITTING, SITTING_EVERY_S
+from blindpair.protocol.evidence import ABSENT_S, KEEPALIVE, KEEPALIVE_EVERY_S
 
-_WORD_BYTES = 2**12
+_MESSAGE_BYTES = 2**12
 
 
 @contextlib.asynccontextmanager
-async def sitting(link: Link) -> AsyncIterator[None]:
+async def keeping_alive(link: Link) -> AsyncIterator[None]:
     async def repeat() -> None:
         with contextlib.suppress(Unavailable):  # a caller's leaving does not end a hearing
             while True:
-                await asyncio.sleep(SITTING_EVERY_S)
-                link.post(SITTING)
+                await asyncio.sleep(KEEPALIVE_EVERY_S)
+                link.post(KEEPALIVE)
 
-    link.post(SITTING)
+    link.post(KEEPALIVE)
     async with background(repeat()):
         yield
 
 
-class Visit:
+class JudgeCall:
     def __init__(self, member: Member, judge: bytes) -> None:
         self._member, self._judge = member, judge
-        self.was_sitting = False
+        self.was_present = False
 
     @contextlib.asynccontextmanager
     async def dial(self) -> AsyncIterator[Link]:
@@ -39,9 +39,9 @@ class Visit:
         with await self._member.links.dial(judge.address, judge.key, ABSENT_S) as link:
             yield link
 
-    async def next_word(self, link: Link) -> bytes:
-        """A judge can sit for ever, so the caller must set a limit."""
-        while (frame := await link.receive(ABSENT_S, _WORD_BYTES)) == SITTING:
-            self.was_sitting = True
-            await asyncio.sleep(SITTING_EVERY_S / 100)  # or a flood of them would hold the loop
+    async def next_message(self, link: Link) -> bytes:
+        """A judge can keep a caller waiting for ever, so the caller must set a limit."""
+        while (frame := await link.receive(ABSENT_S, _MESSAGE_BYTES)) == KEEPALIVE:
+            self.was_present = True
+            await asyncio.sleep(KEEPALIVE_EVERY_S / 100)  # or a flood of them would hold the loop
         return frame

@@ -18,11 +18,11 @@ from blindpair.model import catalogue, reference, tokenizer
 from blindpair.net.calls import Caller
 from blindpair.net.member import background
 from blindpair.protocol import lengths
+from blindpair_lab.simulation.faults import FaultPlayer
 from blindpair_lab.simulation.leaks import leaks, memories
 from blindpair_lab.simulation.result import Result
-from blindpair_lab.simulation.schedule import USUAL_TOKENS, Schedule, Trouble
+from blindpair_lab.simulation.schedule import USUAL_TOKENS, Schedule, ScheduledFault
 from blindpair_lab.simulation.sketch import continuation
-from blindpair_lab.simulation.troubles import Troubles
 from blindpair_lab.simulation.world import MEMBER_CODE, MODEL, Machine, World
 from blindpair_lab.trial import checker
 from blindpair_lab.trial.asker import Asker
@@ -61,20 +61,24 @@ class _Log(io.StringIO):
         return (entry for entry in self.lines if entry[2]["event"] == event)
 
 
-class Story:
+class Scenario:
     def __init__(self, schedule: Schedule, folder: Path) -> None:
         self._schedule, self._world = schedule, World(schedule, folder)
-        self._troubles, self._log = Troubles(self._world), _Log(self._world)
+        self._faults, self._log = FaultPlayer(self._world), _Log(self._world)
         self._askers: list[Asker] = []
         self._books: list[Books] = []
         self._leaks: list[tuple[str, str]] = []
         self._ended_at_s = 0.0
 
-    def tell(self) -> Result:
+    def play(self) -> Result:
         with contextlib.redirect_stderr(self._log):
             self._world.scheduler.run(self._unfold())
         history = self._history()
-        found = [*checker.check(history), *self._needless_failures(history), *self._mishaps()]
+        found = [
+            *checker.check(history),
+            *self._needless_failures(history),
+            *self._node_violations(),
+        ]
         return Result(
             seed=self._schedule.seed,
             violations=list(map(str, found)),
@@ -121,7 +125,7 @@ class Story:
             person = Person(address_of(number), MEMBER_CODE, None)
             self._askers.append(asker := Asker(number, origin_s + at_s, ask, person, 0.0))
             self._world.launch(f"client-{number}", "client", self._ask(asker))
-        await asyncio.gather(*(self._strike(origin_s, each) for each in self._schedule.troubles))
+        await asyncio.gather(*(self._strike(origin_s, each) for each in self._schedule.faults))
         await _until(lambda: not self._world.living("client"), 5 * checker.DEADLINE_S)
 
     async def _ask(self, asker: Asker) -> None:
@@ -134,9 +138,9 @@ class Story:
             await asker.done.wait()
             await asyncio.sleep(_LAST_POLLS_S)
 
-    async def _strike(self, origin_s: float, trouble: Trouble) -> None:
-        await asyncio.sleep(origin_s + trouble.at_s - self._world.now_s)
-        await self._troubles.play(trouble)
+    async def _strike(self, origin_s: float, fault: ScheduledFault) -> None:
+        await asyncio.sleep(origin_s + fault.at_s - self._world.now_s)
+        await self._faults.play(fault)
 
     def _is_awaited(self, volunteer: Machine) -> bool:
         is_liable = volunteer.corruptions and volunteer.orders.signs_its_lies
@@ -157,16 +161,16 @@ class Story:
             is_settled=True,
             volunteers=list(map(self._conduct, volunteers)),
             ended_at=self._ended_at_s,
-            blows=self._troubles.blows,
+            blows=self._faults.blows,
             removals=[
                 each for at_s, _, line in self._log.lines if (each := removal_in(at_s, line))
             ],
             ledger_outages=[
                 (at_s, at_s + each.for_s)
-                for at_s, each, _ in self._troubles.played
+                for at_s, each, _ in self._faults.played
                 if each.role == "ledger"
             ],
-            roster_outages=list(self._troubles.roster_outages()),
+            roster_outages=list(self._faults.roster_outages()),
         )
 
     def _reference(self, ask: Ask, record: Record) -> str:
@@ -196,13 +200,13 @@ class Story:
         return None
 
     def _needless_failures(self, history: History) -> Iterator[Violation]:
-        """No promise forbids a failure, but without any trouble there should be none."""
+        """No promise forbids a failure, but without any fault there should be none."""
         for record, ask in zip(history.records, history.asks, strict=True):
-            is_unexplained = not (self._troubles.played or ask.replay_early)
+            is_unexplained = not (self._faults.played or ask.replay_early)
             if record.outcome == "failed" and is_unexplained and not _was_too_long(record, ask):
                 yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", f"{record.error}")
 
-    def _mishaps(self) -> Iterator[Violation]:
+    def _node_violations(self) -> Iterator[Violation]:
         for name, error in self._world.scheduler.errors:
             place = traceback.extract_tb(error.__traceback__)[-1]
             where = f"{Path(place.filename).name}:{place.lineno}"
@@ -216,7 +220,7 @@ class Story:
 
     def _tally(self, history: History) -> Counter[str]:
         tally = Counter[str](record.outcome for record in history.records)
-        tally.update(f"trouble: {each.harm.value}" for _, each, _ in self._troubles.played)
+        tally.update(f"fault: {each.harm.value}" for _, each, _ in self._faults.played)
         tally["retries"] = sum(max(0, len(record.attempts) - 1) for record in history.records)
         tally["replayed tokens"] = sum(record.replay_tokens for record in history.records)
         for each in history.volunteers:
@@ -231,7 +235,7 @@ class Story:
     def _timeline(self, history: History) -> Iterator[tuple[float, str]]:
         names = {key: each.name for each in history.volunteers for key in each.keys}
         yield from ((at_s, f"{name} logs {line}") for at_s, name, line in self._log.lines)
-        yield from ((at_s, f"{name} suffers {each}") for at_s, each, name in self._troubles.played)
+        yield from ((at_s, f"{name} suffers {each}") for at_s, each, name in self._faults.played)
         for each in history.volunteers:
             yield from ((lie.at, f"{each.name} lies") for lie in each.corruptions)
         for record, ask in zip(history.records, history.asks, strict=True):

@@ -3,21 +3,21 @@
 import math
 from collections import Counter
 
-from blindpair.protocol.dispatch import LEASE_INTERVAL_S, Lease
+from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, AdvertisedCapacity
 from blindpair.volunteer.capacity import Capacity, seats_for
 from blindpair.volunteer.channels import PARTNERS, Channel, Peer
 from blindpair.volunteer.clock import TICK_S
 from blindpair.volunteer.context import Context, Request
-from blindpair.volunteer.stamps import Stamps
+from blindpair.volunteer.nonces import Nonces
 
 PROMISE_S = 4.0
-"""From a gateway's offer to a client until the envelope arrives: a few polls and a tick."""
+"""From a gateway's offer to a client until the envelope arrives: a few polls and a batch."""
 
 
 class Seats:
     """The seats of one kind, or the tokens of the answers in them.
 
-    A gateway is leased those it uses, and an equal part of the free ones. So leases follow the
+    A gateway is offered those it uses, and an equal part of the free ones. So adverts follow the
     load within a tick or two, and are computed from nothing but what the ticks have shown.
     """
 
@@ -35,20 +35,20 @@ class Seats:
     def free(self, gateway: bytes, count: int = 1) -> None:
         self._used -= Counter({gateway: count})
 
-    def lease(self, gateway: bytes, gateway_count: int) -> int:
+    def advertise(self, gateway: bytes, gateway_count: int) -> int:
         # Rounded up, so that the last free seat is not stranded; negative while overdrawn.
         share = math.ceil((self._capacity - self._used.total()) / gateway_count)
         return max(0, self._used[gateway] + share)
 
 
-class Leases:
-    def __init__(self, context: Context, capacity: Capacity, stamps: Stamps) -> None:
-        self._context, self._stamps = context, stamps
+class Advertiser:
+    def __init__(self, context: Context, capacity: Capacity, nonces: Nonces) -> None:
+        self._context, self._nonces = context, nonces
         self._hosting, self._dealing = Seats(capacity.hosting), Seats(capacity.dealing)
         self._tokens = Seats(capacity.tokens) if capacity.tokens else None
-        self._sent: dict[Channel, tuple[Lease, float]] = {}
+        self._sent: dict[Channel, tuple[AdvertisedCapacity, float]] = {}
         self._closes_at_s = math.inf
-        # No room is kept for these gateways. The spare seats cover what they are leased.
+        # No room is kept for these gateways. The spare seats cover what they are offered.
         self.standing_by: set[bytes] = set()
 
     @property
@@ -56,7 +56,7 @@ class Leases:
         return self._context.clock.now_s() >= self._closes_at_s
 
     def withdraw(self) -> None:
-        """Lease nothing more. What the gateways have already promised is still taken."""
+        """Advertise nothing more. What the gateways have already promised is still taken."""
         self._closes_at_s = self._context.clock.now_s() + PROMISE_S
 
     def has_room_for(self, request: Request) -> bool:
@@ -78,27 +78,27 @@ class Leases:
     def is_due(self, gateway: Channel) -> bool:
         """At whichever tick comes nearest to the interval."""
         _, sent_at_s = self._sent.get(gateway, (None, -math.inf))
-        return self._context.clock.real_s() - sent_at_s > LEASE_INTERVAL_S - TICK_S / 2
+        return self._context.clock.real_s() - sent_at_s > ADVERTISE_EVERY_S - TICK_S / 2
 
-    def renew(self, gateway: Channel) -> list[Lease]:
-        """The lease to send now, if it has changed or is due."""
+    def renew(self, gateway: Channel) -> list[AdvertisedCapacity]:
+        """The advert to send now, if it has changed or is due."""
         linked = {each.key for each in self._context.watch.channels(Peer.GATEWAY)}
-        lease = self._lease(gateway.key, len({gateway.key, *linked - self.standing_by}))
-        if not self.is_due(gateway) and lease == self._sent[gateway][0]:
+        advert = self._advertise(gateway.key, len({gateway.key, *linked - self.standing_by}))
+        if not self.is_due(gateway) and advert == self._sent[gateway][0]:
             return []
-        self._sent[gateway] = lease, self._context.clock.real_s()
-        return [lease]
+        self._sent[gateway] = advert, self._context.clock.real_s()
+        return [advert]
 
-    def _lease(self, gateway: bytes, gateway_count: int) -> Lease:
+    def _advertise(self, gateway: bytes, gateway_count: int) -> AdvertisedCapacity:
         if self._closes_at_s < math.inf:
-            return Lease(self._stamps.current, 0, 0, is_leaving=True)
+            return AdvertisedCapacity(self._nonces.current, 0, 0, is_leaving=True)
         watch = self._context.watch
-        return Lease(
-            self._stamps.current,
-            self._hosting.lease(gateway, gateway_count),
-            self._dealing.lease(gateway, gateway_count),
+        return AdvertisedCapacity(
+            self._nonces.current,
+            self._hosting.advertise(gateway, gateway_count),
+            self._dealing.advertise(gateway, gateway_count),
             max(map(watch.round_trip_ms, watch.channels(*PARTNERS)), default=0),
-            tokens=self._tokens.lease(gateway, gateway_count) if self._tokens else None,
+            tokens=self._tokens.advertise(gateway, gateway_count) if self._tokens else None,
         )
 
     def _seats(self, request: Request) -> Seats:

@@ -4,6 +4,7 @@ All tokens of a key epoch share one key and one challenge, so nothing in a token
 Its nonce is the hash of a one-time signing key, so seeing a token is not enough to spend it.
 """
 
+import functools
 import hashlib
 from collections.abc import Sequence
 from typing import Annotated
@@ -13,11 +14,12 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import rsa
 
 from blindpair.base.codec import Bytes32, Message
-from blindpair.base.errors import BadInput, ClientFault, PeerFault
+from blindpair.base.errors import BadInput, ClientFault, PeerFault, Unavailable
 from blindpair.base.hashing import digest, expand
 from blindpair.base.signing import Signer
 from blindpair.protocol import blind_rsa
 from blindpair.protocol.blind_rsa import EXPONENT, MODULUS_BYTES, SALT_BYTES
+from blindpair.protocol.roster import Publication
 
 DIRECTORY_PATH = "/.well-known/private-token-issuer-directory"
 DIRECTORY_TYPE = "application/private-token-issuer-directory"
@@ -195,3 +197,39 @@ def _nonce(holder_public: bytes) -> bytes:
 
 def _split(data: bytes, size: int) -> list[bytes]:
     return [data[start : start + size] for start in range(0, len(data), size)]
+
+
+# Which token keys count, by the word of a verified roster.
+
+
+class Keyring:
+    def __init__(self, publication: Publication) -> None:
+        self._floor = publication.token_key_floor
+        self.keys = tuple(TokenKey(encoded) for encoded in publication.token_keys)
+
+    @property
+    def current(self) -> TokenKey:
+        """The key to draw under."""
+        if not self.keys:
+            raise Unavailable("the federation has published no token key")
+        return self.keys[-1]
+
+    def find(self, key_id: bytes) -> TokenKey | None:
+        return next((key for key in self.keys if key.id == key_id), None)
+
+    def key_epoch(self, key: TokenKey) -> int:
+        return self._floor + self.keys.index(key)
+
+    def verify(self, token: Token, holder_public: bytes) -> int:
+        """Returns the token's key epoch, under which the ledger files it."""
+        key = self.find(token.key_id)
+        if key is None:
+            raise ClientFault("the token has expired, or its key was never ours")
+        key.verify(token, holder_public)
+        return self.key_epoch(key)
+
+
+@functools.lru_cache(maxsize=8)
+def keyring(publication: Publication) -> Keyring:
+    """Cheap enough to call for every token."""
+    return Keyring(publication)

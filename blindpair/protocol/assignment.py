@@ -5,15 +5,19 @@ would come next. The same secrecy lets a dishonest client pick any committee tha
 That exposes only its own question, and no rule elsewhere assumes that a committee was drawn fairly.
 """
 
+import enum
+import math
 import struct
+from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from typing import Annotated
 
 import msgspec
 
-from blindpair.base.codec import Bytes32, Message
+from blindpair.base.codec import Bytes32, Message, encode
 from blindpair.base.errors import PeerFault, Unavailable
-from blindpair.base.hashing import expand
+from blindpair.base.hashing import digest, expand
+from blindpair.protocol.charter import Role
 from blindpair.protocol.roster import Lottery, Machine, Roster
 
 MAX_COMMITTEES = 3
@@ -26,6 +30,14 @@ FEWEST_JUDGES = 2 * VIEWS
 """A verdict takes two judges, and no judge may see two views."""
 
 _LOTS_PER_SEAT = 32
+
+
+class View(enum.IntEnum):
+    """What a judge gets to see of a request. It is also that judge's place in the manifest."""
+
+    HOST_A = 0
+    HOST_B = 1
+    DEALERS = 2
 
 
 class Committee(Message):
@@ -59,9 +71,9 @@ def draw_committee(
     working = set() if roster.is_thin else set(roster.working_pairs())
 
     def seat(lottery: Lottery, lots: Sequence[int], taken: list[bytes]) -> Iterator[list[bytes]]:
-        for shunned in (tried, ()):
+        for avoided in (tried, ()):
             for keys in lottery.winners(lots):
-                is_free = all(k not in shunned and roster[k].operator not in excluded for k in keys)
+                is_free = all(k not in avoided and roster[k].operator not in excluded for k in keys)
                 if is_free and (taken or keys in working) and _may_serve(roster, [*taken, *keys]):
                     yield [*taken, *keys]
 
@@ -124,3 +136,65 @@ def _draw_judges(roster: Roster, members: Sequence[bytes], number: int) -> tuple
         named.append(pool[position])
         left.remove(named[-1])
     return tuple(named)
+
+
+# Each view of an attempt has a *panel*: the only judges who may ever see it.
+#
+# Any two views together give away the question. So the panels are disjoint, and each of them
+# supplies its own substitute and its own second signature, whoever is down and however many members
+# cheat.
+
+AMPLE_JUDGES = FEWEST_JUDGES + VIEWS
+"""With this many, every panel can lose a judge and still reach a verdict."""
+
+HEARERS = 2
+"""How many of a panel may hear a charge. The rest see only a view that a colleague has convicted.
+
+Otherwise whoever could flood judges off the network could work its way to an accomplice.
+"""
+
+
+def panel(roster: Roster, committee: Committee, view: View) -> list[bytes]:
+    """The manifest's judge for that view, and then a third of the other impartial ones."""
+    impartial = (judge.key for judge in impartial_judges(roster, committee.members))
+    others = [key for key in impartial if key not in committee.judges]
+    seed = encode(committee)
+    others.sort(key=lambda key: digest("panel", seed, key))
+    return [committee.judges[view], *others[view::VIEWS]]
+
+
+def judges_needed(roster: Roster) -> int:
+    """How many owners must run a judge, for every committee to have `AMPLE_JUDGES`."""
+    lenders = {roster.owner(machine.key) for machine in roster.listed(Role.VOLUNTEER)}
+    doing_both = lenders & roster.judges_by_owner.keys()
+    return AMPLE_JUDGES + min(len(doing_both), 4)  # each of four members may rule out a judge
+
+
+# Which gateways take newcomers. It follows from the roster, so all clients agree.
+#
+# An asker hides among the questions of one gateway's batch, so a network uses as few as it needs.
+
+
+def in_order(roster: Roster) -> list[Machine]:
+    """Those in service, as the charter lists their groups, which no gateway can choose.
+
+    Each group's first comes before any group's second, or one could take every open place.
+    Epochs leave the order alone: a line that carries a question could not follow a change.
+    """
+    ranks = {group.name: rank for rank, group in enumerate(roster.charter.groups)}
+    counts, places = Counter[str](), {}
+    for each in sorted(roster.serving(Role.GATEWAY), key=lambda m: m.key):
+        counts[each.group] += 1
+        places[each.key] = counts[each.group], ranks.get(each.group, len(ranks)), each.key
+    return [roster[key] for key in sorted(places, key=places.__getitem__)]
+
+
+def open_count(roster: Roster) -> int:
+    """So many of the first in order are open. The rest stand by."""
+    return max(1, math.ceil(roster.seats / roster.charter.rules.seats_per_gateway))
+
+
+def places_in_line(roster: Roster) -> dict[bytes, int]:
+    """0 for each open gateway, and from 1 up for those that stand by."""
+    count = open_count(roster)
+    return {each.key: max(0, at + 1 - count) for at, each in enumerate(in_order(roster))}

@@ -15,7 +15,7 @@ from blindpair.protocol.notices import (
     convict,
     siblings,
 )
-from blindpair.protocol.roster import Machine, Roster, Strike
+from blindpair.protocol.roster import Machine, Removal, Roster
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.rolls import Roll
 from tests.support.federation import JUDGES, Federation
@@ -75,10 +75,10 @@ def test_a_registrys_own_pause_makes_nobody_look_silent() -> None:
     attendance, machine = Attendance(court.directory, 0), court.volunteers[0]
     attendance.join(machine.key, court.federation.enrolment(machine))
     attendance.tick(600)
-    assert attendance.strikes((machine,)) == {}
+    assert attendance.removals((machine,)) == {}
     for now_s in range(601, 606):
         attendance.tick(now_s)
-    assert attendance.strikes((machine,)) == {0: Strike.GONE}
+    assert attendance.removals((machine,)) == {0: Removal.GONE}
 
 
 def test_an_operator_is_held_to_its_invitation_but_may_replace_a_machine() -> None:
@@ -141,9 +141,9 @@ def test_a_lost_judge_stays_listed_if_no_committee_could_be_drawn_without_it(
 @pytest.mark.parametrize("lost", [1, 2])
 def test_an_epoch_is_cut_short_once_two_groups_have_lost_their_judges(lost: int) -> None:
     court = Court()
-    strikes = {judge.key: Strike.GONE for judge in court.judges[:lost]}
+    removals = {judge.key: Removal.GONE for judge in court.judges[:lost]}
     federation = court.federation
-    roster = Roster(federation.charter, federation.sign(federation.listing(), strikes))
+    roster = Roster(federation.charter, federation.sign(federation.listing(), removals))
     now_s = roster.listing.starts_at_s + 10
     assert Attendance(court.directory, 0).wants_new_epoch(roster, now_s) == (lost == 2)
 

@@ -1,7 +1,8 @@
 """Serves sockets only at instants fixed by the clock, so that their peers cannot time our work.
 
 One thread both computes and serves links. So a peer sees when we are busy, to microseconds, in when
-we answer, read, shake hands or hang up. Under a metronome all of those wait for its next instant.
+we answer, read, shake hands or hang up. Under a slot scheduler all of those wait for its next
+instant.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ that runs past the instant puts it off by whole margins."""
 Action = Callable[[], object]
 
 
-class Metronome:
+class SlotScheduler:
     """Watches sockets as an event loop does. While none is ready, it costs nothing."""
 
     def __init__(self) -> None:
@@ -70,9 +71,9 @@ class Metronome:
             self._is_listening, self._is_due = False, True
             now_s = time.monotonic()
             instant_s = math.ceil((now_s + MARGIN_S) / PERIOD_S) * PERIOD_S
-            loop.call_later(instant_s - MARGIN_S - now_s, self._strike, instant_s)
+            loop.call_later(instant_s - MARGIN_S - now_s, self._open_slot, instant_s)
 
-    def _strike(self, instant_s: float) -> None:
+    def _open_slot(self, instant_s: float) -> None:
         now_s = time.monotonic()
         time.sleep(max(instant_s - now_s, -now_s % MARGIN_S))  # it blocks, so that no work starts
         deferred, self._deferred, self._is_due = self._deferred, [], False
@@ -91,13 +92,13 @@ class Metronome:
                     serve()
 
 
-def watcher(metronome: Metronome | None) -> Metronome | asyncio.AbstractEventLoop:
-    return metronome or asyncio.get_running_loop()
+def watcher(slots: SlotScheduler | None) -> SlotScheduler | asyncio.AbstractEventLoop:
+    return slots or asyncio.get_running_loop()
 
 
-def when_allowed(metronome: Metronome | None, action: Action) -> None:
-    """With no metronome, at once."""
-    if metronome:
-        metronome.defer(action)
+def when_allowed(slots: SlotScheduler | None, action: Action) -> None:
+    """With no slot scheduler, at once."""
+    if slots:
+        slots.defer(action)
     else:
         action()

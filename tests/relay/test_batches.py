@@ -14,16 +14,15 @@ from blindpair.gateway import messages
 from blindpair.gateway.server import REPLY_AFTER_S, Server
 from blindpair.net import http
 from blindpair.net.calls import Caller
-from blindpair.protocol import ohttp, parcels, polls
+from blindpair.protocol import ohttp, polls
 from blindpair.protocol.charter import Role, Rules
 from blindpair.protocol.polls import Fetch, Poll, Reply, SignedPoll, Stream
-from blindpair.relay.parcelling import Parcelling
-from blindpair.relay.service import PARCELS_FROM_IN_FLIGHT, Relay
+from blindpair.relay.service import BATCHES_FROM_IN_FLIGHT, PollBatcher, Relay
 from tests.support.federation import Federation
 from tests.support.web import PATIENCE_S, raw_reply, recorder
 
 RULES, NAME, KEY = Rules("tiny", bytes(32)), b"g" * 32, ohttp.GatewayKey(b"k" * 32)
-ALONE = PARCELS_FROM_IN_FLIGHT - 1
+ALONE = BATCHES_FROM_IN_FLIGHT - 1
 
 
 def numbered(number: int) -> Reply:
@@ -56,7 +55,7 @@ async def relay_all(port: int, bodies: list[bytes]) -> list[http.Reply]:
         route, *_ = (relay := Relay(caller, lambda: roster)).routes()
         calls = (http.answer(route, http.Request(path, body, "")) for body in bodies)
         replies = await asyncio.gather(*calls)
-    assert not relay._parcelling
+    assert not relay._batcher
     return replies
 
 
@@ -80,31 +79,31 @@ async def test_each_client_gets_its_own_reply_whatever_its_neighbours_send() -> 
 
 
 @pytest.mark.parametrize("replies", [0, 1, 4])
-async def test_a_parcel_is_only_ciphertext_and_needs_a_reply_for_each_poll(replies: int) -> None:
+async def test_a_batch_is_only_ciphertext_and_needs_a_reply_for_each_poll(replies: int) -> None:
     bodies = [sealed(None)[0] for _ in range(ALONE + 3)]
     reply = raw_reply(200, b"r" * RULES.poll_response_bytes * replies)
     async with recorder(reply) as (port, seen):
         statuses = [each.status for each in await relay_all(port, bodies)]
     assert statuses == ALONE * [200] + 3 * [502]
-    (parcel,) = (each for each in seen if each.startswith(f"POST {parcels.PATH} ".encode()))
-    head, _, body = parcel.partition(b"\r\n\r\n")
+    (batch,) = (each for each in seen if each.startswith(f"POST {polls.BATCH_PATH} ".encode()))
+    head, _, body = batch.partition(b"\r\n\r\n")
     assert body == b"".join(bodies[ALONE:])
     names = [line.partition(b":")[0] for line in head.splitlines()[1:]]
     assert names == [b"Host", b"Content-Type", b"Content-Length"]
 
 
 @pytest.mark.parametrize("number", [None, 1])
-async def test_a_parcel_waits_as_a_poll_does_and_fails_unread_without_a_core(
+async def test_a_batch_waits_as_a_poll_does_and_fails_unread_without_a_core(
     number: int | None,
 ) -> None:
     server, loop = numbering_server(), asyncio.get_running_loop()
-    request, started_s = http.Request(parcels.PATH, 2 * sealed(number)[0], ""), loop.time()
-    assert len((await server._serve_parcel(request)).body) == 2 * RULES.poll_response_bytes
+    request, started_s = http.Request(polls.BATCH_PATH, 2 * sealed(number)[0], ""), loop.time()
+    assert len((await server._serve_batch(request)).body) == 2 * RULES.poll_response_bytes
     assert loop.time() - started_s > 0.99 * REPLY_AFTER_S
     assert not server._replies
     server._count_pings(100)
     with pytest.raises(Unavailable):
-        await server._serve_parcel(request)
+        await server._serve_batch(request)
 
 
 @pytest.mark.parametrize("number", [None, 1])
@@ -113,36 +112,36 @@ async def test_copies_of_a_poll_are_not_read_so_their_cost_shows_a_relay_nothing
 ) -> None:
     server, (body, exchange) = numbering_server(), sealed(number)
     with patch.object(polls, "unpack_poll", wraps=polls.unpack_poll) as read:
-        await server._serve_parcel(http.Request(parcels.PATH, parcels.MAX_POLLS * body, ""))
+        await server._serve_batch(http.Request(polls.BATCH_PATH, polls.MAX_BATCHED * body, ""))
         reply = await server._serve_poll(http.Request(ohttp.GATEWAY_PATH, body, ""))
     assert read.call_count == 1
     assert polls.unpack_reply(exchange.open_response(reply.body)) is None
 
 
-@pytest.mark.parametrize("count", [0, 1.5, parcels.MAX_POLLS + 1])
-async def test_a_parcel_of_another_size_is_refused(count: float) -> None:
+@pytest.mark.parametrize("count", [0, 1.5, polls.MAX_BATCHED + 1])
+async def test_a_batch_of_another_size_is_refused(count: float) -> None:
     body = bytes(int(count * RULES.poll_request_bytes))
     with pytest.raises(PeerFault):
-        parcels.split(body, RULES.poll_request_bytes)
+        polls.split_batch(body, RULES.poll_request_bytes)
     async with served() as port, Caller() as caller:
-        url = f"http://127.0.0.1:{port}{parcels.PATH}"
+        url = f"http://127.0.0.1:{port}{polls.BATCH_PATH}"
         with pytest.raises(BlindpairError):
-            await caller.post(url, parcels.TYPE, body, timeout_s=PATIENCE_S, max_bytes=2**20)
+            await caller.post(url, polls.BATCH_TYPE, body, timeout_s=PATIENCE_S, max_bytes=2**20)
 
 
-async def test_a_parcel_under_way_takes_no_more_and_outlasts_a_client_that_left() -> None:
+async def test_a_batch_under_way_takes_no_more_and_outlasts_a_client_that_left() -> None:
     posted, answers = asyncio.Queue[list[bytes]](), asyncio.Event()
 
-    async def post(parcel: list[bytes]) -> list[bytes]:
-        posted.put_nowait(sent := list(parcel))
+    async def post(batch: list[bytes]) -> list[bytes]:
+        posted.put_nowait(sent := list(batch))
         await answers.wait()
         return [poll.upper() for poll in sent]
 
-    parcelling = Parcelling(post)
+    batcher = PollBatcher(post)
     async with asyncio.timeout(PATIENCE_S):
-        leaves, stays = parcelling.send(b"a"), parcelling.send(b"b")
+        leaves, stays = batcher.send(b"a"), batcher.send(b"b")
         assert await posted.get() == [b"a", b"b"]
-        late = parcelling.send(b"c")
+        late = batcher.send(b"c")
         leaves.cancel()
         answers.set()
         assert (await stays, await late) == (b"B", b"C")
