@@ -35,7 +35,7 @@ from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.charter import Role, decode_charter
 from blindpair.protocol.polls import GatewayStatus
 
-MAX_LINES = 4096
+MAX_SESSIONS = 4096
 _BATCH = 16
 _STOCK_PER_SHARE = 4  # of questions whose answers are known, so that none waits for its own
 _HESITATION_S = 10.0  # at most, before a person presses "Try again"
@@ -94,7 +94,7 @@ class Node:
         self._hindrance = ""
         self._pacers: dict[bytes, Pacer] = {}
         self._lookouts: dict[bytes, Poller] = {}
-        self._lines: set[asyncio.Task[None]] = set()
+        self._sessions: set[asyncio.Task[None]] = set()
         self._unanswered: set[asyncio.Event] = set()
 
     async def run(self) -> None:
@@ -133,9 +133,9 @@ class Node:
         while True:
             now_s = time.time()
             await asyncio.sleep(next_window_s(self._rules, now_s + _LOOK_AHEAD_S) - now_s)
-            for line in [line for line in self._lines if line.done()]:
-                self._lines.remove(line)
-                line.result()
+            for session in [session for session in self._sessions if session.done()]:
+                self._sessions.remove(session)
+                session.result()
             with contextlib.suppress(BlindpairError):
                 self._fill_batches()
 
@@ -151,11 +151,11 @@ class Node:
         for gateway, quota in quotas(roster, statuses, allowed).items():
             pacer = Pacer(self._settings.nodes, self._random)
             count = self._pacers.setdefault(gateway, pacer).count(statuses[gateway], quota)
-            for _ in range(min(count, MAX_LINES - len(self._lines))):
-                self._lines.add(asyncio.create_task(self._visit(gateway)))
+            for _ in range(min(count, MAX_SESSIONS - len(self._sessions))):
+                self._sessions.add(asyncio.create_task(self._visit(gateway)))
 
     def _status_at(self, gateway: bytes) -> GatewayStatus | None:
-        """From a line that only idles there. It wanders off if the gateway falls silent."""
+        """From a session that only idles there. It wanders off if the gateway falls silent."""
         lookout = self._lookouts.get(gateway)
         if lookout is None or lookout.gateway != gateway or not lookout.is_free:
             if lookout:
@@ -235,7 +235,7 @@ class Node:
             while self._unanswered:
                 await next(iter(self._unanswered)).wait()
         finally:
-            tasks = [*self._lines, *(lookout.task for lookout in self._lookouts.values())]
+            tasks = [*self._sessions, *(lookout.task for lookout in self._lookouts.values())]
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)

@@ -70,7 +70,7 @@ class Server:
         self._replies: dict[int, bytes] = {}  # one for each poll that the server has in hand
         self._replays = Replays()
         self._visits: dict[int, _Visit] = {}
-        self._crowd = GatewayStatus()
+        self._status = GatewayStatus()
         self._unanswered_pings = 0
         self._core_keeps_up = asyncio.Event()
         self._core_keeps_up.set()
@@ -109,7 +109,7 @@ class Server:
             if message.number in self._replies:
                 self._replies[message.number] = message.reply
         elif isinstance(message, messages.Pong):
-            self._crowd = message.status
+            self._status = message.status
             self._count_pings(-1)
         elif visit := self._visits.get(message.link):
             _attend(visit, message)
@@ -169,7 +169,7 @@ class Server:
         finally:
             replies = list(map(self._replies.pop, numbers))
         return [
-            exchange.seal_response(polls.pack_encoded_reply(self._rules, reply, self._crowd))
+            exchange.seal_response(polls.pack_encoded_reply(self._rules, reply, self._status))
             for reply, (_, exchange) in zip(replies, opened, strict=True)
         ]
 

@@ -57,7 +57,7 @@ class SignedDigest(Message):
 
 
 def chunk_digest(preprocessing: bytes, corrections: bytes) -> bytes:
-    return digest("tape", preprocessing, _abridged(corrections))
+    return digest("preprocessing", preprocessing, _abridged(corrections))
 
 
 def _abridged(corrections: bytes) -> bytes:

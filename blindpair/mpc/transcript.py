@@ -44,14 +44,14 @@ def hash_rounds(halves: Iterable[bytes], manifest: bytes, step: int) -> bytes:
     Unsalted, one search for a second preimage would serve every step of every question.
     """
     return fingerprints(
-        "trail", halves, ROUND_HASH_BYTES, salt=manifest + step.to_bytes(4, "little")
+        "round hash", halves, ROUND_HASH_BYTES, salt=manifest + step.to_bytes(4, "little")
     )
 
 
 def blind(round_hashes: bytes, blinder: bytes, manifest: bytes, index: int) -> bytes:
     """A dealer could test guesses at the prompt against a bare round hash."""
     pad = expand(
-        "trail pad", blinder, manifest, index.to_bytes(4, "little"), size=len(round_hashes)
+        "transcript pad", blinder, manifest, index.to_bytes(4, "little"), size=len(round_hashes)
     )
     return (int.from_bytes(round_hashes) ^ int.from_bytes(pad)).to_bytes(len(round_hashes))
 

@@ -179,7 +179,7 @@ def in_order(roster: Roster) -> list[Machine]:
     """Those in service, as the charter lists their groups, which no gateway can choose.
 
     Each group's first comes before any group's second, or one could take every open place.
-    Epochs leave the order alone: a line that carries a question could not follow a change.
+    Epochs leave the order alone: a session that carries a question could not follow a change.
     """
     ranks = {group.name: rank for rank, group in enumerate(roster.charter.groups)}
     counts, places = Counter[str](), {}

@@ -46,7 +46,7 @@ class Want(Message, tag="want"):
     limit: Count
 
 
-class Preprocessing(Message, tag="tape"):
+class Preprocessing(Message, tag="preprocessing"):
     manifest: Bytes32
     chunk: Chunk
 

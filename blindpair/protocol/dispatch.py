@@ -160,7 +160,7 @@ def _has_signed(host: bytes, signature: bytes, root: bytes) -> bool:
 
 def _digest(transcript: Transcript | bytes) -> bytes:
     return (
-        digest("trail of tokens", encode(transcript))
+        digest("transcript of tokens", encode(transcript))
         if isinstance(transcript, Transcript)
         else transcript
     )

@@ -39,7 +39,7 @@ class Credential(Message):
 class Enrolment(Message):
     machine: Machine
     invitation: Invitation
-    voucher: Bytes64  # the operator's
+    approval: Bytes64  # the operator's
     consent: Bytes64  # the machine's own, so that no operator can claim another's key
 
 
@@ -54,9 +54,9 @@ def invite(group: Signer, operator: str, machine_limit: int) -> Credential:
 
 
 def enrol(credential: Credential, signer: Signer, machine: Machine) -> Enrolment:
-    voucher = Signer(credential.secret).sign("voucher", encode(machine))
+    approval = Signer(credential.secret).sign("approval", encode(machine))
     consent = signer.sign("consent", encode(machine))
-    return Enrolment(machine, credential.invitation, voucher, consent)
+    return Enrolment(machine, credential.invitation, approval, consent)
 
 
 def check_enrolment(charter: Charter, enrolment: Enrolment) -> None:
@@ -89,7 +89,7 @@ def _is_chain_signed(group_key: bytes, enrolment: Enrolment) -> bool:
     machine, invitation = encode(enrolment.machine), enrolment.invitation
     return (
         is_signed(group_key, invitation.signature, "invitation", encode(invitation.terms))
-        and is_signed(invitation.terms.operator_key, enrolment.voucher, "voucher", machine)
+        and is_signed(invitation.terms.operator_key, enrolment.approval, "approval", machine)
         and is_signed(enrolment.machine.key, enrolment.consent, "consent", machine)
     )
 

@@ -107,7 +107,7 @@ EVIDENCE_S = 60.0
 """From dialling a judge until the last exhibit has gone, the wait for a turn included."""
 
 INSIST_S = 25.0
-"""A plea that a sitting judge did not see through is brought again for this long."""
+"""A submission that a sitting judge did not see through is brought again for this long."""
 
 KEPT_S = 180.0
 """And for this long in all, while no judge can be reached. Its roster may be gone after that."""
@@ -144,7 +144,7 @@ class HostCharge(Message, tag="host"):
         return (self.manifest.terms.committee.hosts[self.signed.statement.side.other],)
 
 
-class DealerCharge(Message, tag="tape"):
+class DealerCharge(Message, tag="preprocessing"):
     """From a dealer: the two dealers signed different words for one chunk."""
 
     manifest: Manifest

@@ -33,7 +33,7 @@ from blindpair.protocol.roster import Certificate, Edition, Removal, Roster
 BATCHES_COUNTED = 10
 """The anonymity set is counted over this many batches, and its size changes only between counts."""
 
-_FIELD = b"crowd"
+_FIELD = b"status"
 _VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?")
 
 

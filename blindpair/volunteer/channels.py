@@ -31,7 +31,7 @@ class Channel(NamedTuple):
 
 
 @dataclass(frozen=True, repr=False)
-class Plea:
+class Submission:
     """For the judges of one view. `exhibits` is told how many chunks of preprocessing they want."""
 
     manifest: Manifest
@@ -48,7 +48,7 @@ class Outbox(Protocol):
     def close(self, channel: Channel) -> None:
         """Nothing more is delivered from this link, not even its loss."""
 
-    def plead(self, plea: Plea) -> None:
+    def submit(self, submission: Submission) -> None:
         """Visit a judge, once, if we are not too busy with others."""
 
     def report(self, notice: Complaint | ConflictNotice) -> None:

@@ -45,7 +45,7 @@ _DECODERS: dict[Peer, Callable[[bytes], object]] = {
 }
 
 
-class Trouble(Event):
+class Fault(Event):
     """A request ended here without an answer."""
 
     seat: Seat
@@ -258,7 +258,7 @@ class Volunteer:
         if outcome is Outcome.FINISHED:
             self.finished[request.seat] += 1
         else:
-            log(Trouble(request.seat, outcome, suspect))
+            log(Fault(request.seat, outcome, suspect))
         self._outbox.send(request.gateway, Ended(request.id, outcome, suspect))
 
     def _release(self, request: Request) -> None:

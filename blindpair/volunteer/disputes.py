@@ -27,7 +27,7 @@ from blindpair.protocol.dispatch import BadTag, Dispute, Tokens
 from blindpair.protocol.envelopes import HostSecrets
 from blindpair.protocol.evidence import DealerCharge, HostCharge, Seed, ViewedMessages, Witness
 from blindpair.protocol.notices import ConflictNotice
-from blindpair.volunteer.channels import Channel, Plea
+from blindpair.volunteer.channels import Channel, Submission
 from blindpair.volunteer.context import Context, Request
 
 MEMORY_S = 30.0
@@ -89,7 +89,7 @@ class Disputes:
         if isinstance(part, _Dealt) and part.request.channel(part.request.host_seat) == host:
             charge = DealerCharge(part.request.manifest, contradiction.signed_digests)
             charge.check()
-            self._plead(part, charge, lambda _: iter([encode(Seed(part.master))]))
+            self._submit(part, charge, lambda _: iter([encode(Seed(part.master))]))
 
     def take_dispute(self, dispute: Dispute) -> None:
         """Raises `PeerFault` if the gateway has sent something that is no proof."""
@@ -136,7 +136,7 @@ class Disputes:
         charge = HostCharge(part.request.manifest, evidence.signed, tokens)
         secrets = part.secrets
         transcript = ViewedMessages(secrets.input_key, secrets.masked_input, evidence.received)
-        self._plead(part, charge, lambda _: iter([encode(transcript)]))
+        self._submit(part, charge, lambda _: iter([encode(transcript)]))
 
     def _bear_witness(self, part: _Dealt, accused: Side) -> None:
         request, seed = part.request, encode(Seed(host_seed(part.master, accused)))
@@ -146,9 +146,9 @@ class Disputes:
             dealt = deal(self._context.model, request.manifest.terms.job, part.master, request.id)
             return chain([seed], islice(dealt, chunks))
 
-        self._plead(part, Witness(request.id, accused), exhibits)
+        self._submit(part, Witness(request.id, accused), exhibits)
 
-    def _plead(
+    def _submit(
         self,
         part: _Hosted | _Dealt,
         opening: HostCharge | DealerCharge | Witness,
@@ -156,7 +156,7 @@ class Disputes:
     ) -> None:
         if not part.has_spoken:
             part.has_spoken = True
-            self._context.outbox.plead(Plea(part.request.manifest, opening, exhibits))
+            self._context.outbox.submit(Submission(part.request.manifest, opening, exhibits))
 
     def _forget(self, until_s: dict[bytes, float], room: int) -> None:
         now_s = self._context.clock.now_s()

@@ -25,11 +25,11 @@ from blindpair.net.slots import SlotScheduler
 from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, Hello, decode_hello
 from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
 from blindpair.protocol.notices import Complaint, ConflictNotice
-from blindpair.volunteer.channels import DIALLED, Channel, Peer, Plea
+from blindpair.volunteer.channels import DIALLED, Channel, Peer, Submission
 from blindpair.volunteer.clock import TICK_S
 from blindpair.volunteer.core import Equipment, Volunteer
 from blindpair.volunteer.dealing_share import DealingShare
-from blindpair.volunteer.pleading import Pleading
+from blindpair.volunteer.evidence import EvidenceSender
 from blindpair.volunteer.throttle import Throttle
 
 T = TypeVar("T")
@@ -65,11 +65,11 @@ class Switchboard:
         self._demand: defaultdict[Channel, asyncio.Event] = defaultdict(asyncio.Event)
         self._dealing_turn = asyncio.Lock()
         self._share = DealingShare()
-        self._pleas = Pleading(member, self._show)
+        self._evidence = EvidenceSender(member, self._show)
 
     @property
     def is_drained(self) -> bool:
-        return self.core.is_drained and not self._pleas
+        return self.core.is_drained and not self._evidence
 
     def send(self, channel: Channel, message: Message) -> None:
         if link := self._links.get(channel):
@@ -81,17 +81,17 @@ class Switchboard:
         if link := self._links.pop(channel, None):
             link.close()
 
-    def plead(self, plea: Plea) -> None:
-        self._pleas.plead(plea)
+    def submit(self, submission: Submission) -> None:
+        self._evidence.submit(submission)
 
     def report(self, notice: Complaint | ConflictNotice) -> None:
-        self._pleas.report(notice)
+        self._evidence.report(notice)
 
     async def run(self) -> None:
         try:
             await self._keep_links()
         finally:
-            self._pleas.cancel()
+            self._evidence.cancel()
 
     async def _keep_links(self) -> None:
         async with background(self._tick(), self._follow()), asyncio.TaskGroup() as diallers:

@@ -19,7 +19,7 @@ _WRAP_MS = 2**32
 
 
 @dataclass
-class _Line:
+class _Liveness:
     heard_at_s: float
     pinged_at_s: float = -math.inf
     round_trips_ms: deque[int] = field(default_factory=lambda: deque(maxlen=_ROUND_TRIPS_KEPT))
@@ -28,52 +28,56 @@ class _Line:
 class Watch:
     def __init__(self, clock: Clock, outbox: Outbox) -> None:
         self._clock, self._outbox = clock, outbox
-        self._lines: dict[Channel, _Line] = {}
+        self._liveness: dict[Channel, _Liveness] = {}
 
     def __contains__(self, channel: Channel) -> bool:
-        return channel in self._lines
+        return channel in self._liveness
 
     def channels(self, *peers: Peer) -> list[Channel]:
-        return [channel for channel in self._lines if channel.peer in peers]
+        return [channel for channel in self._liveness if channel.peer in peers]
 
     def add(self, channel: Channel) -> None:
-        self._lines[channel] = _Line(self._clock.now_s())
+        self._liveness[channel] = _Liveness(self._clock.now_s())
 
     def remove(self, channel: Channel) -> None:
-        self._lines.pop(channel, None)
+        self._liveness.pop(channel, None)
 
     def hear(self, channel: Channel, message: object) -> None:
-        line = self._lines[channel]
-        line.heard_at_s = self._clock.now_s()
+        liveness = self._liveness[channel]
+        liveness.heard_at_s = self._clock.now_s()
         if isinstance(message, Ping) and channel.peer in PARTNERS:
             self._outbox.send(channel, Pong(message.sent_at_ms))
         elif isinstance(message, Pong):
-            line.round_trips_ms.append((self._now_ms() - message.sent_at_ms) % _WRAP_MS)
+            liveness.round_trips_ms.append((self._now_ms() - message.sent_at_ms) % _WRAP_MS)
 
     def spare_ping(self, channel: Channel) -> None:
         """Put off the next ping: preprocessing, or a request for it, has just shown that we are
         alive.
         """
-        if line := self._lines.get(channel):
-            line.pinged_at_s = self._clock.real_s()
+        if liveness := self._liveness.get(channel):
+            liveness.pinged_at_s = self._clock.real_s()
 
     def round_trip_ms(self, channel: Channel) -> int:
         """The least of the last few, since the rest is queueing. 0 if there is none yet."""
-        line = self._lines.get(channel)
-        return min(line.round_trips_ms, default=0) if line else 0
+        liveness = self._liveness.get(channel)
+        return min(liveness.round_trips_ms, default=0) if liveness else 0
 
     def tick(self) -> list[Channel]:
         """Ping the committee members, and return those that have been silent too long."""
         now_s, real_s = self._clock.now_s(), self._clock.real_s()
-        committee = {c: line for c, line in self._lines.items() if c.peer is not Peer.GATEWAY}
-        for channel, line in committee.items():
+        committee = {
+            c: liveness for c, liveness in self._liveness.items() if c.peer is not Peer.GATEWAY
+        }
+        for channel, liveness in committee.items():
             interval_s = PING_INTERVAL_S if channel.peer in PARTNERS else DEALER_PING_INTERVAL_S
-            if real_s - line.pinged_at_s > interval_s - TICK_S / 2:
-                line.pinged_at_s = real_s
+            if real_s - liveness.pinged_at_s > interval_s - TICK_S / 2:
+                liveness.pinged_at_s = real_s
                 # Only a partner answers. To a dealer, the time would show how late this tick ran.
                 self._outbox.send(channel, Ping(self._now_ms() if channel.peer in PARTNERS else 0))
         return [
-            channel for channel, line in committee.items() if now_s - line.heard_at_s > SILENCE_S
+            channel
+            for channel, liveness in committee.items()
+            if now_s - liveness.heard_at_s > SILENCE_S
         ]
 
     def _now_ms(self) -> int:

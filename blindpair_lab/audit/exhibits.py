@@ -20,7 +20,7 @@ _OVERLAP_BYTES = 2**16
 
 class Place(enum.Enum):
     TRAFFIC = "traffic"
-    PREPROCESSING = "tape"
+    PREPROCESSING = "preprocessing"
     SEALED = "what its keys open"
     LOG = "log"
     DISK = "disk"

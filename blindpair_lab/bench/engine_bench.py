@@ -51,7 +51,7 @@ def measure(
         "kernel": choose_path(),
         "exact": [request.answer() for request in requests] == expected,
         "exchanges_per_token": round(committee.exchanges / answer_tokens, 3),
-        "tape_mb": round(max(committee.preprocessing_bytes) / 1e6 / batch, 3),
+        "preprocessing_mb": round(max(committee.preprocessing_bytes) / 1e6 / batch, 3),
         "online_mb": round(committee.online_bytes / 1e6 / batch, 3),
         "all_mb": round(
             (sum(committee.preprocessing_bytes) + committee.online_bytes) / 1e6 / batch, 3

@@ -9,11 +9,11 @@ class Trick(enum.Enum):
     OPENING = "opening"
     CHECK = "check"
     OUTPUT = "output"
-    PREPROCESSING = "tape"
+    PREPROCESSING = "preprocessing"
     # These leave no proof, and get the cheater separated from its victim, and then suspended.
     UNSIGNED = "unsigned"  # sends one share, and signs another
     UNOPENED = "unopened"  # sends a false share, and does not open its commitment in the check
-    UNSIGNED_PREPROCESSING = "unsigned-tape"  # alters preprocessing after signing it
+    UNSIGNED_PREPROCESSING = "unsigned-preprocessing"  # alters preprocessing after signing it
     # These corrupt nothing, and only give the attempt up.
     ACCUSATION = "accusation"  # reports a conflict that there was not
     DESERTION = "desertion"  # tells the gateway nothing

@@ -45,7 +45,7 @@ _SEATS_MIN, _SEATS_MAX = 2, 48
 _SHORT_ANSWERS_PER_SEAT = 4
 _LENT_SHARE = 0.9  # of a home's uplink, since the guide says to lend less than there is
 _HOME = {"cores": 1, "memory_mb": 1300, "download_mbit_s": 100}
-_LINES_PER_WORKER = 1200
+_SESSIONS_PER_WORKER = 1200
 _LINES_PER_CORE = 50  # when the volunteers are as busy as they can be
 _CORES_PER_WORKER = 4
 
@@ -71,9 +71,9 @@ def usual_cover_floor(volunteers: int) -> float:
     return round(_COVER_FLOOR_PER_CORE * min(cores(), volunteers), 2)
 
 
-def workers_for(lines: int) -> int:
+def workers_for(sessions: int) -> int:
     """For a gateway at which so many clients poll at once. One process can serve some."""
-    workers = min(math.ceil(lines / _LINES_PER_WORKER), cores() // _CORES_PER_WORKER)
+    workers = min(math.ceil(sessions / _SESSIONS_PER_WORKER), cores() // _CORES_PER_WORKER)
     return workers if workers > 1 else 0
 
 

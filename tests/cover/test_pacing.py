@@ -137,4 +137,4 @@ def test_the_crowd_is_never_overstated_and_survives_the_wire(count: int, is_busy
 
 @given(st.binary(max_size=20))
 def test_any_field_reads_as_a_crowd(value: bytes) -> None:
-    assert GatewayStatus.read(((b"crowd", value),)).size >= 0
+    assert GatewayStatus.read(((b"status", value),)).size >= 0

@@ -109,7 +109,7 @@ def test_a_wrong_answer_that_passed_the_check_convicts_who_forged_it(
     case = collude(ring, coalition, seats)
     assert len(case.asking.text()) == len(case.asking.expected)
     assert case.asking.text() != case.asking.expected
-    assert not any(machine.pleas for machine in case.rig.machines.values())
+    assert not any(machine.submissions for machine in case.rig.machines.values())
     assert case.guilty() == guilty
 
 

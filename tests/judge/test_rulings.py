@@ -1,4 +1,4 @@
-"""Real volunteers' pleas, ruled on without any link: who is convicted, and who can never be."""
+"""Real volunteers' evidence, ruled on without any link: who is convicted, and who never can be."""
 
 import contextlib
 import os
@@ -40,7 +40,7 @@ from blindpair.protocol.dispatch import (
 from blindpair.protocol.envelopes import Seat, TokensDiffer
 from blindpair.protocol.evidence import DealerCharge, HostCharge, Referral, ViewedMessages, Witness
 from blindpair.protocol.notices import MAX_SPARED, Verdict, attest, convict, siblings
-from blindpair.volunteer.channels import Channel, Peer, Plea
+from blindpair.volunteer.channels import Channel, Peer, Submission
 from blindpair.volunteer.disputes import MEMORY_S
 from blindpair_lab.cheating.cheaters import Cheater, flipped
 from blindpair_lab.cheating.orders import Orders, Trick
@@ -90,9 +90,9 @@ def bad_tag(asking: Asking, side: Side, tokens: Tokens) -> BadTag:
     return BadTag(TagMismatch.signed(asking.holder, asking.id, side, tokens.index, sealed), tokens)
 
 
-def pleas(rig: Rig) -> list[Plea]:
+def submissions(rig: Rig) -> list[Submission]:
     rig.pass_on()
-    return [plea for machine in rig.machines.values() for plea in machine.pleas]
+    return [submission for machine in rig.machines.values() for submission in machine.submissions]
 
 
 def dossiers(rig: Rig, asking: Asking) -> dict[Side, Dossier]:
@@ -100,17 +100,17 @@ def dossiers(rig: Rig, asking: Asking) -> dict[Side, Dossier]:
     rig.pass_on()
     found = {}
     for side in Side:
-        witnesses = rig.machines[asking.committee.dealers[side.other]].pleas
-        accusers = rig.machines[asking.committee.hosts[side.other]].pleas
-        for witness, plea in zip(witnesses, accusers, strict=True):
-            assert isinstance(plea.opening, HostCharge)
-            assert plea.opening.view is witness.opening.view is View(side)
+        witnesses = rig.machines[asking.committee.dealers[side.other]].submissions
+        accusers = rig.machines[asking.committee.hosts[side.other]].submissions
+        for witness, submission in zip(witnesses, accusers, strict=True):
+            assert isinstance(submission.opening, HostCharge)
+            assert submission.opening.view is witness.opening.view is View(side)
             seed, *preprocessing = witness.exhibits(
-                chunks_needed(MODEL, plea.manifest.terms.job, plea.opening.signed)
+                chunks_needed(MODEL, submission.manifest.terms.job, submission.opening.signed)
             )
-            transcript = evidence.decode_viewed_messages(*plea.exhibits(0))
+            transcript = evidence.decode_viewed_messages(*submission.exhibits(0))
             found[side] = Dossier(
-                plea.opening, transcript, evidence.decode_seed(seed).seed, preprocessing
+                submission.opening, transcript, evidence.decode_seed(seed).seed, preprocessing
             )
     return found
 
@@ -200,7 +200,7 @@ def test_a_gateway_and_a_host_cannot_open_a_view_without_a_lie_that_convicts() -
         ),
     ):
         forward(rig, asking, proof)
-    assert not pleas(rig)
+    assert not submissions(rig)
 
 
 def test_a_dealer_gives_no_seed_until_the_registries_pass_the_conflict_on() -> None:
@@ -212,18 +212,24 @@ def test_a_dealer_gives_no_seed_until_the_registries_pass_the_conflict_on() -> N
         asking,
         TokenConflict((tokens_at(asking, Side.A, index), tokens_at(asking, Side.B, index))),
     )
-    assert not any(machine.pleas for machine in rig.machines.values())
-    assert len(pleas(rig)) == len(Seat)
+    assert not any(machine.submissions for machine in rig.machines.values())
+    assert len(submissions(rig)) == len(Seat)
 
 
 @pytest.mark.parametrize("held_back_s", [25, 110, 200])
 def test_a_cheater_that_holds_its_proof_back_is_charged_or_gains_nothing(held_back_s: int) -> None:
     rig, _ = play(Seat.HOST_B, Trick.OPENING)
     rig.wait(held_back_s)
-    views = {plea.opening.view for plea in pleas(rig) if isinstance(plea.opening, Witness)}
+    views = {
+        submission.opening.view
+        for submission in submissions(rig)
+        if isinstance(submission.opening, Witness)
+    }
     assert views == ({View.HOST_A, View.HOST_B} if held_back_s < MEMORY_S else set())
     honest = rig.member(Seat.HOST_A)
-    assert (len(honest.pleas), len(honest.complaints)) == ((1, 0) if held_back_s < 200 else (0, 1))
+    assert (len(honest.submissions), len(honest.complaints)) == (
+        (1, 0) if held_back_s < 200 else (0, 1)
+    )
 
 
 @pytest.mark.parametrize("seat", [Seat.DEALER_A, Seat.DEALER_B])
@@ -232,13 +238,13 @@ def test_a_dealer_that_alters_the_preprocessing_is_convicted(seat: Seat) -> None
     assert {asking.report(host) for host in HOSTS} == {(Outcome.CHUNKS_DIFFER, None)}
     rig.wait(10)
     assert not any(machine.complaints for machine in rig.machines.values())
-    [plea] = rig.machines[asking.committee.dealers[seat.side.other]].pleas
-    assert isinstance(plea.opening, DealerCharge)
-    assert plea.opening.view is View.DEALERS
-    master = evidence.decode_seed(*plea.exhibits(0)).seed
-    assert rule_on_dealers(MODEL, plea.opening, master) == asking.committee.members[seat]
+    [submission] = rig.machines[asking.committee.dealers[seat.side.other]].submissions
+    assert isinstance(submission.opening, DealerCharge)
+    assert submission.opening.view is View.DEALERS
+    master = evidence.decode_seed(*submission.exhibits(0)).seed
+    assert rule_on_dealers(MODEL, submission.opening, master) == asking.committee.members[seat]
     with pytest.raises(PeerFault):
-        rule_on_dealers(MODEL, plea.opening, os.urandom(32))
+        rule_on_dealers(MODEL, submission.opening, os.urandom(32))
 
 
 @pytest.mark.parametrize(
@@ -256,7 +262,7 @@ def test_a_member_that_leaves_no_proof_opens_no_view_and_is_refused_in_any_seat(
     rig.until(lambda: victim in asking.ended)
     assert asking.report(victim) == (Outcome.MISBEHAVED, seat)
     assert asking.expected.startswith(asking.text())
-    assert not pleas(rig)
+    assert not submissions(rig)
     [complaint] = rig.member(victim).complaints
     assert complaint.accusation.accused == rig.member(seat).key
     assert complaint.accusation.is_deliberate
@@ -270,7 +276,7 @@ def test_a_false_accuser_opens_no_view() -> None:
     rig, _ = play(Seat.HOST_A, Trick.ACCUSATION)
     with pytest.raises(PeerFault):
         rig.pass_on()
-    assert not any(machine.pleas for machine in rig.machines.values())
+    assert not any(machine.submissions for machine in rig.machines.values())
 
 
 @pytest.fixture(scope="module")
@@ -296,7 +302,16 @@ def test_a_lying_client_convicts_nobody_and_each_judge_gets_one_seed(disputed: D
 
 @pytest.mark.parametrize(
     "forgery",
-    ["transcript", "input", "seed", "tape", "short preprocessing", "manifest", "step", "tokens"],
+    [
+        "transcript",
+        "input",
+        "seed",
+        "preprocessing",
+        "short preprocessing",
+        "manifest",
+        "step",
+        "tokens",
+    ],
 )
 def test_no_forged_exhibit_frames_an_honest_host(disputed: Disputed, forgery: str) -> None:
     rig, asking, found = disputed
@@ -314,10 +329,10 @@ def test_no_forged_exhibit_frames_an_honest_host(disputed: Disputed, forgery: st
         transcript = replace(transcript, masked_input=os.urandom(len(transcript.masked_input)))
     elif forgery == "seed":
         seed = host_seed(asking.master, Side.B)
-    elif forgery in ("tape", "short preprocessing"):
+    elif forgery in ("preprocessing", "short preprocessing"):
         preprocessing = (
             [*preprocessing[:-1], os.urandom(len(preprocessing[-1]))]
-            if forgery == "tape"
+            if forgery == "preprocessing"
             else preprocessing[:-1]
         )
     elif forgery == "manifest":  # the client signs a second one, for another seed
@@ -370,7 +385,7 @@ def test_a_judge_that_seconds_the_dealers_view_cannot_add_a_hosts_to_it() -> Non
     rig.until(asking.has_ended)
     forward(rig, asking, bad_tag(asking, Side.A, tokens_at(asking, Side.A, 0)))
     offered: dict[bytes, set[View]] = defaultdict(set)
-    for view in (plea.opening.view for plea in pleas(rig)):
+    for view in (submission.opening.view for submission in submissions(rig)):
         for judge in panel(rig.roster, asking.committee, view):
             offered[judge].add(view)
     assert {frozenset(views) for views in offered.values()} == {
@@ -383,7 +398,7 @@ def test_a_member_speaks_once() -> None:
     rig, asking = play()
     for _ in range(2):
         forward(rig, asking, bad_tag(asking, Side.A, tokens_at(asking, Side.A, 0)))
-    assert len(pleas(rig)) == 2
+    assert len(submissions(rig)) == 2
 
 
 def test_a_lie_is_reported_though_the_request_was_cancelled_before_its_check() -> None:
@@ -404,8 +419,8 @@ def test_a_lie_is_reported_though_the_request_was_cancelled_before_its_check() -
 def test_a_witness_can_give_the_whole_preprocessing_again() -> None:
     rig, asking = play()
     forward(rig, asking, bad_tag(asking, Side.B, tokens_at(asking, Side.B, 0)))
-    [plea] = rig.member(Seat.DEALER_A).pleas
-    assert list(plea.exhibits(2)) == list(plea.exhibits(2))
+    [submission] = rig.member(Seat.DEALER_A).submissions
+    assert list(submission.exhibits(2)) == list(submission.exhibits(2))
 
 
 @pytest.mark.parametrize("flaw", ["same", "another chunk", "forged"])
@@ -426,7 +441,7 @@ def test_a_host_cannot_talk_its_dealer_out_of_the_master(flaw: str) -> None:
     assert link in rig.member(Seat.HOST_A).ends
     rig.member(Seat.HOST_A).send(link, Contradiction(asking.id, (of_a[0], second)))
     rig.wait(0.25)
-    assert not dealer.pleas
+    assert not dealer.submissions
 
 
 @given(st.data())

@@ -119,7 +119,7 @@ def test_the_benchmark_keeps_its_budgets() -> None:
     assert int(float(str(report["exchanges_per_token"]))) == EXCHANGES_PER_TOKEN
     for name, most in (
         ("exchanges_per_token", 9.05),
-        ("tape_mb", 8.6),
+        ("preprocessing_mb", 8.6),
         ("all_mb", 23.5),
         ("online_mb", 6.3),
     ):

@@ -18,7 +18,7 @@ from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_voluntee
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Complaint, ConflictNotice
 from blindpair.volunteer.capacity import Capacity
-from blindpair.volunteer.channels import Channel, Peer, Plea
+from blindpair.volunteer.channels import Channel, Peer, Submission
 from blindpair.volunteer.clock import TICK_S
 from blindpair.volunteer.context import Engine
 from blindpair.volunteer.core import Equipment, Volunteer
@@ -41,7 +41,7 @@ class Machine:
     def __init__(self, rig: "Rig", key: bytes, engine: Engine) -> None:
         self.key, self.is_frozen, self.deals = key, False, True
         self.ends: dict[Channel, End] = {}
-        self.pleas: list[Plea] = []
+        self.submissions: list[Submission] = []
         self.complaints: list[Complaint] = []
         self.conflicts: list[ConflictNotice] = []
         self.sent: list[tuple[Channel, Message]] = []
@@ -68,8 +68,8 @@ class Machine:
         if end := self.ends.pop(channel, None):
             end.outbox.append(None)
 
-    def plead(self, plea: Plea) -> None:
-        self.pleas.append(plea)
+    def submit(self, submission: Submission) -> None:
+        self.submissions.append(submission)
 
     def report(self, notice: Complaint | ConflictNotice) -> None:
         if isinstance(notice, Complaint):

@@ -71,7 +71,7 @@ def a_gateway_is_lost_as_it_hears_of_a_dispute(schedule: Schedule) -> Schedule:
 
 
 def a_liar_quits_before_it_is_reported(schedule: Schedule) -> Schedule:
-    """Each report of a failed check finds that the other host has just pleaded a bug of its own."""
+    """Each report of a failed check finds that the other host has just claimed a bug of its own."""
     hear = Core.hear
 
     def forestall(core: Core, volunteer: bytes, message: Any, now_s: float) -> None:

@@ -323,7 +323,9 @@ def test_draining_keeps_its_promises_and_takes_nothing_more(rig: Rig) -> None:
 
 FUZZED = Rig()
 SHAPED = st.lists(
-    st.sampled_from(["frame", "tape", "want", "ping", "pong", "run", "cancel", "stop", "ready"])
+    st.sampled_from(
+        ["frame", "preprocessing", "want", "ping", "pong", "run", "cancel", "stop", "ready"]
+    )
     | st.integers(-1, 2**40)
     | st.binary(max_size=40)
     | st.just(bytes(32)),

@@ -278,7 +278,7 @@ def _replies(world: World) -> Iterator[Case]:
         "a refusal": carrying(polls.Reply(None, polls.Refusal(polls.Reason.TOO_LONG, 4, 90))),
         "no ledger": polls.pack_reply(rules, None, GatewayStatus(3, lacks_ledger=True)),
         "a crowd in words": bhttp.encode_response(
-            bhttp.Response(200, b"", ((b"crowd", b"9 or so"),))
+            bhttp.Response(200, b"", ((b"status", b"9 or so"),))
         ),
         "an error": bhttp.encode_response(bhttp.Response(500)),
         "a request": bhttp.encode_request(bhttp.Request("POST", "/poll")),

@@ -163,7 +163,7 @@ export function packPoll(rules: Rules, poll: SignedPoll | null): Bytes {
 export function unpackReply(plaintext: Bytes): Heard {
   const { status, headers, content } = decodeResponse(plaintext);
   if (status !== 200) throw new PeerFault("the response is not a reply to a poll");
-  const found = /^(\d{1,6})(;busy)?(;no-ledger)?$/.exec(headers.get("crowd") ?? "");
+  const found = /^(\d{1,6})(;busy)?(;no-ledger)?$/.exec(headers.get("status") ?? "");
   const reply = content.length ? wire.decode(Reply, content) : null;
   return { reply, anonymitySet: Number(found?.[1] ?? 0), lacksLedger: Boolean(found?.[3]) };
 }

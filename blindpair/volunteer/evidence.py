@@ -16,33 +16,33 @@ from blindpair.net.member import Member, background
 from blindpair.protocol.assignment import HEARERS, panel
 from blindpair.protocol.evidence import CLOSED, INSIST_S, KEPT_S, decode_proceed
 from blindpair.protocol.notices import Complaint, ConflictNotice
-from blindpair.volunteer.channels import Plea
+from blindpair.volunteer.channels import Submission
 from blindpair.volunteer.disputes import MEMORY_S
 
 _ERRANDS_AT_ONCE = 16  # of each kind
-_PLEAD_AGAIN_S = 1.0
+_SUBMIT_AGAIN_S = 1.0
 
 Show = Callable[[Link, Iterator[bytes]], Coroutine[Any, Any, None]]
 """Computes and sends exhibits, within the owner's limits."""
 
 
-class Pleading:
+class EvidenceSender:
     def __init__(self, member: Member, show: Show) -> None:
         self._member, self._show = member, show
-        self._pleas: set[asyncio.Task[None]] = set()
+        self._submissions: set[asyncio.Task[None]] = set()
         self._reports: set[asyncio.Task[None]] = set()
 
     def __len__(self) -> int:
-        return len(self._pleas) + len(self._reports)
+        return len(self._submissions) + len(self._reports)
 
-    def plead(self, plea: Plea) -> None:
-        self._start(self._pleas, partial(self._insist, plea))
+    def submit(self, submission: Submission) -> None:
+        self._start(self._submissions, partial(self._insist, submission))
 
     def report(self, notice: Complaint | ConflictNotice) -> None:
         self._start(self._reports, partial(self._report, notice))
 
     def cancel(self) -> None:
-        for task in self._pleas | self._reports:
+        for task in self._submissions | self._reports:
             task.cancel()
 
     def _start(self, tasks: set[asyncio.Task[None]], errand: Callable[[], Awaitable[None]]) -> None:
@@ -73,29 +73,31 @@ class Pleading:
                 return
             with contextlib.suppress(Unavailable):
                 await follower.tell(notice)
-            await asyncio.sleep(_PLEAD_AGAIN_S)
+            await asyncio.sleep(_SUBMIT_AGAIN_S)
 
-    async def _insist(self, plea: Plea) -> None:
+    async def _insist(self, submission: Submission) -> None:
         """We never pass over a judge that answers, or the accused could choose who hears us."""
-        terms = plea.manifest.terms
+        terms = submission.manifest.terms
         roster = await self._member.follower.roster_of(terms.epoch)
-        judges = panel(roster, terms.committee, plea.opening.view)[:HEARERS]
+        judges = panel(roster, terms.committee, submission.opening.view)[:HEARERS]
         until_s = time.monotonic() + INSIST_S
         while time.monotonic() < until_s:
             for judge in judges:
                 call = JudgeCall(self._member, judge)
                 with contextlib.suppress(Unavailable):
-                    await self._present(plea, call)
+                    await self._present(submission, call)
                     return
                 if call.was_present:
                     break
             else:
                 until_s = time.monotonic() + INSIST_S
-            await asyncio.sleep(_PLEAD_AGAIN_S)
+            await asyncio.sleep(_SUBMIT_AGAIN_S)
 
-    async def _present(self, plea: Plea, call: JudgeCall) -> None:
+    async def _present(self, submission: Submission, call: JudgeCall) -> None:
         async with call.dial() as link:
-            await link.send(encode(plea.opening))
+            await link.send(encode(submission.opening))
             if (word := await call.next_message(link)) != CLOSED:
-                async with background(self._show(link, plea.exhibits(decode_proceed(word).chunks))):
+                async with background(
+                    self._show(link, submission.exhibits(decode_proceed(word).chunks))
+                ):
                     await call.next_message(link)
