@@ -37,7 +37,7 @@ Two things surprised us:
 | A request's candidates are drawn once | The desk redrew 16 at each beat | 568ae65 |
 
 Retries wait at the tick, with their question already sealed. So a client sends nothing different, and the order is the tick's own shuffle.
-[The protocol](../docs/architecture.md#inside-a-gateway) has the rules.
+The protocol (`docs/architecture.md` at 6005435) has the rules.
 
 ## Before and after
 
@@ -67,7 +67,7 @@ An independent review staged three attacks on the cure, with the real cores on a
 | 80 clients decline all crews but a friend's. It makes no token, and drops its link before it is blamed | 6 of 6 were refused, with a tenth of the hosts' seats taken and no token charged | None, in the same way |
 | Five volunteers stay late, so that a friend that was late once is never moved for its pace | Its answer failed at the deadline | It is spared for 18 s at most, and the answer finishes |
 
-The runs above were made before these changes. [The threat model](../docs/threat-model.md#attacks-that-remain-open) has what is left.
+The runs above were made before these changes. [The threat model](../docs/SECURITY.md#open-attacks-the-most-harmful-first) has what is left.
 
 ## What it does not cure
 

@@ -4,7 +4,7 @@
 
 The second engine takes about 27,600 shared bits for each token, where the first took about 3,000. At the old price of eight levels a block, they would have cost 1.4 bytes each.
 So each round now makes the first five levels of the next round's trees, and a bit costs 0.79: f658118, "Expand the PCG in rounds that start their own trees, for 0.79 bytes an output".
-A quarter of all outputs go on renewal. [The construction](../docs/protocol/pcg.md).
+A quarter of all outputs go on renewal. [The construction](../docs/protocol/engine.md#preprocessing).
 
 ## The loops
 

@@ -23,7 +23,7 @@ An attempt that finished stays closed to them.
 
 ## Sprouts: keep them
 
-The argument in [the tape](../docs/protocol/pcg.md) held when we derived it again. It is Ferret's expansion with a
+The argument in [the tape](../docs/protocol/engine.md#preprocessing) held when we derived it again. It is Ferret's expansion with a
 dealer who is checked by a second one, so it lacks Ferret's one awkward leak, a check that depends on the noise.
 
 We counted three more attacks, by our own small programs from the formulas of the published estimator of Yu and others.
@@ -72,7 +72,7 @@ Rows that name no run were settled by reading.
 
 ## Still open
 
-They are in [the threat model](../docs/threat-model.md).
+They are in [the threat model](../docs/SECURITY.md).
 
 - **Substitutes nearly triple what two judges and a gateway can read**, from 21.8% of questions to 63%, if they can keep
   a crew from the honest judge. That is cheap: a judge takes 100 handshakes a second, and a gateway can summon thousands of

@@ -8,13 +8,13 @@ and a relay's blindness to what a beat holds.
 
 | Attack | What it got | Now |
 |---|---|---|
-| A relay sends a parcel of 32 copies of one beat, and times another call meanwhile | A real beat held that call up 4 ms longer than an idle one, and was the slower in 95% of pairings. So a relay alone saw when its client asked | 48%, which is chance; [a little remains](../docs/threat-model.md#attacks-that-remain-open) |
+| A relay sends a parcel of 32 copies of one beat, and times another call meanwhile | A real beat held that call up 4 ms longer than an idle one, and was the slower in 95% of pairings. So a relay alone saw when its client asked | 48%, which is chance; [a little remains](../docs/SECURITY.md#open-attacks-the-most-harmful-first) |
 | A host sends unsigned tokens, again and again, for a dismissed attempt | 100 messages became 100 challenges to its partner, and 100 stalls for the registries. It could also take the one complaint for itself | Closed |
 | It repeats `DISPUTED` | 100 became 200 summonses to honest dealers | Closed |
 | It repeats a complaint of desertion. This one was old | 100 cost the desk 400 signature checks | Closed |
 | A member says `FINISHED` at once, and works on | Its eviction moved nothing, from any of the four seats | Closed |
 | A liar of a very large operator pads its trail | A referral of 86 KB, where a seconder took 64 KiB. So no verdict | Closed |
-| A standby claims the ledger while nobody has it | All 3 asks came to it. With an honest standby, none did | [Open](../docs/threat-model.md#attacks-that-remain-open) |
+| A standby claims the ledger while nobody has it | All 3 asks came to it. With an honest standby, none did | [Open](../docs/SECURITY.md#open-attacks-the-most-harmful-first) |
 | A friend in the crew slows an answer near its end, and the client hangs up at the move | 286 tokens of 300, free | Open |
 | A liar first draws a charge that fails | Its wrong tag is never judged | [Open](../docs/protocol/disputes.md#what-is-not-convicted) |
 

@@ -40,5 +40,5 @@ of traffic, in 17 s on six cores.
 ## What it found
 
 No leak in the honest system, with cheaters convicted, hosts killed, and gateways and replicas wiped. The faults that we mended came
-from writing the [threat model](../docs/threat-model.md) and counting its odds: see [the roster](agreeing-on-the-roster.md#why-four)
+from writing the [threat model](../docs/SECURITY.md) and counting its odds: see [the roster](agreeing-on-the-roster.md#why-four)
 and [candidate crews](candidate-crews.md).

@@ -3,7 +3,7 @@
 **The problem.** Batching may add 2 s. Within that, an observer may link 1 asker in 100 at 300 questions a second,
 and 1 in 8 at 0.3. The tick was chosen on paper, and the literature on mixes prefers other designs.
 
-**Tried.** Three rules for when a gateway lets a question go, under the [real attacker](../docs/anonymity.md): a fixed
+**Tried.** Three rules for when a gateway lets a question go, under the real attacker (`docs/anonymity.md` at 6005435): a fixed
 tick; a threshold mix, which waits until so many have come; and a Poisson mix, which delays each at random. The model has
 only times, two gateways and 200 pairs. Cover arrives at random. At 1.5 s it agrees with the real cores: 0.76% against
 0.82% and 0.96% in two runs, by arrival alone. *Spread* means that each batch is [dealt evenly over the pairs](what-the-attacker-found.md).

@@ -35,7 +35,7 @@ judges, and stops at the first lie. At 300 questions a second, gateways would ho
 
 ## What colluders get
 
-[The results](../docs/colluders.md): a median of 8 to 12 wrong answers with one canary to four or five people, an eviction about
+The results (`docs/colluders.md` at 6005435): a median of 8 to 12 wrong answers with one canary to four or five people, an eviction about
 2 s after the first forged canary, and no honest machine evicted in 69 runs.
 
 - Our first 61 runs let the colluders loose as the network started, seconds before cover did, which counted against cover.

@@ -27,7 +27,7 @@ The old audit also turned red, as it should have been: both issuers held all 112
 
 **The gate before etcd was not enough.** A replica must see the writes. Two clues each did it nearly alone: the time of a record's
 first write (108), and later writes that the relay moved by holding up polls (104). The new gateway writes on the boundary, by the committee's progress.
-In simulation, both of its defences are needed: [switch either off](../docs/anonymity.md#at-full-size), and the attacker finds it.
+In simulation, both of its defences are needed: switch either off (`docs/anonymity.md` at 6005435), and the attacker finds it.
 
 **Our attacker cheated, and we nearly believed it.** Against the new gateway it first linked 64, where guessing gives 45. We shuffled the truth within each batch,
 which leaves nothing to find, and it linked 61 to 78 in 40 runs. It had been taught on every other asker, had learnt them by heart, and so could rule out half of each batch.

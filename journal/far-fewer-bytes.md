@@ -37,7 +37,7 @@ lost volunteers over 200 times as fast as the target does, and is over the budge
 A level of a tree costs 16 bytes for each host, and levels were three quarters of the tape. But the
 first `k` levels only ever make `2^k` sharings of a bit, and silent VOLE makes such sharings for almost
 nothing: a dealer need only say, in one bit each, which to flip. So we put it *under the trees*, where
-we had expected to put it under the MACs. [The format and the argument](../docs/protocol/pcg.md).
+we had expected to put it under the MACs. [The format and the argument](../docs/protocol/engine.md#preprocessing).
 
 Three alternating runs of each, batch 16, the 256-bit VAES path of a Xeon. The losers are the commit
 before, and this one with `SPROUT_BITS` changed. All were run just before the kernel's split was rewritten.

@@ -1,7 +1,7 @@
 # Larger crowds
 
 **The problem.** At the peak the attacker linked 1.2% with three gateways and 1.5% with four, against a goal of 1%. On a small
-running network it did 2.1 to 2.5 times as well as guessing, against twice. [The final figures](../docs/anonymity.md).
+running network it did 2.1 to 2.5 times as well as guessing, against twice. The final figures (`docs/anonymity.md` at 6005435).
 
 ## Where the peak's excess came from
 

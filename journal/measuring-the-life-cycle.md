@@ -17,7 +17,7 @@ at 07cc82e with half taken, since its 192 seats left room. On 4 of those cores 8
 ## What the checkers found
 
 The five gaps went three ways. Three were about holds, and cannot arise. The other two, a lie that was never checked and no registry to
-sign, are now conditions that [the promise](../docs/promises.md) states, and the second only stops the clock.
+sign, are now conditions that [the promise](../docs/PROMISES.md) states, and the second only stops the clock.
 
 | Found in | Fault of the system | Cure |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **The problem.** When other programs took the processor in mid-run, most accepted answers failed with half their output delivered.
 Figures are failed of accepted, and in brackets the same for those accepted 15 s or more after the theft. Each is one run on a virtual machine. Those differ
-in speed by a factor of two, so compare only along a row. [The rules](../docs/architecture.md#inside-a-gateway) are in `gateway/admission.py`.
+in speed by a factor of two, so compare only along a row. The rules (`docs/architecture.md` at 6005435) are in `gateway/admission.py`.
 
 ## The limit
 

@@ -11,7 +11,7 @@ With the slower answers the page was at 8.8%, and at 10.5% under the smaller tag
 
 ## The options
 
-Five runs each, of two or three hours. A volunteer's month is [reckoned from measured parts](../docs/cover.md#what-a-month-costs).
+Five runs each, of two or three hours. A volunteer's month is reckoned from measured parts (`docs/cover.md` at 6005435).
 
 | | Page | `serve` | GB a month |
 |---|---|---|---|

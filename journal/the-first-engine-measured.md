@@ -1,6 +1,6 @@
 # The first engine, measured
 
-This was the page on performance until the second engine came. [Today's](../docs/performance.md) has what was measured again. Every answer behind these figures was checked
+This was the page on performance until the second engine came. [Today's](../docs/RESULTS.md) has what was measured again. Every answer behind these figures was checked
 against the plaintext reference. Unless a section says otherwise, the model is `tiny`, and each figure is **one run** on part of a
 32-core virtual Xeon that other work shared, where timings of the same code differ by 10% and more.
 
@@ -13,10 +13,10 @@ against the plaintext reference. Unless a section says otherwise, the model is `
 | `blindpair bench soak --out DIR` | [memory](#memory) over half an hour | 4 cores, 37 minutes |
 | `blindpair bench idle --out DIR` | an idle volunteer among 2,500 | 4 cores, 9 minutes |
 
-Each prints the CSV file of its name in [performance/](../docs/performance/), and fails if any promise was broken. Those that play a
+Each prints the CSV file of its name in [first-engine/](first-engine/), and fails if any promise was broken. Those that play a
 workload make a new one, and say its `--seed`. Each section gives its own. The code was that of 56bd5b5. To draw the plots again:
 
-    .venv/bin/python tools/plot_performance.py docs/performance
+    .venv/bin/python tools/plot_performance.py journal/first-engine
 
 ## The target, on many machines
 
@@ -28,7 +28,7 @@ Each column is one run, on virtual machines 20 ms apart; the volunteers' had 8 c
 were evicted. Cover was on. Every ask was 600 + 300 tokens. Bursts took 5% of the asks, where `workload` gives them 20% by default. Times, costs and loads are for the five
 minutes after the first; counts are for the whole run.
 
-| | Goal | [**120 a second**](../docs/performance/target-120.json) | [300, earlier](../docs/performance/target-300.json) | [12: the target's load on each volunteer](../docs/performance/small-12.json) |
+| | Goal | [**120 a second**](first-engine/target-120.json) | [300, earlier](first-engine/target-300.json) | [12: the target's load on each volunteer](first-engine/small-12.json) |
 |---|---|---|---|---|
 | Commit; exchanges a token | | 68e585a; 11 | fd10e89; 13 | 8cabb31; 11 |
 | Volunteers; operators; pairs | 2,500; 900; 200 or more | 2,500; 900; 550 | 2,500; 900; 1,150 | 100; 36; 43 |
@@ -61,12 +61,12 @@ minutes after the first; counts are for the whole run.
 **Growth.** 8 volunteers' machines gave 11.7 answers a second and 82 gave 121.1, which is 1.01 of proportion. Each was offered the same load for each machine, and neither was
 pushed to its limit. Answers for each core-second of all nodes fell to 0.92, though the larger also had 2.4 times as many volunteers for each answer. The earlier version gave 0.98 from 17 machines to 169.
 
-![Answers a second against the volunteers' machines](../docs/performance/machines.png)
+![Answers a second against the volunteers' machines](first-engine/machines.png)
 
 ### Deaths at the peak
 
-The real federation, at df49cd1, served 300 a second for 235 s to 2,500 [stand-ins](../docs/fleet.md#stand-ins), which compute nothing and then took 51 s an answer.
-One of four gateways was killed at 145 s, and the ledger's leader at 200 s. **All 70,500 asks finished. None was refused, wrong, or charged twice.** [The figures](../docs/performance/deaths-300.json):
+The real federation, at df49cd1, served 300 a second for 235 s to 2,500 stand-ins (`docs/fleet.md` at 6005435), which compute nothing and then took 51 s an answer.
+One of four gateways was killed at 145 s, and the ledger's leader at 200 s. **All 70,500 asks finished. None was refused, wrong, or charged twice.** [The figures](first-engine/deaths-300.json):
 
 | | Four gateways | The 20 s after one died | Three, afterwards |
 |---|---|---|---|
@@ -87,7 +87,7 @@ own overhead counts too, the median machine was 73% busy.
 
 A gateway's death takes the p99 past 60 s: it was 64 s over that run.
 
-To run these again, follow [a trial on many machines](../docs/fleet.md), with the maps under [its sizing](../docs/fleet.md#sizing):
+To run these again, follow [a trial on many machines](../docs/TESTING.md#on-many-machines), with the maps under its sizing (`docs/fleet.md` at 6005435):
 
     blindpair workload --rate 120 --seconds 360 --seed 21 --lengths 600 300 --burst-share 0.05 \
         --volunteers 2500 --churn 0.05 --cheaters 0.03 > asks.jsonl
@@ -185,7 +185,7 @@ The rate is counted from the tokens delivered between 30 s and 80 s. The seed wa
 | 7 | 6.8 | 0.97 | 0.90 | 27 s | 0 |
 | 11 | 9.4 | 0.86 | 0.99 | 27 s | 0 |
 
-![Answers a second against cores](../docs/performance/cores.png)
+![Answers a second against cores](first-engine/cores.png)
 
 Small machines do worse for each core, since the federation's 18 nodes and at least eight volunteers cost something even when idle.
 The sizes were run one at a time, beside other benchmarks on other cores. **Seven cores were run twice.** The first run gave 4.4 a second, with a p99 of 51 s, and its
@@ -193,13 +193,13 @@ nodes used only about 4.3 cores, so other work had probably taken the rest. The 
 
 ## Ordinary days
 
-People ask 0.3 times a second, for 600 + 300 tokens at 20 ms. On 40 volunteers, all 36 asks finished, beside 41 [cover](../docs/cover.md) questions. The seed was 1286960352.
+People ask 0.3 times a second, for 600 + 300 tokens at 20 ms. On 40 volunteers, all 36 asks finished, beside 41 cover (`docs/cover.md` at 6005435) questions. The seed was 1286960352.
 The first token took a median of 3.2 s, and the answer 33 s; the slowest took 4.2 s and 35 s. Each question moved 25 MB, with the idle traffic.
-[A volunteer's month](../docs/cover.md#what-a-month-costs) comes to about 67 GB.
+A volunteer's month (`docs/cover.md` at 6005435) comes to about 67 GB.
 
 ## Ordinary homes
 
-Eight volunteers are 50 ms apart. Each has 20 Mbit/s up, [behind a router's queue](../docs/trials.md#a-network-on-one-machine), and lends 18.
+Eight volunteers are 50 ms apart. Each has 20 Mbit/s up, [behind a router's queue](local-network.md), and lends 18.
 They are offered 90 asks of one length in three minutes, which is more than they can take. The seed was 2244447284.
 
 | Answer tokens | Finished | Failed | Refused | Finish: median, p99 | MB an answer | Answers a second for each home |
@@ -209,7 +209,7 @@ They are offered 90 asks of one length in three minutes, which is more than they
 | **200** | 34 | 0 | 56 | 71 s, 74 s | 51 | **0.019** |
 | 250, 300 | 0 | 0 | 90 | | | |
 
-![Finish times and outcomes on homes, by the answer's length](../docs/performance/homes.png)
+![Finish times and outcomes on homes, by the answer's length](first-engine/homes.png)
 
 - **200 tokens is the longest answer that fits 90 s**, since lengths go in steps of 50. A longer ask is refused at once, and told what would fit.
 - 250 would only just miss. When a gateway was made to accept them, 16 of 25 finished, in 82 to 87 s, and 9 failed.
@@ -225,7 +225,7 @@ They are offered 90 asks of one length in three minutes, which is more than they
 The engine alone: four members of a committee in one process, without links, polls or delay. A running network at 20 ms adds 2 to 4% to the bytes of an
 answer of 600 + 300 tokens, and about one core-second.
 
-![MB and core-seconds against prompt, answer and batch](../docs/performance/growth.png)
+![MB and core-seconds against prompt, answer and batch](first-engine/growth.png)
 
 | | `tiny` | `small` |
 |---|---|---|
@@ -247,7 +247,7 @@ answer of 600 + 300 tokens, and about one core-second.
 The soak runs two networks side by side, with 48 seats a volunteer, the most that one takes by default. Six volunteers at 20 ms get 1.2 asks a second
 for 30 minutes, in batches of about 25. One cheats and is evicted, two are killed, and each is replaced. Four more have every seat taken once, and then idle.
 
-![Resident memory over the soak](../docs/performance/soak.png)
+![Resident memory over the soak](first-engine/soak.png)
 
 | A volunteer | Resident MB | Limit |
 |---|---|---|
@@ -264,7 +264,7 @@ end is one last ask. Its seats bound a volunteer: with its spare ones too, 71 an
 and we extrapolate under 950 MB. Answers far longer than 300 tokens take more, and were not soaked. **An idle volunteer has next to no margin.**
 
 A gateway stayed at 103 to 120 MB from the second minute on. Relays, issuers, registries and cover moved by under 2 MB, and judges by 10 MB once, for their first dispute.
-A ledger replica went from 129 to 156 MB, most of that in the first 20 minutes: it [keeps a record of each token](../docs/limits.md#faults).
+A ledger replica went from 129 to 156 MB, most of that in the first 20 minutes: it keeps a record of each token (`docs/limits.md` at 6005435).
 
 All of the busy network's 2,160 asks finished, with a p99 of 59 s. The seed was 3461920881. In an earlier soak, which shared its cores with other tests, 29 failed, explicitly, at the first kill.
 
@@ -301,6 +301,6 @@ Only at 12 and at 120 did the volunteers keep to 100 Mbit/s.
 - **Gateways**: 0.047 core-seconds a question, and at most 100 questions a second each, with [fronts](../docs/guides/runbook.md#a-busy-gateway-or-relay). The table lets one be lost at the peak, from 100 a second on only just.
   With stand-ins, one of 8 cores was [56% busy at 75 a second, and 66% at 100](#deaths-at-the-peak). Its desk is one process, which then took 77% of a core.
   One opens for every `seats_per_gateway` seats, as far as there are any. The rule's 5,000 is what one with fronts can fill; raise it if volunteers offer far more seats than will be used. Each that opens splits the crowd and needs its own floor, so have no more than you need:
-  at 300 a second, three keep [linking](../docs/anonymity.md) under 1% and four only just reach it.
+  at 300 a second, three keep linking (`docs/anonymity.md` at 6005435) under 1% and four only just reach it.
 - **Relays**: one process for 15 questions a second, and one to spare.
-- **The rest** hardly grows: three ledger replicas, four registries and two to four issuers, each under half a core at 300 a second, and [5 to 12 judges](../docs/protocol/disputes.md#panels).
+- **The rest** hardly grows: three ledger replicas, four registries and two to four issuers, each under half a core at 300 a second, and [5 to 12 judges](../docs/protocol/disputes.md#hearings).

@@ -29,7 +29,7 @@ entries under it, and a leaf by how far its own entry is from that median. Most 
 284 nodes for each payload, in all.
 
 The tape is that of any tree with a top of seven bits and one group of three, so the dealer's code is as it was, and so is
-[the argument](../docs/protocol/pcg.md#why-a-host-learns-nothing) that it is noise. Which nodes a host hashes follows from the table and the opened word alone.
+[the argument](../docs/protocol/engine.md#a-corrupt-host-learns-nothing) that it is noise. Which nodes a host hashes follows from the table and the opened word alone.
 
 600 + 300 tokens, batch 16, one Xeon core held to 256-bit VAES, on a machine that others were using. Two sets of three runs, alternately.
 All were exact. **None was on an AMD processor, or of a whole network.**

@@ -42,7 +42,7 @@ Each cell is the p99, the share over 60 s, and the share moved. The ranges are o
 
 In homes, where nothing makes 60 s, the row before the last moved 1.0% and gained nothing. The last moves 0.4%, as the old gateway did.
 It also rests the hosts of an answer that was saved from 90 s. The others are in 29a8fbf, "Aim at 60 s: move an answer that a usual pair would finish in time".
-[The rule](../docs/architecture.md#inside-a-gateway) is in `gateway/core/moves.py`.
+The rule (`docs/architecture.md` at 6005435) is in `gateway/core/moves.py`.
 
 **Not built: a second crew beside the first.** It would start from the tokens that the client had when it sealed, as a retry does.
 So it pays only if the second crew is slow too, and it needs a new client.
@@ -74,7 +74,7 @@ could read, as a multiple of those whose first candidate was theirs. Each is one
 
 The third row backfires, probably because their own pairs are rested. It is still a nuisance: 22% of answers miss 60 s, and 26% with the aim off.
 
-[Linking](../docs/anonymity.md) at 300 a second was 0.77% (0.64 to 0.93) before, and 0.78% (0.65 to 0.94) after. With a tenth of the pairs slow it is
+Linking (`docs/anonymity.md` at 6005435) at 300 a second was 0.77% (0.64 to 0.93) before, and 0.78% (0.65 to 0.94) after. With a tenth of the pairs slow it is
 0.90% (0.76 to 1.07), and 0.97% (0.82 to 1.15) with the aim off. Each is of 14,000 askers.
 
 A move cannot wait on whether the client is heard, or cutting a link would show a slow host whose question it has. So a client that

@@ -4,7 +4,7 @@
 
 A run of the whole target takes 1,500 cores, and we could afford two. [Stand-ins](the-federation-at-full-size.md) had shown that the
 federation could carry it, and a tenth of the size had met 60 s once, for 70 s. We had to choose one shape for the first run, and
-what to learn from the second. [The figures](the-first-engine-measured.md#the-target-on-many-machines) are in the documents, and those of the second run [here](../docs/performance/target-165.json).
+what to learn from the second. [The figures](the-first-engine-measured.md#the-target-on-many-machines) are in the documents, and those of the second run [here](first-engine/target-165.json).
 
 ## The shape
 

@@ -1,7 +1,7 @@
 # What the linking attacker found
 
 **The problem.** The tick, equal beats and cover were all built before anything attacked them. The method and the final
-figures are in [anonymity](../docs/anonymity.md). This is what had to change.
+figures are in anonymity (`docs/anonymity.md` at 6005435). This is what had to change.
 
 **The busiest pair.** The natural attacker assigns askers to starts one to one, and at the peak it linked 0.9%.
 But the score counts askers, and it pays to name the same pair for everyone in a tick: the one that started most. That

@@ -1,6 +1,6 @@
-"""Draws the plots in docs/performance from the CSV files beside them.
+"""Draws a plot beside each CSV file of measurements in a folder.
 
-.venv/bin/python tools/plot_performance.py docs/performance
+.venv/bin/python tools/plot_performance.py docs/results
 """
 
 import csv
@@ -100,7 +100,7 @@ def draw_linking(figure: Figure, rows: Rows) -> None:
 
 
 def _month_gb(floor: float) -> float:
-    """As docs/cover.md reckons it."""
+    """What a volunteer moves while idle, and then for each question a second of the network."""
     return 28 + 46.4 * (0.3 + 3.25 * floor / 1.5)
 
 
@@ -149,7 +149,9 @@ PLOTS = {
 
 def main(folder: Path) -> None:
     for name, (draw, inches) in PLOTS.items():
-        if rows := list(csv.DictReader((folder / f"{name}.csv").read_text().splitlines())):
+        table = folder / f"{name}.csv"
+        if table.exists():
+            rows = list(csv.DictReader(table.read_text().splitlines()))
             figure = Figure(inches, layout="constrained")
             draw(figure, rows)
             figure.savefig(folder / f"{name}.png", dpi=90)

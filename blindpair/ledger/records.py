@@ -1,4 +1,4 @@
-"""What the accounts keep, and under which keys. docs/protocol/ledger.md describes the same."""
+"""What the accounts keep, and under which keys. docs/protocol/federation.md has the same."""
 
 from typing import NamedTuple, Self
 

@@ -1,7 +1,7 @@
 """The files that people carry between machines: applications, welcomes, invitations and cards.
 
 A group sends the office an application, which holds only public keys. The office sends back a
-welcome, which only that group can read. docs/protocol/founding.md describes them.
+welcome, which only that group can read.
 """
 
 from collections.abc import Iterable, Sequence

@@ -1,4 +1,4 @@
-"""What a launcher checks before it runs a page. docs/protocol/launcher.md is the specification.
+"""What a launcher checks before it runs a page. docs/protocol/federation.md has the rules.
 
 Saved launchers cannot be updated, so these formats may gain fields but must never change. For that
 reason they are JSON, and say nothing of the charter's or the roster's layout.

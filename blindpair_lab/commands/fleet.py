@@ -1,4 +1,4 @@
-"""A trial on many machines: docs/fleet.md has the steps."""
+"""A trial on many machines: docs/TESTING.md has the steps."""
 
 from pathlib import Path
 from typing import Annotated

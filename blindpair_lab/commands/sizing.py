@@ -1,4 +1,4 @@
-"""The benchmarks of docs/performance.md. Each prints its figures as CSV."""
+"""The benchmarks that size a federation. Each prints its figures as CSV."""
 
 import csv
 import sys

@@ -28,7 +28,7 @@ def workload(
     seed: Annotated[int, typer.Option(help="The same seed gives the same workload.")] = 0,
     churn: Annotated[float, typer.Option(help="Share of volunteers replaced an hour.")] = 0.0,
     cheaters: Annotated[float, typer.Option(help="Share who corrupt 1 request in 40.")] = 0.0,
-    scenario: Annotated[list[str] | None, typer.Option(help="Faults: see docs/faults.md.")] = None,
+    scenario: Annotated[list[str] | None, typer.Option(help="Ready-made faults, by name.")] = None,
     volunteers: Annotated[int | None, typer.Option(min=1, help="For those shares.")] = None,
     burst_share: Annotated[float, typer.Option(help="Share of asks that come in bursts.")] = 0.2,
     lengths: Annotated[

@@ -1,4 +1,4 @@
-"""Matches askers to requests. docs/anonymity.md explains the method, and gives what it achieves.
+"""Matches askers to requests. docs/RESULTS.md gives what it achieves.
 
 It is told the truth about half of the askers, learns its odds from those, and is scored on the
 other half; then the halves change places. Of all its ways to guess, the best one counts.

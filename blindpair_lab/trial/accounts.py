@@ -1,6 +1,6 @@
 """Judges what tokens cost and yielded, from the askers' records and readings of the ledger.
 
-The rules are those of docs/promises.md, stated here again without the ledger's own code.
+The rules are those of docs/PROMISES.md, stated here again without the ledger's own code.
 """
 
 import math

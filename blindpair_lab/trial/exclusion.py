@@ -1,7 +1,7 @@
 """Judges the promise that a cheater gets no new work 30 s after it is detected.
 
 Nodes do not say when they detect a lie, so the time runs from the lie itself, which is stricter.
-The two conditions below are the promise's own, as docs/promises.md states them.
+The two conditions below are the promise's own, as docs/PROMISES.md states them.
 """
 
 import math

@@ -54,7 +54,7 @@ class Privacy(msgspec.Struct):
 
 
 class Report(msgspec.Struct, kw_only=True):
-    """report.json. docs/trials.md says how each figure is measured; None means no sample."""
+    """report.json. None means that there was no sample."""
 
     asks: int
     accepted: int

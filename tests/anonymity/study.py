@@ -1,4 +1,4 @@
-"""Reruns the figures of docs/anonymity.md: `python -m tests.anonymity.study --help`."""
+"""Reruns the figures of docs/RESULTS.md: `python -m tests.anonymity.study --help`."""
 
 import itertools
 import json

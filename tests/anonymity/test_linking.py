@@ -13,7 +13,7 @@ from tests.anonymity.study import PEAK, QUIET, struck, undefended
 from tests.anonymity.town import Scenario, Town
 from tests.support.scale import AtScale
 
-# A tenth of the peak, on a tenth of its pairs. docs/anonymity.md has the full size.
+# A tenth of the peak, on a tenth of its pairs. docs/RESULTS.md has the full size.
 SMALL = replace(PEAK, rate=30, pairs=20, seconds=9)
 LONGER = replace(SMALL, seconds=30)  # so that the luck of the best of many ways counts for little
 CROWDED = replace(SMALL, gateways=2)  # more askers in each tick, which is harder for the attacker

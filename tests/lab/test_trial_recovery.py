@@ -1,4 +1,4 @@
-"""Short forms of the scenarios in docs/faults.md that need more than a moment to play out."""
+"""Short forms of the fault scenarios that need more than a moment to play out."""
 
 import asyncio
 from pathlib import Path

@@ -1,6 +1,6 @@
 """What the best attacks that we know of would cost on a round of the PCG, in bits of work.
 
-These are estimates, not proofs; `docs/protocol/pcg.md` names their sources. Each is held to the
+These are estimates, not proofs; docs/protocol/engine.md names their sources. Each is held to the
 figures that emp-ot publishes for its own parameters. The attacker is given every sample.
 """
 

@@ -40,7 +40,7 @@ def quorum(signers: Sequence[Signer]) -> launching.Quorum:
 
 
 def amend(root: SignedRoot, signers: Iterable[Signer], **changes: Any) -> SignedRoot:
-    """The next root, as docs/protocol/launcher.md specifies it. `changes` may add fields."""
+    """The next root, as docs/protocol/federation.md has it. `changes` may add fields."""
     fields = json.loads(root.text) | {"previous": launching.root_hash(root.text)} | changes
     text = msgspec.json.encode(fields).decode()
     signed = launching.root_hash(text).encode()

@@ -1,5 +1,5 @@
 /**
- * Whether a page may be run. docs/protocol/launcher.md is the specification.
+ * Whether a page may be run. docs/protocol/federation.md has the rules.
  *
  * Saved copies of this code are never updated. So it reads only these few fields, and ignores any
  * others that a later release adds.
