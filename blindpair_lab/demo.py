@@ -21,7 +21,7 @@ from blindpair.ledger.audit import Audit, take_audit
 from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.network import MODEL, Network, Node, launch
 from blindpair_lab.local.notes import Notes
@@ -87,8 +87,8 @@ def _heading(console: Console, text: str) -> None:
 
 async def _ask(network: Network) -> tuple[str, Audit]:
     settings = client_settings.load(network.layout.client_file)
-    charter, answer = decode_charter(read_file(settings.charter)), ""
-    async with Caller() as caller, follow(charter, settings.mirrors, caller) as mirror:
+    config, answer = decode_config(read_file(settings.config)), ""
+    async with Caller() as caller, follow(config, settings.mirrors, caller) as mirror:
         client = Client(mirror, Wallet(settings.code, caller, batch=1), caller)
         with contextlib.ExitStack() as stack:
             stack.callback(client.hang_up)

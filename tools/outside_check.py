@@ -416,8 +416,8 @@ def rosters(record: Record) -> Iterator[str]:
     known: dict[tuple[int, ...], object] = {}
     for line in record.of["roster"]:
         content = (line["listing"], line["struck"], line["separated"])
-        if known.setdefault(tuple(line["edition"]), content) != content:
-            yield f"roster: there are two of the edition {line['edition']}"
+        if known.setdefault(tuple(line["version"]), content) != content:
+            yield f"roster: there are two of the version {line['version']}"
 
 
 def substance(record: Record) -> Iterator[str]:

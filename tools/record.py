@@ -38,7 +38,7 @@ from blindpair.client.wallet import Wallet
 from blindpair.ledger.credentials import Credentials
 from blindpair.net.calls import Caller
 from blindpair.ops.roles import run_node
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 from blindpair.protocol.dispatch import Draft
 from blindpair.protocol.polls import Stream
 from blindpair.protocol.privacy_pass import Credit
@@ -208,9 +208,9 @@ def asks(
 async def _ask_for(
     member: settings.Settings, rate: float, seconds: float, seed: int, twice: bool
 ) -> None:
-    charter = decode_charter(await asyncio.to_thread(Path(member.charter).read_bytes))
+    config = decode_config(await asyncio.to_thread(Path(member.config).read_bytes))
     arrivals, ends_at_s, tasks = Random(seed), time.monotonic() + seconds, []
-    async with Caller() as caller, follow(charter, member.mirrors, caller) as mirror:
+    async with Caller() as caller, follow(config, member.mirrors, caller) as mirror:
         wallet_file = Path(member.dir) / settings.WALLET_FILE
         asker = _Asker(member.code, caller, wallet_file, Random(~seed), twice)
         _outbid_on_replays(asker)
@@ -219,7 +219,7 @@ async def _ask_for(
             tasks.append(asyncio.create_task(asker.ask(client)))
             await asyncio.sleep(arrivals.expovariate(rate))
         await asyncio.wait(tasks, timeout=_PATIENCE_S)
-        await asyncio.sleep(2 * charter.rules.poll_period_s)  # for the last acknowledgements
+        await asyncio.sleep(2 * config.rules.poll_period_s)  # for the last acknowledgements
         client.hang_up()
 
 
@@ -287,7 +287,7 @@ def _note_roster(signed: bytes, listed: dict[int, set[str]]) -> None:
     struck = {machines[position][0].hex(): strike for position, strike in strikes}
     separated = [[machines[position][0].hex() for position in couple] for couple in couples]
     note(
-        "roster", edition=[epoch, version], listing=digest.hex(), struck=struck, separated=separated
+        "roster", version=[epoch, version], listing=digest.hex(), struck=struck, separated=separated
     )
     if epoch not in listed:
         earlier = listed[max(listed)] if listed and max(listed) < epoch else set()

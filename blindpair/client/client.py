@@ -1,6 +1,6 @@
 """Asking Blindpair a question.
 
-    async with Caller() as caller, follow(charter, mirror_urls, caller) as mirror:
+    async with Caller() as caller, follow(config, mirror_urls, caller) as mirror:
         async with Client(mirror, Wallet(code, caller), caller) as client:
             async for piece in client.ask("May my landlord ...", seed=1, max_tokens=300):
                 show(piece.text)
@@ -42,7 +42,7 @@ class Client:
         self, mirror: Mirror, wallet: Wallet, caller: Caller, gateway: bytes = b""
     ) -> None:
         self._mirror, self._wallet, self._caller, self._gateway = mirror, wallet, caller, gateway
-        rules = mirror.charter.rules
+        rules = mirror.config.rules
         self._model = catalogue.load_exactly(rules.model_name, rules.model_digest)
         self._pollers: list[Poller] = []
         self._unanswered: dict[str, Question] = {}  # by prompt, the oldest first
@@ -91,7 +91,7 @@ class Client:
             if time.monotonic() >= give_up_at_s:
                 raise Refused(f"fewer than {size} others are asking", _TOO_FEW_RETRY_S)
             self.idle()
-            await asyncio.sleep(self._mirror.charter.rules.poll_period_s)
+            await asyncio.sleep(self._mirror.config.rules.poll_period_s)
 
     async def ask(
         self,

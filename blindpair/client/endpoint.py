@@ -27,7 +27,7 @@ from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.net.logs import log_bug
 from blindpair.net.member import background
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 from blindpair.protocol.privacy_pass import BATCH_MAX
 
 ASKS_AT_ONCE = 64
@@ -106,14 +106,14 @@ class Endpoint:
 
 
 async def serve(settings: Settings, port: int, say_ready: Callable[[str], None]) -> None:
-    charter = decode_charter(read_file(settings.charter))
-    async with Caller() as caller, follow(charter, settings.mirrors, caller) as mirror:
+    config = decode_config(read_file(settings.config))
+    async with Caller() as caller, follow(config, settings.mirrors, caller) as mirror:
         wallet = MemberWallet(settings, caller, lambda _: None, BATCH_MAX)
         await wallet.top_up(mirror.roster)
         async with (
             Client(mirror, wallet, caller) as client,
             background(client.stay_online()),
-            Endpoint(client, charter.rules.model_name).listen(port) as url,
+            Endpoint(client, config.rules.model_name).listen(port) as url,
         ):
             say_ready(url)
             while True:

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Sequence
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.net.calls import Caller
 from blindpair.net.member import background
-from blindpair.protocol.charter import Charter, Role
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MAX_ROSTER_BYTES,
@@ -29,8 +29,8 @@ _MIRRORS_TRIED_MAX = 5
 class Mirror:
     """`urls` are needed only for the first roster, which names the relays itself."""
 
-    def __init__(self, charter: Charter, urls: Sequence[str], caller: Caller) -> None:
-        self.charter, self._urls, self._caller = charter, urls, caller
+    def __init__(self, config: Config, urls: Sequence[str], caller: Caller) -> None:
+        self.config, self._urls, self._caller = config, urls, caller
         self._roster: Roster | None = None
         self._lock = asyncio.Lock()
         self._tried_at_s = -_LEAST_GAP_S
@@ -67,7 +67,7 @@ class Mirror:
             with contextlib.suppress(BlindpairError):
                 if not await self._amend_from(url):
                     data = await self._get(url + MIRROR_PATH)
-                    self._adopt(open_roster(self.charter, data, time.time()))
+                    self._adopt(open_roster(self.config, data, time.time()))
                 return
 
     async def _amend_from(self, url: str) -> bool:
@@ -75,7 +75,7 @@ class Mirror:
         if self._roster is None:
             return False
         certificate = decode_certificate(await self._get(url + CERTIFICATE_PATH))
-        if certificate.edition.epoch != self._roster.epoch:
+        if certificate.version.epoch != self._roster.epoch:
             return False
         self._roster.check_fresh(time.time())
         self._roster.amend(certificate)
@@ -94,9 +94,9 @@ class Mirror:
 
 
 @contextlib.asynccontextmanager
-async def follow(charter: Charter, urls: Sequence[str], caller: Caller) -> AsyncIterator[Mirror]:
+async def follow(config: Config, urls: Sequence[str], caller: Caller) -> AsyncIterator[Mirror]:
     """A mirror that has a roster, and keeps it fresh for as long as the block runs."""
-    mirror = Mirror(charter, urls, caller)
+    mirror = Mirror(config, urls, caller)
     await mirror.refresh()
     async with background(mirror.keep_fresh()):
         yield mirror

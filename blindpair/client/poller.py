@@ -31,7 +31,7 @@ class Poller:
     def __init__(
         self, mirror: Mirror, caller: Caller, gateway: bytes = b"", is_early: bool = False
     ) -> None:
-        self._mirror, self._caller, self._rules = mirror, caller, mirror.charter.rules
+        self._mirror, self._caller, self._rules = mirror, caller, mirror.config.rules
         self._unix_offset_s = time.time() - time.monotonic()
         first_at_s = self._now_s() + _PREPARE_S
         self._session = Session(mirror.roster, random.SystemRandom(), first_at_s, gateway, is_early)

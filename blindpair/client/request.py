@@ -100,7 +100,7 @@ class Request:
     ) -> None:
         self._query = query
         self._shortlist = shortlist
-        self._rules = shortlist.roster.charter.rules
+        self._rules = shortlist.roster.config.rules
         self._entropy = entropy
         self._claims = {} if claims is None else claims
         self._output = ""  # with the padding

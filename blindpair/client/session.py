@@ -18,7 +18,7 @@ from random import Random
 
 from blindpair.base.errors import Unavailable
 from blindpair.protocol.assignment import in_order, places_in_line
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.polls import next_multiple
 from blindpair.protocol.roster import Machine, Roster
 
@@ -49,7 +49,7 @@ class Session:
         gateway: bytes = b"",
         is_early: bool = False,
     ) -> None:
-        self._rules = roster.charter.rules
+        self._rules = roster.config.rules
         self._linger_s = 0.0
         self._is_early, self._slow_relays = is_early, set[bytes]()
         self.is_placed = not is_early  # Until it is, it may yet move, and so carries no request.

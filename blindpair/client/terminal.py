@@ -18,7 +18,7 @@ from blindpair.client.wallet import MemberWallet
 from blindpair.model import tokenizer
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 
 
 @dataclass(frozen=True, repr=False)
@@ -70,9 +70,9 @@ async def _ask(settings: Settings, wish: Wish, release: Release, pipe: int | Non
 
 
 async def connect(settings: Settings, stack: contextlib.AsyncExitStack) -> Client:
-    charter = decode_charter(read_file(settings.charter))
+    config = decode_config(read_file(settings.config))
     caller = await stack.enter_async_context(Caller())
-    mirror = await stack.enter_async_context(follow(charter, settings.mirrors, caller))
+    mirror = await stack.enter_async_context(follow(config, settings.mirrors, caller))
     wallet = MemberWallet(settings, caller, _tell_of_wait)
     stack.push_async_callback(_restock, wallet, mirror)
     return await stack.enter_async_context(Client(mirror, wallet, caller))

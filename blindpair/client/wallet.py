@@ -20,7 +20,7 @@ from blindpair.client.purse import Contents, FilePurse, MemoryPurse, Purse
 from blindpair.client.settings import WALLET_FILE, Settings
 from blindpair.net.calls import Caller, Rejected
 from blindpair.protocol import privacy_pass
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.privacy_pass import Credit, Draw, Keyring, TokenKey, keyring
 from blindpair.protocol.roster import Roster
 

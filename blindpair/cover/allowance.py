@@ -24,4 +24,4 @@ class Allowance:
     def questions_per_batch(self, roster: Roster) -> float:
         """At all gateways, from all cover nodes together."""
         per_s = SEATS_SHARE * roster.seats_at(roster.working_pairs()) / self._seat_s
-        return per_s * roster.charter.rules.batch_s
+        return per_s * roster.config.rules.batch_s

@@ -32,7 +32,7 @@ from blindpair.net.folder import read_file
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
-from blindpair.protocol.charter import Role, decode_charter
+from blindpair.protocol.config import Role, decode_config
 from blindpair.protocol.polls import GatewayStatus
 
 MAX_SESSIONS = 4096
@@ -46,7 +46,7 @@ _QUESTIONS = Counter("cover_questions", "Cover questions, by how they ended.", [
 
 
 class Settings(client.Settings, kw_only=True):
-    """`code` is that of the federation's own account. The floor is in the charter."""
+    """`code` is that of the federation's own account. The floor is in the configuration."""
 
     nodes: Annotated[int, msgspec.Meta(ge=1)] = 1  # how many cover nodes the federation runs
     lengths: tuple[Lengths, ...] = ()  # a sample of real questions' prompt bytes and answer tokens
@@ -76,8 +76,8 @@ class Node:
         self._settings, self._on_progress = settings, on_progress
         self._make_wallet = make_wallet
         self._is_draining = False
-        self._charter = decode_charter(read_file(settings.charter))
-        self._rules, self._random = self._charter.rules, random.SystemRandom()
+        self._config = decode_config(read_file(settings.config))
+        self._rules, self._random = self._config.rules, random.SystemRandom()
         model = catalogue.load_exactly(self._rules.model_name, self._rules.model_digest)
         self._composer = Composer(model, _lengths(settings), _texts(settings), self._random)
         self._caller = Caller()
@@ -86,7 +86,7 @@ class Node:
         )
         # As real clients' rosters are: fetched just now, or by a page that has been open a while.
         self._fresh, self._aged = (
-            Mirror(self._charter, settings.mirrors, self._caller) for _ in range(2)
+            Mirror(self._config, settings.mirrors, self._caller) for _ in range(2)
         )
         share = math.ceil(self._rules.cover_floor / settings.nodes)
         self._stock: asyncio.Queue[Query] = asyncio.Queue(1 + _STOCK_PER_SHARE * share)

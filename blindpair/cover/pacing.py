@@ -11,7 +11,7 @@ from statistics import fmean
 from typing import NamedTuple
 
 from blindpair.protocol.assignment import in_order, open_count
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import BATCHES_COUNTED, GatewayStatus, next_multiple
 from blindpair.protocol.roster import Roster
 
@@ -44,7 +44,7 @@ def quotas(roster: Roster, answering: Collection[bytes], allowed: float) -> dict
     gateways = [each.key for each in in_order(roster) if each.key in answering]
     count = open_count(roster)
     opened, standing_by = gateways[:count], gateways[count:]
-    floor = useful_floor(roster.charter.rules.cover_floor, len(roster.pairs))
+    floor = useful_floor(roster.config.rules.cover_floor, len(roster.pairs))
     left = max(0.0, allowed - floor * len(opened))
     return {key: Quota(floor, allowed / len(opened)) for key in opened} | {
         key: Quota(_STANDBY_SHARE * floor, left / len(standing_by)) for key in standing_by

@@ -11,7 +11,7 @@ from blindpair.gateway.attempt import Attempt, State
 from blindpair.gateway.health import Pair
 from blindpair.gateway.pace import START_S, Paces
 from blindpair.ledger.meter import MAX_ATTEMPTS
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 
 _FETCH_S = 1.5  # for the last token to reach its client
 _RETRY_S = 0.02  # kept for one retry, for each output token: a retry reads all the output again

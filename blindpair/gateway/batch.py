@@ -18,7 +18,7 @@ from blindpair.gateway.attempt import Attempt, State
 from blindpair.ledger import meter
 from blindpair.ledger.meter import Close, Debit, Meter, Stop, Write
 from blindpair.ledger.records import TokenId
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
 
 _NO_LEDGER_AFTER_S = 3.0

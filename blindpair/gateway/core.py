@@ -78,7 +78,7 @@ class Totals:
 class Core:
     def __init__(self, directory: Directory, random: Random) -> None:
         self._directory = directory
-        self._rules = directory.charter.rules
+        self._rules = directory.config.rules
         self._random = random
         self._run = random.randbytes(polls.RUN_BYTES)
         self.health = Health()

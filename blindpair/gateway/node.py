@@ -31,7 +31,7 @@ from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.net.metrics import until_next
 from blindpair.protocol import evidence, ohttp
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.evidence import Canary, Finding, decode_findings
 from blindpair.protocol.notices import Attestation, Conviction, Verdict
 
@@ -80,7 +80,7 @@ async def _own_server(
     def tell(message: messages.ToCore) -> None:
         gateway.take(server.obey, [message])
 
-    server = Server(member.charter.rules, member.signer.public, key, tell)
+    server = Server(member.config.rules, member.signer.public, key, tell)
     tls = http.server_tls(settings.tls)
     async with (
         member.links.serve(settings.listen, server.serve_volunteer),
@@ -97,7 +97,7 @@ async def _many_servers(settings: Settings, gateway: "Gateway") -> AsyncIterator
         shared_listeners(*split_address(settings.http_listen), settings.workers) as for_polls,
         shared_listeners(*split_address(settings.listen), settings.workers) as for_links,
     ):
-        paths = (settings.dir, settings.charter, settings.tls)
+        paths = (settings.dir, settings.config, settings.tls)
         setups = [
             workers.Setup(*paths, one.fileno(), other.fileno())
             for one, other in zip(for_polls, for_links, strict=True)
@@ -119,7 +119,7 @@ class Gateway:
 
     async def keep_ticking(self) -> None:
         while True:
-            await asyncio.sleep(until_next(self._member.charter.rules.batch_s))
+            await asyncio.sleep(until_next(self._member.config.rules.batch_s))
             self.core.tick(time.monotonic())
             self._carry_out()
 

@@ -18,7 +18,7 @@ from blindpair.net import http
 from blindpair.net.links import Link
 from blindpair.net.rate_limit import RateLimit
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, decode_from_volunteer
 from blindpair.protocol.polls import GatewayStatus, Reason, Refusal, Reply
 

@@ -30,7 +30,7 @@ from blindpair.net.folder import Folder, read_file
 from blindpair.net.links import Links
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.net.member import background
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 from blindpair.protocol.ohttp import GatewayKey
 
 T = TypeVar("T")
@@ -67,7 +67,7 @@ class Setup(msgspec.Struct, frozen=True):
     """The paths in the gateway's settings, and the descriptors of two listening sockets."""
 
     dir: str
-    charter: str
+    config: str
     tls: str
     polls: int
     links: int
@@ -205,7 +205,7 @@ def main() -> None:
 async def _serve(setup: Setup, end: socket.socket) -> None:
     folder = Folder(setup.dir)
     signer = folder.signer()
-    rules = decode_charter(read_file(setup.charter)).rules
+    rules = decode_config(read_file(setup.config)).rules
     pipe = await Pipe[messages.ToServer].over(end, messages.ToServer, _GATHER_S)
     server = Server(rules, signer.public, GatewayKey(folder.secret("ohttp")), pipe.post)
     for_polls = socket.socket(fileno=setup.polls)

@@ -13,7 +13,7 @@ from blindpair.ledger.store import ABSENT, Store, StoreSettings
 from blindpair.net.http import serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import MemberSettings, belong, make_member
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 
 _COPY_CODES_EVERY_S = 2.0
 

@@ -22,7 +22,7 @@ from blindpair.net.logs import Event, Key, log
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol import evidence
 from blindpair.protocol.assignment import View, panel
-from blindpair.protocol.charter import Role, model_to_run
+from blindpair.protocol.config import Role, model_to_run
 from blindpair.protocol.evidence import Canary, Charge, HostCharge, Referral, Witness
 from blindpair.protocol.notices import (
     Attestation,
@@ -59,7 +59,7 @@ class Node:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self.member = make_member(settings, Role.JUDGE)
-        rules = self.member.charter.rules
+        rules = self.member.config.rules
         self._model = model_to_run(rules)
         self._follower = self.member.follower
         self._heard, self._witnesses = Heard(), Witnesses()
@@ -174,7 +174,7 @@ class Node:
         if case.is_referred:
             first = await bringer.call(ours, evidence.decode_seconding, evidence.ABSENT_S)
             verdict = Verdict(conviction, (first, ours))
-            check_notice(self.member.charter, verdict)
+            check_notice(self.member.config, verdict)
             return verdict
         seconding = await self._keep_referring(case, conviction, exhibits, ours)
         return Verdict(conviction, (ours, seconding)) if seconding else None

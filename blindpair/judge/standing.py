@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from blindpair.base.errors import PeerFault
 from blindpair.mpc.job import check_job
 from blindpair.protocol.assignment import HEARERS, check_committee, panel
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.evidence import Canary, Charge, Referral, check_consent
 from blindpair.protocol.roster import Machine, Roster
@@ -48,7 +48,7 @@ def admit_canary(canary: Canary, roster: Roster, bringer: Machine, judge: bytes)
 def _check_manifest(manifest: Manifest, roster: Roster) -> None:
     terms = manifest.terms
     check_job(terms.job)
-    if terms.model != roster.charter.rules.model_digest:
+    if terms.model != roster.config.rules.model_digest:
         raise PeerFault("the manifest is not one that this federation judges")
     check_committee(roster, terms.committee)
 

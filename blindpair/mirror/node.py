@@ -13,7 +13,7 @@ from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, belong, make_member
 from blindpair.net.pages import Pages
 from blindpair.protocol import launching
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 
 # The rest of the page's policy is inside it, so that it holds under a launcher too.
 _PAGE_HEADERS = {
@@ -46,9 +46,9 @@ async def run(settings: Settings) -> None:
 
 class _Mirror:
     def __init__(self, member: Member) -> None:
-        self._follower, self._majority = member.follower, member.charter.majority
+        self._follower, self._majority = member.follower, member.config.majority
         self._pages = Pages(member.folder.path)
-        self._roots = (launching.SignedRoot(launching.genesis(member.charter), {}),)
+        self._roots = (launching.SignedRoot(launching.genesis(member.config), {}),)
 
     async def page(self, request: Request) -> Reply:
         """The newest roster's page. Until a majority's endorsements arrive, the one before it."""

@@ -15,8 +15,8 @@ from blindpair.base.hashing import digest
 from blindpair.net.links import Link, Links
 from blindpair.net.logs import Event, Key, log
 from blindpair.net.rate_limit import RateLimit
-from blindpair.protocol import pulse
-from blindpair.protocol.charter import Charter, Registry
+from blindpair.protocol import heartbeat
+from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
@@ -48,9 +48,9 @@ class Session:
         self.wanted: asyncio.Queue[Certificate] = asyncio.Queue(4 * MAX_EPOCHS)
         self._turn = asyncio.Lock()
         self._rate_limit = RateLimit()
-        self._replies: asyncio.Queue[pulse.Reply] = asyncio.Queue(1)
+        self._replies: asyncio.Queue[heartbeat.Reply] = asyncio.Queue(1)
 
-    async def ask(self, request: pulse.Request) -> pulse.Reply:
+    async def ask(self, request: heartbeat.Request) -> heartbeat.Reply:
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_S), self._turn:
                 self.link.post(encode(request))
@@ -66,14 +66,14 @@ class Session:
         """Fail any request under way, such as a verdict's, or it would wait out its timeout."""
         self.link.close()
         if self._replies.empty():
-            self._replies.put_nowait(pulse.Ruling("the link broke"))
+            self._replies.put_nowait(heartbeat.Ruling("the link broke"))
 
-    async def next_tidings(self) -> pulse.Tidings:
+    async def next_update(self) -> heartbeat.Update:
         while True:
-            frame = await self.link.receive(pulse.LINK_SILENCE_S)
+            frame = await self.link.receive(heartbeat.LINK_SILENCE_S)
             await self._rate_limit.pay_for(frame)
-            reply = pulse.decode_reply(frame)
-            if isinstance(reply, pulse.Tidings):
+            reply = heartbeat.decode_reply(frame)
+            if isinstance(reply, heartbeat.Update):
                 return reply
             if self._replies.full():
                 raise PeerFault("the registry replied to nothing")
@@ -81,12 +81,12 @@ class Session:
 
 
 class Follower:
-    def __init__(self, charter: Charter, links: Links, enrolment: Enrolment) -> None:
-        self.directory = Directory(charter)
+    def __init__(self, config: Config, links: Links, enrolment: Enrolment) -> None:
+        self.directory = Directory(config)
         self.draining = False  # set it, and the registries remove this machine
         self.objection = ""  # a registry's reason, if the last to answer refused to enrol us
         self.endorsements: dict[bytes, tuple[Endorsement, ...]] = {}  # by registry, unchecked
-        self._charter, self._links, self._enrolment = charter, links, enrolment
+        self._config, self._links, self._enrolment = config, links, enrolment
         self._changed = asyncio.Event()
         self._sessions: dict[Registry, Session] = {}
 
@@ -102,7 +102,7 @@ class Follower:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for registry in self._charter.registries:
+            for registry in self._config.registries:
                 tasks.create_task(self._follow_forever(registry))
 
     async def changed(self) -> None:
@@ -134,9 +134,9 @@ class Follower:
 
     async def tell(self, notice: Notice) -> None:
         """As `report`, for a notice that is in force only once a registry passes it on."""
-        asked = [session.ask(pulse.Report(notice)) for session in self._sessions.values()]
+        asked = [session.ask(heartbeat.Report(notice)) for session in self._sessions.values()]
         rulings = await asyncio.gather(*asked, return_exceptions=True)
-        if rulings.count(pulse.Ruling()) < self._charter.majority:
+        if rulings.count(heartbeat.Ruling()) < self._config.majority:
             raise Unavailable("too few registries took the report")
 
     async def insist(self, notice: Notice) -> None:
@@ -156,13 +156,15 @@ class Follower:
                     await self._join(link)
                     await self._follow(registry, Session(link))
             except BlindpairError:
-                has_lasted = time.monotonic() - started_s > pulse.LINK_SILENCE_S
+                has_lasted = time.monotonic() - started_s > heartbeat.LINK_SILENCE_S
                 retry_s = FIRST_RETRY_S if has_lasted else min(1.5 * retry_s, LAST_RETRY_S)
                 await asyncio.sleep(random.uniform(retry_s / 2, retry_s))
 
     async def _join(self, link: Link) -> None:
-        ruling = await link.call(pulse.Join(self._enrolment), pulse.decode_reply, REQUEST_TIMEOUT_S)
-        self.objection = ruling.objection if isinstance(ruling, pulse.Ruling) else ""
+        ruling = await link.call(
+            heartbeat.Join(self._enrolment), heartbeat.decode_reply, REQUEST_TIMEOUT_S
+        )
+        self.objection = ruling.objection if isinstance(ruling, heartbeat.Ruling) else ""
         if self.objection:
             log(EnrolmentRefused(link.peer, self.objection))
             await asyncio.sleep(REFUSED_RETRY_S)
@@ -170,7 +172,7 @@ class Follower:
 
     async def _follow(self, registry: Registry, session: Session) -> None:
         self._sessions[registry] = session
-        jobs = (self._pulse, self._listen, self._download)
+        jobs = (self._heartbeat, self._listen, self._download)
         tasks = [asyncio.create_task(job(session)) for job in jobs]
         try:
             # A TaskGroup would drop our own cancellation if the link broke at the same moment.
@@ -183,18 +185,18 @@ class Follower:
             outcomes = await asyncio.gather(*tasks, return_exceptions=True)
         raise next(each for each in outcomes if isinstance(each, Exception))
 
-    async def _pulse(self, session: Session) -> None:
+    async def _heartbeat(self, session: Session) -> None:
         while True:
-            session.link.post(encode(pulse.Pulse(self.draining)))
-            await asyncio.sleep(self._charter.rules.pulse_s)
+            session.link.post(encode(heartbeat.Heartbeat(self.draining)))
+            await asyncio.sleep(self._config.rules.heartbeat_s)
 
     async def _listen(self, session: Session) -> None:
-        while tidings := await session.next_tidings():
-            self._take_notices(tidings.notices)
+        while update := await session.next_update():
+            self._take_notices(update.notices)
             # Its own alone, or it could bury another registry's under false ones.
-            if own := tuple(e for e in tidings.endorsements if e.key == session.link.peer.hex()):
+            if own := tuple(e for e in update.endorsements if e.key == session.link.peer.hex()):
                 self.endorsements[session.link.peer] = own
-            for certificate in tidings.certificates:
+            for certificate in update.certificates:
                 if not self._take_certificate(certificate):
                     await session.wanted.put(certificate)
 
@@ -203,11 +205,11 @@ class Follower:
             await self._catch_up(session, await session.wanted.get())
 
     async def _catch_up(self, session: Session, certificate: Certificate) -> None:
-        epoch = certificate.edition.epoch
+        epoch = certificate.version.epoch
         await self._briefly_until(lambda: self._has(epoch), self._turn_s(session))
         if not self._has(epoch):
-            reply = await session.ask(pulse.Fetch(epoch))
-            if isinstance(reply, pulse.Fetched) and reply.roster:
+            reply = await session.ask(heartbeat.Fetch(epoch))
+            if isinstance(reply, heartbeat.Fetched) and reply.roster:
                 self._take_roster(reply.roster)
         self._take_certificate(certificate)
 
@@ -234,8 +236,8 @@ class Follower:
 
     def _take_certificate(self, certificate: Certificate) -> bool:
         """Whether we hold the listing that it belongs to."""
-        roster = self.directory.rosters.get(certificate.edition.epoch)
-        if roster and certificate.edition.version > roster.version:
+        roster = self.directory.rosters.get(certificate.version.epoch)
+        if roster and certificate.version.number > roster.version:
             roster.amend(certificate)
             self._announce()
         return roster is not None

@@ -18,7 +18,7 @@ from blindpair.net.follower import Follower
 from blindpair.net.links import Links
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol import notices
-from blindpair.protocol.charter import Charter, Role, decode_charter
+from blindpair.protocol.config import Config, Role, decode_config
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment, decode_credential, enrol
 from blindpair.protocol.roster import Machine
@@ -30,7 +30,7 @@ class MemberSettings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """Base of the settings of every role on the roster."""
 
     dir: str  # the node's folder
-    charter: str  # a file
+    config: str  # a file
     credential: str  # a file: the operator's invitation and key
     listen: str = ""  # host:port to bind for links
     address: str = ""  # host:port that others dial to reach `listen`
@@ -61,7 +61,7 @@ class Status(msgspec.Struct, frozen=True):
 
 @dataclasses.dataclass(frozen=True, repr=False)
 class Member:
-    charter: Charter
+    config: Config
     folder: Folder
     signer: Signer
     sealing_secret: bytes  # X25519
@@ -79,7 +79,7 @@ class Member:
 
 def make_member(settings: MemberSettings, role: Role, **entry: Any) -> Member:
     """Load or make the keys. `entry` holds further fields of the `Machine`, such as `url`."""
-    charter, folder = decode_charter(read_file(settings.charter)), Folder(settings.dir)
+    config, folder = decode_config(read_file(settings.config)), Folder(settings.dir)
     credential = decode_credential(read_file(settings.credential))
     signer, sealing_secret = folder.signer(), folder.secret("sealing")
     sealing_key = crypto_scalarmult_base(sealing_secret)
@@ -89,12 +89,12 @@ def make_member(settings: MemberSettings, role: Role, **entry: Any) -> Member:
     )
     enrolment = enrol(credential, signer, machine)
     try:
-        check_enrolment(charter, enrolment)
+        check_enrolment(config, enrolment)
     except PeerFault as fault:
         raise BadInput(str(fault)) from None
     links = Links(signer)
-    follower = Follower(charter, links, enrolment)
-    return Member(charter, folder, signer, sealing_secret, enrolment, links, follower)
+    follower = Follower(config, links, enrolment)
+    return Member(config, folder, signer, sealing_secret, enrolment, links, follower)
 
 
 @contextlib.asynccontextmanager

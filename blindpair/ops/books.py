@@ -62,7 +62,7 @@ class Books:
             key.removeprefix(records.GROUPS): records.decode_group(entry.value)
             for key, entry in (await self.store.list(records.GROUPS)).items()
         }
-        return {group.name: records.Group() for group in self._office.charter.groups} | stored
+        return {group.name: records.Group() for group in self._office.config.groups} | stored
 
     async def verdicts(self) -> list[Verdict]:
         """Those that two judges really signed: anyone who can write to the ledger might add one."""
@@ -70,7 +70,7 @@ class Books:
         for entry in (await self.store.list(archive.PREFIX)).values():
             with contextlib.suppress(PeerFault):
                 if isinstance(notice := archive.decode_notice(entry.value), Verdict):
-                    check_notice(self._office.charter, notice)
+                    check_notice(self._office.config, notice)
                     found[notice.conviction.key] = notice
         return list(found.values())
 
@@ -81,7 +81,7 @@ class Books:
         return encode(Backup(now_s, values, _digest(now_s, values)))
 
     async def _is_group(self, name: str) -> bool:
-        is_founding = name == COVER_ACCOUNT or self._office.charter.group(name) is not None
+        is_founding = name == COVER_ACCOUNT or self._office.config.group(name) is not None
         return is_founding or await self._accounts.exists(name)
 
     async def _require_group(self, name: str) -> None:

@@ -6,18 +6,18 @@ from pathlib import Path
 
 from blindpair.base.codec import Decoder
 from blindpair.base.errors import BadInput, PeerFault
-from blindpair.protocol.charter import Charter
+from blindpair.protocol.config import Config
 from blindpair.protocol.evidence import Charge, HostCharge, charge_digest
 from blindpair.protocol.notices import Verdict, check_notice
 
 _decode_case: Decoder[tuple[Verdict, Charge]] = Decoder(tuple[Verdict, Charge])
 
 
-def describe_cases(charter: Charter, judge_folder: Path) -> Iterator[str]:
+def describe_cases(config: Config, judge_folder: Path) -> Iterator[str]:
     for path in sorted((judge_folder / "verdicts").glob("[0-9a-f]*")):
         try:
             verdict, charge = _decode_case(path.read_bytes())
-            _check(charter, verdict, charge)
+            _check(config, verdict, charge)
         except PeerFault as fault:
             raise BadInput(f"the evidence in {path} does not hold: {fault}") from None
         yield _describe(verdict, charge, _day(path))
@@ -38,8 +38,8 @@ def _day(path: Path) -> str:
     return f"{datetime.fromtimestamp(path.stat().st_mtime, UTC):%Y-%m-%d}"
 
 
-def _check(charter: Charter, verdict: Verdict, charge: Charge) -> None:
-    check_notice(charter, verdict)
+def _check(config: Config, verdict: Verdict, charge: Charge) -> None:
+    check_notice(config, verdict)
     charge.check()
     if charge_digest(charge) != verdict.conviction.evidence_digest:
         raise PeerFault("the verdict is about other evidence")

@@ -22,8 +22,8 @@ from blindpair.net.pages import add_page
 from blindpair.ops import addresses, page, papers, sites
 from blindpair.ops.office import COVER_ACCOUNT
 from blindpair.ops.papers import Application, Card, Post, VolunteerInvitation, Welcome
-from blindpair.ops.sites import CHARTER_FILE, SETTINGS_FILE, Port, Site, write_settings
-from blindpair.protocol.charter import Charter, Role, Rules, decode_charter
+from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site, write_settings
+from blindpair.protocol.config import Config, Role, Rules, decode_config
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.privacy_pass import IssuerKey
 
@@ -45,7 +45,7 @@ class _Record(msgspec.Struct):
     helpline: str = ""
     # From the welcomes accepted so far.
     office_key: bytes = b""
-    charter_digest: bytes = b""
+    config_digest: bytes = b""
     serial: int = 0
     ledger_number: int = -1
 
@@ -66,25 +66,23 @@ class GroupFolder:
         if helpline is not None:
             self._record.helpline = helpline
         # It is made here, because a launcher from the office could run any page.
-        launcher = page.render_launcher(
-            welcome.charter, welcome.page_mirrors, self._record.helpline
-        )
+        launcher = page.render_launcher(welcome.config, welcome.page_mirrors, self._record.helpline)
         if self.application.post("ledger") and welcome.ledger_number > self._record.ledger_number:
             start_afresh(self.path / "ledger")
         self._remember(office_key, welcome)
-        write_atomically(self.path / CHARTER_FILE, encode(welcome.charter))
-        write_atomically(self.path / CARD_FILE, encode(Card(welcome.charter, welcome.mirrors)))
+        write_atomically(self.path / CONFIG_FILE, encode(welcome.config))
+        write_atomically(self.path / CARD_FILE, encode(Card(welcome.config, welcome.mirrors)))
         write_atomically(self.path / page.LAUNCHER_FILE, launcher)
         for post in self.application.posts:
             self._equip(self._site(post), welcome)
         return welcome, papers.fingerprint(
-            welcome.charter, office_key, welcome.mirrors, welcome.page_mirrors
+            welcome.config, office_key, welcome.mirrors, welcome.page_mirrors
         )
 
-    def charter(self) -> Charter:
+    def config(self) -> Config:
         if not self._record.office_key:
             raise BadInput("this group has not yet accepted its welcome")
-        return decode_charter(read_file(self.path / CHARTER_FILE))
+        return decode_config(read_file(self.path / CONFIG_FILE))
 
     def invite(self, person: str, machine_limit: int) -> bytes:
         """One name for one person: two names could be drawn as both hosts of a question."""
@@ -95,22 +93,22 @@ class GroupFolder:
             )
         operator = f"{self.application.name}/{papers.check_name(person)}"
         credential = invite(self._folder.signer(), operator, machine_limit)
-        return encode(VolunteerInvitation(self.charter(), credential))
+        return encode(VolunteerInvitation(self.config(), credential))
 
     def _check_sender(self, office_key: bytes, welcome: Welcome) -> None:
         record = self._record
-        known = (record.office_key, record.charter_digest)
-        if record.office_key and known != (office_key, welcome.charter.digest()):
+        known = (record.office_key, record.config_digest)
+        if record.office_key and known != (office_key, welcome.config.digest()):
             raise BadInput("that welcome is from another federation than this group joined")
         if welcome.serial < record.serial:
             raise BadInput("this group has already accepted a later welcome")
 
     def _check_terms(self, welcome: Welcome) -> None:
         """The office is not trusted with the page, which could send a question anywhere."""
-        ours = welcome.charter.group(self.application.name)
+        ours = welcome.config.group(self.application.name)
         if not ours or ours.key != self.application.key:
-            raise BadInput("the charter does not hold this group's key")
-        html = page.render(welcome.charter, welcome.mirrors)
+            raise BadInput("the configuration does not hold this group's key")
+        html = page.render(welcome.config, welcome.mirrors)
         if hashlib.sha256(html).digest() != welcome.publication.page_hash:
             raise BadInput(
                 "the office's web page is not the one in this release of Blindpair; "
@@ -119,7 +117,7 @@ class GroupFolder:
 
     def _remember(self, office_key: bytes, welcome: Welcome) -> None:
         record = self._record
-        record.office_key, record.charter_digest = office_key, welcome.charter.digest()
+        record.office_key, record.config_digest = office_key, welcome.config.digest()
         record.serial, record.ledger_number = welcome.serial, welcome.ledger_number
         write_atomically(self.path / _RECORD_FILE, msgspec.json.encode(record))
 
@@ -139,11 +137,11 @@ class GroupFolder:
 
     def _equip(self, site: Site, welcome: Welcome) -> None:
         folder = Folder(site.folder).path
-        write_atomically(folder / CHARTER_FILE, encode(welcome.charter))
+        write_atomically(folder / CONFIG_FILE, encode(welcome.config))
         if admission := welcome.admissions.get(site.role):
             Credentials(folder).install(admission)
         if site.role in sites.PAGE_HOLDERS:
-            add_page(folder, page.render(welcome.charter, welcome.mirrors))
+            add_page(folder, page.render(welcome.config, welcome.mirrors))
         if site.role == "registry":
             write_atomically(folder / sites.PUBLICATION_FILE, encode(welcome.publication))
         if site.role == "issuer":
@@ -177,15 +175,15 @@ def apply(
 
 def describe(welcome: Welcome) -> Iterator[str]:
     """What the office chose, for a person to check: it could have made groups up."""
-    charter, publication = welcome.charter, welcome.publication
-    yield f"The federation {charter.name!r} has {len(charter.groups)} founding groups."
-    yield f"  registry: {', '.join(registry.operator for registry in charter.registries)}"
+    config, publication = welcome.config, welcome.publication
+    yield f"The federation {config.name!r} has {len(config.groups)} founding groups."
+    yield f"  registry: {', '.join(registry.operator for registry in config.registries)}"
     for role in Role:
-        if names := [group.name for group in charter.groups if role in group.roles]:
+        if names := [group.name for group in config.groups if role in group.roles]:
             yield f"  {role.value}: {', '.join(names)}"
-    yield f"  nobody may ask until {charter.rules.min_operators} people lend their machines"
-    usual = Rules(charter.rules.model_name, charter.rules.model_digest)
-    for name, value in msgspec.structs.asdict(charter.rules).items():
+    yield f"  nobody may ask until {config.rules.min_operators} people lend their machines"
+    usual = Rules(config.rules.model_name, config.rules.model_digest)
+    for name, value in msgspec.structs.asdict(config.rules).items():
         if value != getattr(usual, name) and name != "min_operators":
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
     for key in publication.pardons:

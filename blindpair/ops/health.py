@@ -19,7 +19,7 @@ from blindpair.ops.books import Books
 from blindpair.ops.office import Office
 from blindpair.ops.renewal import fetch_roster
 from blindpair.protocol.assignment import judges_needed
-from blindpair.protocol.charter import Registry, Role
+from blindpair.protocol.config import Registry, Role
 from blindpair.protocol.roster import Removal, Roster
 
 UNKNOWN, TOO_FEW = "unknown", "too few"
@@ -110,8 +110,8 @@ class Health:
 async def examine(office: Office) -> Health:
     answers = await asyncio.gather(*(_size_bytes(office, each) for each in office.replicas))
     sizes = [size for size in answers if size is not None]
-    registries = await asyncio.gather(*map(_answers, office.charter.registries))
-    health = Health(office.charter.name, time.time(), len(sizes), dict(registries))
+    registries = await asyncio.gather(*map(_answers, office.config.registries))
+    health = Health(office.config.name, time.time(), len(sizes), dict(registries))
     health.ledger_bytes = max(sizes, default=0)
     with contextlib.suppress(Unavailable):
         health.roster = await fetch_roster(office)
@@ -143,8 +143,8 @@ def _shortages(roster: Roster) -> Iterator[str]:
     if len(operators) < COMMITTEE_SIZE or not roster.working_pairs():
         yield "Too few volunteers: a question needs four people's machines, two of them reachable."
     elif roster.is_thin:
-        floor = roster.charter.rules.min_operators
-        yield f"Too few volunteers: the charter lets nobody ask until {floor} people take part."
+        floor = roster.config.rules.min_operators
+        yield f"Too few volunteers: nobody may ask until {floor} people take part."
     for role in _SERVICES:
         if missing := _owed(roster, role) - {each.operator for each in roster.serving(role)}:
             yield f"No {role.value} is running at: {', '.join(sorted(missing))}."
@@ -163,7 +163,7 @@ def _frailty(roster: Roster) -> str:
 
 
 def _owed(roster: Roster, role: Role) -> set[str]:
-    return {group.name for group in roster.charter.groups if role in group.roles}
+    return {group.name for group in roster.config.groups if role in group.roles}
 
 
 def _capacity(roster: Roster) -> dict[str, str]:

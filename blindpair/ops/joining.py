@@ -19,8 +19,8 @@ from blindpair.net.links import split_address
 from blindpair.net.member import background
 from blindpair.ops import addresses, papers, roles
 from blindpair.ops.outlook import Outlook, Tally, headline, introduce, work
-from blindpair.ops.sites import CHARTER_FILE, CREDENTIAL_FILE, SETTINGS_FILE, write_settings
-from blindpair.protocol.charter import Charter, decode_charter, model_to_run
+from blindpair.ops.sites import CONFIG_FILE, CREDENTIAL_FILE, SETTINGS_FILE, write_settings
+from blindpair.protocol.config import Config, decode_config, model_to_run
 from blindpair.volunteer.node import Node, Settings
 
 _USUAL_PORT = 7440
@@ -42,7 +42,7 @@ def set_up(
     settings = _blank() if is_new else roles.read_settings(saved, Settings)
     changes: dict[str, object] = dict(limits)
     if is_new or address or port:
-        changes |= _place(decode_charter(read_file(folder / CHARTER_FILE)), address, port)
+        changes |= _place(decode_config(read_file(folder / CONFIG_FILE)), address, port)
     settings = msgspec.structs.replace(settings, **changes)
     settings.capacity()
     write_settings(saved, settings)
@@ -56,26 +56,26 @@ def volunteer(folder: Path) -> None:
 
 
 def _take(folder: Path, invitation: papers.VolunteerInvitation) -> None:
-    model_to_run(invitation.charter.rules)
-    write_atomically(Folder(folder).path / CHARTER_FILE, encode(invitation.charter))
+    model_to_run(invitation.config.rules)
+    write_atomically(Folder(folder).path / CONFIG_FILE, encode(invitation.config))
     write_atomically(folder / CREDENTIAL_FILE, encode(invitation.credential))
 
 
 def _blank() -> Settings:
-    return Settings(dir=".", charter=CHARTER_FILE, credential=CREDENTIAL_FILE)
+    return Settings(dir=".", config=CONFIG_FILE, credential=CREDENTIAL_FILE)
 
 
-def _place(charter: Charter, address: str, port: int) -> dict[str, str]:
-    host, port = address or _own_address(charter), port or _USUAL_PORT
+def _place(config: Config, address: str, port: int) -> dict[str, str]:
+    host, port = address or _own_address(config), port or _USUAL_PORT
     return {
         "listen": addresses.with_port(addresses.loopback_or(host, addresses.EVERYWHERE), port),
         "address": addresses.with_port(addresses.check_host(host), port),
     }
 
 
-def _own_address(charter: Charter) -> str:
+def _own_address(config: Config) -> str:
     """The one from which we would call a registry. Behind NAT it is private, and probes fail."""
-    for registry in charter.registries:
+    for registry in config.registries:
         with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
             probe.connect(split_address(registry.address))  # which sends nothing
             return str(probe.getsockname()[0])
@@ -84,7 +84,7 @@ def _own_address(charter: Charter) -> str:
 
 async def _watch(settings: Settings) -> None:
     node, console = Node(settings), Console(highlight=False, markup=False, soft_wrap=True)
-    console.print(introduce(node.member.charter, node.member.enrolment.machine, settings))
+    console.print(introduce(node.member.config, node.member.enrolment.machine, settings))
     with Live(console=console, auto_refresh=False, transient=True, redirect_stderr=False) as live:
         view = _View(node, live)
         try:
@@ -121,12 +121,12 @@ class _View:
         return Outlook(
             state=member.state,
             running_s=time.monotonic() - self._started_at_s,
-            is_linked=member.follower.registries_linked >= member.charter.majority,
+            is_linked=member.follower.registries_linked >= member.config.majority,
             objection=member.follower.objection,
             was_reached=self._node.was_reached,
             is_draining=member.follower.draining,
             address=member.enrolment.machine.address,
-            epoch_s=member.charter.rules.epoch_s,
+            epoch_s=member.config.rules.epoch_s,
         )
 
 

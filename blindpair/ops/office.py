@@ -27,12 +27,12 @@ from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.pages import add_page
 from blindpair.ops import page, sites
 from blindpair.ops.sites import (
-    CHARTER_FILE,
+    CONFIG_FILE,
     SETTINGS_FILE,
     Site,
     write_settings,
 )
-from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules, decode_charter
+from blindpair.protocol.config import Config, Group, Registry, Role, Rules, decode_config
 from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.privacy_pass import IssuerKey, keyring
 from blindpair.protocol.roster import Publication
@@ -57,7 +57,7 @@ class Office:
             raise BadInput(f"{folder} is not an office; `blindpair office found` makes one")
         self._record = msgspec.json.decode(read_file(folder / _RECORD_FILE), type=_Record)
         self._folder = self.path = folder
-        self.charter = decode_charter(read_file(folder / CHARTER_FILE))
+        self.config = decode_config(read_file(folder / CONFIG_FILE))
         self.replicas = self._record.ledger
         self.mirrors, self.cover_code = self._record.mirrors, self._record.cover_code
         self.page_mirrors = self._record.page_mirrors
@@ -72,7 +72,7 @@ class Office:
 
     def propose_page(self) -> None:
         """The one in this release of Blindpair."""
-        html = page.render(self.charter, self.mirrors)
+        html = page.render(self.config, self.mirrors)
         write_atomically(self._folder / page.PAGE_FILE, html)
         page_hash = hashlib.sha256(html).digest()
         self.propose(msgspec.structs.replace(self.publication, page_hash=page_hash))
@@ -112,7 +112,7 @@ class Office:
     def equip(self, site: Site) -> None:
         """Fill the folder of any machine but a ledger replica. Its operator must be invited."""
         folder = Folder(site.folder).path
-        shutil.copy(self._folder / CHARTER_FILE, folder)
+        shutil.copy(self._folder / CONFIG_FILE, folder)
         if site.role == "cover":
             settings = sites.cover_settings(site, self.mirrors, self.cover_code)
             write_settings(folder / SETTINGS_FILE, settings)
@@ -131,7 +131,7 @@ class Office:
 
     def equip_client(self, path: Path, group: str, wallet: Path) -> None:
         settings = client.Settings(
-            charter=str(shutil.copy(self._folder / CHARTER_FILE, Folder(wallet).path)),
+            config=str(shutil.copy(self._folder / CONFIG_FILE, Folder(wallet).path)),
             mirrors=self._record.mirrors,
             code=self.code_by_group[group],
             dir=str(wallet),
@@ -150,15 +150,15 @@ class Office:
 
 def open_office(
     folder: Path,
-    charter: Charter,
+    config: Config,
     ledger: list[str],
     mirrors: list[str],
     page_mirrors: list[str],
     code_by_group: dict[str, str],
 ) -> Office:
     """Make the token key and the page, which every roster will vouch for, and the launcher."""
-    write_atomically(Folder(folder).path / CHARTER_FILE, encode(charter))
-    write_atomically(folder / page.LAUNCHER_FILE, page.render_launcher(charter, page_mirrors))
+    write_atomically(Folder(folder).path / CONFIG_FILE, encode(config))
+    write_atomically(folder / page.LAUNCHER_FILE, page.render_launcher(config, page_mirrors))
     Authority(folder).admit_client(folder, "office")
     record = _Record(ledger, mirrors, page_mirrors, code_by_group, cover_code=new_code())
     write_atomically(folder / _RECORD_FILE, msgspec.json.encode(record))
@@ -176,14 +176,14 @@ def require_unfounded(folder: Path) -> None:
 def found(
     folder: Path, name: str, groups: Sequence[str], machines: Sequence[Site], rules: Rules
 ) -> Office:
-    """Make every key, the charter, and each machine's folder. Nothing needs to be running."""
+    """Make every key, the configuration, and each machine's folder. Nothing needs to be running."""
     require_unfounded(folder)
     replicas = [site for site in machines if site.role == "ledger"]
     if len(replicas) != REPLICA_COUNT:
         raise BadInput(f"a federation needs {REPLICA_COUNT} ledger replicas")
     office = open_office(
         Folder(folder).path,
-        _charter(folder, name, groups, machines, rules),
+        _config(folder, name, groups, machines, rules),
         ledger=[site.ports["client"].address for site in replicas],
         mirrors=[sites.url_of(site) for site in machines if site.role == "relay"],
         page_mirrors=[sites.url_of(site) for site in machines if site.role == "mirror"],
@@ -194,9 +194,9 @@ def found(
     return office
 
 
-def _charter(
+def _config(
     folder: Path, name: str, groups: Sequence[str], machines: Sequence[Site], rules: Rules
-) -> Charter:
+) -> Config:
     registries = tuple(
         Registry(Folder(site.folder).signer().public, site.ports["links"].address, site.operator)
         for site in machines
@@ -206,7 +206,7 @@ def _charter(
         Group(group, _group_signer(folder, group).public, _roles_of(group, machines))
         for group in groups
     )
-    return Charter(name, registries, members, rules)
+    return Config(name, registries, members, rules)
 
 
 def _roles_of(group: str, machines: Sequence[Site]) -> tuple[Role, ...]:

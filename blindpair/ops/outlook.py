@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import msgspec
 
 from blindpair.net.member import State
-from blindpair.protocol.charter import Charter
+from blindpair.protocol.config import Config
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.roster import Machine
 from blindpair.volunteer.node import Settings
@@ -46,10 +46,10 @@ class Outlook:
     epoch_s: float
 
 
-def introduce(charter: Charter, machine: Machine, settings: Settings) -> str:
+def introduce(config: Config, machine: Machine, settings: Settings) -> str:
     capacity = settings.capacity()
     return (
-        f"Joining {charter.name!r} as {machine.operator}, with machine {machine.key.hex()[:8]}.\n"
+        f"Joining {config.name!r} as {machine.operator}, with machine {machine.key.hex()[:8]}.\n"
         "It will work on scrambled numbers. It never sees a question, an answer or who asked.\n"
         f"Limits: {min(settings.cores, 1):g} core, {settings.memory_mb} MB of memory, "
         f"{settings.download_mbit_s:g} Mbit/s down and {settings.upload_mbit_s:g} up.\n"

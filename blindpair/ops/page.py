@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BadInput
 from blindpair.protocol import launching
-from blindpair.protocol.charter import Charter
+from blindpair.protocol.config import Config
 
 PAGE_FILE = "page.html"
 LAUNCHER_FILE = "launcher.html"
@@ -24,7 +24,7 @@ _TELEPHONE = re.compile(r"\+?[0-9][0-9 -]{2,19}")  # all that the page will show
 class Federation(Message):
     """All that the page knows before its first roster."""
 
-    charter: bytes
+    config: bytes
     mirrors: tuple[str, ...]
 
 
@@ -32,16 +32,16 @@ def template(name: str) -> str:
     return (resources.files(__package__) / name).read_bytes().decode()
 
 
-def render(charter: Charter, mirrors: Sequence[str]) -> bytes:
-    federation = Federation(encode(charter), tuple(mirrors))
+def render(config: Config, mirrors: Sequence[str]) -> bytes:
+    federation = Federation(encode(config), tuple(mirrors))
     page = template(PAGE_FILE).replace("{{federation}}", encode(federation).hex())
     return page.replace("{{reach}}", " ".join(sorted(set(map(_reach, mirrors))))).encode()
 
 
-def render_launcher(charter: Charter, page_mirrors: Sequence[str], helpline: str = "") -> bytes:
+def render_launcher(config: Config, page_mirrors: Sequence[str], helpline: str = "") -> bytes:
     if helpline and not _TELEPHONE.fullmatch(helpline):
         raise BadInput("a helpline is a telephone number: digits, with spaces or hyphens")
-    genesis = launching.root_hash(launching.genesis(charter))
+    genesis = launching.root_hash(launching.genesis(config))
     launcher = template(LAUNCHER_FILE).replace("{{genesis}}", genesis)
     launcher = launcher.replace("{{helpline}}", helpline)
     return launcher.replace("{{mirrors}}", html.escape(json.dumps(page_mirrors))).encode()

@@ -18,7 +18,7 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger.credentials import Admission
 from blindpair.ledger.replica.settings import Addresses
 from blindpair.ops.sites import PORTS
-from blindpair.protocol.charter import Address, Charter
+from blindpair.protocol.config import Address, Config
 from blindpair.protocol.enrolment import Credential
 from blindpair.protocol.roster import Publication
 
@@ -74,7 +74,7 @@ class Welcome(Message):
     """All that one group needs. A later one replaces it, whenever the office changes a key."""
 
     serial: Count
-    charter: Charter
+    config: Config
     mirrors: tuple[Address, ...]
     page_mirrors: tuple[Address, ...]
     replicas: tuple[Addresses, Addresses, Addresses]
@@ -93,14 +93,14 @@ class Envelope(Message):
 
 
 class VolunteerInvitation(Message):
-    charter: Charter
+    config: Config
     credential: Credential
 
 
 class Card(Message):
     """All that an installed client needs to know of a federation. It holds no secret."""
 
-    charter: Charter
+    config: Config
     mirrors: tuple[Address, ...]
 
 
@@ -172,11 +172,11 @@ def open_welcome(data: bytes, sealing_secret: bytes) -> tuple[bytes, Welcome]:
 
 
 def fingerprint(
-    charter: Charter, office_key: bytes, mirrors: Sequence[str], page_mirrors: Sequence[str]
+    config: Config, office_key: bytes, mirrors: Sequence[str], page_mirrors: Sequence[str]
 ) -> str:
     """Groups that read out the same one were welcomed into the same federation."""
     urls = encode((mirrors, page_mirrors))
-    return _spoken(digest("federation", charter.digest(), office_key, urls))
+    return _spoken(digest("federation", config.digest(), office_key, urls))
 
 
 def _spoken(hashed: bytes) -> str:

@@ -20,7 +20,7 @@ _SHORTEST_NAME_DIGITS = 8
 
 async def fetch_roster(office: Office) -> Roster:
     async with Caller() as caller:
-        return await Mirror(office.charter, office.mirrors, caller).refresh()
+        return await Mirror(office.config, office.mirrors, caller).refresh()
 
 
 async def rotate(office: Office, *, is_urgent: bool) -> None:

@@ -9,8 +9,8 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.model import catalogue
 from blindpair.mpc.job import ENGINE_VERSION
-from blindpair.protocol.charter import Rules
-from blindpair.protocol.pulse import LINK_SILENCE_S
+from blindpair.protocol.config import Rules
+from blindpair.protocol.heartbeat import LINK_SILENCE_S
 
 MIN_OPERATORS = 100
 _USUAL = Rules("", bytes(32))
@@ -19,14 +19,14 @@ _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be posit
     "poll_response_bytes": (_USUAL.poll_response_bytes, 2**16),  # and so must an offer
     "batch_s": (0.1, 1.9),  # batching may add at most 2 s
     "cover_floor": (0, 1000),
-    "pulse_s": (0.1, LINK_SILENCE_S / 3),
+    "heartbeat_s": (0.1, LINK_SILENCE_S / 3),
     "operator_share": (0.001, 1),
     "engine_version": (ENGINE_VERSION, ENGINE_VERSION),
     "min_operators": (COMMITTEE_SIZE, 10_000),
     "plain_http": (0, 1),
 }
 _LARGEST = 10**9
-_PULSES_MISSED = 2
+_HEARTBEATS_MISSED = 2
 _FEWEST_POLLS = 10
 
 
@@ -58,8 +58,8 @@ def _check_range(name: str, value: float) -> None:
 
 
 def _conflicts(rules: Rules) -> Iterator[str]:
-    if rules.silence_s < _PULSES_MISSED * rules.pulse_s:
-        yield "silence_s must be twice pulse_s or more, or living machines would be removed"
+    if rules.silence_s < _HEARTBEATS_MISSED * rules.heartbeat_s:
+        yield "silence_s must be twice heartbeat_s or more, or living machines would be removed"
     if rules.deadline_s < _FEWEST_POLLS * rules.poll_period_s:
         yield f"deadline_s must allow {_FEWEST_POLLS} polls or more"
     if rules.roster_grace_s < rules.deadline_s:

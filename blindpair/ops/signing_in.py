@@ -9,16 +9,16 @@ from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.ops.papers import read_card
-from blindpair.ops.sites import CHARTER_FILE, write_settings
+from blindpair.ops.sites import CONFIG_FILE, write_settings
 
 
 async def sign_in(card_file: Path, code: str, folder: Path) -> str:
     """Draws tokens, which tries the code, and spares the first question a draw that names it."""
     card, home = read_card(read_file(card_file)), Folder(folder).path.absolute()
     async with Caller() as caller:
-        roster = await Mirror(card.charter, card.mirrors, caller).refresh()
+        roster = await Mirror(card.config, card.mirrors, caller).refresh()
         await Wallet(code, caller, home / WALLET_FILE).top_up(roster)
-    write_atomically(charter := home / CHARTER_FILE, encode(card.charter))
-    settings = Settings(charter=str(charter), mirrors=list(card.mirrors), code=code, dir=str(home))
+    write_atomically(config := home / CONFIG_FILE, encode(card.config))
+    settings = Settings(config=str(config), mirrors=list(card.mirrors), code=code, dir=str(home))
     write_settings(home / SETTINGS_FILE, settings)
-    return card.charter.name
+    return card.config.name

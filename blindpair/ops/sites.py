@@ -14,7 +14,7 @@ from blindpair.net.folder import write_atomically
 from blindpair.ops.roles import module_of
 
 SETTINGS_FILE = "settings.toml"
-CHARTER_FILE = "charter"
+CONFIG_FILE = "config"
 CREDENTIAL_FILE = "credential"
 PUBLICATION_FILE = "publication"
 GROUP_MACHINE_LIMIT = 16
@@ -76,18 +76,18 @@ def replica_addresses(ports: Mapping[str, str]) -> Addresses:
 
 
 def cover_settings(site: Site, mirrors: Sequence[str], code: str, nodes: int = 1) -> Any:
-    fields = {"charter": CHARTER_FILE, "dir": ".", "code": code, "nodes": nodes, **site.options}
+    fields = {"config": CONFIG_FILE, "dir": ".", "code": code, "nodes": nodes, **site.options}
     return module_of("cover").Settings(mirrors=list(mirrors), **fields)
 
 
 def node_settings(site: Site, ledger: Sequence[str]) -> Any:
     """For any role but cover and the ledger, whose client addresses are `ledger`."""
-    fields: dict[str, Any] = {"dir": ".", "charter": CHARTER_FILE, **_port_fields(site)}
+    fields: dict[str, Any] = {"dir": ".", "config": CONFIG_FILE, **_port_fields(site)}
     if site.role in LEDGER_CLIENTS:
         fields["store"] = StoreSettings(tuple(ledger), ".")
     if site.role == "registry":
         fields["publication"] = PUBLICATION_FILE
-        del fields["address"]  # It is in the charter.
+        del fields["address"]  # It is in the configuration.
     else:
         fields["credential"] = CREDENTIAL_FILE
     return module_of(site.role).Settings(**fields | dict(site.options))

@@ -14,7 +14,7 @@ from blindpair.ops import papers, sites
 from blindpair.ops.office import Office, open_office, require_unfounded
 from blindpair.ops.papers import Application, Post, Welcome
 from blindpair.protocol.assignment import FEWEST_JUDGES
-from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
+from blindpair.protocol.config import Config, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import may_serve_at
 
 _RECORD_FILE = "welcomes.json"
@@ -50,7 +50,7 @@ class Welcomes:
 
     def fingerprint(self) -> str:
         office, key = self._office, self._signer.public
-        return papers.fingerprint(office.charter, key, office.mirrors, office.page_mirrors)
+        return papers.fingerprint(office.config, key, office.mirrors, office.page_mirrors)
 
     def running(self, *roles: str) -> list[str]:
         return [each.name for each in self._record.applications if any(map(each.post, roles))]
@@ -81,7 +81,7 @@ class Welcomes:
         admissions = {post.role: each for post in group.posts if (each := self._admit(post))}
         return Welcome(
             record.serial,
-            office.charter,
+            office.config,
             tuple(office.mirrors),
             tuple(office.page_mirrors),
             (first, second, third),
@@ -108,7 +108,7 @@ def found_apart(folder: Path, name: str, groups: Sequence[Application], rules: R
     _check_encryption(groups, rules)
     mirrors, page_mirrors = _urls(groups, "relay"), _urls(groups, "mirror")
     ledger = [replica.client for replica in _replicas(groups)]
-    office = open_office(folder, _charter(name, groups, rules), ledger, mirrors, page_mirrors, {})
+    office = open_office(folder, _config(name, groups, rules), ledger, mirrors, page_mirrors, {})
     write_atomically(folder / _RECORD_FILE, msgspec.json.encode(_Record(list(groups))))
     welcomes = Welcomes(office)
     welcomes.write()
@@ -123,7 +123,7 @@ def _urls(groups: Sequence[Application], role: str) -> list[str]:
     ]
 
 
-def _charter(name: str, groups: Sequence[Application], rules: Rules) -> Charter:
+def _config(name: str, groups: Sequence[Application], rules: Rules) -> Config:
     registries = tuple(
         Registry(post.registry_key, post.addresses["links"], group.name)
         for group in groups
@@ -133,7 +133,7 @@ def _charter(name: str, groups: Sequence[Application], rules: Rules) -> Charter:
         Group(group.name, group.key, tuple(role for role in Role if group.post(role.value)))
         for group in groups
     )
-    return Charter(name, registries, members, rules)
+    return Config(name, registries, members, rules)
 
 
 def _replicas(groups: Sequence[Application]) -> list[Addresses]:

@@ -17,7 +17,7 @@ import msgspec
 from blindpair.base.codec import Bytes32, Message, encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest, expand
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Lottery, Machine, Roster
 
 MAX_COMMITTEES = 3
@@ -176,12 +176,12 @@ def judges_needed(roster: Roster) -> int:
 
 
 def in_order(roster: Roster) -> list[Machine]:
-    """Those in service, as the charter lists their groups, which no gateway can choose.
+    """Those in service, as the configuration lists their groups, which no gateway can choose.
 
     Each group's first comes before any group's second, or one could take every open place.
     Epochs leave the order alone: a session that carries a question could not follow a change.
     """
-    ranks = {group.name: rank for rank, group in enumerate(roster.charter.groups)}
+    ranks = {group.name: rank for rank, group in enumerate(roster.config.groups)}
     counts, places = Counter[str](), {}
     for each in sorted(roster.serving(Role.GATEWAY), key=lambda m: m.key):
         counts[each.group] += 1
@@ -191,7 +191,7 @@ def in_order(roster: Roster) -> list[Machine]:
 
 def open_count(roster: Roster) -> int:
     """So many of the first in order are open. The rest stand by."""
-    return max(1, math.ceil(roster.seats / roster.charter.rules.seats_per_gateway))
+    return max(1, math.ceil(roster.seats / roster.config.rules.seats_per_gateway))
 
 
 def places_in_line(roster: Roster) -> dict[bytes, int]:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from blindpair.base.errors import Unavailable
 from blindpair.protocol.assignment import Committee
-from blindpair.protocol.charter import Charter, Role
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.notices import Complaint, ConflictNotice, Notice, Verdict, check_notice
 from blindpair.protocol.roster import Machine, Removal, Roster, SignedRoster
 
@@ -25,8 +25,8 @@ class HeardConflict(NamedTuple):
 class Directory:
     """Verifies all that it is given, and raises `PeerFault` for what does not hold."""
 
-    def __init__(self, charter: Charter) -> None:
-        self.charter = charter
+    def __init__(self, config: Config) -> None:
+        self.config = config
         self.rosters: dict[int, Roster] = {}  # by epoch, oldest first
         self.verdicts: dict[bytes, Verdict] = {}  # by the convict, oldest first; none lapses
         self.complaints: dict[tuple[int, bytes, bytes, bool], Complaint] = {}
@@ -42,10 +42,10 @@ class Directory:
         return self.rosters[next(reversed(self.rosters))]
 
     def add_roster(self, signed: SignedRoster) -> None:
-        if known := self.rosters.get(signed.certificate.edition.epoch):
+        if known := self.rosters.get(signed.certificate.version.epoch):
             known.amend(signed.certificate)
             return
-        roster = Roster(self.charter, signed)
+        roster = Roster(self.config, signed)
         epochs = self.rosters | {roster.epoch: roster}
         self.rosters = {epoch: epochs[epoch] for epoch in sorted(epochs)[-MAX_EPOCHS:]}
 
@@ -105,14 +105,14 @@ class Directory:
 
     def is_current(self, complaint: Complaint, now_s: float) -> bool:
         return (
-            -MAX_CLOCK_SKEW_S < now_s - complaint.accusation.at_s < self.charter.rules.suspension_s
+            -MAX_CLOCK_SKEW_S < now_s - complaint.accusation.at_s < self.config.rules.suspension_s
         )
 
     def _add_verdict(self, verdict: Verdict) -> bool:
         conviction = verdict.conviction
         if self.verdicts.get(conviction.key) == verdict:
             return False
-        check_notice(self.charter, verdict)
+        check_notice(self.config, verdict)
         if self.verdicts.setdefault(conviction.key, verdict) is not verdict:
             return False
         self._by_operator[conviction.operator].append(verdict)
@@ -123,7 +123,7 @@ class Directory:
         name = (accusation.epoch, accusation.accuser, accusation.accused, accusation.is_deliberate)
         if name in self.complaints or not self.is_current(complaint, now_s):
             return False
-        check_notice(self.charter, complaint)
+        check_notice(self.config, complaint)
         if self._accusations[accusation.accuser] >= MAX_COMPLAINTS_PER_ACCUSER:
             return False
         self._accusations[accusation.accuser] += 1
@@ -135,7 +135,7 @@ class Directory:
         self._forget_conflicts(now_s)
         if notice.name in self.conflicts:
             return False
-        check_notice(self.charter, notice)
+        check_notice(self.config, notice)
         self.conflicts[notice.name] = HeardConflict(notice, now_s)
         return True
 

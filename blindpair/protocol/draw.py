@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Sequence
 
 from blindpair.base.hashing import digest
-from blindpair.protocol.charter import Role, Rules
+from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.roster import MANY_GROUPS, Machine
 
 Pair = tuple[Machine, Machine]

@@ -1,6 +1,6 @@
 """How a machine comes to belong: a group invites an operator, who vouches for the machine.
 
-An enrolment carries the whole chain, so the charter alone is enough to check it.
+An enrolment carries the whole chain, so the configuration alone is enough to check it.
 """
 
 import re
@@ -12,7 +12,7 @@ from nacl.exceptions import CryptoError
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.signing import Signer, is_signed
-from blindpair.protocol.charter import Charter, Group, Name, Role, Rules
+from blindpair.protocol.config import Config, Group, Name, Role, Rules
 from blindpair.protocol.roster import Machine
 
 _LOOPBACK_URL = re.compile(r"http://(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?(/.*)?")
@@ -59,18 +59,18 @@ def enrol(credential: Credential, signer: Signer, machine: Machine) -> Enrolment
     return Enrolment(machine, credential.invitation, approval, consent)
 
 
-def check_enrolment(charter: Charter, enrolment: Enrolment) -> None:
+def check_enrolment(config: Config, enrolment: Enrolment) -> None:
     machine, terms = enrolment.machine, enrolment.invitation.terms
-    group = charter.group(terms.operator.partition("/")[0])
+    group = config.group(terms.operator.partition("/")[0])
     if group is None or machine.operator != terms.operator:
         raise PeerFault("no group of this federation invited the operator")
     if not _may_run(group, machine):
-        raise PeerFault(f"the charter does not let this operator run a {machine.role.value}")
+        raise PeerFault(f"the configuration does not let this operator run a {machine.role.value}")
     if not _is_chain_signed(group.key, enrolment):
         raise PeerFault("the enrolment is not properly signed")
     if not _can_seal_to(machine.sealing_key):
         raise PeerFault("nothing can be sealed to the machine's sealing key")
-    if machine.url and not may_serve_at(charter.rules, machine.url):
+    if machine.url and not may_serve_at(config.rules, machine.url):
         raise PeerFault("the machine's URL must be https, unless it is on loopback")
 
 

@@ -1,7 +1,7 @@
 """What a launcher checks before it runs a page. docs/protocol/federation.md has the rules.
 
 Saved launchers cannot be updated, so these formats may gain fields but must never change. For that
-reason they are JSON, and say nothing of the charter's or the roster's layout.
+reason they are JSON, and say nothing of the configuration's or the roster's layout.
 """
 
 import hashlib
@@ -13,7 +13,7 @@ import msgspec
 
 from blindpair.base.codec import Count
 from blindpair.base.signing import Signer
-from blindpair.protocol.charter import Charter
+from blindpair.protocol.config import Config
 
 PROOF_PATH = "/proof.json"
 PAGE_MAX_BYTES = 8 * 2**20
@@ -30,7 +30,7 @@ class Root(msgspec.Struct, frozen=True):
     """Who may endorse a page, and who may change that. The first root is the genesis."""
 
     previous: str | None  # the hash of the root that this one amends
-    charter: str  # its digest, which a launcher does not read
+    config: str = msgspec.field(name="charter")  # its digest, which a launcher does not read
     groups: Quorum  # they sign the next root
     registries: Quorum  # they endorse pages
     expires_at_s: int | None = None  # Unix time
@@ -57,15 +57,15 @@ class Proof(msgspec.Struct, frozen=True):
     endorsements: tuple[Endorsement, ...]
 
 
-def genesis(charter: Charter) -> str:
+def genesis(config: Config) -> str:
     """The first root's text. It never expires, because nothing can yet issue its successor."""
-    groups = tuple(group.key.hex() for group in charter.groups)
-    registries = tuple(registry.key.hex() for registry in charter.registries)
+    groups = tuple(group.key.hex() for group in config.groups)
+    registries = tuple(registry.key.hex() for registry in config.registries)
     root = Root(
         previous=None,
-        charter=charter.digest().hex(),
+        config=config.digest().hex(),
         groups=Quorum(groups, len(groups) // 2 + 1),
-        registries=Quorum(registries, charter.majority),
+        registries=Quorum(registries, config.majority),
     )
     return msgspec.json.encode(root).decode()
 

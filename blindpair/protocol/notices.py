@@ -14,7 +14,7 @@ from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.check import Conflict
-from blindpair.protocol.charter import Charter, Name, Role
+from blindpair.protocol.config import Config, Name, Role
 from blindpair.protocol.dispatch import MAX_PROOF_PART_BYTES, TokenConflict
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
 from blindpair.protocol.envelopes import Manifest
@@ -122,26 +122,26 @@ def attest(signer: Signer, enrolment: Enrolment, claim: Conviction | Accusation)
     return Attestation(enrolment, signer.sign("notice", encode(claim)))
 
 
-def check_notice(charter: Charter, notice: Notice) -> None:
+def check_notice(config: Config, notice: Notice) -> None:
     if isinstance(notice, Verdict):
-        _check_verdict(charter, notice)
+        _check_verdict(config, notice)
     elif isinstance(notice, Complaint):
-        _check_complaint(charter, notice)
+        _check_complaint(config, notice)
     else:
         _check_conflict(notice)
 
 
-def _check_verdict(charter: Charter, verdict: Verdict) -> None:
+def _check_verdict(config: Config, verdict: Verdict) -> None:
     first, second = (
-        _signer(charter, judge, verdict.conviction, Role.JUDGE) for judge in verdict.judges
+        _signer(config, judge, verdict.conviction, Role.JUDGE) for judge in verdict.judges
     )
     if first.operator == second.operator:
         raise PeerFault("a verdict needs judges of two operators")
 
 
-def _check_complaint(charter: Charter, complaint: Complaint) -> None:
+def _check_complaint(config: Config, complaint: Complaint) -> None:
     accusation = complaint.accusation
-    accuser = _signer(charter, complaint.accuser, accusation, Role.VOLUNTEER)
+    accuser = _signer(config, complaint.accuser, accusation, Role.VOLUNTEER)
     if accuser.key != accusation.accuser or accuser.key == accusation.accused:
         raise PeerFault("a complaint must be signed by its maker, and name another machine")
 
@@ -157,9 +157,9 @@ def _check_conflict(notice: ConflictNotice) -> None:
 
 
 def _signer(
-    charter: Charter, attestation: Attestation, claim: Conviction | Accusation, role: Role
+    config: Config, attestation: Attestation, claim: Conviction | Accusation, role: Role
 ) -> Machine:
-    check_enrolment(charter, attestation.enrolment)
+    check_enrolment(config, attestation.enrolment)
     machine = attestation.enrolment.machine
     if machine.role is not role:
         raise PeerFault(f"the notice needs the signature of a {role.value}")

@@ -2,7 +2,7 @@
 
 The client owns its request, and a gateway knows only attempts. A poll says what the client wants
 now, and its reply can be read with that poll alone, so either may be lost, repeated or overtaken.
-Whatever they hold, they are padded to the charter's sizes.
+Whatever they hold, they are padded to the configuration's sizes.
 """
 
 import enum
@@ -21,12 +21,12 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol import bhttp, ohttp
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.bhttp import Fields
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import Nonce, Question
 from blindpair.protocol.evidence import Expose
 from blindpair.protocol.privacy_pass import Token
-from blindpair.protocol.roster import Certificate, Edition, Removal, Roster
+from blindpair.protocol.roster import Certificate, Removal, Roster, RosterVersion
 
 # What a gateway tells everyone, in every reply to a poll, of how many are asking.
 
@@ -163,9 +163,9 @@ class PackedRemovals(Message):
     def of(cls, roster: Roster) -> "PackedRemovals":
         certificate = roster.signed.certificate
         codes = bytearray(math.ceil(len(roster.listing.machines) / 2))
-        for position, removal in certificate.edition.removals:
+        for position, removal in certificate.version.removals:
             codes[position // 2] |= _REMOVAL_CODES.index(removal) << 4 * (position % 2)
-        separated = certificate.edition.separated
+        separated = certificate.version.separated
         return cls(roster.version, bytes(codes).rstrip(b"\0"), certificate.signatures, separated)
 
     def certificate(self, roster: Roster) -> Certificate:
@@ -178,16 +178,16 @@ class PackedRemovals(Message):
             for position, code in enumerate(codes)
             if (removal := _REMOVAL_CODES[code])
         )
-        listing = roster.signed.certificate.edition.listing_digest
-        edition = Edition(roster.epoch, self.version, listing, removals, self.separated)
-        return Certificate(edition, self.signatures)
+        listing = roster.signed.certificate.version.listing_digest
+        version = RosterVersion(roster.epoch, self.version, listing, removals, self.separated)
+        return Certificate(version, self.signatures)
 
 
 @functools.lru_cache(maxsize=8)
 def removals_for_reply(roster: Roster, version: int) -> PackedRemovals | None:
     """`None` if they would not fit. `version` is the roster's, which changes in place."""
     removals = PackedRemovals.of(roster)
-    room = roster.charter.rules.poll_response_bytes - _REST_OF_REPLY_BYTES
+    room = roster.config.rules.poll_response_bytes - _REST_OF_REPLY_BYTES
     return removals if len(encode(removals)) <= room else None
 
 

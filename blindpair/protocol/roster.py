@@ -1,6 +1,6 @@
 """The roster: every machine and every key, as a majority of registries signed them.
 
-An epoch's `Listing` is large and never changes. Its `Edition`s are small, and only remove.
+An epoch's `Listing` is large and never changes. Its `RosterVersion`s are small, and only remove.
 """
 
 from bisect import bisect_right
@@ -17,7 +17,7 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, enco
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
-from blindpair.protocol.charter import Address, Charter, Name, Role, is_on_both_sides
+from blindpair.protocol.config import Address, Config, Name, Role, is_on_both_sides
 
 MAX_ROSTER_BYTES = 4 * 2**20
 # With fewer groups than this, keeping each group's machines apart would leave many idle.
@@ -75,23 +75,23 @@ class Removal(Enum):
     EVICTED = "evicted"
 
 
-class Edition(Message):
+class RosterVersion(Message):
     """One version of an epoch's roster, with all its removals so far. Machines go by position.
 
     A `separated` couple may not serve together, because one of the two has accused the other.
     """
 
     epoch: Count
-    version: Count
+    number: Count
     listing_digest: Bytes32
     removals: tuple[tuple[Count, Removal], ...] = ()
     separated: tuple[tuple[Count, Count], ...] = ()
 
 
 class Certificate(Message):
-    """An edition, with signatures by each registry's position in the charter."""
+    """A version, with signatures by each registry's position in the configuration."""
 
-    edition: Edition
+    version: RosterVersion
     signatures: tuple[tuple[Count, Bytes64], ...]
 
 
@@ -134,9 +134,9 @@ class Lottery:
 class Roster:
     """A verified roster. Making one raises `PeerFault` unless it is signed and well formed."""
 
-    def __init__(self, charter: Charter, signed: SignedRoster) -> None:
-        check_certificate(charter, signed.certificate)
-        self.charter = charter
+    def __init__(self, config: Config, signed: SignedRoster) -> None:
+        check_certificate(config, signed.certificate)
+        self.config = config
         self.listing = _decode_listing(signed.listing)
         check_listing(self.listing)
         self.epoch = self.listing.epoch
@@ -149,10 +149,10 @@ class Roster:
         keys = [machine.key for machine in self.listing.machines]
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
-        self.seats = self.seats_at(self.pairs[: charter.rules.max_pairs])
+        self.seats = self.seats_at(self.pairs[: config.rules.max_pairs])
         workers = (*self.dealers, *(host for pair in self.pairs for host in pair))
         # Whoever can keep honest machines from the registries would be left with its friends.
-        self.is_thin = len({self[key].operator for key in workers}) < charter.rules.min_operators
+        self.is_thin = len({self[key].operator for key in workers}) < config.rules.min_operators
         self.has_many_groups = len({self[key].group for key in self.dealers}) >= MANY_GROUPS
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
         self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
@@ -164,12 +164,12 @@ class Roster:
 
     @property
     def version(self) -> int:
-        return self.signed.certificate.edition.version
+        return self.signed.certificate.version.number
 
     def amend(self, certificate: Certificate) -> None:
         """Move to a later version of this epoch. An earlier one changes nothing."""
-        if certificate.edition.version > self.version:
-            check_certificate(self.charter, certificate)
+        if certificate.version.number > self.version:
+            check_certificate(self.config, certificate)
             self._adopt(SignedRoster(self.signed.listing, certificate))
 
     def machine(self, key: bytes) -> Machine | None:
@@ -200,17 +200,17 @@ class Roster:
 
     def has_outlived_past_epochs(self, now_s: float) -> bool:
         """Whether every question that began before this epoch must be over, with time to spare."""
-        return now_s > self.listing.starts_at_s + 2 * self.charter.rules.deadline_s
+        return now_s > self.listing.starts_at_s + 2 * self.config.rules.deadline_s
 
     def partner(self, key: bytes) -> bytes | None:
         return self._partners.get(key)
 
     def working_pairs(self) -> list[tuple[bytes, bytes]]:
-        return self._whole_pairs[: self.charter.rules.max_pairs]
+        return self._whole_pairs[: self.config.rules.max_pairs]
 
     def reserve_pairs(self) -> list[tuple[bytes, bytes]]:
         """They wait to replace broken ones. No removal makes a new pair, so none can be steered."""
-        return self._whole_pairs[self.charter.rules.max_pairs :]
+        return self._whole_pairs[self.config.rules.max_pairs :]
 
     def seats_at(self, pairs: Iterable[tuple[bytes, bytes]]) -> int:
         """Seats are a pair's own word, and one boastful pair must not count for many."""
@@ -223,24 +223,24 @@ class Roster:
             raise Unavailable("the roster has expired")
 
     def _adopt(self, signed: SignedRoster) -> None:
-        edition, machines = signed.certificate.edition, self.listing.machines
-        if (edition.epoch, edition.listing_digest) != (self.epoch, self._listing_digest):
+        version, machines = signed.certificate.version, self.listing.machines
+        if (version.epoch, version.listing_digest) != (self.epoch, self._listing_digest):
             raise PeerFault("the signatures are for another listing")
-        positions = [position for position, _ in edition.removals]
-        positions += [position for couple in edition.separated for position in couple]
+        positions = [position for position, _ in version.removals]
+        positions += [position for couple in version.separated for position in couple]
         if any(position >= len(machines) for position in positions):
             raise PeerFault("the roster removes a machine that it does not list")
-        removals = {machines[position].key: removal for position, removal in edition.removals}
-        separated = {frozenset(machines[at].key for at in couple) for couple in edition.separated}
+        removals = {machines[position].key: removal for position, removal in version.removals}
+        separated = {frozenset(machines[at].key for at in couple) for couple in version.separated}
         if not (removals.keys() >= self.removals.keys() and separated >= self.separated):
             raise PeerFault("a later version may only remove machines")
         self.signed, self.removals, self.separated = signed, removals, separated
         self._whole_pairs = [pair for pair in self.pairs if self.allows(pair)]
 
 
-def open_roster(charter: Charter, data: bytes, now_s: float) -> Roster:
+def open_roster(config: Config, data: bytes, now_s: float) -> Roster:
     """What a client does with a download, which is `encode(roster.signed)`."""
-    roster = Roster(charter, decode_signed_roster(data))
+    roster = Roster(config, decode_signed_roster(data))
     roster.check_fresh(now_s)
     return roster
 
@@ -249,23 +249,25 @@ def listing_digest(encoded_listing: bytes) -> bytes:
     return digest("listing", encoded_listing)
 
 
-def sign_edition(charter: Charter, signer: Signer, edition: Edition) -> bytes:
-    return signer.sign("roster", charter.digest(), encode(edition))
+def sign_version(config: Config, signer: Signer, version: RosterVersion) -> bytes:
+    return signer.sign("roster", config.digest(), encode(version))
 
 
-def is_edition_signed(charter: Charter, registry: int, signature: bytes, edition: Edition) -> bool:
-    return registry < len(charter.registries) and is_signed(
-        charter.registries[registry].key, signature, "roster", charter.digest(), encode(edition)
+def is_version_signed(
+    config: Config, registry: int, signature: bytes, version: RosterVersion
+) -> bool:
+    return registry < len(config.registries) and is_signed(
+        config.registries[registry].key, signature, "roster", config.digest(), encode(version)
     )
 
 
-def check_certificate(charter: Charter, certificate: Certificate) -> None:
+def check_certificate(config: Config, certificate: Certificate) -> None:
     # As a map, so that a registry counts once and is verified once.
     signed = sum(
-        is_edition_signed(charter, registry, signature, certificate.edition)
+        is_version_signed(config, registry, signature, certificate.version)
         for registry, signature in dict(certificate.signatures).items()
     )
-    if signed < charter.majority:
+    if signed < config.majority:
         raise PeerFault("the roster lacks the signatures of a majority of registries")
 
 

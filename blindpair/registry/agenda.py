@@ -12,7 +12,7 @@ from typing import Generic, NamedTuple, TypeVar
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
-from blindpair.protocol.charter import Charter
+from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Certificate, Publication, Removal
 
 Removals = dict[int, Removal]  # by position in the listing
@@ -63,7 +63,7 @@ Claim = TypeVar("Claim", Call, Reveal, Opinion)
 
 
 class Signed(Message, Generic[Claim]):
-    registry: Count  # its position in the charter
+    registry: Count  # its position in the configuration
     claim: Claim
     signature: Bytes64
 
@@ -105,8 +105,8 @@ decode_agenda: Decoder[Agenda] = Decoder(Agenda)
 decode_statement: Decoder[Statement] = Decoder(Statement)
 
 
-def sign_claim(charter: Charter, signer: Signer, registry: int, claim: Claim) -> Signed[Claim]:
-    return Signed(registry, claim, signer.sign("claim", charter.digest(), encode(claim)))
+def sign_claim(config: Config, signer: Signer, registry: int, claim: Claim) -> Signed[Claim]:
+    return Signed(registry, claim, signer.sign("claim", config.digest(), encode(claim)))
 
 
 def commit_to(secret: bytes) -> bytes:
@@ -114,49 +114,49 @@ def commit_to(secret: bytes) -> bytes:
 
 
 def calls_for(
-    charter: Charter, epoch: int, calls: Iterable[Signed[Call] | None]
+    config: Config, epoch: int, calls: Iterable[Signed[Call] | None]
 ) -> tuple[Signed[Call], ...]:
-    return tuple(call for call in _genuine(charter, calls) if call.claim.epoch == epoch)
+    return tuple(call for call in _genuine(config, calls) if call.claim.epoch == epoch)
 
 
 def reveals_for(
-    charter: Charter, opening: Opening, reveals: Iterable[Signed[Reveal] | None]
+    config: Config, opening: Opening, reveals: Iterable[Signed[Reveal] | None]
 ) -> tuple[Signed[Reveal], ...]:
     promised = {call.registry: call.claim.commitment for call in opening.calls}
     opening_digest = opening.digest()
     return tuple(
         reveal
-        for reveal in _genuine(charter, reveals)
+        for reveal in _genuine(config, reveals)
         if reveal.claim.opening_digest == opening_digest
         and promised.get(reveal.registry) == commit_to(reveal.claim.secret)
     )
 
 
 def opinions_for(
-    charter: Charter, opening: Opening, opinions: Iterable[Signed[Opinion] | None]
+    config: Config, opening: Opening, opinions: Iterable[Signed[Opinion] | None]
 ) -> tuple[Signed[Opinion], ...]:
-    genuine, opening_digest = _genuine(charter, opinions), opening.digest()
+    genuine, opening_digest = _genuine(config, opinions), opening.digest()
     return tuple(each for each in genuine if each.claim.opening_digest == opening_digest)
 
 
-def is_justified(charter: Charter, agenda: Agenda) -> bool:
-    opening, (removals, separated) = agenda.opening, agreed_changes(charter, agenda.opinions)
+def is_justified(config: Config, agenda: Agenda) -> bool:
+    opening, (removals, separated) = agenda.opening, agreed_changes(config, agenda.opinions)
     return (
-        opening.calls == calls_for(charter, opening.epoch, opening.calls)
-        and agreed_publication(charter, opening.calls) is not None
-        and agenda.reveals == reveals_for(charter, opening, agenda.reveals)
-        and (not agenda.reveals or len(agenda.reveals) >= charter.majority)
-        and agenda.opinions == opinions_for(charter, opening, agenda.opinions)
+        opening.calls == calls_for(config, opening.epoch, opening.calls)
+        and agreed_publication(config, opening.calls) is not None
+        and agenda.reveals == reveals_for(config, opening, agenda.reveals)
+        and (not agenda.reveals or len(agenda.reveals) >= config.majority)
+        and agenda.opinions == opinions_for(config, opening, agenda.opinions)
         # Nobody signs the version, but each one removed something, or made a removal graver.
         and agenda.version <= len(separated) + sum(1 + _GRAVITY[each] for each in removals.values())
     )
 
 
-def extends(charter: Charter, later: Agenda, earlier: Agenda) -> bool:
+def extends(config: Config, later: Agenda, earlier: Agenda) -> bool:
     """Whether `later` is of a later epoch, or has the same draw and further removals."""
     if later.opening.epoch != earlier.opening.epoch:
         return later.opening.epoch > earlier.opening.epoch
-    before, after = (agreed_changes(charter, each.opinions) for each in (earlier, later))
+    before, after = (agreed_changes(config, each.opinions) for each in (earlier, later))
     return (
         (later.opening, later.reveals) == (earlier.opening, earlier.reveals)
         and later.version > earlier.version
@@ -164,27 +164,27 @@ def extends(charter: Charter, later: Agenda, earlier: Agenda) -> bool:
     )
 
 
-def agreed_publication(charter: Charter, calls: Sequence[Signed[Call]]) -> Publication | None:
+def agreed_publication(config: Config, calls: Sequence[Signed[Call]]) -> Publication | None:
     votes = Counter(call.claim.publication for call in calls)
-    return next((each for each, count in votes.items() if count >= charter.majority), None)
+    return next((each for each, count in votes.items() if count >= config.majority), None)
 
 
-def agreed_changes(charter: Charter, opinions: Sequence[Signed[Opinion]]) -> Changes:
+def agreed_changes(config: Config, opinions: Sequence[Signed[Opinion]]) -> Changes:
     votes = Counter(couple for opinion in opinions for couple in set(opinion.claim.separated))
-    separated = {couple for couple, count in votes.items() if count >= charter.majority}
-    return Changes(_agreed_removals(charter, opinions), separated)
+    separated = {couple for couple, count in votes.items() if count >= config.majority}
+    return Changes(_agreed_removals(config, opinions), separated)
 
 
-def _agreed_removals(charter: Charter, opinions: Sequence[Signed[Opinion]]) -> Removals:
+def _agreed_removals(config: Config, opinions: Sequence[Signed[Opinion]]) -> Removals:
     """For each machine, the gravest removal that a majority would at least give it."""
     votes: dict[int, list[Removal]] = defaultdict(list)
     for opinion in opinions:
         for position, removal in dict(opinion.claim.removals).items():
             votes[position].append(removal)
     return {
-        position: sorted(removals, key=_GRAVITY.__getitem__)[-charter.majority]
+        position: sorted(removals, key=_GRAVITY.__getitem__)[-config.majority]
         for position, removals in sorted(votes.items())
-        if len(removals) >= charter.majority
+        if len(removals) >= config.majority
     }
 
 
@@ -198,15 +198,15 @@ def _gravest(first: Removals, second: Removals) -> Removals:
     }
 
 
-def _genuine(charter: Charter, claims: Iterable[Signed[Claim] | None]) -> list[Signed[Claim]]:
-    """One for each registry, in the charter's order: reordering must not make a new draw."""
-    genuine = {each.registry: each for each in claims if each and _is_genuine(charter, each)}
+def _genuine(config: Config, claims: Iterable[Signed[Claim] | None]) -> list[Signed[Claim]]:
+    """One for each registry, in the configuration's order: reordering must not make a new draw."""
+    genuine = {each.registry: each for each in claims if each and _is_genuine(config, each)}
     return [genuine[registry] for registry in sorted(genuine)]
 
 
 @lru_cache(maxsize=64)
-def _is_genuine(charter: Charter, signed: Signed[Claim]) -> bool:
-    if signed.registry >= len(charter.registries):
+def _is_genuine(config: Config, signed: Signed[Claim]) -> bool:
+    if signed.registry >= len(config.registries):
         return False
-    key = charter.registries[signed.registry].key
-    return is_signed(key, signed.signature, "claim", charter.digest(), encode(signed.claim))
+    key = config.registries[signed.registry].key
+    return is_signed(key, signed.signature, "claim", config.digest(), encode(signed.claim))

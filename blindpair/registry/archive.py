@@ -102,7 +102,7 @@ class Archive:
         roster, hosts = directory.rosters.get(terms.epoch), terms.committee.hosts
         if roster is None or hosts not in roster.pairs or reporter not in hosts:
             return
-        check_notice(directory.charter, notice)
+        check_notice(directory.config, notice)
         if any(map(directory.is_evicted, hosts)) or self._is_being_heard(hosts):
             return
         if await self._wins_turn(notice) and not self._is_being_heard(hosts):

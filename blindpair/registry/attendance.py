@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
@@ -41,7 +41,7 @@ class Attendance:
     """Its clock stops while this registry does, so that its own pause makes nobody look silent."""
 
     def __init__(self, directory: Directory, now_s: float) -> None:
-        self._directory, self._rules = directory, directory.charter.rules
+        self._directory, self._rules = directory, directory.config.rules
         self._presences: dict[bytes, Presence] = {}
         self._suspended: dict[bytes, float] = {}  # until when, whatever becomes of its accusers
         self._needed: set[bytes] = set()
@@ -75,7 +75,7 @@ class Attendance:
         machine = enrolment.machine
         if machine.key != peer:
             raise PeerFault("the enrolment is another machine's")
-        check_enrolment(self._directory.charter, enrolment)
+        check_enrolment(self._directory.config, enrolment)
         self._make_room(enrolment)
         earlier = self._presences.get(peer)
         if earlier and earlier.enrolment == enrolment:

@@ -14,17 +14,17 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.signing import Signer
-from blindpair.protocol.charter import Charter
+from blindpair.protocol.config import Config
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S
 from blindpair.protocol.roster import (
     Certificate,
-    Edition,
     Listing,
     Publication,
+    RosterVersion,
     SignedRoster,
-    is_edition_signed,
+    is_version_signed,
     listing_digest,
-    sign_edition,
+    sign_version,
 )
 from blindpair.registry import agenda as agendas
 from blindpair.registry.agenda import (
@@ -44,7 +44,7 @@ STRAGGLER_S = 1.0  # how long a majority waits for the rest
 CALL_LIFE_S = 5.0
 GIVE_UP_S = 10.0  # on an agenda that gets no majority
 
-_is_edition_signed = lru_cache(maxsize=32)(is_edition_signed)  # every round reads the same votes
+_is_version_signed = lru_cache(maxsize=32)(is_version_signed)  # every round reads the same votes
 
 
 class Memory(Message):
@@ -68,9 +68,9 @@ class _Drawn(NamedTuple):
 class Council:
     """Each round: `read`, supply the `wanted_rolls`, `speak`, then offer the `motion`, if any."""
 
-    def __init__(self, charter: Charter, signer: Signer, memory: Memory) -> None:
-        self._charter, self._signer = charter, signer
-        self.position = [registry.key for registry in charter.registries].index(signer.public)
+    def __init__(self, config: Config, signer: Signer, memory: Memory) -> None:
+        self._config, self._signer = config, signer
+        self.position = [registry.key for registry in config.registries].index(signer.public)
         self.agenda = memory.agenda
         self.statement = Statement(vote=memory.vote)
         self.rolls: dict[bytes, Roll | None] = {}  # by digest; None for one that is no good
@@ -90,9 +90,9 @@ class Council:
         return self.agenda.opening.epoch + 1 if self.agenda else 1
 
     def read(self, agenda: Agenda | None, statements: Sequence[Statement], now_s: float) -> None:
-        """Take in the ledger's present state. `statements` are in the charter's order."""
+        """Take in the ledger's present state. `statements` are in the configuration's order."""
         self._statements, self._now_s = statements, now_s
-        if agenda and self._is_current(agenda) and agendas.is_justified(self._charter, agenda):
+        if agenda and self._is_current(agenda) and agendas.is_justified(self._config, agenda):
             self.agenda = agenda
         self._recall(statements[self.position].vote)
         needed = {call.claim.roll_digest for call in self._calls_in_play()}
@@ -111,7 +111,7 @@ class Council:
         call = self.statement.call
         if call and call.claim.epoch == self.next_epoch and self._age_s("call", call) < CALL_LIFE_S:
             return False
-        if len(self._next_calls()) >= self._charter.majority:
+        if len(self._next_calls()) >= self._config.majority:
             return True
         if self.agenda and not self.certified() and self.agenda != self._settled:
             return self._age_s("uncertified", self.agenda.progress) > GIVE_UP_S
@@ -130,10 +130,10 @@ class Council:
         if not self.agenda or self._opened_rolls() is None:
             return
         self._reveal(self.agenda.opening)
-        if edition := self._edition():
+        if version := self._version():
             assert self._drawn
-            self._vote(edition)
-            agreed = Changes(dict(edition.removals), set(edition.separated))
+            self._vote(version)
+            agreed = Changes(dict(version.removals), set(version.separated))
             changes = agreed.joined(changes_from(self._drawn.listing))
             opinion = self._sign(Opinion(self.agenda.opening.digest(), *changes.in_order()))
             self.statement = replace(self.statement, opinion=opinion)
@@ -149,30 +149,30 @@ class Council:
 
     def certified(self) -> SignedRoster | None:
         """The agenda's roster, once the ledger shows a majority's votes for it."""
-        if not (edition := self._edition()):
+        if not (version := self._version()):
             return None
         assert self._drawn
         signatures = tuple(
             statement.vote.signatures[0]
             for position, statement in enumerate(self._statements)
             if statement.vote
-            and statement.vote.edition == edition
+            and statement.vote.version == version
             and self._is_vote_of(position, statement.vote)
         )
-        if len(signatures) < self._charter.majority:
+        if len(signatures) < self._config.majority:
             return None
         self._settled = self.agenda
-        return SignedRoster(self._drawn.encoded, Certificate(edition, signatures))
+        return SignedRoster(self._drawn.encoded, Certificate(version, signatures))
 
     def _is_current(self, agenda: Agenda) -> bool:
         """Whoever could undo a settled agenda would get the new draw that a stuck one brings."""
-        if self._settled and not agendas.extends(self._charter, agenda, self._settled):
+        if self._settled and not agendas.extends(self._config, agenda, self._settled):
             return False
         return not self.agenda or agenda.progress >= self.agenda.progress
 
     def _open(self) -> Agenda | None:
         calls = tuple(call for call in self._next_calls() if self.rolls.get(call.claim.roll_digest))
-        if agendas.agreed_publication(self._charter, calls) is None:
+        if agendas.agreed_publication(self._config, calls) is None:
             return None
         if not self._has_waited("open", self.next_epoch, len(calls), len(self._statements)):
             return None
@@ -182,60 +182,60 @@ class Council:
         if not self._secret or abs(opening.at_s - self._now_s) > MAX_CLOCK_SKEW_S:
             return
         reveal = self._sign(Reveal(opening.digest(), self._secret[1]))
-        if agendas.reveals_for(self._charter, opening, [reveal]):
+        if agendas.reveals_for(self._config, opening, [reveal]):
             self.statement, self._secret = replace(self.statement, reveal=reveal), None
 
     def _draw(self, agenda: Agenda) -> Agenda | None:
         said = (statement.reveal for statement in self._statements)
-        reveals = agendas.reveals_for(self._charter, agenda.opening, said)
+        reveals = agendas.reveals_for(self._config, agenda.opening, said)
         if not self._has_waited("draw", agenda.opening, len(reveals), len(agenda.opening.calls)):
             return None
         return Agenda(agenda.opening, reveals)
 
-    def _vote(self, edition: Edition) -> None:
-        if not self.statement.vote or _follows(edition, self.statement.vote.edition):
-            signature = sign_edition(self._charter, self._signer, edition)
-            vote = Certificate(edition, ((self.position, signature),))
+    def _vote(self, version: RosterVersion) -> None:
+        if not self.statement.vote or _follows(version, self.statement.vote.version):
+            signature = sign_version(self._config, self._signer, version)
+            vote = Certificate(version, ((self.position, signature),))
             self.statement = replace(self.statement, vote=vote)
 
     def _amend(self, agenda: Agenda) -> Agenda | None:
         said = (statement.opinion for statement in self._statements)
-        opinions = agendas.opinions_for(self._charter, agenda.opening, said)
-        before = agendas.agreed_changes(self._charter, agenda.opinions)
-        after = agendas.agreed_changes(self._charter, opinions)
+        opinions = agendas.opinions_for(self._config, agenda.opening, said)
+        before = agendas.agreed_changes(self._config, agenda.opinions)
+        after = agendas.agreed_changes(self._config, opinions)
         if not after.exceeds(before) or not self.certified():
             return None
         return Agenda(agenda.opening, agenda.reveals, agenda.version + 1, opinions)
 
-    def _edition(self) -> Edition | None:
+    def _version(self) -> RosterVersion | None:
         agenda, rolls = self.agenda, self._opened_rolls()
         if not agenda or not agenda.reveals or rolls is None:
             return None
         if not self._drawn or self._drawn.randomness != agenda.randomness():
-            listing = derive_listing(self._charter, agenda, rolls)
+            listing = derive_listing(self._config, agenda, rolls)
             encoded = encode(listing)
-            first = Changes({}, carried_over(self._charter, listing, rolls))
+            first = Changes({}, carried_over(self._config, listing, rolls))
             digest = listing_digest(encoded)
             self._drawn = _Drawn(agenda.randomness(), listing, encoded, digest, first)
-        agreed = agendas.agreed_changes(self._charter, agenda.opinions)
+        agreed = agendas.agreed_changes(self._config, agenda.opinions)
         changes = agreed.joined(self._drawn.changes).in_order()
-        return Edition(agenda.opening.epoch, agenda.version, self._drawn.digest, *changes)
+        return RosterVersion(agenda.opening.epoch, agenda.version, self._drawn.digest, *changes)
 
     def _recall(self, vote: Certificate | None) -> None:
         """After a wipe or a rewind, the ledger knows of a later vote of ours than we do."""
         ours = self.statement.vote
-        is_later = vote and (not ours or _place(vote.edition) > _place(ours.edition))
+        is_later = vote and (not ours or _place(vote.version) > _place(ours.version))
         if vote and is_later and self._is_vote_of(self.position, vote):
             self.statement = replace(self.statement, vote=vote)
 
     def _is_vote_of(self, position: int, vote: Certificate) -> bool:
-        return [signer for signer, _ in vote.signatures] == [position] and _is_edition_signed(
-            self._charter, position, vote.signatures[0][1], vote.edition
+        return [signer for signer, _ in vote.signatures] == [position] and _is_version_signed(
+            self._config, position, vote.signatures[0][1], vote.version
         )
 
     def _next_calls(self) -> tuple[Signed[Call], ...]:
         said = (statement.call for statement in self._statements)
-        return agendas.calls_for(self._charter, self.next_epoch, said)
+        return agendas.calls_for(self._config, self.next_epoch, said)
 
     def _calls_in_play(self) -> tuple[Signed[Call], ...]:
         return (self.agenda.opening.calls if self.agenda else ()) + self._next_calls()
@@ -246,7 +246,7 @@ class Council:
         return rolls if len(rolls) == len(calls) else None
 
     def _has_waited(self, step: str, subject: object, count: int, everyone: int) -> bool:
-        if count < self._charter.majority:
+        if count < self._config.majority:
             return False
         return count == everyone or self._age_s(step, subject) >= STRAGGLER_S
 
@@ -257,19 +257,19 @@ class Council:
         return self._now_s - self._since_s[timer][1]
 
     def _sign(self, claim: Claim) -> Signed[Claim]:
-        return agendas.sign_claim(self._charter, self._signer, self.position, claim)
+        return agendas.sign_claim(self._config, self._signer, self.position, claim)
 
 
-def _place(edition: Edition) -> tuple[int, int]:
-    return edition.epoch, edition.version
+def _place(version: RosterVersion) -> tuple[int, int]:
+    return version.epoch, version.number
 
 
-def _follows(edition: Edition, last: Edition) -> bool:
-    if edition.epoch != last.epoch:
-        return edition.epoch > last.epoch
+def _follows(version: RosterVersion, last: RosterVersion) -> bool:
+    if version.epoch != last.epoch:
+        return version.epoch > last.epoch
     return (
-        edition.version > last.version
-        and edition.listing_digest == last.listing_digest
-        and dict(edition.removals).keys() >= dict(last.removals).keys()
-        and set(edition.separated) >= set(last.separated)
+        version.number > last.number
+        and version.listing_digest == last.listing_digest
+        and dict(version.removals).keys() >= dict(last.removals).keys()
+        and set(version.separated) >= set(last.separated)
     )

@@ -1,4 +1,4 @@
-"""The registry's side of every link: enrolment, pulses, rosters and reports."""
+"""The registry's side of every link: enrolment, heartbeats, rosters and reports."""
 
 import asyncio
 import contextlib
@@ -11,8 +11,8 @@ from blindpair.base.signing import Signer
 from blindpair.net.links import Link, Links
 from blindpair.net.member import background
 from blindpair.net.rate_limit import RateLimit
-from blindpair.protocol import launching, pulse
-from blindpair.protocol.charter import Role
+from blindpair.protocol import heartbeat, launching
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Notice
 from blindpair.protocol.roster import Machine
@@ -23,7 +23,7 @@ FIRST_REPROBE_S = 1.0
 LAST_REPROBE_S = 1200.0
 MAX_PROBES = 256
 # Volunteers need a new epoch at once, but removals can wait: they only show them their own state.
-TIDINGS_PER_S = 500
+UPDATES_PER_S = 500
 
 
 class News:
@@ -54,7 +54,7 @@ class Feed:
         self._versions: dict[int, int] = {}
         self._told: set[bytes] = set()
 
-    def take(self) -> pulse.Tidings | None:
+    def take(self) -> heartbeat.Update | None:
         rosters = self._directory.rosters
         certificates = tuple(
             roster.signed.certificate
@@ -66,11 +66,11 @@ class Feed:
         if not certificates and not notices:
             return None
         is_mirror = self._machine.role is Role.MIRROR
-        return pulse.Tidings(certificates, notices, self._endorsements() if is_mirror else ())
+        return heartbeat.Update(certificates, notices, self._endorsements() if is_mirror else ())
 
     def _endorsements(self) -> tuple[launching.Endorsement, ...]:
         """Each page is endorsed for as long as the last roster that names it is good."""
-        root = launching.genesis(self._directory.charter)
+        root = launching.genesis(self._directory.config)
         listings = (roster.listing for roster in self._directory.rosters.values())
         expiries = {each.publication.page_hash: each.expires_at_s for each in listings}
         return tuple(
@@ -82,7 +82,7 @@ class Feed:
     def _take_notices(self) -> tuple[Notice, ...]:
         relevant = {notice.name: notice for notice in self._relevant_notices()}
         fresh = [name for name in relevant if name not in self._told]
-        fresh = fresh[: pulse.MAX_NOTICES_PER_REPLY]
+        fresh = fresh[: heartbeat.MAX_NOTICES_PER_REPLY]
         self._told = (self._told & relevant.keys()).union(fresh)
         return tuple(relevant[name] for name in fresh)
 
@@ -120,17 +120,17 @@ class Desk:
 
     async def handle(self, link: Link) -> None:
         try:
-            if isinstance(join := await _receive(link, RateLimit()), pulse.Join):
+            if isinstance(join := await _receive(link, RateLimit()), heartbeat.Join):
                 await self._attend(link, self._attendance.join(link.peer, join.enrolment))
         except PeerFault as fault:
-            link.post(encode(pulse.Ruling(str(fault))))
+            link.post(encode(heartbeat.Ruling(str(fault))))
 
     async def _attend(self, link: Link, presence: Presence) -> None:
         if earlier := self._sessions.get(link.peer):
             earlier.close()
         self._sessions[link.peer] = link
         try:
-            link.post(encode(pulse.Ruling()))
+            link.post(encode(heartbeat.Ruling()))
             async with background(self._probe(presence), self._tell(link, presence)):
                 await self._answer(link, presence)
         finally:
@@ -139,38 +139,38 @@ class Desk:
                 del self._sessions[link.peer]
 
     async def _answer(self, link: Link, presence: Presence) -> None:
-        """Never waits for the machine to read, so a slow download cannot hide its pulses."""
+        """Never waits for the machine to read, so a slow download cannot hide its heartbeats."""
         fetched: set[int] = set()
         rate_limit = RateLimit()
         while True:
             match await _receive(link, rate_limit):
-                case pulse.Pulse(draining):
+                case heartbeat.Heartbeat(draining):
                     self._attendance.hear(presence, draining)
-                case pulse.Fetch(epoch) if epoch not in fetched:
+                case heartbeat.Fetch(epoch) if epoch not in fetched:
                     fetched = (fetched | {epoch}) & self._directory.rosters.keys()
                     roster = self._directory.rosters.get(epoch)
-                    link.post(encode(pulse.Fetched(roster.signed if roster else None)))
-                case pulse.Report(notice):
+                    link.post(encode(heartbeat.Fetched(roster.signed if roster else None)))
+                case heartbeat.Report(notice):
                     await self._take_notice(notice, link.peer)
-                    link.post(encode(pulse.Ruling()))
+                    link.post(encode(heartbeat.Ruling()))
                 case _:
                     raise PeerFault("that request may be made only once")
 
     async def _tell(self, link: Link, presence: Presence) -> None:
         machine, clock = presence.enrolment.machine, asyncio.get_running_loop()
         feed = Feed(self._directory, machine, self._signer)
-        seen, due_s = -1, clock.time() + pulse.KEEPALIVE_S
+        seen, due_s = -1, clock.time() + heartbeat.KEEPALIVE_S
         while True:
-            tidings: pulse.Tidings | None = pulse.Tidings()
+            update: heartbeat.Update | None = heartbeat.Update()
             if await self._news.is_past(seen, due_s - clock.time()):
-                tidings = feed.take()
-                seen = -1 if tidings and tidings.notices else self._news.count
+                update = feed.take()
+                seen = -1 if update and update.notices else self._news.count
             epochs = self._new_epochs.count
-            if tidings or clock.time() > due_s:
-                await link.send(encode(tidings or pulse.Tidings()))
-                due_s = clock.time() + pulse.KEEPALIVE_S
+            if update or clock.time() > due_s:
+                await link.send(encode(update or heartbeat.Update()))
+                due_s = clock.time() + heartbeat.KEEPALIVE_S
             if machine.role is Role.VOLUNTEER:
-                rest_s = min(len(self._sessions) / TIDINGS_PER_S, due_s - clock.time())
+                rest_s = min(len(self._sessions) / UPDATES_PER_S, due_s - clock.time())
                 await self._new_epochs.is_past(epochs, rest_s)
 
     async def _probe(self, presence: Presence) -> None:
@@ -192,7 +192,7 @@ class Desk:
         return True
 
 
-async def _receive(link: Link, rate_limit: RateLimit) -> pulse.Request:
-    frame = await link.receive(pulse.LINK_SILENCE_S, pulse.MAX_REQUEST_BYTES)
+async def _receive(link: Link, rate_limit: RateLimit) -> heartbeat.Request:
+    frame = await link.receive(heartbeat.LINK_SILENCE_S, heartbeat.MAX_REQUEST_BYTES)
     await rate_limit.pay_for(frame)
-    return pulse.decode_request(frame)
+    return heartbeat.decode_request(frame)

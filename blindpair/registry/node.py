@@ -17,7 +17,7 @@ from blindpair.net.links import Links
 from blindpair.net.logs import Event, Key, log
 from blindpair.net.member import State, background, status_of, write_status
 from blindpair.net.metrics import serve_metrics
-from blindpair.protocol.charter import Charter, Role, decode_charter
+from blindpair.protocol.config import Config, Role, decode_config
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.registry.archive import Archive
@@ -44,8 +44,8 @@ _decode_publication: Decoder[Publication] = Decoder(Publication, BadInput)
 
 class Settings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     dir: str
-    charter: str
-    listen: str  # host:port to bind; the charter has the address that others dial
+    config: str
+    listen: str  # host:port to bind; the configuration has the address that others dial
     publication: str  # a file, read anew for each epoch; it counts when a majority agree on it
     store: StoreSettings
     metrics_listen: str = ""
@@ -96,12 +96,12 @@ async def run(settings: Settings) -> None:
 class Node:
     def __init__(self, settings: Settings, store: Store) -> None:
         self._settings, self._folder = settings, Folder(settings.dir)
-        self._charter = decode_charter(read_file(settings.charter))
+        self._config = decode_config(read_file(settings.config))
         self._publication = _decode_publication(read_file(settings.publication))
-        self._council = _take_seat(self._charter, self._folder)
+        self._council = _take_seat(self._config, self._folder)
         self._saved = self._council.memory
-        self._board = Board(store, self._council.position, len(self._charter.registries))
-        self._directory, self._news, self._new_epochs = Directory(self._charter), News(), News()
+        self._board = Board(store, self._council.position, len(self._config.registries))
+        self._directory, self._news, self._new_epochs = Directory(self._config), News(), News()
         self._weighed_s = 0.0
         self._attendance = Attendance(self._directory, time.monotonic())
         self._archive = Archive(self._folder, store, self._directory, self._news.announce)
@@ -174,7 +174,7 @@ class Node:
             digest = call.claim.roll_digest
             encoded = await self._board.get_roll(call.registry, digest)
             try:
-                roll = self._council.rolls[digest] = open_roll(self._charter, encoded, digest)
+                roll = self._council.rolls[digest] = open_roll(self._config, encoded, digest)
                 self._attendance.recall_judges(roll)
             except PeerFault:
                 self._council.rolls[digest] = None
@@ -211,9 +211,9 @@ class Node:
     def _publish(self) -> None:
         if not (signed := self._council.certified()):
             return
-        edition = signed.certificate.edition
-        known = self._directory.rosters.get(edition.epoch)
-        if known and known.version >= edition.version:
+        version = signed.certificate.version
+        known = self._directory.rosters.get(version.epoch)
+        if known and known.version >= version.number:
             return
         before = copy.copy(known)
         with contextlib.suppress(PeerFault):  # only a majority of liars can have signed such
@@ -246,12 +246,12 @@ class Node:
             SERVING.labels(role.value).set(len(roster.serving(role)))
 
     def _write_status(self) -> None:
-        key = self._charter.registries[self._council.position].key
+        key = self._config.registries[self._council.position].key
         write_status(self._folder, status_of(self._directory, key, State.SERVING))
 
 
-def _take_seat(charter: Charter, folder: Folder) -> Council:
+def _take_seat(config: Config, folder: Folder) -> Council:
     signer, path = folder.signer(), folder.path / "memory"
-    if signer.public not in [registry.key for registry in charter.registries]:
+    if signer.public not in [registry.key for registry in config.registries]:
         raise BadInput(f"the key in {folder.path} is not a registry's: restore signing.key")
-    return Council(charter, signer, decode_memory(path.read_bytes()) if path.exists() else Memory())
+    return Council(config, signer, decode_memory(path.read_bytes()) if path.exists() else Memory())

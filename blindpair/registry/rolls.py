@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Bytes32, Decoder, Message, encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
-from blindpair.protocol.charter import Charter, Role
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.draw import draw
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
 from blindpair.protocol.roster import Listing, Machine
@@ -33,7 +33,7 @@ def roll_digest(encoded: bytes) -> bytes:
     return digest("roll", encoded)
 
 
-def open_roll(charter: Charter, encoded: bytes, expected_digest: bytes) -> Roll:
+def open_roll(config: Config, encoded: bytes, expected_digest: bytes) -> Roll:
     if roll_digest(encoded) != expected_digest:
         raise PeerFault("the roll is not the one that was called")
     roll = _decode_roll(encoded)
@@ -42,15 +42,15 @@ def open_roll(charter: Charter, encoded: bytes, expected_digest: bytes) -> Roll:
     # With many former partners for one machine, a liar could choose its next.
     _check_distinct([key for pair in roll.former_pairs for key in pair])
     for enrolment in roll.enrolments:
-        check_enrolment(charter, enrolment)
+        check_enrolment(config, enrolment)
     return roll
 
 
-def derive_listing(charter: Charter, agenda: Agenda, rolls: Sequence[Roll]) -> Listing:
-    rules, opening, randomness = charter.rules, agenda.opening, agenda.randomness()
-    publication = agreed_publication(charter, opening.calls)
+def derive_listing(config: Config, agenda: Agenda, rolls: Sequence[Roll]) -> Listing:
+    rules, opening, randomness = config.rules, agenda.opening, agenda.randomness()
+    publication = agreed_publication(config, opening.calls)
     assert publication, "the agenda was checked"
-    machines = _machines(rolls, needed=len(rolls) - charter.majority + 1)
+    machines = _machines(rolls, needed=len(rolls) - config.majority + 1)
     former = {frozenset(pair) for roll in rolls for pair in roll.former_pairs}
     pairs, dealers = draw(rules, machines, randomness, former)
     expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
@@ -59,10 +59,10 @@ def derive_listing(charter: Charter, agenda: Agenda, rolls: Sequence[Roll]) -> L
     )
 
 
-def carried_over(charter: Charter, listing: Listing, rolls: Sequence[Roll]) -> Couples:
+def carried_over(config: Config, listing: Listing, rolls: Sequence[Roll]) -> Couples:
     """The separations with which an epoch begins, so that none lapses until the first amendment."""
     votes = Counter(couple for roll in rolls for couple in set(map(frozenset, roll.separated)))
-    return by_position(listing, (couple for couple in votes if votes[couple] >= charter.majority))
+    return by_position(listing, (couple for couple in votes if votes[couple] >= config.majority))
 
 
 def by_position(listing: Listing, couples: Iterable[frozenset[bytes]]) -> Couples:

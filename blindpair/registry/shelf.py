@@ -24,7 +24,7 @@ class Shelf:
         for path in self._path.glob("*.roster"):
             with contextlib.suppress(PeerFault, OSError):
                 signed = decode_signed_roster(path.read_bytes())
-                if signed.certificate.edition.epoch < self._directory.newest.epoch:
+                if signed.certificate.version.epoch < self._directory.newest.epoch:
                     self._directory.add_roster(signed)
         self._directory.forget(time.time())
 

@@ -16,7 +16,7 @@ import aiohttp
 from blindpair.net.folder import Folder, write_if_room
 from blindpair.net.logs import Event, Key, log
 from blindpair.net.pages import Pages
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, Directory
 from blindpair.protocol.launching import PAGE_MAX_BYTES
 from blindpair.protocol.roster import Machine
@@ -64,7 +64,7 @@ class Watcher:
         self.liars = {path.name for path in self._caught.glob("[!.]*")}
 
     async def run(self) -> None:
-        round_s = min(ROUND_S, self._directory.charter.rules.epoch_s)
+        round_s = min(ROUND_S, self._directory.config.rules.epoch_s)
         async with asyncio.TaskGroup() as visits:
             while True:
                 await asyncio.sleep(round_s)
@@ -106,7 +106,7 @@ class Watcher:
 
         After a restart we do not know when that is, so every page gets a roster's whole life.
         """
-        rules, held = self._directory.charter.rules, self._pages.by_hash()
+        rules, held = self._directory.config.rules, self._pages.by_hash()
         named = {each.listing.publication.page_hash for each in self._directory.rosters.values()}
         until_s = time.time() + rules.epoch_s + rules.roster_grace_s + 2 * MAX_CLOCK_SKEW_S
         for page_hash in named | (held.keys() - self._allowed_until_s.keys()):

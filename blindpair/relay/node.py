@@ -5,7 +5,7 @@ from blindpair.net.calls import Caller
 from blindpair.net.http import serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import MemberSettings, belong, make_member
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.relay.service import Relay
 
 

@@ -12,7 +12,7 @@ from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Machine, Removal, Roster
 
 # Gathers the polls for one gateway into batches. Only their times of arrival decide how.
@@ -111,7 +111,7 @@ class Relay:
 
     async def _forward(self, gateway: Machine, sealed: bytes) -> Reply:
         is_busy = self._in_flight[gateway.key] >= BATCHES_FROM_IN_FLIGHT
-        if is_busy and len(sealed) == self._roster().charter.rules.poll_request_bytes:
+        if is_busy and len(sealed) == self._roster().config.rules.poll_request_bytes:
             return await self._forward_in_batch(gateway.url, sealed)
         return await self._forward_alone(gateway, sealed)
 
@@ -126,7 +126,7 @@ class Relay:
         return Reply(response, ohttp.RESPONSE_TYPE)
 
     async def _post_batch(self, url: str, sealed: list[bytes]) -> list[bytes]:
-        size = self._roster().charter.rules.poll_response_bytes
+        size = self._roster().config.rules.poll_response_bytes
         try:
             batch = await self._caller.post(
                 url + polls.BATCH_PATH,

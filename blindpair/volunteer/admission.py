@@ -2,7 +2,7 @@
 
 from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import check_committee
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.envelopes import Terms
 from blindpair.protocol.roster import Roster

@@ -33,8 +33,8 @@ class Complaints:
 
     def of_stall(self, terms: Terms, accused: bytes) -> None:
         """This waits until the registries would have noticed a machine that has simply gone."""
-        rules = self._directory.charter.rules
-        due_s = self._context.clock.now_s() + rules.silence_s + 2 * rules.pulse_s
+        rules = self._directory.config.rules
+        due_s = self._context.clock.now_s() + rules.silence_s + 2 * rules.heartbeat_s
         self._stalls.setdefault(accused, (terms, due_s))
 
     def tick(self) -> None:

@@ -11,7 +11,7 @@ import time
 from blindpair.mpc.rerun import warm_up
 from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
-from blindpair.protocol.charter import Role, model_to_run
+from blindpair.protocol.config import Role, model_to_run
 from blindpair.volunteer.capacity import Capacity, capacity_for
 from blindpair.volunteer.clock import TICK_S
 from blindpair.volunteer.context import Engine
@@ -51,7 +51,7 @@ class Node:
         self.member = member = make_member(
             settings, Role.VOLUNTEER, capacity=capacity.usual_answers
         )
-        model = model_to_run(member.charter.rules)
+        model = model_to_run(member.config.rules)
         warm_up(model)
         equipment = Equipment(
             member.signer,
@@ -86,7 +86,7 @@ class Node:
                 await self._drain()
 
     async def _accept(self, link: Link) -> None:
-        self.was_reached |= any(link.peer == each.key for each in self.member.charter.registries)
+        self.was_reached |= any(link.peer == each.key for each in self.member.config.registries)
         await self._switchboard.accept(link)
 
     async def _trim_heap(self) -> None:
@@ -106,7 +106,7 @@ class Node:
         self.member.follower.draining = True
         self.core.drain()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self.member.charter.rules.deadline_s):
+            async with asyncio.timeout(self.member.config.rules.deadline_s):
                 while not self._switchboard.is_drained:  # noqa: ASYNC110 (the core has no events)
                     await asyncio.sleep(TICK_S)
         await asyncio.sleep(_FAREWELL_S)

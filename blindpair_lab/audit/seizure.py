@@ -18,7 +18,7 @@ from blindpair.ledger.replica.binary import find_etcd
 from blindpair.ledger.replica.disk import Disk
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 from blindpair_lab.audit.exhibits import Copy, Place
 from blindpair_lab.audit.memory import written_pages
 from blindpair_lab.local.network import Network, Node
@@ -79,12 +79,12 @@ class Seizures:
     async def _call_as_a_stranger(self) -> None:
         """A draw that is refused and a poll that idles put HTTP's own words on the wires."""
         settings = client_settings.load(self._network.layout.client_file)
-        charter = decode_charter(read_file(settings.charter))
-        async with Caller() as caller, follow(charter, settings.mirrors, caller) as mirror:
+        config = decode_config(read_file(settings.config))
+        async with Caller() as caller, follow(config, settings.mirrors, caller) as mirror:
             with contextlib.suppress(BlindpairError):
                 await Wallet(new_code(), caller).top_up(mirror.roster)
             poller = Poller(mirror, caller)
-            await asyncio.sleep(charter.rules.poll_period_s)
+            await asyncio.sleep(config.rules.poll_period_s)
             poller.task.cancel()
             await asyncio.wait([poller.task])
 

@@ -23,7 +23,7 @@ from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.net.member import State, background, read_status
 from blindpair.protocol.assignment import draw_committee
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 from blindpair.protocol.roster import Roster
 from blindpair_lab.cheating.colluders import Coalition, Ring
 from blindpair_lab.local.network import MODEL, Network, launch
@@ -174,6 +174,6 @@ async def stage(
     plan = Plan(volunteers, cover_floor=cover_floor, cover_lengths=lengths, colluding=True)
     async with launch(folder, plan) as network, Caller() as caller:
         settings = client_settings.load(network.layout.client_file)
-        charter = decode_charter(read_file(settings.charter))
-        async with follow(charter, settings.mirrors, caller) as mirror:
+        config = decode_config(read_file(settings.config))
+        async with follow(config, settings.mirrors, caller) as mirror:
             yield Scene(network, mirror, coalition)

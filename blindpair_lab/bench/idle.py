@@ -77,6 +77,6 @@ async def _fill_roster(layout: Layout) -> None:
     credentials = [invited[number % _OPERATORS] for number in range(_MACHINES)]
     with contextlib.ExitStack() as stack:
         for number in range(CROWDS):
-            arguments = office.charter, credentials[number::CROWDS]
+            arguments = office.config, credentials[number::CROWDS]
             stack.enter_context(process(layout.root / "stand-ins.log", crowd, arguments))
         await asyncio.Event().wait()

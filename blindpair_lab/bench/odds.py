@@ -17,18 +17,18 @@ from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.client.shortlist import Shortlist
 from blindpair.protocol.assignment import HEARERS, MAX_COMMITTEES, Committee, View, panel
-from blindpair.protocol.charter import Charter, Registry, Role, Rules
+from blindpair.protocol.config import Config, Registry, Role, Rules
 from blindpair.protocol.draw import draw
 from blindpair.protocol.roster import (
     Certificate,
-    Edition,
     Listing,
     Machine,
     Publication,
     Roster,
+    RosterVersion,
     SignedRoster,
     listing_digest,
-    sign_edition,
+    sign_version,
 )
 from blindpair.registry.suspension import DEALERS_PER_ACCUSER, POINTS_TO_SUSPEND
 from blindpair_lab.local.plan import GROUP_NAMES, volunteer_operator
@@ -217,9 +217,9 @@ def _giant_count(coalition: Coalition) -> int:
 
 def _signed(machines: tuple[Machine, ...], randomness: bytes) -> Roster:
     registry, rules = Signer.generate(), Rules("", bytes(32))
-    charter = Charter("odds", (Registry(registry.public, "", GROUP_NAMES[0]),), (), rules)
+    config = Config("odds", (Registry(registry.public, "", GROUP_NAMES[0]),), (), rules)
     pairs, dealers = draw(rules, machines, randomness)
     listing = encode(Listing(1, 0, 0, randomness, Publication(), machines, pairs, dealers))
-    edition = Edition(1, 0, listing_digest(listing))
-    signatures = ((0, sign_edition(charter, registry, edition)),)
-    return Roster(charter, SignedRoster(listing, Certificate(edition, signatures)))
+    version = RosterVersion(1, 0, listing_digest(listing))
+    signatures = ((0, sign_version(config, registry, version)),)
+    return Roster(config, SignedRoster(listing, Certificate(version, signatures)))

@@ -26,7 +26,7 @@ from blindpair.ledger.store import StoreSettings
 from blindpair.model import catalogue
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, belong, make_member
-from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
+from blindpair.protocol.config import Config, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry import node as registry
@@ -60,12 +60,12 @@ class _Bench:
         self._folder, self._stack = folder, stack
         self._ports = stack.enter_context(contextlib.closing(Ports()))
         self._group = Signer.generate()
-        self._charter = self._write_charter()
+        self._config = self._write_config()
         self._settings = self._describe_registries(self._start_ledger())
         self._registries = [self._start(registry.run, each) for each in self._settings]
         self._crowds: list[psutil.Process] = []
         (folder / "credential").write_bytes(encode(invite(self._group, "group", 1)))
-        paths = {name: str(folder / name) for name in ("dir", "charter", "credential")}
+        paths = {name: str(folder / name) for name in ("dir", "config", "credential")}
         self.watcher = make_member(MemberSettings(**paths), Role.GATEWAY)
         self._directory = self.watcher.follower.directory
         self._volunteer = self._start_volunteer()
@@ -75,7 +75,7 @@ class _Bench:
         credentials = [invited[index % operators] for index in range(machines - 1)]
         await self._time(lambda: self._directory.rosters)
         for number in range(CROWDS):
-            self._crowds.append(self._start(crowd, self._charter, credentials[number::CROWDS]))
+            self._crowds.append(self._start(crowd, self._config, credentials[number::CROWDS]))
         self.report["all_listed_s"] = await self._time(lambda: self._serving() == machines)
         download = encode(self._directory.newest.signed)
         self.report["roster_kb"] = len(download) / 1e3
@@ -89,7 +89,7 @@ class _Bench:
         self.report["struck_while_steady"] = len(self._directory.newest.removals)
 
     async def pass_epoch(self) -> None:
-        """From one listing to the next: the downloads, the pulses and a draw."""
+        """From one listing to the next: the downloads, the heartbeats and a draw."""
         await self._next_epoch()
         self.report["whole_epoch_core_share"] = await self._busiest_share(self._next_epoch())
         self.report["listed_after_epoch"] = self._serving()
@@ -134,17 +134,17 @@ class _Bench:
     def _core_s(self) -> list[float]:
         return [sum(each.cpu_times()[:2]) for each in self._registries]
 
-    def _write_charter(self) -> Charter:
+    def _write_config(self) -> Config:
         keys = [Folder(self._folder / f"registry-{index}").signer().public for index in range(3)]
-        charter = Charter(
+        config = Config(
             "bench",
             tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
             (Group("group", self._group.public, (Role.GATEWAY,)),),
             Rules("tiny", catalogue.load("tiny").digest, epoch_s=2.25 * STEADY_S),
         )
-        (self._folder / "charter").write_bytes(encode(charter))
+        (self._folder / "config").write_bytes(encode(config))
         (self._folder / "publication").write_bytes(encode(Publication()))
-        return charter
+        return config
 
     def _start_ledger(self) -> StoreSettings:
         new = self._address
@@ -163,18 +163,18 @@ class _Bench:
         return [
             registry.Settings(
                 dir=str(self._folder / f"registry-{index}"),
-                charter=str(self._folder / "charter"),
+                config=str(self._folder / "config"),
                 listen=entry.address,
                 publication=str(self._folder / "publication"),
                 store=store,
             )
-            for index, entry in enumerate(self._charter.registries)
+            for index, entry in enumerate(self._config.registries)
         ]
 
     def _start_volunteer(self) -> psutil.Process:
         """A real one, by its own command, so that it holds nothing of this benchmark's."""
         (self._folder / "invited").write_bytes(encode(invite(self._group, "group/real", 1)))
-        settings = {"dir": "real", "charter": "charter", "credential": "invited"}
+        settings = {"dir": "real", "config": "config", "credential": "invited"}
         (file := self._folder / "real.toml").write_bytes(msgspec.toml.encode(settings))
         command = [sys.executable, "-m", "blindpair", "volunteer", str(file)]
         child = self._stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
@@ -188,10 +188,10 @@ class _Bench:
         return f"{LOOPBACK}:{self._ports.reserve()}"
 
 
-async def crowd(charter: Charter, credentials: list[Credential]) -> None:
+async def crowd(config: Config, credentials: list[Credential]) -> None:
     async with asyncio.TaskGroup() as tasks:
         for credential in credentials:
-            tasks.create_task(stand_in(charter, credential))
+            tasks.create_task(stand_in(config, credential))
             await asyncio.sleep(0.01)
 
 

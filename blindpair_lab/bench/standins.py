@@ -1,4 +1,4 @@
-"""Volunteers that only belong: they enrol, pulse, answer probes and download each listing.
+"""Volunteers that only belong: they enrol, heartbeat, answer probes and download each listing.
 
 They speak the real protocol but read no listing, so that hundreds fit in one process.
 """
@@ -6,13 +6,13 @@ They speak the real protocol but read no listing, so that hundreds fit in one pr
 from blindpair.base.signing import Signer
 from blindpair.net.follower import Follower
 from blindpair.net.links import Link, Links
-from blindpair.protocol.charter import Charter, Role
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.enrolment import Credential, enrol
 from blindpair.protocol.roster import Machine, SignedRoster
 from blindpair_lab.local.ports import LOOPBACK
 
 
-async def stand_in(charter: Charter, credential: Credential) -> None:
+async def stand_in(config: Config, credential: Credential) -> None:
     signer, operator = Signer.generate(), credential.invitation.terms.operator
     links = Links(signer)
     async with links.serve(f"{LOOPBACK}:0", _hang_up) as port:
@@ -20,7 +20,7 @@ async def stand_in(charter: Charter, credential: Credential) -> None:
         machine = Machine(
             signer.public, sealing_key, operator, Role.VOLUNTEER, f"{LOOPBACK}:{port}"
         )
-        await _Skimmer(charter, links, enrol(credential, signer, machine)).run()
+        await _Skimmer(config, links, enrol(credential, signer, machine)).run()
 
 
 class _Skimmer(Follower):
@@ -30,7 +30,7 @@ class _Skimmer(Follower):
         return epoch <= self._epoch
 
     def _take_roster(self, signed: SignedRoster) -> None:
-        self._epoch = max(self._epoch, signed.certificate.edition.epoch)
+        self._epoch = max(self._epoch, signed.certificate.version.epoch)
         self._announce()
 
 

@@ -14,7 +14,7 @@ from blindpair.model import catalogue
 from blindpair.net.folder import read_file
 from blindpair.ops.office import found
 from blindpair.ops.sites import PORTS, Port, Site
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair_lab.local import disks
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.network import MODEL
@@ -44,7 +44,7 @@ class Map(msgspec.Struct, forbid_unknown_fields=True):
     machines: list[Machines]
     operators: int  # of the volunteers
     seats: int
-    rules: dict[str, Any] = {}  # those that differ from the charter's defaults
+    rules: dict[str, Any] = {}  # those that differ from the configuration's defaults
     options: dict[str, dict[str, Any]] = {}  # further settings, by role
     spares: int = 0  # volunteers on each machine that has any, to follow its evicted cheaters
     stand_ins: int = 0  # if not 0, volunteers compute nothing, and so many share a process

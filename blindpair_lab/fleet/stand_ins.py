@@ -21,7 +21,7 @@ from blindpair.net.member import STATUS_FILE
 from blindpair.ops.roles import read_settings, run_until_signalled
 from blindpair.ops.sites import SETTINGS_FILE
 from blindpair.protocol import directory
-from blindpair.protocol.charter import Charter
+from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.watch import Watch
@@ -37,7 +37,7 @@ _CATCH_UP_S = 0.28
 _ROUND_TRIP_MS = 20  # whatever it really is, or gateways would put that pace down to load
 _ROUND_HASHES = bytes(EXCHANGES_PER_TOKEN * 2 * ROUND_HASH_BYTES)
 _TOKENS_PER_CHUNK = 9
-_PATHS = ("dir", "charter", "credential")  # of the settings, which start at the node's folder
+_PATHS = ("dir", "config", "credential")  # of the settings, which start at the node's folder
 
 
 @dataclass(frozen=True)
@@ -56,9 +56,9 @@ class Troupe:
     def __call__(self) -> None:
         rosters: dict[int, Roster] = {}
 
-        def shared(charter: Charter, signed: SignedRoster) -> Roster:
-            if (epoch := signed.certificate.edition.epoch) not in rosters:
-                rosters[epoch] = Roster(charter, signed)
+        def shared(config: Config, signed: SignedRoster) -> Roster:
+            if (epoch := signed.certificate.version.epoch) not in rosters:
+                rosters[epoch] = Roster(config, signed)
             return rosters[epoch]
 
         with (

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair_lab.linking.view import Floats, Indices, Packet, Stint, View, Visit
 
 Clue = Callable[[Indices, Indices], Floats]

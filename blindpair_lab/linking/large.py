@@ -6,7 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from multiprocessing import get_context
 
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import next_multiple
 from blindpair_lab.linking.attacker import Hits, Linking, assess, attack
 from blindpair_lab.linking.passages import NAME_DIGITS, Passage

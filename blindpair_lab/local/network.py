@@ -28,7 +28,7 @@ from blindpair.net.member import State, read_status
 from blindpair.ops.office import Office, found
 from blindpair.ops.roles import allow_many_files
 from blindpair.ops.sites import PORTS, Site
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.privacy_pass import BATCH_MAX
 from blindpair_lab.local import disks
 from blindpair_lab.local.fork_server import Birth
@@ -185,7 +185,7 @@ class Network:
         """As `sign-in` does, but amply, since a client that has to draw then waits."""
         settings = client_settings.load(self.layout.client_file)
         async with Caller() as caller:
-            mirror = Mirror(self.office.charter, settings.mirrors, caller)
+            mirror = Mirror(self.office.config, settings.mirrors, caller)
             wallet = Wallet(settings.code, caller, self.layout.wallet / WALLET_FILE, BATCH_MAX)
             while await wallet.count() < OPENING_TOKENS:
                 with contextlib.suppress(Refused, Unavailable):

@@ -8,7 +8,7 @@ from typing import Any
 
 from blindpair.base.errors import BadInput
 from blindpair.cover.pacing import useful_floor
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS, capacity_for
 from blindpair_lab.workloads.workload import GROUPS
 

@@ -57,7 +57,7 @@ class FaultPlayer:
             for at_s, fault, _ in self.played
             if fault.role == "registry" and fault.harm is not Harm.SLOW
         ]
-        spare = self._world.schedule.registries - self._world.charter.majority
+        spare = self._world.schedule.registries - self._world.config.majority
         for together in combinations(spans, spare + 1):
             starts_s, ends_s = zip(*together, strict=True)
             if max(starts_s) < min(ends_s):

@@ -114,7 +114,7 @@ class Scenario:
         cores = [machine.gateway for machine in self._world.living("gateway")]
         nodes = [machine.node for machine in self._world.living("volunteer")]
         rosters = [node.member.follower.directory.rosters if node else {} for node in nodes]
-        members = len(self._world.charter.groups)
+        members = len(self._world.config.groups)
         is_listed = all(r and len(r[max(r)].listing.machines) == members for r in rosters)
         return is_listed and all(
             core and len(core.health.volunteers) == len(nodes) for core in cores
@@ -132,7 +132,7 @@ class Scenario:
         world = self._world
         async with (
             Caller() as caller,
-            follow(world.charter, world.mirrors, caller) as mirror,
+            follow(world.config, world.mirrors, caller) as mirror,
             background(asker.play(mirror)),
         ):
             await asker.done.wait()

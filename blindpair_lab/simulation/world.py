@@ -26,7 +26,7 @@ from blindpair.ops.office import COVER_ACCOUNT
 from blindpair.ops.roles import module_of
 from blindpair.ops.sites import PORTS, Port, Site
 from blindpair.protocol.blind_rsa import EXPONENT, MODULUS_BYTES
-from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
+from blindpair.protocol.config import Config, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
@@ -88,7 +88,7 @@ class World:
             for role, count in counts.items()
             for site in (self._site(role, f"{role}-{number}") for number in range(count))
         }
-        self.charter = self._found()
+        self.config = self._found()
 
     @property
     def now_s(self) -> float:
@@ -167,14 +167,14 @@ class World:
     def _site(self, role: str, name: str) -> Site:
         """Each machine's operator is a group of its own, with the machine's name."""
         folder = self._folder / name
-        options: dict[str, object] = {"dir": str(folder), "charter": f"{self._folder}/charter"}
+        options: dict[str, object] = {"dir": str(folder), "config": f"{self._folder}/config"}
         paper = sites.PUBLICATION_FILE if role == "registry" else sites.CREDENTIAL_FILE
         options[paper] = f"{folder}.{paper}"
         options |= {"seats": self.schedule.seats} if role == "volunteer" else {}
         ports = {port: Port(f"{name}:1", f"{name}:1") for port in PORTS[role]}
         return Site(role, f"{name}/v" if role == "volunteer" else name, folder, ports, options)
 
-    def _found(self) -> Charter:
+    def _found(self) -> Config:
         registries, groups = [], []
         for name, site in self._sites.items():
             if site.role == "registry":
@@ -183,9 +183,9 @@ class World:
                 groups.append(self._found_group(name, site))
         model = catalogue.load(MODEL)
         rules = Rules(model.name, model.digest, epoch_s=self.schedule.epoch_s, plain_http=True)
-        charter = Charter("simulation", tuple(registries), tuple(groups), rules)
-        (self._folder / "charter").write_bytes(encode(charter))
-        return charter
+        config = Config("simulation", tuple(registries), tuple(groups), rules)
+        (self._folder / "config").write_bytes(encode(config))
+        return config
 
     def _found_registry(self, site: Site) -> Registry:
         publication = Publication((token_key().public.encoded,))

@@ -13,7 +13,7 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.logs import log_bug
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 from blindpair_lab.trial.checker import DEADLINE_S

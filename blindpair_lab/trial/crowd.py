@@ -14,7 +14,7 @@ from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.ops.roles import allow_many_files
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 from blindpair_lab.audit.plants import plant_leaks
 from blindpair_lab.audit.wiretaps import ASK, CLIENTS, ClientTaps
 from blindpair_lab.local import helper
@@ -74,13 +74,13 @@ class _Crowd:
         if request.leaky:
             plant_leaks(CLIENTS)
         settings = client_settings.load(request.client_file)
-        charter = decode_charter(read_file(settings.charter))
-        catalogue.load(charter.rules.model_name)
+        config = decode_config(read_file(settings.config))
+        catalogue.load(config.rules.model_name)
         caller = await self._stack.enter_async_context(Caller())
         # On a fleet, the clock does not wait for the first roster.
         for _ in range(_ROSTER_TRIES):
             with contextlib.suppress(Unavailable):
-                following = follow(charter, settings.mirrors, caller)
+                following = follow(config, settings.mirrors, caller)
                 self._mirror = await self._stack.enter_async_context(following)
                 return
             await asyncio.sleep(1)

@@ -31,7 +31,7 @@ _OUT = (
     State.SUSPENDED,
     State.WAITING,
 )  # a new epoch simply leaves out the suspended
-_FIXED_BY_CHARTER = ("ledger", "registry")
+_FIXED_BY_CONFIG = ("ledger", "registry")
 
 
 def require_playable(fault: Fault) -> None:
@@ -136,7 +136,7 @@ class Faults:
     async def _newcomers(self, fault: Fault) -> list[Node]:
         role, nodes = fault.machine_role, self._network.of_role(fault.machine_role)
         count = fault.victims(len(self._well(role)))
-        if role in _FIXED_BY_CHARTER:  # so a new machine can only take a dead one's seat
+        if role in _FIXED_BY_CONFIG:  # so a new machine can only take a dead one's seat
             return [node for node in nodes if node.name in self.stopped_at][:count]
         if role != "volunteer":
             return [await self._network.add(role, nodes[0].site.operator) for _ in range(count)]

@@ -18,7 +18,7 @@ import typer
 from scipy.sparse import coo_array
 
 from blindpair.client.session import Session
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import coarse_size, next_multiple
 from blindpair_lab.linking.attacker import Score, suspects
 from blindpair_lab.linking.view import Floats, Packet, Stint, View, Visit

@@ -57,7 +57,7 @@ async def test_a_question_that_finds_no_token_waits_a_random_time_after_the_draw
     async def wait_s(number: int) -> float:
         told: list[tuple[float, float]] = []
         folder = str(tmp_path / str(number))
-        settings = client_settings.Settings(charter="", mirrors=[], code=issuers.code, dir=folder)
+        settings = client_settings.Settings(config="", mirrors=[], code=issuers.code, dir=folder)
         wallet = wallets.MemberWallet(
             settings, issuers.caller, lambda wait_s: told.append((time.time(), wait_s)), batch=2
         )

@@ -24,7 +24,7 @@ from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol import polls
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 from blindpair_lab.local.capture import Flow, read_flows
 from blindpair_lab.local.network import Network, launch
 from blindpair_lab.local.plan import Plan
@@ -84,8 +84,8 @@ class Audience:
         self.told.append(Told(address, due_s, kind))
 
     async def play(self) -> None:
-        charter = decode_charter(read_file(self._settings.charter))
-        async with Caller() as caller, follow(charter, self._settings.mirrors, caller) as mirror:
+        config = decode_config(read_file(self._settings.config))
+        async with Caller() as caller, follow(config, self._settings.mirrors, caller) as mirror:
             people = [asyncio.create_task(self._be(n, mirror)) for n in range(IDLERS + ASKERS)]
             await eventually(lambda: min(map(self.count, KINDS)) >= self._least, within_s=600)
             for person in people:

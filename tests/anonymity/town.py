@@ -28,7 +28,7 @@ from blindpair.gateway.core import Core, Send
 from blindpair.gateway.pace import Paces
 from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.protocol import polls
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S
 from blindpair.protocol.polls import Refusal, Reply, SignedPoll, Submit
 from blindpair.protocol.privacy_pass import Credit

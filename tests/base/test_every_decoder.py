@@ -73,8 +73,8 @@ def test_the_search_finds_the_decoders() -> None:
     assert len(DECODERS) >= 35
 
 
-# Chance seldom makes a lawful charter. tests/ops/test_papers.py damages real ones instead.
-HOLDING_A_CHARTER = ("decode_charter", "_decode_welcome", "_decode_invitation", "_decode_card")
+# Chance seldom makes a lawful configuration. tests/ops/test_papers.py damages real ones instead.
+HOLDING_A_CONFIG = ("decode_config", "_decode_welcome", "_decode_invitation", "_decode_card")
 
 
 @pytest.mark.parametrize("name", DECODERS)
@@ -92,7 +92,7 @@ def test_a_decoder_gives_a_message_or_a_typed_error(name: str) -> None:
                 decoded.append(decode(data))
 
     check()
-    assert decoded or name.endswith(HOLDING_A_CHARTER), "no input had the decoder's shape"
+    assert decoded or name.endswith(HOLDING_A_CONFIG), "no input had the decoder's shape"
     for hostile in (b"\x91" * 10**5, b"\xdd\xff\xff\xff\xff", encode(msgspec.msgpack.Ext(-1, b""))):
         with pytest.raises(BlindpairError):
             decode(hostile)

@@ -55,11 +55,11 @@ class Front:
         self.wallet = Wallet("code", caller)
 
     def set_rules(self, **rules: float) -> None:
-        charter = self.federation.charter
-        self.federation.charter = replace(charter, rules=replace(charter.rules, **rules))
+        config = self.federation.config
+        self.federation.config = replace(config, rules=replace(config.rules, **rules))
 
     async def client(self, tokens: int) -> Client:
-        mirror = Mirror(self.federation.charter, [self.url], self.caller)
+        mirror = Mirror(self.federation.config, [self.url], self.caller)
         await mirror.refresh()
         for _ in range(tokens):
             await self.wallet.give_back(mint(self.world.issuer_key))
@@ -85,7 +85,7 @@ class Front:
         poll = polls.unpack_poll(plaintext)
         reply = self.say(poll.open(gateway)) if poll else None
         status = dataclasses.replace(self.status, lacks_ledger=gateway in self.without_ledger)
-        response = exchange.seal_response(polls.pack_reply(self.world.charter.rules, reply, status))
+        response = exchange.seal_response(polls.pack_reply(self.world.config.rules, reply, status))
         self.seen.append((time.time(), request.path, len(request.body), len(response)))
         return http.Reply(response, ohttp.RESPONSE_TYPE)
 
@@ -125,8 +125,8 @@ async def test_a_client_that_stays_online_polls_no_differently_when_it_asks(fron
 
 async def test_ask_polls_while_its_question_is_typed(front: Front, tmp_path: Path) -> None:
     """The command itself, at a terminal at which nothing has been entered."""
-    (charter := tmp_path / "charter").write_bytes(encode(front.federation.charter))
-    settings = Settings(charter=str(charter), mirrors=[front.url], code="code", dir=str(tmp_path))
+    (config := tmp_path / "config").write_bytes(encode(front.federation.config))
+    settings = Settings(config=str(config), mirrors=[front.url], code="code", dir=str(tmp_path))
     (tmp_path / SETTINGS_FILE).write_bytes(msgspec.toml.encode(settings))
     keyboard, terminal = os.openpty()
     command = [*COMMAND, "ask", f"--dir={tmp_path}", "-"]
@@ -279,7 +279,7 @@ async def test_a_listing_is_downloaded_once_and_its_removals_still_arrive(
     front: Front, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("blindpair.client.mirror._LEAST_GAP_S", 0)
-    mirror = Mirror(front.federation.charter, [front.url], front.caller)
+    mirror = Mirror(front.federation.config, [front.url], front.caller)
     first, second, *_ = (await mirror.refresh()).dealers
     front.removals[first] = Removal.EVICTED
     assert ((await mirror.refresh()).removals, front.downloads) == (front.removals, 1)

@@ -34,12 +34,12 @@ def test_it_answers_and_closes_while_its_polls_go_on(network: LocalNetwork) -> N
         with pytest.raises(blindpair.BadInput, match="later question"):
             next(first)
         closing_at_s = time.monotonic()
-    assert time.monotonic() - closing_at_s < network.charter().rules.poll_period_s
+    assert time.monotonic() - closing_at_s < network.config().rules.poll_period_s
     [listed] = (network.layout.wallet / "polling").iterdir()
     poller = psutil.Process(int(listed.name))
     for _ in range(4):  # It wakes for every poll, until well after the last answer has ended.
         woken = poller.num_ctx_switches().voluntary
-        time.sleep(2 * network.charter().rules.poll_period_s)
+        time.sleep(2 * network.config().rules.poll_period_s)
         assert poller.num_ctx_switches().voluntary > woken
 
 

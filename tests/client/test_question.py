@@ -318,7 +318,7 @@ def test_whatever_a_gateway_does_it_hears_of_three_committees(
         if dice.random() < 0.05:
             epoch, randomness = person.roster.epoch + 1, dice.randbytes(32)
             listing = replace(world.listing, epoch=epoch, randomness=randomness)
-            person.roster = Roster(world.charter, world.federation.sign(listing))
+            person.roster = Roster(world.config, world.federation.sign(listing))
     assert len(fisher.holders) > 3
     assert person.roster.epoch > world.roster.epoch
     assert len(fisher.offered) == len(fisher.shown) == 3
@@ -352,7 +352,7 @@ def test_only_signed_removals_buy_more_committees_and_they_mark_no_other_questio
         if len(removals) == 5 or not isinstance(poll.step, Ask):
             return person.puppet.say(poll)
         removals[poll.step.committee.hosts[0]] = Removal.GONE
-        newer = Roster(world.charter, world.federation.sign(world.listing, removals))
+        newer = Roster(world.config, world.federation.sign(world.listing, removals))
         return Reply(None, Refusal(Reason.UNAVAILABLE, removals=PackedRemovals.of(newer)))
 
     assert person.ask(remove_five) is None
@@ -367,7 +367,7 @@ def test_nothing_is_sealed_for_a_committee_that_the_client_knows_to_be_removed(
 
     def evict(poll: Poll) -> Reply:
         removals = {person.committees[0].hosts[0]: Removal.EVICTED}
-        person.roster = Roster(world.charter, world.federation.sign(world.listing, removals))
+        person.roster = Roster(world.config, world.federation.sign(world.listing, removals))
         person.gateway = world.gateways[1]
         return TRICKS["forces retries"](poll)
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from blindpair.client.session import BUSY_DAY_BATCH, Route, Session
 from blindpair.protocol.assignment import in_order, open_count
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Machine, Removal, Roster
 from tests.support.federation import Federation
 from tests.support.rehearsal import Rehearsal
@@ -25,7 +25,7 @@ def roster() -> Roster:
 
 
 def test_clients_that_began_apart_stop_together_and_after_any_answer(roster: Roster) -> None:
-    rules = roster.charter.rules
+    rules = roster.config.rules
     starts = [1000 + step / 7 for step in range(700)]
     ends = [Session(roster, Random(), start_s).ends_at_s for start_s in starts]
     assert all(end_s % rules.poll_boundary_s == 0 for end_s in ends)
@@ -124,7 +124,7 @@ def test_clients_share_as_few_gateways_as_the_seats_need(seats: int, used: int) 
     assert starts(federation.roster(1)) == starts(federation.roster(2))
     assert starts(federation.roster()) == set([first, second, last][:used])
     removed = federation.sign(federation.listing(), {first: Removal.GONE})
-    assert starts(Roster(federation.charter, removed)) == set([second, last][:used])
+    assert starts(Roster(federation.config, removed)) == set([second, last][:used])
 
 
 def test_two_hosts_cannot_split_the_crowd_by_boasting_of_seats() -> None:
@@ -133,7 +133,7 @@ def test_two_hosts_cannot_split_the_crowd_by_boasting_of_seats() -> None:
         federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=seats)
     listing = replace(federation.listing(), pairs=((0, 1), (2, 3), (4, 5)))
     assert [machine.capacity for machine in listing.machines[:2]] == [2**32 - 1] * 2
-    assert open_count(Roster(federation.charter, federation.sign(listing))) == 1
+    assert open_count(Roster(federation.config, federation.sign(listing))) == 1
 
 
 def test_the_first_group_cannot_take_every_open_place() -> None:
@@ -163,7 +163,7 @@ def test_on_a_quiet_day_early_sessions_meet_at_one_gateway_and_end_at_any_time(
     sessions = early_sessions(wide, BUSY_DAY_BATCH - 1, 1000)
     assert {session.route.gateway for session in sessions} == {in_order(wide)[0]}
     ends_s = [session.ends_at_s for session in sessions]
-    assert wide.charter.rules.deadline_s < min(ends_s) < max(ends_s) - 240
+    assert wide.config.rules.deadline_s < min(ends_s) < max(ends_s) - 240
     for session in sessions:
         session.prolong(1)
     assert [session.ends_at_s for session in sessions] == ends_s

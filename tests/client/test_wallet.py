@@ -23,12 +23,12 @@ TAKER = """
 import asyncio, pathlib, sys, time
 from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
-from blindpair.protocol.charter import decode_charter
+from blindpair.protocol.config import decode_config
 from blindpair.protocol.roster import open_roster
 
 async def main(folder, code, count):
-    charter = decode_charter((folder / "charter").read_bytes())
-    roster = open_roster(charter, (folder / "roster").read_bytes(), time.time())
+    configuration = decode_config((folder / "config").read_bytes())
+    roster = open_roster(config, (folder / "roster").read_bytes(), time.time())
     async with Caller() as caller:
         wallet = Wallet(code, caller, folder / "wallet", batch=8)
         for _ in range(count):
@@ -40,7 +40,7 @@ asyncio.run(main(pathlib.Path(sys.argv[1]), sys.argv[2], int(sys.argv[3])))
 
 async def start_taker(issuers: Issuers, folder: Path, count: int) -> asyncio.subprocess.Process:
     if not (folder / "roster").exists():
-        (folder / "charter").write_bytes(encode(issuers.federation.charter))
+        (folder / "config").write_bytes(encode(issuers.federation.config))
         (folder / "roster").write_bytes(encode(issuers.roster.signed))
     command = [sys.executable, "-c", TAKER, str(folder), issuers.code, str(count)]
     return await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE)

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from blindpair.cover.allowance import SEATS_SHARE, Allowance
 from blindpair.cover.pacing import Pacer, Quota
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import Roster
 from blindpair_lab.local.plan import FULL_COVER_FLOOR
@@ -29,7 +29,7 @@ def allowed(roster: Roster, pace_s: float) -> float:
 @pytest.mark.parametrize("pace_s", [0.02, 0.18])
 def test_on_a_small_network_cover_keeps_to_its_share_of_the_seats(pace_s: float) -> None:
     roster = roster_of(pairs=4, seats=24)
-    rules, most = roster.charter.rules, allowed(roster, pace_s)
+    rules, most = roster.config.rules, allowed(roster, pace_s)
     pacer, quota = Pacer(1, Random(1)), Quota(2 * FULL_COVER_FLOOR, most)
     per_s = sum(pacer.count(GatewayStatus(), quota) for _ in range(5000)) / (5000 * rules.batch_s)
     assert per_s * (2.5 + 300 * pace_s) == pytest.approx(SEATS_SHARE * 4 * 24, rel=0.05)

@@ -12,7 +12,7 @@ from blindpair.cover.pacing import CANARY_SHARE, Pacer, Quota, next_window_s, qu
 from blindpair.gateway.batch import Queue
 from blindpair.protocol import polls
 from blindpair.protocol.assignment import in_order
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import BATCHES_COUNTED, GatewayStatus, coarse_size
 from tests.support.rehearsal import Rehearsal
 from tests.support.stand_ins import round_trip_ms_for

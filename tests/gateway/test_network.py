@@ -28,7 +28,7 @@ from blindpair.net.calls import Caller, Rejected
 from blindpair.net.folder import read_file
 from blindpair.net.links import Links
 from blindpair.protocol import bhttp, ohttp, polls
-from blindpair.protocol.charter import Role, decode_charter
+from blindpair.protocol.config import Role, decode_config
 from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.polls import Offer, Reason, Refusal, Reply
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
@@ -91,12 +91,12 @@ class Outsider:
         """The last reply to one and the same ciphertext."""
         body, exchange = ohttp.seal_request(ohttp.KeyConfig.decode(gateway.ohttp_config), plaintext)
         responses = [await self.post(gateway, body) for _ in range(times)]
-        assert {len(each) for each in responses} == {self.mirror.charter.rules.poll_response_bytes}
+        assert {len(each) for each in responses} == {self.mirror.config.rules.poll_response_bytes}
         return polls.unpack_reply(exchange.open_response(responses[-1]))
 
     async def poll(self, gateway: Machine, request: Request, times: int = 1) -> Reply | None:
         poll = request.poll(gateway.key, self.mirror.roster, 0)
-        return await self.exchange(gateway, polls.pack_poll(self.mirror.charter.rules, poll), times)
+        return await self.exchange(gateway, polls.pack_poll(self.mirror.config.rules, poll), times)
 
     async def converse(self, gateway: Machine, credit: Credit) -> Request:
         request = self.request(credit)
@@ -112,7 +112,7 @@ class Outsider:
 async def outsider(network: LocalNetwork) -> AsyncIterator[Outsider]:
     settings = client_settings.load(network.layout.client_file)
     async with Caller() as caller:
-        mirror = Mirror(decode_charter(read_file(settings.charter)), settings.mirrors, caller)
+        mirror = Mirror(decode_config(read_file(settings.config)), settings.mirrors, caller)
         await mirror.refresh()
         yield Outsider(caller, mirror, Wallet(settings.code, caller, batch=1))
 
@@ -170,7 +170,7 @@ async def test_a_replayed_poll_is_void_and_free(network: LocalNetwork, outsider:
 async def test_malformed_and_huge_polls_get_an_error_and_disturb_nobody(
     network: LocalNetwork, outsider: Outsider
 ) -> None:
-    rules, gateway = outsider.mirror.charter.rules, outsider.gateways[0]
+    rules, gateway = outsider.mirror.config.rules, outsider.gateways[0]
     size = rules.poll_request_bytes
     for body in (b"", os.urandom(size), bytes(size - 1), bytes(size + 1)):
         with pytest.raises(Rejected):

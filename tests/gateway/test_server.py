@@ -13,7 +13,7 @@ from blindpair.gateway.server import PING_S, REPLY_AFTER_S, Server
 from blindpair.net import http
 from blindpair.net.member import background
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import (
     Fetch,
     GatewayStatus,

@@ -60,7 +60,7 @@ def test_a_lone_answer_is_moved_off_a_slow_pair() -> None:
     ("usual_s", "own_s", "rules"),
     [
         pytest.param(_USUAL_S, 0.175, {}, id="it is in time"),
-        pytest.param(_USUAL_S, _SLOW_S, {"aim_s": 75.0}, id="the charter aims lower"),
+        pytest.param(_USUAL_S, _SLOW_S, {"aim_s": 75.0}, id="the configuration aims lower"),
         pytest.param(0.24, 0.255, {}, id="a move would cost what it saves"),
     ],
 )

@@ -23,7 +23,7 @@ from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.charter import Role, decode_charter
+from blindpair.protocol.config import Role, decode_config
 from blindpair.protocol.privacy_pass import Credit, Token, keyring
 from blindpair.protocol.roster import Machine
 from tests.support.network import LocalNetwork
@@ -59,7 +59,7 @@ async def caller() -> AsyncIterator[Caller]:
 
 @pytest.fixture
 async def mirror(settings: client_settings.Settings, caller: Caller) -> Mirror:
-    mirror = Mirror(decode_charter(read_file(settings.charter)), settings.mirrors, caller)
+    mirror = Mirror(decode_config(read_file(settings.config)), settings.mirrors, caller)
     await mirror.refresh()
     return mirror
 
@@ -110,7 +110,7 @@ async def poll_by_ohttp_ts(
         "ohttp.mjs",
         gateway.url + ohttp.GATEWAY_PATH,
         relay_url + ohttp.relay_path(gateway.key),
-        mirror.charter.rules.poll_request_bytes - ohttp.REQUEST_OVERHEAD_BYTES,
+        mirror.config.rules.poll_request_bytes - ohttp.REQUEST_OVERHEAD_BYTES,
         polls.POLL_PATH,
         encode(polls.SignedPoll.signed(credit.holder, gateway.key, poll)).hex(),
     )
@@ -165,7 +165,7 @@ async def test_cloudflares_client_draws_a_valid_token_from_every_issuer(
 
 async def test_junk_gets_a_clear_status_from_a_gateway_and_through_a_relay(mirror: Mirror) -> None:
     gateway, relay = (mirror.roster.listed(role)[0] for role in (Role.GATEWAY, Role.RELAY))
-    size = mirror.charter.rules.poll_request_bytes
+    size = mirror.config.rules.poll_request_bytes
     header = ohttp.KeyConfig.decode(gateway.ohttp_config).header()
     junk = {b"": 400, bytes(size): 400, header.ljust(size, b"x"): 400, bytes(size + 1): 413}
     for machine, path in ((gateway, ohttp.GATEWAY_PATH), (relay, ohttp.relay_path(gateway.key))):

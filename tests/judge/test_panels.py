@@ -9,7 +9,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ops.health import Health
 from blindpair.protocol.assignment import Committee, View, draw_committee, judges_needed, panel
-from blindpair.protocol.charter import Group, Role
+from blindpair.protocol.config import Group, Role
 from blindpair.protocol.roster import Roster
 from tests.support.federation import Federation
 
@@ -21,7 +21,7 @@ def roster_with(courts: int, lending: int = 0, lenders: int = 12) -> Roster:
     groups = (
         Group(name, Signer.generate().public, (Role.JUDGE,)) for name in [*names[0], *names[1]]
     )
-    federation.charter = replace(federation.charter, groups=tuple(groups))
+    federation.config = replace(federation.config, groups=tuple(groups))
     for court in names[0] * 2:
         federation.add(Role.JUDGE, court)
     for group in [*names[0][:lending], *names[1]]:

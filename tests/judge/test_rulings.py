@@ -22,10 +22,10 @@ from blindpair.mpc.job import Side
 from blindpair.mpc.replay import chunks_needed
 from blindpair.mpc.seeds import host_seed
 from blindpair.mpc.transcript import Transcript
-from blindpair.protocol import evidence, pulse
+from blindpair.protocol import evidence, heartbeat
 from blindpair.protocol.assignment import View, panel
-from blindpair.protocol.charter import Role
 from blindpair.protocol.committee_messages import Contradiction, Preprocessing
+from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import (
     MAX_PROOF_PART_BYTES,
     BadTag,
@@ -486,10 +486,10 @@ def test_no_operator_is_too_large_to_convict(disputed: Disputed, machines: int) 
         attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
         for judge in federation.machines[:2]
     )
-    report = encode(pulse.Report(Verdict(conviction, (first, second))))
-    assert len(report) <= pulse.MAX_REQUEST_BYTES
+    report = encode(heartbeat.Report(Verdict(conviction, (first, second))))
+    assert len(report) <= heartbeat.MAX_REQUEST_BYTES
     assert evidence.decode_opening(referral)
-    assert pulse.decode_request(report)
+    assert heartbeat.decode_request(report)
     assert machines > 575 or sum(map(conviction.bars, federation.machines)) == 1
 
 

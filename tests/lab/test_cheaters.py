@@ -132,5 +132,5 @@ async def test_the_office_lists_an_eviction_and_its_judge_has_the_evidence(trial
     machine, office = first.hosts[0].hex()[:8], trial.network.layout.office
     wait_until(lambda: machine in blindpair("office", "evictions", "--dir", office).stdout)
     judges = [Path(judge.dir) for judge in trial.network.nodes("judge")]
-    cases = [case for judge in judges for case in describe_cases(Office(office).charter, judge)]
+    cases = [case for judge in judges for case in describe_cases(Office(office).config, judge)]
     assert any(machine in case and "As a host" in case for case in cases)

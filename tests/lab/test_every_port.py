@@ -21,9 +21,9 @@ from blindpair.net.folder import Folder
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, make_member
 from blindpair.net.rate_limit import FRAMES_PER_S
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import AdvertisedCapacity
-from blindpair.protocol.pulse import Join, Pulse
+from blindpair.protocol.heartbeat import Heartbeat, Join
 from blindpair_lab.local import control
 from tests.support.network import LocalNetwork
 
@@ -79,8 +79,8 @@ async def test_nonsense_at_every_port_disturbs_nobody(network: LocalNetwork) -> 
 def turncoat(network: LocalNetwork) -> Iterator[Member]:
     """The keys of a volunteer, which is frozen so that it does not take its links back."""
     node = network.nodes("volunteer")[0]
-    files = [str(Path(node.dir) / name) for name in ("", "charter", "credential")]
-    settings = MemberSettings(dir=files[0], charter=files[1], credential=files[2])
+    files = [str(Path(node.dir) / name) for name in ("", "config", "credential")]
+    settings = MemberSettings(dir=files[0], config=files[1], credential=files[2])
     os.kill(node.pid, signal.SIGSTOP)
     yield make_member(settings, Role.VOLUNTEER)
     os.kill(node.pid, signal.SIGCONT)
@@ -94,7 +94,7 @@ async def test_a_member_that_floods_its_link_is_read_at_a_set_rate(
     folder = Path(network.nodes(role)[0].dir)
     address = tomllib.loads((folder / "settings.toml").read_text())["listen"]
     opening = AdvertisedCapacity(bytes(8), 0, 0) if role == "gateway" else Join(turncoat.enrolment)
-    filler = opening if role == "gateway" else Pulse(draining=False)
+    filler = opening if role == "gateway" else Heartbeat(draining=False)
     with await turncoat.links.dial(address, Folder(folder).signer().public) as link:
         started_at_s = time.monotonic()
         for message in (opening, *[filler] * (3 * FRAMES_PER_S), "the end"):

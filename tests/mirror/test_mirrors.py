@@ -15,7 +15,7 @@ from blindpair.net.links import split_address
 from blindpair.ops import page
 from blindpair.ops.office import Office
 from blindpair.ops.renewal import fetch_roster
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.launching import PROOF_PATH, Proof
 from blindpair.protocol.roster import Roster
 from blindpair.registry.watcher import visit
@@ -97,7 +97,7 @@ async def test_a_saved_launcher_runs_a_new_page_and_soon_refuses_the_old(
         await driver.open(saved.as_uri())
         await driver.until("document.querySelector('h2[new]') !== null")
         await asyncio.sleep(last_s - time.time())
-        saved.write_bytes(page.render_launcher(Office(apart.root / "office").charter, [replayer]))
+        saved.write_bytes(page.render_launcher(Office(apart.root / "office").config, [replayer]))
         await driver.open(saved.as_uri())
         await driver.until("document.body.dataset.state === 'expired'")
     assert not accusers(apart, "*")

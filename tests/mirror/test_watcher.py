@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from blindpair.net.pages import add_page
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Publication
 from blindpair.registry.watcher import Watcher, visit
@@ -23,7 +23,7 @@ class Watch:
     def __init__(self, folder: Path) -> None:
         self.folder, self.federation = folder, Federation()
         self.mirror = self.federation.add(Role.MIRROR, "front")
-        self.directory = Directory(self.federation.charter)
+        self.directory = Directory(self.federation.config)
         self.watcher = Watcher(folder, self.directory)
         self.publish(PAGE, epoch=1)
 

@@ -12,7 +12,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.net.follower import Follower
 from blindpair.net.links import Handler, Link, Links
 from blindpair.net.rate_limit import FRAMES_PER_S
-from blindpair.protocol import pulse
+from blindpair.protocol import heartbeat
 from blindpair.protocol.roster import SignedRoster
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from tests.support.federation import Federation
@@ -29,26 +29,26 @@ async def federation() -> AsyncIterator[Federation]:
 def follower_of(federation: Federation) -> Follower:
     machine = federation.machines[-1]
     links = Links(federation.signers[machine.key])
-    return Follower(federation.charter, links, federation.enrolment(machine))
+    return Follower(federation.config, links, federation.enrolment(machine))
 
 
 def registry(
     federation: Federation, index: int, handle: Handler
 ) -> contextlib.AbstractAsyncContextManager[int]:
-    address = federation.charter.registries[index].address
+    address = federation.config.registries[index].address
     return Links(federation.registries[index]).serve(address, handle)
 
 
 def offering(roster: SignedRoster, asked: asyncio.Event, delivers: bool = True) -> Handler:
     async def handle(link: Link) -> None:
         await link.receive()
-        link.post(encode(pulse.Ruling()))
-        link.post(encode(pulse.Tidings((roster.certificate,))))
+        link.post(encode(heartbeat.Ruling()))
+        link.post(encode(heartbeat.Update((roster.certificate,))))
         while True:
-            if isinstance(pulse.decode_request(await link.receive()), pulse.Fetch):
+            if isinstance(heartbeat.decode_request(await link.receive()), heartbeat.Fetch):
                 asked.set()
                 if delivers:
-                    link.post(encode(pulse.Fetched(roster)))
+                    link.post(encode(heartbeat.Fetched(roster)))
 
     return handle
 
@@ -79,7 +79,7 @@ async def test_one_honest_registry_is_enough_beside_a_forger_and_a_staller(
 async def test_it_stops_when_told_even_as_a_link_breaks(federation: Federation, turns: int) -> None:
     async def break_then_cancel(link: Link) -> None:
         await link.receive()
-        await link.call(pulse.Ruling(), pulse.decode_request, PATIENCE_S)
+        await link.call(heartbeat.Ruling(), heartbeat.decode_request, PATIENCE_S)
         link.post(b"junk")
         for _ in range(turns):
             await asyncio.sleep(0)
@@ -96,9 +96,9 @@ async def test_a_registry_that_floods_us_is_read_at_a_set_rate(federation: Feder
     roster, asked = federation.sign(federation.listing()), asyncio.Event()
 
     async def flood(link: Link) -> None:
-        link.post(encode(pulse.Ruling()))
+        link.post(encode(heartbeat.Ruling()))
         for _ in range(2 * FRAMES_PER_S):
-            link.post(encode(pulse.Tidings()))
+            link.post(encode(heartbeat.Update()))
         await offering(roster, asked)(link)
 
     async with asyncio.timeout(PATIENCE_S), registry(federation, 0, flood):

@@ -24,7 +24,7 @@ from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, make_member
 from blindpair.ops.office import Office
 from blindpair.ops.renewal import fetch_roster
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.notices import Conviction, Verdict
 from blindpair.registry import archive
 from tests.support.apart import GROUPS, Apart, command
@@ -227,7 +227,7 @@ async def _convict(apart: Apart, person: str) -> bytes:
     office, key = Office(apart.root / "office"), Folder(apart.root / person).signer().public
     conviction, signed = Conviction(key, f"birch/{person}", (), bytes(32)), []
     for folder in (apart.root / "alder" / "judge", apart.root / "cedar" / "judge"):
-        files = {name: str(folder / name) for name in ("charter", "credential")}
+        files = {name: str(folder / name) for name in ("config", "credential")}
         judge = make_member(MemberSettings(dir=str(folder), **files), Role.JUDGE)
         signed.append(judge.attest(conviction))
     async with office.store() as store:

@@ -15,7 +15,7 @@ from blindpair.model import catalogue, reference
 from blindpair.net.member import read_status
 from blindpair.ops.office import found
 from blindpair.ops.sites import PORTS, SETTINGS_FILE, Port, Site
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import die_with
 from tests.support.network import COMMAND, blindpair
@@ -98,6 +98,6 @@ def test_one_group_may_not_run_both_sides(tmp_path: Path, ports: Ports) -> None:
 
 
 def test_a_mistake_in_the_settings_is_named(tmp_path: Path) -> None:
-    (tmp_path / SETTINGS_FILE).write_text('dir = "."\nchartre = "charter"\n')
+    (tmp_path / SETTINGS_FILE).write_text('dir = "."\nchartre = "config"\n')
     result = blindpair("relay", tmp_path / SETTINGS_FILE)
     assert (result.returncode, "chartre" in result.stderr) == (2, True)

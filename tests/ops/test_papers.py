@@ -132,7 +132,7 @@ def test_a_group_refuses_a_welcome_that_is_not_right(founded: Apart, tmp_path: P
     ).sealing_key
     for welcome, signer, complaint in (
         (good, Signer.generate(), "another federation"),
-        (replace(good, charter=replace(good.charter, name="other")), office, "another federation"),
+        (replace(good, config=replace(good.config, name="other")), office, "another federation"),
         (replace(good, serial=good.serial - 1), office, "a later welcome"),
         (replace(good, publication=own_page), office, "web page"),
     ):
@@ -165,8 +165,8 @@ def test_joining_explains_a_mismatch(
     founded: Apart, tmp_path: Path, change: dict[str, object], complaint: str
 ) -> None:
     good = papers.read_invitation((founded.root / "birch/invitations/ana.invitation").read_bytes())
-    charter = replace(good.charter, rules=replace(good.charter.rules, **change))
-    (path := tmp_path / "invitation").write_bytes(encode(replace(good, charter=charter)))
+    config = replace(good.config, rules=replace(good.config.rules, **change))
+    (path := tmp_path / "invitation").write_bytes(encode(replace(good, config=config)))
     with pytest.raises(ModelFault, match=complaint):
         command("join", path, "--dir", tmp_path / "lend")
 

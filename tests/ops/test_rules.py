@@ -6,7 +6,7 @@ from msgspec.structs import asdict
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput
 from blindpair.ops.rules import make_rules
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 
 USUAL = make_rules("tiny", {})
 NUMBERS = {name: value for name, value in asdict(USUAL).items() if isinstance(value, int | float)}

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.protocol.assignment import check_committee, draw_committee, has_committee
-from blindpair.protocol.charter import Role, Rules
+from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.draw import draw
 from blindpair.protocol.roster import Machine, Removal, Roster, check_listing
 from blindpair.registry.attendance import UPHEAVAL_SHARE
@@ -107,7 +107,7 @@ def test_a_committee_is_found_after_the_loss_of_any_quarter(count: int, operator
     listing = federation.listing()
     for _ in range(100):
         lost = {m.key: Removal.GONE for m in chance.sample(listing.machines[JUDGES:], count // 4)}
-        roster = Roster(federation.charter, federation.sign(listing, lost))
+        roster = Roster(federation.config, federation.sign(listing, lost))
         assert lost.keys().isdisjoint(draw_committee(roster, chance.randbytes(32)).members)
 
 

@@ -10,7 +10,7 @@ from blindpair.base.errors import PeerFault
 from blindpair.client.attempt import Attempt, Query
 from blindpair.client.shortlist import Shortlist
 from blindpair.protocol import bhttp, ohttp, polls
-from blindpair.protocol.charter import Rules
+from blindpair.protocol.config import Rules
 from blindpair.protocol.evidence import Expose
 from blindpair.protocol.polls import (
     Ask,
@@ -60,7 +60,7 @@ def removed_roster(volunteers: int) -> tuple[Roster, Roster]:
     removed = enumerate(listing.machines[::3])
     removals = {machine.key: list(Removal)[at % len(Removal)] for at, machine in removed}
     before, after = (federation.sign(listing, each) for each in ({}, removals))
-    return Roster(federation.charter, before), Roster(federation.charter, after)
+    return Roster(federation.config, before), Roster(federation.config, after)
 
 
 def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None:

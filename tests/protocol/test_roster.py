@@ -11,41 +11,41 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.base.signing import Signer
-from blindpair.protocol import pulse
-from blindpair.protocol.charter import Charter, Group, Role, decode_charter
+from blindpair.protocol import heartbeat
+from blindpair.protocol.config import Config, Group, Role, decode_config
 from blindpair.protocol.enrolment import check_enrolment, decode_credential, enrol, invite
 from blindpair.protocol.roster import Certificate, Removal, Roster, SignedRoster, open_roster
 from tests.support.federation import JUDGES, Federation
 
 FEDERATION = Federation().populate(8)
-CHARTER, LISTING = FEDERATION.charter, FEDERATION.listing()
+CONFIG, LISTING = FEDERATION.config, FEDERATION.listing()
 SIGNED = FEDERATION.sign(LISTING)
 JUDGE, VOLUNTEER = LISTING.machines[0], LISTING.machines[JUDGES]
 
 
 def test_a_roster_needs_a_majority_of_distinct_registries_of_this_federation() -> None:
-    assert open_roster(CHARTER, encode(SIGNED), LISTING.starts_at_s).listing == LISTING
-    edition, (one, _) = SIGNED.certificate.edition, SIGNED.certificate.signatures
+    assert open_roster(CONFIG, encode(SIGNED), LISTING.starts_at_s).listing == LISTING
+    version, (one, _) = SIGNED.certificate.version, SIGNED.certificate.signatures
     for signatures in ((), (one,), (one, one), (one, (1, one[1])), (one, (7, one[1]))):
         with pytest.raises(PeerFault, match="majority"):
-            Roster(CHARTER, SignedRoster(SIGNED.listing, Certificate(edition, signatures)))
+            Roster(CONFIG, SignedRoster(SIGNED.listing, Certificate(version, signatures)))
     with pytest.raises(PeerFault, match="majority"):
-        Roster(replace(CHARTER, name="another"), SIGNED)
+        Roster(replace(CONFIG, name="another"), SIGNED)
 
 
 def test_signatures_cover_the_listing() -> None:
     marked = encode(replace(LISTING, randomness=bytes(32)))
     with pytest.raises(PeerFault, match="another listing"):
-        Roster(CHARTER, SignedRoster(marked, SIGNED.certificate))
+        Roster(CONFIG, SignedRoster(marked, SIGNED.certificate))
 
 
 def test_a_roster_expires() -> None:
     with pytest.raises(Unavailable):
-        open_roster(CHARTER, encode(SIGNED), LISTING.expires_at_s)
+        open_roster(CONFIG, encode(SIGNED), LISTING.expires_at_s)
 
 
 def test_later_versions_only_remove() -> None:
-    roster, (first, second, third) = Roster(CHARTER, SIGNED), LISTING.machines[3:6]
+    roster, (first, second, third) = Roster(CONFIG, SIGNED), LISTING.machines[3:6]
     roster.amend(FEDERATION.sign(LISTING, {first.key: Removal.GONE}).certificate)
     roster.amend(SIGNED.certificate)
     assert not roster.is_serving(first.key)
@@ -74,21 +74,21 @@ def test_a_signed_roster_that_breaks_a_rule_is_refused(
     changes: dict[str, Any], complaint: str
 ) -> None:
     with pytest.raises(PeerFault, match=complaint):
-        Roster(CHARTER, FEDERATION.sign(replace(LISTING, **changes)))
+        Roster(CONFIG, FEDERATION.sign(replace(LISTING, **changes)))
 
 
-def test_a_charter_may_not_put_a_group_on_both_sides_or_repeat_a_registry() -> None:
+def test_a_config_may_not_put_a_group_on_both_sides_or_repeat_a_registry() -> None:
     both = Group("both", bytes(32), (Role.RELAY, Role.GATEWAY))
     with pytest.raises(BadInput, match="both sides"):
-        Charter("x", CHARTER.registries, (both,), CHARTER.rules)
+        Config("x", CONFIG.registries, (both,), CONFIG.rules)
     with pytest.raises(BadInput, match="repeats"):
-        Charter("x", CHARTER.registries[:1] * 3, (), CHARTER.rules)
+        Config("x", CONFIG.registries[:1] * 3, (), CONFIG.rules)
 
 
 def test_an_enrolment_needs_the_whole_chain() -> None:
     signer, credential = FEDERATION.signers[VOLUNTEER.key], FEDERATION.credential("gate/v0")
     good = enrol(credential, signer, VOLUNTEER)
-    check_enrolment(CHARTER, good)
+    check_enrolment(CONFIG, good)
     for forged in (
         enrol(invite(Signer.generate(), "gate/v0", 1), signer, VOLUNTEER),
         enrol(invite(FEDERATION.groups["front"], "gate/v0", 1), signer, VOLUNTEER),
@@ -100,15 +100,15 @@ def test_an_enrolment_needs_the_whole_chain() -> None:
         replace(good, machine=replace(VOLUNTEER, sealing_key=bytes(32))),
     ):
         with pytest.raises(PeerFault):
-            check_enrolment(CHARTER, forged)
+            check_enrolment(CONFIG, forged)
 
 
 SAMPLES = [
-    (lambda data: open_roster(CHARTER, data, 0), SIGNED),
-    (decode_charter, CHARTER),
+    (lambda data: open_roster(CONFIG, data, 0), SIGNED),
+    (decode_config, CONFIG),
     (decode_credential, FEDERATION.credential("gate")),
-    (pulse.decode_request, pulse.Join(FEDERATION.enrolment(VOLUNTEER))),
-    (pulse.decode_reply, pulse.Tidings((SIGNED.certificate,))),
+    (heartbeat.decode_request, heartbeat.Join(FEDERATION.enrolment(VOLUNTEER))),
+    (heartbeat.decode_reply, heartbeat.Update((SIGNED.certificate,))),
 ]
 
 
@@ -129,7 +129,7 @@ def test_no_machine_enrols_with_a_key_that_nobody_could_seal_to(point: int) -> N
     federation = Federation()
     machine = federation.add(Role.VOLUNTEER, "gate/v0", sealing_key=point.to_bytes(32, "little"))
     with pytest.raises(PeerFault, match="sealing key"):
-        check_enrolment(federation.charter, federation.enrolment(machine))
+        check_enrolment(federation.config, federation.enrolment(machine))
 
 
 @pytest.mark.parametrize(
@@ -146,4 +146,4 @@ def test_plain_http_is_enrolled_only_on_loopback(url: str, is_safe: bool) -> Non
     federation = Federation()
     enrolment = federation.enrolment(federation.add(Role.ISSUER, "front", url=url))
     with contextlib.nullcontext() if is_safe else pytest.raises(PeerFault, match="https"):
-        check_enrolment(federation.charter, enrolment)
+        check_enrolment(federation.config, enrolment)

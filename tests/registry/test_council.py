@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.protocol.roster import Edition, Publication, Removal, Roster
+from blindpair.protocol.roster import Publication, Removal, Roster, RosterVersion
 from blindpair.registry import agenda as agendas
 from blindpair.registry.agenda import Agenda, Changes, Couples, Opening, Removals, Statement
 from blindpair.registry.council import Council, Memory, decode_memory
@@ -24,7 +24,7 @@ from tests.support.federation import Federation
 class Chamber:
     def __init__(self, size: int = 3) -> None:
         self.federation = Federation([""] * size).populate(8)
-        self.charter, self.seats = self.federation.charter, range(size)
+        self.config, self.seats = self.federation.config, range(size)
         self.enrolments = tuple(map(self.federation.enrolment, self.federation.machines))
         self.councils = [self.seat(index, Memory()) for index in self.seats]
         self.sees = [self.enrolments] * size
@@ -35,18 +35,18 @@ class Chamber:
         self.agenda: Agenda | None = None
         self.statements = [Statement()] * size
         self.rolls: dict[bytes, bytes] = {}
-        self.votes: dict[tuple[int, int], set[Edition]] = defaultdict(set)
+        self.votes: dict[tuple[int, int], set[RosterVersion]] = defaultdict(set)
         self.now_s, self.chance = 1000.0, random.Random(0)
 
     def seat(self, index: int, memory: Memory) -> Council:
-        return Council(self.charter, self.federation.registries[index], memory)
+        return Council(self.config, self.federation.registries[index], memory)
 
     def think(self, index: int) -> Council:
         council = self.councils[index]
         council.read(self.agenda, list(self.statements), self.now_s)
         for call in council.wanted_rolls():
             digest = call.claim.roll_digest
-            council.rolls[digest] = open_roll(self.charter, self.rolls[digest], digest)
+            council.rolls[digest] = open_roll(self.config, self.rolls[digest], digest)
         council.speak(lambda _: Changes(self.removals[index], self.separated[index]))
         if council.should_call(council.next_epoch <= self.wants_epoch[index]):
             seen = self.sees[index]
@@ -60,7 +60,7 @@ class Chamber:
     def say(self, index: int) -> None:
         self.statements[index] = statement = self.councils[index].statement
         if vote := statement.vote:
-            self.votes[vote.edition.epoch, vote.edition.version].add(vote.edition)
+            self.votes[vote.version.epoch, vote.version.number].add(vote.version)
 
     def sit(self, *indexes: int, rounds: int = 14) -> None:
         for _ in range(rounds):
@@ -72,7 +72,7 @@ class Chamber:
     def roster(self, index: int = 1) -> Roster:
         signed = self.think(index).certified()
         assert signed
-        return Roster(self.charter, signed)
+        return Roster(self.config, signed)
 
 
 @pytest.mark.parametrize(("size", "sitting"), [(3, (1, 2)), (4, (1, 2, 3)), (5, (1, 2, 4))])
@@ -101,7 +101,7 @@ def test_one_registry_can_neither_thin_the_roster_nor_remove_nor_force_a_draw(
     assert list(chamber.roster().removals.values()) == [Removal.GONE]
 
 
-def test_an_epochs_first_edition_already_has_the_separations_that_a_majority_remember() -> None:
+def test_an_epochs_first_version_already_has_the_separations_that_a_majority_remember() -> None:
     chamber = Chamber()
     a, b, c = (machine.key for machine in chamber.federation.machines[-3:])
     chamber.lasting = [((a, b), (a, c), (c, a)), ((b, a),), ()]
@@ -120,7 +120,7 @@ def test_a_couple_is_separated_once_a_majority_say_so_and_stays_so() -> None:
     chamber.sit(0, 1, 2)
     chamber.separated = [set(), set(), set()]
     chamber.sit(0, 1, 2)
-    assert chamber.roster().signed.certificate.edition.separated == ((6, 7),)
+    assert chamber.roster().signed.certificate.version.separated == ((6, 7),)
 
 
 def test_a_secret_is_revealed_for_one_opening_only() -> None:
@@ -132,7 +132,7 @@ def test_a_secret_is_revealed_for_one_opening_only() -> None:
     ground = replace(honest, at_s=honest.at_s + 1)
     chamber.councils[1].agenda = chamber.agenda = Agenda(ground)
     assert chamber.think(1).statement.reveal == reveal
-    assert not agendas.reveals_for(chamber.charter, ground, [reveal])
+    assert not agendas.reveals_for(chamber.config, ground, [reveal])
 
 
 def test_an_agenda_without_its_proof_is_put_right() -> None:
@@ -141,7 +141,7 @@ def test_an_agenda_without_its_proof_is_put_right() -> None:
     honest = chamber.agenda
     assert honest
     opinion = agendas.Opinion(honest.opening.digest(), ((4, Removal.EVICTED),))
-    liars = agendas.sign_claim(chamber.charter, chamber.federation.registries[0], 0, opinion)
+    liars = agendas.sign_claim(chamber.config, chamber.federation.registries[0], 0, opinion)
     for forged in (
         None,
         Agenda(Opening(2, honest.opening.at_s, honest.opening.calls)),
@@ -198,7 +198,7 @@ def test_a_registry_never_signs_a_second_roster_for_one_version(
     if restart_together:  # so that nobody remembers the first draw as settled
         chamber.councils[2] = chamber.seat(2, chamber.councils[2].memory)
     chamber.sit(1, 2, rounds=60)
-    assert all(len(editions) == 1 for editions in chamber.votes.values())
+    assert all(len(versions) == 1 for versions in chamber.votes.values())
     assert chamber.roster().epoch == (2 if restart_together else 1)
 
 
@@ -215,13 +215,16 @@ def _most_rosters_of_one_version(size: int) -> int:
                 chamber.say(index)
         assert chamber.agenda
         opening, said = chamber.agenda.opening, (each.reveal for each in chamber.statements)
-        reveals, votes = agendas.reveals_for(chamber.charter, opening, said), Counter[Edition]()
+        reveals, votes = (
+            agendas.reveals_for(chamber.config, opening, said),
+            Counter[RosterVersion](),
+        )
         for index, choice in enumerate(choices, 1):
             chamber.agenda = Agenda(opening, reveals[choice:])
             vote = chamber.think(index).statement.vote
             assert vote
-            votes[vote.edition] += 1
-        most = max(most, sum(1 + count >= chamber.charter.majority for count in votes.values()))
+            votes[vote.version] += 1
+        most = max(most, sum(1 + count >= chamber.config.majority for count in votes.values()))
     return most
 
 
@@ -252,8 +255,8 @@ def test_any_schedule_of_races_and_wipes_agrees_and_then_recovers(seed: int) -> 
             chamber.say(index)
     chamber.sit(rounds=60)
     assert len(chamber.votes) > 3
-    assert all(len(editions) == 1 for editions in chamber.votes.values())
-    assert len({chamber.roster(index).signed.certificate.edition for index in range(3)}) == 1
+    assert all(len(versions) == 1 for versions in chamber.votes.values())
+    assert len({chamber.roster(index).signed.certificate.version for index in range(3)}) == 1
 
 
 SAT = Chamber()
@@ -277,5 +280,5 @@ def test_a_damaged_ledger_entry_or_file_raises_only_typed_errors(
         elif kind == 2:
             decode_memory(data)
         else:
-            open_roll(SAT.charter, data, roll_digest(data))
+            open_roll(SAT.config, data, roll_digest(data))
         council.motion()

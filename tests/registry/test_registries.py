@@ -15,9 +15,9 @@ from blindpair.ledger.store import Store
 from blindpair.mpc.job import Side
 from blindpair.net.links import Link, Links
 from blindpair.net.member import Member, State, read_status
-from blindpair.protocol import pulse
+from blindpair.protocol import heartbeat
 from blindpair.protocol.assignment import check_committee, draw_committee
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import TokenConflict, Tokens
 from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, Verdict, convict
 from blindpair.protocol.roster import Publication, Removal, Roster
@@ -85,7 +85,7 @@ def key(member: Member) -> bytes:
 
 async def until_closed(link: Link) -> None:
     while True:
-        assert pulse.decode_reply(await link.receive()) != pulse.Ruling()
+        assert heartbeat.decode_reply(await link.receive()) != heartbeat.Ruling()
 
 
 def state(member: Member) -> State | None:
@@ -97,7 +97,7 @@ def state(member: Member) -> State | None:
 async def world(ledger: LocalLedger, tmp_path: Path) -> AsyncIterator[World]:
     async with await ledger.empty_store():
         pass
-    async with Registries(tmp_path, ledger.settings, pulse_s=0.5, silence_s=3.0) as registries:
+    async with Registries(tmp_path, ledger.settings, heartbeat_s=0.5, silence_s=3.0) as registries:
         world = World(registries)
         await world.until_serving(world.gateway, *world.judges, *world.volunteers)
         yield world
@@ -210,7 +210,7 @@ async def test_a_false_accuser_benches_only_itself(
     assert not world.roster.machine(key(liar))
     assert not world.roster.machine(key(reborn))
     suspended = re.findall(r'"Suspended", "machine": "(\w{8})"', capfd.readouterr().err)
-    assert suspended.count(key(liar).hex()[:8]) >= world.registries.federation.charter.majority
+    assert suspended.count(key(liar).hex()[:8]) >= world.registries.federation.config.majority
     assert not {key(each).hex()[:8] for each in honest} & set(suspended)
 
 
@@ -254,7 +254,7 @@ async def test_one_conflict_of_a_pair_reaches_its_whole_committee_and_nobody_els
         asking = Asking(roster, committee, dict.fromkeys(committee.members, bytes(8)))
         a, b = (Tokens.signed(hosts[s].signer, asking.id, 0, bytes([s]) * 6) for s in Side)
         notice = ConflictNotice(asking.sealed.question.manifest, TokenConflict((a, b)))
-        assert await session.ask(pulse.Report(notice)) == pulse.Ruling()
+        assert await session.ask(heartbeat.Report(notice)) == heartbeat.Ruling()
     heard = [by_key[member].follower.directory.conflicts for member in committee.members]
     await world.until(lambda: all(heard))
     await asyncio.sleep(1)
@@ -276,33 +276,35 @@ async def test_a_publication_counts_once_a_majority_hold_it(world: World) -> Non
 
 
 async def test_strangers_and_forgers_get_nothing(world: World) -> None:
-    registry = world.gateway.charter.registries[0]
+    registry = world.gateway.config.registries[0]
     stranger, victim = Links(Signer.generate()), world.volunteers[0]
     conviction = world.verdict(victim).conviction
     alone = world.judges[0].attest(conviction)
     forged = Verdict(conviction, (alone, alone))
     with await stranger.dial(registry.address, registry.key) as link:
-        ruling = await link.call(pulse.Join(victim.enrolment), pulse.decode_reply, 30)
-        assert ruling == pulse.Ruling("the enrolment is another machine's")
+        ruling = await link.call(heartbeat.Join(victim.enrolment), heartbeat.decode_reply, 30)
+        assert ruling == heartbeat.Ruling("the enrolment is another machine's")
     with await stranger.dial(registry.address, registry.key) as link, pytest.raises(Unavailable):
-        await link.call(pulse.Fetch(world.roster.epoch), pulse.decode_reply, 30)
+        await link.call(heartbeat.Fetch(world.roster.epoch), heartbeat.decode_reply, 30)
     with await stranger.dial(registry.address, registry.key) as link, pytest.raises(Unavailable):
-        await link.call(pulse.Report(forged), pulse.decode_reply, 30)
-    for junk in (b"\xc1", bytes(pulse.MAX_REQUEST_BYTES + 1)):
+        await link.call(heartbeat.Report(forged), heartbeat.decode_reply, 30)
+    for junk in (b"\xc1", bytes(heartbeat.MAX_REQUEST_BYTES + 1)):
         with await stranger.dial(registry.address, registry.key) as link:
             await link.send(junk)
             with pytest.raises(Unavailable):
                 await until_closed(link)
     await world.registries.stop(key(judge := world.judges[0]))
     with await judge.links.dial(registry.address, registry.key) as link:
-        await link.call(pulse.Join(judge.enrolment), pulse.decode_reply, 30)
-        await link.send(encode(pulse.Report(forged)))
-        while not isinstance(reply := pulse.decode_reply(await link.receive()), pulse.Ruling):
+        await link.call(heartbeat.Join(judge.enrolment), heartbeat.decode_reply, 30)
+        await link.send(encode(heartbeat.Report(forged)))
+        while not isinstance(
+            reply := heartbeat.decode_reply(await link.receive()), heartbeat.Ruling
+        ):
             pass
         assert reply.objection
-    for junk in (b"\xc1", bytes(pulse.MAX_REQUEST_BYTES + 1), encode(pulse.Report(forged))):
+    for junk in (b"\xc1", bytes(heartbeat.MAX_REQUEST_BYTES + 1), encode(heartbeat.Report(forged))):
         with await judge.links.dial(registry.address, registry.key) as link:
-            await link.call(pulse.Join(judge.enrolment), pulse.decode_reply, 30)
+            await link.call(heartbeat.Join(judge.enrolment), heartbeat.decode_reply, 30)
             await link.send(junk)
             with pytest.raises(Unavailable):
                 await until_closed(link)

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import enrol
 from blindpair.protocol.notices import (
@@ -30,7 +30,7 @@ class Court:
         federation.add(Role.VOLUNTEER, "gate/v0")
         self.judges, self.volunteers = federation.machines[:JUDGES], federation.machines[JUDGES:]
         self.gateway = federation.add(Role.GATEWAY, "gate")
-        self.directory = Directory(federation.charter)
+        self.directory = Directory(federation.config)
         self.directory.add_roster(federation.sign(federation.listing()))
 
     def attest(self, machine: Machine, claim: Conviction) -> Attestation:
@@ -143,7 +143,7 @@ def test_an_epoch_is_cut_short_once_two_groups_have_lost_their_judges(lost: int)
     court = Court()
     removals = {judge.key: Removal.GONE for judge in court.judges[:lost]}
     federation = court.federation
-    roster = Roster(federation.charter, federation.sign(federation.listing(), removals))
+    roster = Roster(federation.config, federation.sign(federation.listing(), removals))
     now_s = roster.listing.starts_at_s + 10
     assert Attendance(court.directory, 0).wants_new_epoch(roster, now_s) == (lost == 2)
 

@@ -23,7 +23,7 @@ class Town:
         self.federation.machines[-1] = replace(self.federation.machines[-1], operator="gate/v0")
         self.volunteers = self.federation.machines[JUDGES:]
         self.keys = [machine.key for machine in self.volunteers]
-        self.directory = Directory(self.federation.charter)
+        self.directory = Directory(self.federation.config)
         self.directory.add_roster(self.federation.roster().signed)
         self._at_s = 0
 
@@ -52,7 +52,7 @@ class Town:
         """The first epoch's pairs, with the separations that a registry would sign."""
         listing = replace(self.directory.rosters[1].listing, epoch=epoch)
         couples = [(min(each), max(each)) for each in separated(self.directory, epoch)]
-        return Roster(self.federation.charter, self.federation.sign(listing, separated=couples))
+        return Roster(self.federation.config, self.federation.sign(listing, separated=couples))
 
     def pair(self, number: int = 0) -> tuple[int, int]:
         a, b = self.directory.newest.pairs[number]
@@ -69,7 +69,7 @@ def test_a_complaint_needs_its_makers_signature_and_lapses() -> None:
     with pytest.raises(PeerFault):
         town.directory.add_notice(replace(complaint, accuser=other.accuser), 0)
     assert town.directory.add_notice(complaint, 0)
-    town.directory.forget(town.federation.charter.rules.suspension_s + 5)
+    town.directory.forget(town.federation.config.rules.suspension_s + 5)
     assert not town.directory.complaints
 
 

@@ -15,7 +15,7 @@ from blindpair.gateway.server import REPLY_AFTER_S, Server
 from blindpair.net import http
 from blindpair.net.calls import Caller
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.charter import Role, Rules
+from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.polls import Fetch, Poll, Reply, SignedPoll, Stream
 from blindpair.relay.service import BATCHES_FROM_IN_FLIGHT, PollBatcher, Relay
 from tests.support.federation import Federation

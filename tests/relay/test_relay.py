@@ -9,7 +9,7 @@ import pytest
 from blindpair.net.calls import Caller
 from blindpair.net.http import serve
 from blindpair.protocol import ohttp
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MAX_ROSTER_BYTES,
@@ -60,7 +60,7 @@ async def test_the_mirrored_roster_verifies() -> None:
         get = functools.partial(caller.get, timeout_s=PATIENCE_S, max_bytes=MAX_ROSTER_BYTES)
         whole = await get(f"http://127.0.0.1:{port}{MIRROR_PATH}")
         certificate = await get(f"http://127.0.0.1:{port}{CERTIFICATE_PATH}")
-    assert open_roster(federation.charter, whole, time.time()).listing == roster.listing
+    assert open_roster(federation.config, whole, time.time()).listing == roster.listing
     assert decode_certificate(certificate) == roster.signed.certificate
 
 
@@ -72,7 +72,7 @@ async def test_only_gateways_that_are_not_evicted_are_reached() -> None:
         signed = federation.sign(
             federation.listing(), {gone: Removal.GONE, evicted: Removal.EVICTED}
         )
-        async with relay_for(Roster(federation.charter, signed)) as port:
+        async with relay_for(Roster(federation.config, signed)) as port:
             assert [await status_of_poll(port, key) for key in (evicted, issuer)] == [404, 404]
             assert not seen
             assert await status_of_poll(port, gone) == 200

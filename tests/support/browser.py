@@ -148,7 +148,7 @@ class Meddler:
     def __init__(self, visit: Visit) -> None:
         folders = [Folder(node.dir) for node in visit.network.nodes("gateway")]
         self._keys = {f.signer().public: ohttp.GatewayKey(f.secret("ohttp")) for f in folders}
-        self._visit, self._rules = visit, visit.network.charter().rules
+        self._visit, self._rules = visit, visit.network.config().rules
         self.plaintexts: list[bytes] = []
         self.polls: list[Poll] = []
         self.holders: set[bytes] = set()  # one for each credit token

@@ -12,7 +12,7 @@ from blindpair.judge import node as judge
 from blindpair.net.links import Link, Links
 from blindpair.net.member import Member
 from blindpair.protocol.assignment import FEWEST_JUDGES, Committee
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import ConflictNotice, Notice
@@ -32,7 +32,7 @@ class LiveCommittee:
     def __init__(self, folder: Path, judge_count: int = FEWEST_JUDGES) -> None:
         self._folder, self._ports = folder, Ports()
         self.federation = Federation(model_digest=MODEL.digest)
-        (folder / "charter").write_bytes(encode(self.federation.charter))
+        (folder / "config").write_bytes(encode(self.federation.config))
         self.gateway = self.federation.add(Role.GATEWAY, "gate", address=self._address())
         self.orders: dict[bytes, Orders] = {}  # for those who are to cheat
         nodes = [
@@ -116,7 +116,7 @@ class LiveCommittee:
         folder = self._folder / operator / address
         folder.mkdir(parents=True)
         (folder / "credential").write_bytes(encode(self.federation.credential(operator)))
-        paths = {"charter": self._folder / "charter", "credential": folder / "credential"}
+        paths = {"config": self._folder / "config", "credential": folder / "credential"}
         fields = {"dir": folder, "listen": address, "address": address, **paths}
         return {name: str(value) for name, value in fields.items()}
 

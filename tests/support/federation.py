@@ -1,4 +1,4 @@
-"""A federation on paper: keys, a charter and signed rosters, without any registry running."""
+"""A federation on paper: keys, a configuration and signed rosters, without any registry running."""
 
 import os
 import time
@@ -8,20 +8,20 @@ from typing import Any
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.protocol.assignment import AMPLE_JUDGES, FEWEST_JUDGES
-from blindpair.protocol.charter import Charter, Group, Registry, Role, Rules
+from blindpair.protocol.config import Config, Group, Registry, Role, Rules
 from blindpair.protocol.draw import draw
 from blindpair.protocol.enrolment import Credential, Enrolment, enrol, invite
 from blindpair.protocol.roster import (
     Certificate,
-    Edition,
     Listing,
     Machine,
     Publication,
     Removal,
     Roster,
+    RosterVersion,
     SignedRoster,
     listing_digest,
-    sign_edition,
+    sign_version,
 )
 
 JUDGES = FEWEST_JUDGES
@@ -37,7 +37,7 @@ class Federation:
         addresses = list(registry_addresses)
         self.registries = [Signer.generate() for _ in addresses]
         self.groups = {name: Signer.generate() for name in GROUPS}
-        self.charter = Charter(
+        self.config = Config(
             "test",
             tuple(
                 Registry(signer.public, address, f"keeper{index}")
@@ -76,7 +76,7 @@ class Federation:
 
     def listing(self, epoch: int = 1) -> Listing:
         now_s, randomness = int(time.time()), epoch.to_bytes(32)
-        pairs, dealers = draw(self.charter.rules, self.machines, randomness)
+        pairs, dealers = draw(self.config.rules, self.machines, randomness)
         machines = tuple(self.machines)
         return Listing(
             epoch, now_s, now_s + 900, randomness, self.publication, machines, pairs, dealers
@@ -94,12 +94,14 @@ class Federation:
         removed = tuple(sorted((keys.index(key), kind) for key, kind in (removals or {}).items()))
         couples = tuple((keys.index(one), keys.index(other)) for one, other in separated)
         version = len(removed) + len(couples)
-        edition = Edition(listing.epoch, version, listing_digest(encode(listing)), removed, couples)
+        signed = RosterVersion(
+            listing.epoch, version, listing_digest(encode(listing)), removed, couples
+        )
         signatures = tuple(
-            (index, sign_edition(self.charter, self.registries[index], edition))
+            (index, sign_version(self.config, self.registries[index], signed))
             for index in registries
         )
-        return SignedRoster(encode(listing), Certificate(edition, signatures))
+        return SignedRoster(encode(listing), Certificate(signed, signatures))
 
     def roster(self, epoch: int = 1) -> Roster:
-        return Roster(self.charter, self.sign(self.listing(epoch)))
+        return Roster(self.config, self.sign(self.listing(epoch)))

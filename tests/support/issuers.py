@@ -15,7 +15,7 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.store import Store
 from blindpair.net.calls import Caller
 from blindpair.net.http import Reply, Request, Route, serve
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
 from tests.support.federation import Federation

@@ -20,7 +20,7 @@ from blindpair.client.wallet import Wallet
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.net.calls import Caller
 from blindpair.ops.office import Office
-from blindpair.protocol.charter import Charter, decode_charter
+from blindpair.protocol.config import Config, decode_config
 from blindpair_lab.local import control
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.processes import die_with
@@ -57,9 +57,9 @@ class LocalNetwork:
     def nodes(self, role: str) -> list[control.NodeStatus]:
         return [node for node in control.status(self.layout).nodes if node.role == role]
 
-    def charter(self) -> Charter:
-        charter_file = client_settings.load(self.layout.client_file).charter
-        return decode_charter(Path(charter_file).read_bytes())
+    def config(self) -> Config:
+        config_file = client_settings.load(self.layout.client_file).config
+        return decode_config(Path(config_file).read_bytes())
 
     @contextlib.asynccontextmanager
     async def client(self) -> AsyncIterator[Client]:
@@ -67,7 +67,7 @@ class LocalNetwork:
         settings = client_settings.load(self.layout.client_file)
         async with (
             Caller() as caller,
-            follow(self.charter(), settings.mirrors, caller) as mirror,
+            follow(self.config(), settings.mirrors, caller) as mirror,
             Client(mirror, Wallet(settings.code, caller, batch=1), caller) as client,
         ):
             try:

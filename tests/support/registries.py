@@ -12,7 +12,7 @@ from blindpair.ledger.store import StoreSettings
 from blindpair.net.folder import Folder
 from blindpair.net.links import Link
 from blindpair.net.member import Member, MemberSettings, belong, make_member
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Publication
 from blindpair.registry import node
 from blindpair_lab.local.ports import LOOPBACK, Ports
@@ -27,7 +27,7 @@ class Registries:
         self.federation = Federation([self._address() for _ in range(3)], **rules)
         self._tasks: dict[object, asyncio.Task[None]] = {}
         self._members = 0
-        (folder / "charter").write_bytes(encode(self.federation.charter))
+        (folder / "config").write_bytes(encode(self.federation.config))
         self.publish(Publication(), 0, 1, 2)
 
     async def __aenter__(self) -> Self:
@@ -48,8 +48,8 @@ class Registries:
             (folder / "signing.key").write_bytes(self.federation.registries[index].secret())
             settings = node.Settings(
                 dir=str(folder),
-                charter=str(self._folder / "charter"),
-                listen=self.federation.charter.registries[index].address,
+                config=str(self._folder / "config"),
+                listen=self.federation.config.registries[index].address,
                 publication=str(self._folder / f"publication-{index}"),
                 store=self._store,
             )
@@ -76,7 +76,7 @@ class Registries:
         address = self._address()
         settings = MemberSettings(
             dir=str(self._folder / f"member-{self._members}"),
-            charter=str(self._folder / "charter"),
+            config=str(self._folder / "config"),
             credential=str(credential),
             address=address,
         )

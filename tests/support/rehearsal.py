@@ -25,7 +25,7 @@ from blindpair.gateway.messages import verified
 from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import polls
 from blindpair.protocol.assignment import Committee, draw_committee
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Cancel, FromGateway, FromVolunteer, Run
 from blindpair.protocol.notices import Verdict, attest, convict
@@ -92,12 +92,12 @@ class Rehearsal:
         self.model = catalogue.load("tiny")
         self.federation = Federation(model_digest=self.model.digest, **rules).populate(0)
         self.federation.publication = Publication((issuer_key().public.encoded,))
-        self.rules = self.federation.charter.rules
+        self.rules = self.federation.config.rules
         self.volunteers = {v.key: v for v in (Volunteer(seats) for _ in range(volunteers))}
         self._enrol(gateways)
         self.listing = self.federation.listing()
-        self.roster = Roster(self.federation.charter, self.federation.sign(self.listing))
-        self.directory = Directory(self.federation.charter)
+        self.roster = Roster(self.federation.config, self.federation.sign(self.listing))
+        self.directory = Directory(self.federation.config)
         self.directory.add_roster(self.roster.signed)
         self.cores = {gateway.key: self.new_core() for gateway in self.gateways}
         self.ledger, self.people = Ledger(), list[Person]()

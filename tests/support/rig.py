@@ -12,7 +12,7 @@ from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.codec import Message, encode
 from blindpair.protocol.assignment import Committee
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_volunteer
 from blindpair.protocol.envelopes import Seat
@@ -104,7 +104,7 @@ class Rig:
         self.federation = Federation(model_digest=MODEL.digest).populate(0)
         self.gateways = sorted(self.federation.add(Role.GATEWAY, "gate").key for _ in range(2))
         self.sealing_secrets = dict(self._enrol(index) for index in range(8))
-        self.directory = Directory(self.federation.charter)
+        self.directory = Directory(self.federation.config)
         self.directory.add_roster(self.federation.roster().signed)
         self.roster = self.directory.newest
         self.machines = {key: Machine(self, key, Engine()) for key in self.sealing_secrets}

@@ -15,7 +15,7 @@ SECOND = {"is": "token", "at": 100, "ask": "1", "token": "t3"}
 REVOKED = {"is": "revoked", "at": 143, "group": "g"}
 ACCOUNTS = {"token/0/t1": PAID, "group/g": [9, 2]}
 ROSTER = {
-    "edition": [1, 1],
+    "version": [1, 1],
     "listing": "x",
     "struck": {"a": "evicted", "b": "gone"},
     "separated": [],
@@ -163,9 +163,9 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
         "with its victim again",
         {"stall": STALL, "lie": {"at": 140}, "again": ATTEMPT | {"at": 132.1}},
     ),
-    ("never lied", {"roster": {"edition": [1, 0], "struck": {"b": "evicted"}}}),
-    ("two of the edition", {"roster": {"listing": "y"}}),
-    ("two of the edition", {"roster": {"struck": {}}}),
+    ("never lied", {"roster": {"version": [1, 0], "struck": {"b": "evicted"}}}),
+    ("two of the version", {"roster": {"listing": "y"}}),
+    ("two of the version", {"roster": {"struck": {}}}),
     ("roster was never read", {"roster": None, "roster again": None}),
     ("nothing was answered", {"end": {"outcome": "failed"}}),
     ("not read after", {"reread": None}),

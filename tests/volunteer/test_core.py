@@ -73,7 +73,7 @@ def test_a_dead_member_is_reported_at_once(rig: Rig, victim: Seat) -> None:
     rig.wait(0.5)
     assert asking.report(WATCHER[victim]) == (Outcome.SILENT, victim)
     assert len(asking.ended) == 3
-    rig.wait(rig.directory.charter.rules.silence_s + 3)  # the roster still has it
+    rig.wait(rig.directory.config.rules.silence_s + 3)  # the roster still has it
     [complaint] = rig.member(WATCHER[victim]).complaints
     assert complaint.accusation.accused == asking.committee.members[victim]
     assert not complaint.accusation.is_deliberate

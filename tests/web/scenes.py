@@ -56,7 +56,7 @@ class Scene:
         self._note(begins={**begins, "credits": [*map(encode, taken)]})
 
     def follow(self, signed: SignedRoster) -> None:
-        self._roster = Roster(self._world.charter, signed)
+        self._roster = Roster(self._world.config, signed)
         self._note(follows=encode(signed))
 
     def turn(self, reply: Callable[[], Reply] | None = None, is_stale: bool = False) -> None:
@@ -74,7 +74,7 @@ class Scene:
             with mock.patch("os.urandom", self._entropy):
                 request.hear(0 if is_stale else request.turn, said, self.now_s)
         outcome = {
-            "pollSha256": hashlib.sha256(polls.pack_poll(self._world.charter.rules, poll)).digest(),
+            "pollSha256": hashlib.sha256(polls.pack_poll(self._world.config.rules, poll)).digest(),
             "state": request.state.name.lower(),
             "events": [_name(event) for event in request.take_events()],
             "read": self._read(),
@@ -106,7 +106,7 @@ class Scene:
         def reply() -> Reply:
             removals = {committee.dealers[0]: Removal.SUSPENDED for committee in self._named}
             federation, listing = self._world.federation, self._world.listing
-            roster = Roster(self._world.charter, federation.sign(listing, removals))
+            roster = Roster(self._world.config, federation.sign(listing, removals))
             signatures = federation.sign(listing, removals, registries).certificate.signatures
             packed = replace(PackedRemovals.of(roster), signatures=signatures)
             return Reply(None, Refusal(Reason.UNAVAILABLE, 5, 0, packed))

@@ -35,7 +35,7 @@ def test_the_page_builds_the_same_twice_and_in_any_folder(tmp_path: Path) -> Non
 
 
 def test_the_page_is_small() -> None:
-    assert len(gzip.compress(page.render(Federation().charter, ["https://a.test"]))) <= 200_000
+    assert len(gzip.compress(page.render(Federation().config, ["https://a.test"]))) <= 200_000
 
 
 @pytest.mark.parametrize(
@@ -43,7 +43,7 @@ def test_the_page_is_small() -> None:
     [("https://a.test", "https:"), ("http://127.0.0.1:80", "http://127.0.0.1:*")],
 )
 def test_the_policy_allows_only_the_page_itself_and_its_calls(mirror: str, reach: str) -> None:
-    html = page.render(Federation().charter, [mirror]).decode()
+    html = page.render(Federation().config, [mirror]).decode()
     [policy] = re.findall(r'"Content-Security-Policy" content="(.*?)"', html)
     rules = dict(rule.split(" ", 1) for rule in policy.split("; "))
     assert rules["connect-src"] == reach

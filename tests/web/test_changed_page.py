@@ -12,7 +12,7 @@ from blindpair.net.calls import Caller, Rejected
 from blindpair.ops.office import Office
 from blindpair.ops.page import render_launcher
 from blindpair.ops.renewal import fetch_roster
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.launching import PAGE_MAX_BYTES, PROOF_PATH
 from tests.support.browser import PROMPT, Visit, expected
 from tests.support.mirrors import mirror_of
@@ -53,7 +53,7 @@ async def test_a_changed_page_reads_only_those_who_come_without_the_launcher(
         assert await visit.answer() == expected()
 
     def launcher(*mirrors: str) -> str:
-        (path := tmp_path / "launcher.html").write_bytes(render_launcher(office.charter, mirrors))
+        (path := tmp_path / "launcher.html").write_bytes(render_launcher(office.config, mirrors))
         return path.as_uri()
 
     office = Office(visit.network.layout.office)

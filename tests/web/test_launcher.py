@@ -28,7 +28,7 @@ FEDERATION = Federation(["", "", "", ""])
 REGISTRIES, GROUPS = FEDERATION.registries, list(FEDERATION.groups.values())
 MOST_GROUPS = GROUPS[: len(GROUPS) // 2 + 1]
 SUCCESSORS = [Signer.generate() for _ in range(4)]
-GENESIS = SignedRoot(launching.genesis(FEDERATION.charter), {})
+GENESIS = SignedRoot(launching.genesis(FEDERATION.config), {})
 PAGE = b"<body><script>document.body.dataset.state = 'ran'</script>"
 OTHER_PAGE = PAGE + b" "
 NOBODY = "http://127.0.0.1:1"
@@ -98,7 +98,7 @@ CASES: dict[str, tuple[str, Callable[[], Proof | bytes]]] = {
 async def launch(driver: Driver, folder: Path, *mirrors: str, launcher: bytes = b"") -> str:
     """The launcher's last state, or "ran" if it ran the page."""
     path = folder / "launcher.html"
-    path.write_bytes(launcher or render_launcher(FEDERATION.charter, mirrors))
+    path.write_bytes(launcher or render_launcher(FEDERATION.config, mirrors))
     await driver.open(path.as_uri())
     return await outcome(driver)
 
@@ -139,11 +139,11 @@ async def test_the_groups_helpline_is_shown_even_if_no_page_comes(
     driver: Driver, network: LocalNetwork, tmp_path: Path
 ) -> None:
     with pytest.raises(BadInput, match="telephone"):
-        render_launcher(FEDERATION.charter, [], '"><script>')
+        render_launcher(FEDERATION.config, [], '"><script>')
     is_shown = "$('helpline')?.offsetHeight && $('helpline').href === 'tel:+442079460000'"
     for mirror in (NOBODY, str(control.status(network.layout).page_url).rstrip("/")):
         path = tmp_path / "launcher.html"
-        path.write_bytes(render_launcher(network.charter(), [mirror], "+44 20 7946 0000"))
+        path.write_bytes(render_launcher(network.config(), [mirror], "+44 20 7946 0000"))
         await driver.open(path.as_uri())
         await driver.until(f"({mirror == NOBODY:d} || $('welcome')) && {is_shown}")
 

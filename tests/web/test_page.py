@@ -13,7 +13,7 @@ from blindpair.client.session import BUSY_DAY_BATCH
 from blindpair.ledger.accounts import Accounts
 from blindpair.ops.office import Office
 from blindpair.ops.renewal import fetch_roster
-from blindpair.protocol.charter import IDENTITY_SIDE
+from blindpair.protocol.config import IDENTITY_SIDE
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply
@@ -49,7 +49,7 @@ async def test_the_answer_equals_the_reference_and_no_poll_stands_out(visit: Vis
     assert not await visit.stored()
     assert not any(BATCH_PREFIX in request.url for request in visit.requests[drawn:])
     sizes = {len(poll.post_data_buffer or b"") for poll in visit.polls}
-    assert sizes == {visit.network.charter().rules.poll_request_bytes}
+    assert sizes == {visit.network.config().rules.poll_request_bytes}
     assert len({tuple(poll.headers.items()) for poll in visit.polls}) == 1
     await visit.network.audit(lambda audit: audit.charged == before.charged + 1)
 

@@ -163,7 +163,7 @@ async def test_hiding_and_stopping_change_nothing_that_the_relay_sees(
     await poll_on()
     assert await phone.evaluate("$('question').value + $('answer').textContent") == "a draft"
 
-    calls, rules = await phone.evaluate("calls"), network.charter().rules
+    calls, rules = await phone.evaluate("calls"), network.config().rules
     assert all(ohttp.RELAY_PREFIX in call["url"] for call in calls)
     shapes = {(call["size"], call["headers"]) for call in calls}
     assert [size for size, _ in shapes] == [rules.poll_request_bytes]

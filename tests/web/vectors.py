@@ -21,7 +21,7 @@ from blindpair.ops.page import Federation
 from blindpair.protocol import (
     assignment,
     bhttp,
-    charter,
+    config,
     envelopes,
     lengths,
     ohttp,
@@ -39,8 +39,8 @@ from tests.web.world import EPHEMERAL_SEED, NOW_S, World, fixed_randomness
 Case = dict[str, Any]
 
 _MESSAGES: tuple[type[Message], ...] = (
-    *(charter.Charter, charter.Rules, charter.Group, charter.Registry, Federation),
-    *(roster.Machine, roster.Publication, Listing, roster.Edition, Certificate, SignedRoster),
+    *(config.Config, config.Rules, config.Group, config.Registry, Federation),
+    *(roster.Machine, roster.Publication, Listing, roster.RosterVersion, Certificate, SignedRoster),
     *(
         assignment.Committee,
         Job,
@@ -121,31 +121,31 @@ def _listings(world: World) -> dict[str, Listing]:
     }
 
 
-def _certify(world: World, edition: roster.Edition) -> Certificate:
+def _certify(world: World, version: roster.RosterVersion) -> Certificate:
     signers = enumerate(world.federation.registries)
-    signatures = ((at, roster.sign_edition(world.charter, each, edition)) for at, each in signers)
-    return Certificate(edition, tuple(signatures))
+    signatures = ((at, roster.sign_version(world.config, each, version)) for at, each in signers)
+    return Certificate(version, tuple(signatures))
 
 
 def _certificates(world: World) -> dict[str, SignedRoster]:
     good, sign = world.roster.signed, world.federation.sign
-    edition, (first, second) = good.certificate.edition, good.certificate.signatures
-    beyond = replace(edition, removals=((99, Removal.GONE),))
+    version, (first, second) = good.certificate.version, good.certificate.signatures
+    beyond = replace(version, removals=((99, Removal.GONE),))
     certificates = {
         "a minority": sign(world.listing, registries=[2]).certificate,
-        "one registry twice": Certificate(edition, (first, first)),
-        "a registry off the charter": Certificate(edition, (first, (3, second[1]))),
-        "an edited edition": Certificate(replace(edition, version=1), (first, second)),
+        "one registry twice": Certificate(version, (first, first)),
+        "a registry off the configuration": Certificate(version, (first, (3, second[1]))),
+        "an edited version": Certificate(replace(version, number=1), (first, second)),
         "another listing's": sign(replace(world.listing, randomness=bytes(32))).certificate,
         "a removal off the list": _certify(world, beyond),
-        "a couple off the list": _certify(world, replace(edition, separated=((0, 99),))),
+        "a couple off the list": _certify(world, replace(version, separated=((0, 99),))),
     }
     return {name: SignedRoster(good.listing, each) for name, each in certificates.items()}
 
 
 def _rosters(world: World) -> Iterator[Case]:
     def epoch(data: bytes) -> int:
-        return roster.open_roster(world.charter, data, NOW_S).epoch
+        return roster.open_roster(world.config, data, NOW_S).epoch
 
     signed = {name: world.federation.sign(each) for name, each in _listings(world).items()}
     for name, each in (signed | _certificates(world)).items():
@@ -153,10 +153,10 @@ def _rosters(world: World) -> Iterator[Case]:
 
 
 def _amendments(world: World) -> Iterator[Case]:
-    def serving(*editions: SignedRoster) -> int:
-        held = roster.Roster(world.charter, editions[0])
-        held.amend(editions[1].certificate)
-        return len(held.serving(charter.Role.VOLUNTEER))
+    def serving(*versions: SignedRoster) -> int:
+        held = roster.Roster(world.config, versions[0])
+        held.amend(versions[1].certificate)
+        return len(held.serving(config.Role.VOLUNTEER))
 
     a, b, c = (volunteer.key for volunteer in world.volunteers[:3])
     for name, later in (("later", (a, b)), ("earlier", ()), ("reinstating", (b, c))):
@@ -189,7 +189,7 @@ def _draws(drawn_from: roster.Roster, seed: bytes) -> list[list[int] | None]:
 
 def _committees(world: World) -> Iterator[Case]:
     good, sign = world.listing, world.federation.sign
-    judges = [judge.key for judge in world.roster.listed(charter.Role.JUDGE)]
+    judges = [judge.key for judge in world.roster.listed(config.Role.JUDGE)]
 
     def with_volunteers(change: Callable[[int], Case]) -> SignedRoster:
         machines = (
@@ -198,7 +198,7 @@ def _committees(world: World) -> Iterator[Case]:
         )
         return sign(replace(good, machines=tuple(machines)))
 
-    apart = replace(world.roster.signed.certificate.edition, separated=good.pairs[:3])
+    apart = replace(world.roster.signed.certificate.version, separated=good.pairs[:3])
     for name, signed in {
         "one group": sign(good),
         "many groups": with_volunteers(lambda at: {"operator": f"group{at % 9}/v{at}"}),
@@ -210,7 +210,7 @@ def _committees(world: World) -> Iterator[Case]:
         "too few operators": sign(replace(good, pairs=good.pairs[:1], dealers=good.pairs[1][:1])),
     }.items():
         seed = os.urandom(32)
-        found = _draws(roster.Roster(world.charter, signed), seed)
+        found = _draws(roster.Roster(world.config, signed), seed)
         yield {"name": name, "roster": encode(signed), "seed": seed, "result": found}
 
 
@@ -271,7 +271,7 @@ def _replies(world: World) -> Iterator[Case]:
     def carrying(content: object) -> bytes:
         return bhttp.encode_response(bhttp.Response(200, encode(content)))
 
-    rules, stream = world.charter.rules, polls.Stream(bytes(32), 3, (b"a" * 6, b"b" * 6))
+    rules, stream = world.config.rules, polls.Stream(bytes(32), 3, (b"a" * 6, b"b" * 6))
     for name, data in {
         "idle": polls.pack_reply(rules, None, GatewayStatus(12)),
         "a stream": polls.pack_reply(rules, polls.Reply(stream, OFFER), GatewayStatus(8, True)),
@@ -303,7 +303,7 @@ def _vectors(world: World) -> Case:
         "reasons": {reason.name: reason.value for reason in polls.Reason},
         "ephemeralSeed": EPHEMERAL_SEED,
         "nowS": NOW_S,
-        "charter": encode(world.charter),
+        "config": encode(world.config),
         "roster": encode(world.roster.signed),
         "query": query,
         "hashes": [*_hashes()],

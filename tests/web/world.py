@@ -16,7 +16,7 @@ from pyhpke import AEADId, CipherSuite, KDFId, KEMId
 from blindpair.base.hashing import digest
 from blindpair.model import catalogue
 from blindpair.protocol.blind_rsa import EXPONENT
-from blindpair.protocol.charter import Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.ohttp import GatewayKey
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Machine, Publication, Roster
@@ -53,8 +53,8 @@ class World:
         self.federation.add(Role.RELAY, "front")
         listing = self.federation.listing(epoch=3)
         self.listing = replace(listing, starts_at_s=NOW_S, expires_at_s=NOW_S + 900)
-        self.charter = self.federation.charter
-        self.roster = Roster(self.charter, self.federation.sign(self.listing))
+        self.config = self.federation.config
+        self.roster = Roster(self.config, self.federation.sign(self.listing))
 
     def _volunteer(self, number: int, operators: int) -> Machine:
         secret = digest("vector volunteer", bytes([number]))

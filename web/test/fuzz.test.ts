@@ -10,7 +10,7 @@ import { sealRequest } from "../src/protocol/ohttp.ts";
 import { unpackReply } from "../src/protocol/polls.ts";
 import { Listing, openRoster, SignedRoster } from "../src/protocol/roster.ts";
 import { TokenKey } from "../src/protocol/tokens.ts";
-import { charter } from "./support.ts";
+import { config } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
 /** A few bytes are replaced by a few others. */
@@ -46,10 +46,10 @@ function fuzz(name: string, rounds: number, data: Bytes, read: (data: Bytes) => 
 }
 
 const roster = fromHex(vectors.roster);
-const { config, plaintext } = vectors.exchange;
+const { config: keyConfig, plaintext } = vectors.exchange;
 
 fuzz("replies", 5000, fromHex(item(vectors.replies, 1).data).subarray(0, 130), unpackReply);
 fuzz("listings", 2000, decode(SignedRoster, roster).listing, (data) => decode(Listing, data));
-fuzz("rosters", 500, roster, (data) => openRoster(charter, data, vectors.nowS));
+fuzz("rosters", 500, roster, (data) => openRoster(config, data, vectors.nowS));
 fuzz("token keys", 2000, fromHex(item(vectors.tokenKeys, 0).key), (data) => new TokenKey(data));
-fuzz("gateway keys", 300, fromHex(config), (data) => sealRequest(data, fromHex(plaintext)));
+fuzz("gateway keys", 300, fromHex(keyConfig), (data) => sealRequest(data, fromHex(plaintext)));

@@ -9,15 +9,15 @@ import { isSigned } from "../src/base/signing.ts";
 import { Job } from "../src/mpc/job.ts";
 import { tokenize } from "../src/mpc/tokenizer.ts";
 import { Federation } from "../src/page/federation.ts";
-import * as charters from "../src/protocol/charter.ts";
 import { Committee, drawCommittee } from "../src/protocol/committees.ts";
+import * as configs from "../src/protocol/config.ts";
 import { roundDown, roundUp } from "../src/protocol/lengths.ts";
 import { sealRequest } from "../src/protocol/ohttp.ts";
 import * as polls from "../src/protocol/polls.ts";
 import * as questions from "../src/protocol/question.ts";
 import * as rosters from "../src/protocol/roster.ts";
 import { Credit, Token, TokenKey } from "../src/protocol/tokens.ts";
-import { agrees, charter, fixEphemeralKeys, rosterOf } from "./support.ts";
+import { agrees, config, fixEphemeralKeys, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
 fixEphemeralKeys();
@@ -32,7 +32,7 @@ function each<T extends object>(name: string, cases: readonly T[], act: (vector:
 test("every message has Python's fields, in its order", () => {
   const ours: Record<string, unknown> = {
     ...polls,
-    ...charters,
+    ...configs,
     ...questions,
     ...rosters,
     Committee,
@@ -67,12 +67,12 @@ each("rosters", vectors.rosters, ({ data }) => rosterOf(data).epoch);
 
 each("amendments", vectors.amendments, ({ certificates }) => {
   const { listing } = decode(rosters.SignedRoster, fromHex(vectors.roster));
-  const editions = certificates.map((hex) => {
+  const versions = certificates.map((hex) => {
     const certificate = decode(rosters.Certificate, fromHex(hex));
-    return new rosters.Roster(charter, { listing, certificate });
+    return new rosters.Roster(config, { listing, certificate });
   });
-  item(editions, 0).amend(item(editions, 1).certificate);
-  return item(editions, 0).serving("volunteer").length;
+  item(versions, 0).amend(item(versions, 1).certificate);
+  return item(versions, 0).serving("volunteer").length;
 });
 
 each("committees", vectors.committees, ({ seed, roster: hex }) => {

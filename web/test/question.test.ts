@@ -11,7 +11,7 @@ import { roundUp } from "../src/protocol/lengths.ts";
 import { packPoll, Reply } from "../src/protocol/polls.ts";
 import type { Roster } from "../src/protocol/roster.ts";
 import { Credit } from "../src/protocol/tokens.ts";
-import { charter, failure, fixEphemeralKeys, rosterOf } from "./support.ts";
+import { config, failure, fixEphemeralKeys, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
 type Step = (typeof vectors.conversations)[number]["steps"][number];
@@ -31,7 +31,7 @@ function begin(question: Question, { nowS, begins }: Step): void {
 async function poll(question: Question, roster: Roster, { nowS, polls }: Step): Promise<void> {
   if (!polls) return;
   const request = item(question.requests, polls.opinion);
-  const plaintext = packPoll(charter.rules, await request.poll(polls.gateway, roster, nowS));
+  const plaintext = packPoll(config.rules, await request.poll(polls.gateway, roster, nowS));
   if (polls.reply) {
     request.hear(polls.isStale ? 0 : request.turn, decode(Reply, fromHex(polls.reply)), nowS);
   }

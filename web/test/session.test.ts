@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Route, Session } from "../src/client/session.ts";
-import { charter, rosterOf } from "./support.ts";
+import { config, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
 const roster = rosterOf();
-const { deadlineS, pollBoundaryS } = charter.rules;
+const { deadlineS, pollBoundaryS } = config.rules;
 const gateways = roster.serving("gateway").map(({ key }) => key);
 gateways.sort();
 

@@ -2,14 +2,14 @@ import assert from "node:assert/strict";
 import { mock } from "node:test";
 import { fromHex } from "../src/base/bytes.ts";
 import { expected } from "../src/base/errors.ts";
-import { openCharter } from "../src/protocol/charter.ts";
+import { openConfig } from "../src/protocol/config.ts";
 import { openRoster } from "../src/protocol/roster.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
-export const charter = openCharter(fromHex(vectors.charter));
+export const config = openConfig(fromHex(vectors.config));
 
 export function rosterOf(hex = vectors.roster) {
-  return openRoster(charter, fromHex(hex), vectors.nowS);
+  return openRoster(config, fromHex(hex), vectors.nowS);
 }
 
 /** As the vectors name it. */

@@ -89,5 +89,5 @@ def evidence(folder: Folder) -> None:
     from blindpair.ops.cases import describe_cases
     from blindpair.ops.group import GroupFolder
 
-    cases = describe_cases(GroupFolder(folder).charter(), folder / "judge")
+    cases = describe_cases(GroupFolder(folder).config(), folder / "judge")
     typer.echo("\n\n".join(cases) or "This group's judge has evicted nobody.")

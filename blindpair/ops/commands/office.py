@@ -33,7 +33,7 @@ def found(
         list[str] | None, typer.Option(help="Change a rule, as in cover_floor=2. Repeatable.")
     ] = None,
 ) -> None:
-    """Write the charter from the groups' applications, and a welcome for each."""
+    """Write the configuration from the groups' applications, and a welcome for each."""
     from blindpair.net.folder import read_file
     from blindpair.ops import papers, welcomes
     from blindpair.ops.rules import make_rules

@@ -38,7 +38,7 @@ export class Attempt {
   ) {
     const { roster, committee, members } = choice;
     const asker = new Asker(query, given, secrets.master);
-    const model = roster.charter.rules.modelDigest;
+    const model = roster.config.rules.modelDigest;
     const terms = { model, epoch: roster.epoch, job: asker.job, committee, nonces: offer.nonces };
     this.#asker = asker;
     this.#sealed = sealQuestion(terms, holder, secrets, asker.maskedInput);

@@ -2,7 +2,7 @@
 
 import { decode } from "../base/codec.ts";
 import { expected, Unavailable } from "../base/errors.ts";
-import type { Charter } from "../protocol/charter.ts";
+import type { Config } from "../protocol/config.ts";
 import {
   CERTIFICATE_PATH,
   Certificate,
@@ -24,12 +24,12 @@ const LIMITS = { timeoutS: FETCH_TIMEOUT_S, maxBytes: MAX_ROSTER_BYTES };
 /** `urls` are needed only for the first roster, which names the relays itself. */
 export class Mirror {
   readonly #urls: readonly string[];
-  readonly charter: Charter;
+  readonly config: Config;
   #roster: Roster | null = null;
   #download: Promise<void> | null = null;
 
-  constructor(charter: Charter, urls: readonly string[]) {
-    this.charter = charter;
+  constructor(config: Config, urls: readonly string[]) {
+    this.config = config;
     this.#urls = urls;
   }
 
@@ -68,7 +68,7 @@ export class Mirror {
       try {
         if (await this.#amendFrom(url)) return;
         const data = await call(url + MIRROR_PATH, LIMITS);
-        return this.#adopt(openRoster(this.charter, data, wallNowS()));
+        return this.#adopt(openRoster(this.config, data, wallNowS()));
       } catch (error) {
         expected(error);
       }
@@ -79,7 +79,7 @@ export class Mirror {
   async #amendFrom(url: string): Promise<boolean> {
     if (!this.#roster) return false;
     const certificate = decode(Certificate, await call(url + CERTIFICATE_PATH, LIMITS));
-    if (certificate.edition.epoch !== this.#roster.epoch) return false;
+    if (certificate.version.epoch !== this.#roster.epoch) return false;
     this.#roster.checkFresh(wallNowS());
     this.#roster.amend(certificate);
     return true;

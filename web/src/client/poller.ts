@@ -111,13 +111,13 @@ export class Poller {
       this.#session.failed(route);
       return null;
     } finally {
-      const isSlow = this.#nowS() - atS > this.#mirror.charter.rules.pollPeriodS;
+      const isSlow = this.#nowS() - atS > this.#mirror.config.rules.pollPeriodS;
       if (isSlow) this.#session.slowed(this.#mirror.roster, route);
     }
   }
 
   async #send({ relay, gateway }: Route, poll: SignedPoll | null, atS: number): Promise<Heard> {
-    const { rules } = this.#mirror.charter;
+    const { rules } = this.#mirror.config;
     const exchange = await sealRequest(gateway.ohttpConfig, packPoll(rules, poll));
     await sleep(atS - this.#nowS());
     const response = await call(relay.url + RELAY_PREFIX + gateway.key, {

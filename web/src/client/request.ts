@@ -166,7 +166,7 @@ export class Request {
   }
 
   get #rules() {
-    return this.#occasion.shortlist.roster.charter.rules;
+    return this.#occasion.shortlist.roster.config.rules;
   }
 
   #begin(nowS: number): void {
@@ -203,7 +203,7 @@ export class Request {
     const step = choice && {
       tag: "ask" as const,
       epoch: choice.roster.epoch,
-      rosterVersion: choice.roster.certificate.edition.version,
+      rosterVersion: choice.roster.certificate.version.number,
       committee: choice.committee,
       answerLength: this.#occasion.query.length - have,
       ...this.#urgency(nowS),

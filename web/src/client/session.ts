@@ -14,7 +14,7 @@
 
 import type { Id } from "../base/bytes.ts";
 import { Unavailable } from "../base/errors.ts";
-import type { Role, Rules } from "../protocol/charter.ts";
+import type { Role, Rules } from "../protocol/config.ts";
 import { inOrder, placesInLine } from "../protocol/gateways.ts";
 import { nextMultiple } from "../protocol/polls.ts";
 import type { Machine, Roster } from "../protocol/roster.ts";
@@ -47,7 +47,7 @@ export class Session {
   isPlaced = false; // Until it is, it may yet move, and so carries no request.
 
   constructor(roster: Roster, nowS: number) {
-    this.#rules = roster.charter.rules;
+    this.#rules = roster.config.rules;
     const gateway = inOrder(roster)[0] ?? this.#pick(roster, "gateway");
     this.route = { relay: this.#pick(roster, "relay"), gateway };
     this.nextAtS = nowS;

@@ -3,7 +3,7 @@
 import { fromHex } from "../base/bytes.ts";
 import { bytes, decode, list, message, text } from "../base/codec.ts";
 
-export const Federation = message({ charter: bytes(), mirrors: list(text()) });
+export const Federation = message({ config: bytes(), mirrors: list(text()) });
 
 export function readFederation() {
   const meta = document.querySelector<HTMLMetaElement>("meta[name=federation]");

@@ -2,7 +2,7 @@ import { isCutOff } from "../client/calls.ts";
 import { Mirror } from "../client/mirror.ts";
 import { IS_FROM_WEBSITE, type Purse } from "../client/purse.ts";
 import { Wallet } from "../client/wallet.ts";
-import { openCharter } from "../protocol/charter.ts";
+import { openConfig } from "../protocol/config.ts";
 import { invite } from "./compose.ts";
 import { blank, page, welcome } from "./elements.ts";
 import { armExit } from "./exit.ts";
@@ -17,7 +17,7 @@ const LEAST_CROWD = 2;
 const LOOK_EVERY_MS = 500;
 
 const federation = readFederation();
-const mirror = new Mirror(openCharter(federation.charter), federation.mirrors);
+const mirror = new Mirror(openConfig(federation.config), federation.mirrors);
 
 async function open(purse: Purse): Promise<void> {
   const visit = new Visit(mirror, new Wallet(purse), showCrowd);

@@ -111,7 +111,7 @@ export class Visit {
   #send(order: Order, watcher: Watcher): Promise<void> {
     const ask = (listener: Listener) => this.#client.ask(order, listener);
     if (!this.#takesTime(order)) return ask(watcher);
-    return revealSlowly(ask, watcher, order.maxTokens, this.#mirror.charter.rules.deadlineS);
+    return revealSlowly(ask, watcher, order.maxTokens, this.#mirror.config.rules.deadlineS);
   }
 
   #takesTime(order: Order): boolean {

@@ -9,13 +9,13 @@ import { groupOf, type Machine, type Roster } from "./roster.ts";
 
 /** 0 for each open gateway, and from 1 up for those that stand by. */
 export function placesInLine(roster: Roster): Map<Id, number> {
-  const open = Math.max(1, Math.ceil(roster.seats / roster.charter.rules.seatsPerGateway));
+  const open = Math.max(1, Math.ceil(roster.seats / roster.config.rules.seatsPerGateway));
   return new Map(inOrder(roster).map(({ key }, at) => [key, Math.max(0, at + 1 - open)]));
 }
 
-/** Each group's first, as the charter lists the groups; then each group's second, and so on. */
+/** Each group's first, as the configuration lists the groups; then each group's second, and so on. */
 export function inOrder(roster: Roster): Machine[] {
-  const { groups } = roster.charter;
+  const { groups } = roster.config;
   const ranks = new Map(groups.map(({ name }, rank) => [name, rank]));
   const rank = (each: Machine) => ranks.get(groupOf(each)) ?? groups.length;
   const all = roster.serving("gateway");

@@ -1,4 +1,4 @@
-/** Polls: all that a client and a gateway say to each other, padded to the charter's sizes. */
+/** Polls: all that a client and a gateway say to each other, padded to the configuration's sizes. */
 
 import { type Bytes, fromHex, type Id } from "../base/bytes.ts";
 import type { Of } from "../base/codec.ts";
@@ -7,8 +7,8 @@ import { bytes, count, flag, id, message, oneOf, optional, tuple } from "../base
 import { PeerFault } from "../base/errors.ts";
 import type { Signer } from "../base/signing.ts";
 import { decodeResponse, encodePost } from "./bhttp.ts";
-import type { Rules } from "./charter.ts";
 import { Committee } from "./committees.ts";
+import type { Rules } from "./config.ts";
 import { REQUEST_OVERHEAD_BYTES } from "./ohttp.ts";
 import { Nonces, Question } from "./question.ts";
 import { type Certificate, Couples, REMOVALS, type Roster, Signatures } from "./roster.ts";
@@ -151,7 +151,10 @@ export function certificateOf(packed: Of<typeof PackedRemovals>, roster: Roster)
     if (code && !removal) throw new PeerFault("the removals have an unknown code");
     return removal ? [[position, removal] as const] : [];
   });
-  return { edition: { ...roster.certificate.edition, version, removals, separated }, signatures };
+  return {
+    version: { ...roster.certificate.version, number: version, removals, separated },
+    signatures,
+  };
 }
 
 /** The plaintext of an Oblivious HTTP request. `null` is a poll that only idles. */

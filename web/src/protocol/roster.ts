@@ -7,7 +7,7 @@ import { bytes, bytes32, bytes64, count, id, list, message, tuple } from "../bas
 import { PeerFault, Unavailable } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
 import { isSigned } from "../base/signing.ts";
-import { Address, type Charter, isOnIdentitySide, Name, Role } from "./charter.ts";
+import { Address, type Config, isOnIdentitySide, Name, Role } from "./config.ts";
 
 export const MAX_ROSTER_BYTES = 4 * 2 ** 20;
 export const MIRROR_PATH = "/roster";
@@ -51,15 +51,15 @@ export const Couples = list(tuple(count, count));
 export const Signatures = list(tuple(count, bytes64));
 
 /** A `separated` couple may not serve together, because one of the two has accused the other. */
-export const Edition = message({
+export const RosterVersion = message({
   epoch: count,
-  version: count,
+  number: count,
   listingDigest: id,
   removals: list(tuple(count, wire.oneOf(...REMOVALS))),
   separated: Couples,
 });
 
-export const Certificate = message({ edition: Edition, signatures: Signatures });
+export const Certificate = message({ version: RosterVersion, signatures: Signatures });
 export type Certificate = Of<typeof Certificate>;
 
 export const SignedRoster = message({ listing: bytes(), certificate: Certificate });
@@ -111,7 +111,7 @@ export class Lottery {
 
 /** A verified roster. Making one throws `PeerFault` unless it is signed and well formed. */
 export class Roster {
-  readonly charter: Charter;
+  readonly config: Config;
   readonly listing: Listing;
   readonly pairs: readonly Pair<Machine>[];
   readonly seats: number;
@@ -128,22 +128,22 @@ export class Roster {
   #removed: ReadonlySet<Id> = new Set();
   #separated: ReadonlySet<string> = new Set(); // each couple's two keys, end to end, both ways
 
-  constructor(charter: Charter, signed: Of<typeof SignedRoster>) {
-    checkCertificate(charter, signed.certificate);
+  constructor(config: Config, signed: Of<typeof SignedRoster>) {
+    checkCertificate(config, signed.certificate);
     const listing = wire.decode(Listing, signed.listing);
     checkListing(listing);
     const at = (position: number) => item(listing.machines, position);
-    this.charter = charter;
+    this.config = config;
     this.listing = listing;
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     const dealers = listing.dealers.map(at);
     const operators = new Set([...this.pairs.flat(), ...dealers].map(({ operator }) => operator));
-    this.isThin = operators.size < charter.rules.minOperators;
+    this.isThin = operators.size < config.rules.minOperators;
     this.#hasManyGroups = new Set(dealers.map(groupOf)).size >= MANY_GROUPS;
     this.pairLottery = new Lottery(this.pairs);
     this.dealerLottery = new Lottery(dealers.map((dealer) => [dealer]));
     this.judgesByOwner = new Map(this.listed("judge").map((judge) => [this.owner(judge), judge]));
-    const working = this.pairs.slice(0, charter.rules.maxPairs);
+    const working = this.pairs.slice(0, config.rules.maxPairs);
     this.seats = believed(working.map(([a, b]) => Math.min(a.capacity, b.capacity)));
     this.#encodedListing = signed.listing;
     this.#listingDigest = toHex(digest("listing", signed.listing));
@@ -162,13 +162,13 @@ export class Roster {
 
   copy(): Roster {
     const signed = { listing: this.#encodedListing, certificate: this.#certificate };
-    return new Roster(this.charter, signed);
+    return new Roster(this.config, signed);
   }
 
   /** Move to a later version of this epoch. An earlier one changes nothing. */
   amend(certificate: Certificate): void {
-    if (certificate.edition.version <= this.#certificate.edition.version) return;
-    checkCertificate(this.charter, certificate);
+    if (certificate.version.number <= this.#certificate.version.number) return;
+    checkCertificate(this.config, certificate);
     this.#adopt(certificate);
   }
 
@@ -199,7 +199,7 @@ export class Roster {
   }
 
   workingPairs(): Pair<Machine>[] {
-    return this.pairs.filter((pair) => this.allows(pair)).slice(0, this.charter.rules.maxPairs);
+    return this.pairs.filter((pair) => this.allows(pair)).slice(0, this.config.rules.maxPairs);
   }
 
   checkFresh(nowS: number): void {
@@ -207,9 +207,9 @@ export class Roster {
   }
 
   #adopt(certificate: Certificate): void {
-    const edition = certificate.edition;
+    const version = certificate.version;
     const machines = this.listing.machines;
-    if (edition.epoch !== this.epoch || edition.listingDigest !== this.#listingDigest) {
+    if (version.epoch !== this.epoch || version.listingDigest !== this.#listingDigest) {
       throw new PeerFault("the signatures are for another listing");
     }
     const keyAt = (position: number) => {
@@ -217,9 +217,9 @@ export class Roster {
       if (!machine) throw new PeerFault("the roster removes a machine that it does not list");
       return machine.key;
     };
-    const removed = new Set(edition.removals.map(([position]) => keyAt(position)));
+    const removed = new Set(version.removals.map(([position]) => keyAt(position)));
     const separated = new Set(
-      edition.separated.flatMap(([a, b]) => [keyAt(a) + keyAt(b), keyAt(b) + keyAt(a)]),
+      version.separated.flatMap(([a, b]) => [keyAt(a) + keyAt(b), keyAt(b) + keyAt(a)]),
     );
     if (!includes(removed, this.#removed) || !includes(separated, this.#separated)) {
       throw new PeerFault("a later version may only remove machines");
@@ -234,21 +234,21 @@ function includes(whole: ReadonlySet<string>, part: ReadonlySet<string>): boolea
   return [...part].every((each) => whole.has(each));
 }
 
-export function openRoster(charter: Charter, data: Bytes, nowS: number): Roster {
-  const roster = new Roster(charter, wire.decode(SignedRoster, data));
+export function openRoster(config: Config, data: Bytes, nowS: number): Roster {
+  const roster = new Roster(config, wire.decode(SignedRoster, data));
   roster.checkFresh(nowS);
   return roster;
 }
 
-function checkCertificate(charter: Charter, certificate: Certificate): void {
+function checkCertificate(config: Config, certificate: Certificate): void {
   // As a map, so that a registry counts once and is verified once.
   const signatures = new Map(certificate.signatures);
-  const edition = wire.encode(Edition, certificate.edition);
-  const signers = charter.registries.filter((registry, position) => {
+  const version = wire.encode(RosterVersion, certificate.version);
+  const signers = config.registries.filter((registry, position) => {
     const signature = signatures.get(position);
-    return signature && isSigned(registry.key, signature, "roster", charter.digest, edition);
+    return signature && isSigned(registry.key, signature, "roster", config.digest, version);
   });
-  if (2 * signers.length <= charter.registries.length) {
+  if (2 * signers.length <= config.registries.length) {
     throw new PeerFault("the roster lacks the signatures of a majority of registries");
   }
 }

@@ -1,6 +1,6 @@
 """What machines and registries say to each other. All of it goes over one link.
 
-Pulses go up and tidings come down at any time. A machine has one request under way at most.
+Heartbeats go up and updates come down at any time. A machine has one request under way at most.
 """
 
 from typing import Annotated
@@ -16,7 +16,7 @@ from blindpair.protocol.roster import Certificate, SignedRoster
 
 MAX_REQUEST_BYTES = 2**17
 MAX_NOTICES_PER_REPLY = 64
-KEEPALIVE_S = 5.0  # tidings come at least this often, if only empty ones
+KEEPALIVE_S = 5.0  # updates come at least this often, if only empty ones
 LINK_SILENCE_S = 15.0
 
 
@@ -26,7 +26,7 @@ class Join(Message, tag="join"):
     enrolment: Enrolment
 
 
-class Pulse(Message, tag="pulse"):
+class Heartbeat(Message, tag="heartbeat"):
     draining: bool
 
 
@@ -50,8 +50,8 @@ class Ruling(Message, tag="ruling"):
     objection: Annotated[str, msgspec.Meta(pattern=r"\A[ -~]{0,200}\Z")] = ""  # empty: accepted
 
 
-class Tidings(Message, tag="tidings"):
-    """What has changed since the last tidings on this link."""
+class Update(Message, tag="update"):
+    """What has changed since the last updates on this link."""
 
     certificates: Annotated[tuple[Certificate, ...], msgspec.Meta(max_length=MAX_EPOCHS)] = ()
     notices: Annotated[tuple[Notice, ...], msgspec.Meta(max_length=MAX_NOTICES_PER_REPLY)] = ()
@@ -59,8 +59,8 @@ class Tidings(Message, tag="tidings"):
     endorsements: Annotated[tuple[Endorsement, ...], msgspec.Meta(max_length=MAX_EPOCHS)] = ()
 
 
-Request = Join | Pulse | Fetch | Report
-Reply = Ruling | Fetched | Tidings
+Request = Join | Heartbeat | Fetch | Report
+Reply = Ruling | Fetched | Update
 
 decode_request: Decoder[Request] = Decoder(Request)
 decode_reply: Decoder[Reply] = Decoder(Reply)

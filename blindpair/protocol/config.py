@@ -1,4 +1,4 @@
-"""The charter: what a federation fixes at founding, and the root of all trust in it."""
+"""The configuration: what a federation fixes at founding, and the root of all trust in it."""
 
 from enum import Enum
 from typing import Annotated
@@ -45,7 +45,7 @@ class Rules(Message):
 
     epoch_s: float = 300.0
     roster_grace_s: float = 600.0  # how long a roster outlives its epoch, if no other follows
-    pulse_s: float = 1.0
+    heartbeat_s: float = 1.0
     silence_s: float = 4.0  # a volunteer that a majority has not heard for this long is gone
     suspension_s: float = 3600.0  # how long a stall is remembered
 
@@ -86,7 +86,7 @@ class Registry(Message):
     operator: Name
 
 
-class Charter(Message, cache_hash=True):
+class Config(Message, cache_hash=True):
     name: str
     registries: tuple[Registry, ...]
     groups: tuple[Group, ...]
@@ -119,7 +119,7 @@ class Charter(Message, cache_hash=True):
         return next((group for group in self.groups if group.name == name), None)
 
 
-decode_charter: Decoder[Charter] = Decoder(Charter, BadInput)
+decode_config: Decoder[Config] = Decoder(Config, BadInput)
 
 
 def is_on_both_sides(roles: set[Role]) -> bool:
@@ -128,4 +128,4 @@ def is_on_both_sides(roles: set[Role]) -> bool:
 
 def _require_distinct(values: list[bytes] | list[str], what: str) -> None:
     if len(set(values)) != len(values):
-        raise BadInput(f"the charter repeats a {what}")
+        raise BadInput(f"the configuration repeats a {what}")

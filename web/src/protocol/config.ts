@@ -1,4 +1,4 @@
-/** The charter: what a federation fixes at founding, and the root of all trust in it. */
+/** The configuration: what a federation fixes at founding, and the root of all trust in it. */
 
 import type { Bytes } from "../base/bytes.ts";
 import {
@@ -33,7 +33,7 @@ export const Rules = message({
   deadlineS: real,
   epochS: real,
   rosterGraceS: real,
-  pulseS: real,
+  heartbeatS: real,
   silenceS: real,
   suspensionS: real,
   maxPairs: count,
@@ -49,7 +49,7 @@ export type Rules = Of<typeof Rules>;
 
 export const Group = message({ name: Name, key: id, roles: list(Role) });
 export const Registry = message({ key: id, address: Address, operator: Name });
-export const Charter = message({
+export const Config = message({
   name: text(),
   registries: list(Registry),
   groups: list(Group),
@@ -57,11 +57,11 @@ export const Charter = message({
 });
 
 /** `digest` names the federation in every signature, so that none counts in another. */
-export type Charter = Of<typeof Charter> & { readonly digest: Bytes };
+export type Config = Of<typeof Config> & { readonly digest: Bytes };
 
 /** `encoded` is part of the page, and so as trusted as the code. */
-export function openCharter(encoded: Bytes): Charter {
-  return { ...decode(Charter, encoded), digest: digest("charter", encoded) };
+export function openConfig(encoded: Bytes): Config {
+  return { ...decode(Config, encoded), digest: digest("charter", encoded) };
 }
 
 export function isOnIdentitySide(role: Role): boolean {
