@@ -85,17 +85,19 @@ def draw_linking(figure: Figure, rows: Rows) -> None:
     before = [row for row in rows if re.fullmatch(r"before(-floor.*|-no-cover)?", row["day"])]
     now = [row for row in rows if re.fullmatch(r"now|floor.*", row["day"])]
     for own, kind, label in (
-        (before, "serve", "serve, first sessions"),
-        (before, "page", "the page, first sessions"),
-        (now, "page", "the page, now"),
-        (now, "serve_told", "serve, now"),
+        (before, "serve", "serve, first design"),
+        (before, "page", "the page, first design"),
+        (now, "page", "the page, as built"),
+        (now, "serve_told", "serve, as built"),
     ):
         points = sorted((_month_gb(float(row["floor"])), 100 * float(row[kind])) for row in own)
         axes.plot(*zip(*points, strict=True), "o-", label=label)
     _guide(axes, 10)
     axes.axvline(100, color="grey", linewidth=1, linestyle="--")
     _make_logarithmic(axes, is_y_too=False)
-    _label(axes, "Cover floors of 0, 0.25, 1, 3 and 12", "GB a month for a volunteer", "% linked")
+    _label(
+        axes, "More dummy questions hardly hide an asker", "GB a month for a volunteer", "% linked"
+    )
     axes.legend(loc=(0.55, 0.5))
 
 
