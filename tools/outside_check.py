@@ -1,4 +1,4 @@
-"""Judges records against the promises in docs/promises.md: outside_check.py RECORD.jsonl ...
+"""Judges records against the promises in docs/PROMISES.md: outside_check.py RECORD.jsonl ...
 
 It takes only the plaintext reference from Blindpair, and excuses only what a promise excepts.
 Besides what record.py writes, a record may say when no two ledger replicas could meet, when a
@@ -8,14 +8,19 @@ that answers are promised to survive:
 {"is": "stopped", "at": TIME, "gateway": KEY}
 {"is": "revoked", "at": TIME, "group": NAME}
 {"is": "bearable", "at": FROM, "until": TO}
+It may also say when at most one registry was at fault, and where prompts' text was found:
+{"is": "punctual", "at": FROM, "until": TO, "epoch_s": LENGTH}
+{"is": "searched", "at": TIME, "holders": [PROCESS_OR_FILE, ...]}
 """
 
 import json
 import math
+import os
 import sys
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise, takewhile
+from multiprocessing import Pool
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -29,6 +34,8 @@ REVOCATION_S = 5
 SPARE_TOKENS = 128
 COMMITTEES = 3
 CLOSING_S = 40  # after an answer: its padding, the 10 s, and a ledger that may be away for 15
+LATE_EPOCH_S = 15  # registries give one draw up after 10 s
+WATCHING_S = 130  # each registry visits a mirror at some moment of every minute
 ROSTER_LAG_S = 5  # a gateway may show a client a removal before we read it from an issuer
 
 Line = dict[str, Any]
@@ -36,7 +43,7 @@ Reference = Callable[[str, int, int], str]
 
 
 class Meter(NamedTuple):
-    """A token's record, as docs/protocol/ledger.md lays it out."""
+    """A token's record, as docs/protocol/federation.md lays it out."""
 
     length: int
     balance: int
@@ -411,13 +418,43 @@ def _evicted(roster: Line) -> list[str]:
 
 
 def rosters(record: Record) -> Iterator[str]:
-    for machine in evicted_at(record).keys() - {lie["machine"] for lie in record.of["lie"]}:
+    liars = {line["machine"] for line in (*record.of["lie"], *record.of["falsehood"])}
+    for machine in evicted_at(record).keys() - liars:
         yield f"eviction: {machine[:8]} was evicted, and never lied"
     known: dict[tuple[int, ...], object] = {}
     for line in record.of["roster"]:
         content = (line["listing"], line["struck"], line["separated"])
         if known.setdefault(tuple(line["version"]), content) != content:
             yield f"roster: there are two of the version {line['version']}"
+
+
+def epochs(record: Record) -> Iterator[str]:
+    began = {line["version"][0]: line["at"] for line in reversed(record.of["roster"])}
+    times = [*sorted(began.values()), *(line["at"] for line in record.of["roster"][-1:])]
+    for span in record.of["punctual"]:
+        for start, end in pairwise(times):
+            due = max(start + span["epoch_s"], span["at"])
+            if (late_s := min(end, span["until"]) - due) > LATE_EPOCH_S:
+                yield f"roster: an epoch came {late_s:.1f} s late"
+
+
+def mirrors(record: Record) -> Iterator[str]:
+    """One that lies to everyone. Once evicted, it is on no later roster."""
+    lies = (line for line in reversed(record.of["falsehood"]) if line["role"] == "mirror")
+    for machine, at in {line["machine"]: line["at"] for line in lies}.items():
+        later = (line for line in record.of["roster"] if line["at"] > at + WATCHING_S)
+        if any(machine in line["mirrors"] and machine not in line["struck"] for line in later):
+            yield f"mirror: {machine[:8]} still served {WATCHING_S} s after it changed the page"
+
+
+def privacy(record: Record) -> Iterator[str]:
+    """The askers' own processes must be found to hold it, or the search has shown nothing."""
+    holders = {holder for line in record.of["searched"] for holder in line["holders"]}
+    askers = {holder for holder in holders if holder.startswith("asks-")}
+    for holder in sorted(holders - askers):
+        yield f"privacy: {holder} held the text of a prompt"
+    if record.of["searched"] and not askers:
+        yield "record: the search did not find prompts even with their askers"
 
 
 def substance(record: Record) -> Iterator[str]:
@@ -427,13 +464,18 @@ def substance(record: Record) -> Iterator[str]:
         yield "record: the ledger was not read after the last ask"
     if not record.of["roster"]:
         yield "record: the roster was never read"
+    for line in record.of["mishap"]:
+        yield f"record: the schedule was not followed, at {line['said']}"
+    for role in {line["node"].split("/")[1] for line in record.of["liar"] if "/" in line["node"]}:
+        if not any(line["role"] == role for line in record.of["falsehood"]):
+            yield f"record: the lying {role} told no lie"
 
 
 def judge(record: Record, reference: Reference) -> list[str]:
     accounts = (charges, continuations, debits, closings, durability, credit, revocations, majority)
-    exclusions = (cheaters, stallers, evicted_work, rosters)
+    exclusions = (cheaters, stallers, evicted_work, rosters, epochs, mirrors)
     checks: tuple[Callable[[Record], Iterator[str]], ...]
-    checks = (substance, endings, survival, committees, opinions, payouts, earnings)
+    checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
     checks += (*accounts, *exclusions)
     return [*answers(record, reference), *(found for check in checks for found in check(record))]
 
@@ -455,14 +497,30 @@ def figures(record: Record) -> dict[str, object]:
         "work_in_hand_s": round(max(work_in_hand_s(record).values(), default=0), 1),
         "lies": len(record.of["lie"]),
         "unsigned_lies": len(record.of["stall"]),
+        "falsehoods": Counter(f"{line['role']}: {line['told']}" for line in record.of["falsehood"]),
+        "faults": Counter(line["do"] for line in record.of["fault"]),
+        "died_unbidden": Counter(line["node"] for line in record.of["died"]),
         "work_after_lying_s": [round(each, 1) for each in work_after_lying_s(record).values()],
     }
 
 
+def references(record: Record) -> Reference:
+    """Worked out on every core, since there are thousands."""
+    sent = (ask.sent for ask in record.asks if ask.every("piece"))
+    questions = list({(each["prompt"], each["seed"], each["max_tokens"]) for each in sent})
+    with Pool(len(os.sched_getaffinity(0))) as pool:
+        known = dict(zip(questions, pool.starmap(_reference, questions, 8), strict=True))
+    return lambda *question: known[question]
+
+
+def _reference(prompt: str, seed: int, length: int) -> str:
+    return answer(catalogue.load("tiny"), prompt, seed, length)
+
+
 def main(paths: list[str]) -> int:
     lines = [json.loads(line) for path in paths for line in Path(path).read_text().splitlines()]
-    record, model = Record(sorted(lines, key=lambda line: line["at"])), catalogue.load("tiny")
-    broken = judge(record, lambda prompt, seed, length: answer(model, prompt, seed, length))
+    record = Record(sorted(lines, key=lambda line: line["at"]))
+    broken = judge(record, references(record))
     sys.stdout.write(json.dumps({**figures(record), "broken": broken}, indent=1) + "\n")
     return 1 if broken else 0
 

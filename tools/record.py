@@ -1,9 +1,10 @@
-"""Records for outside_check.py, as JSON Lines on standard output. See docs/promises.md.
+"""Records for outside_check.py, as JSON Lines on standard output. See docs/PROMISES.md.
 
 record.py asks MEMBER_FOLDER --rate 1 --seconds 300     what real clients send and get back
 record.py ledger OFFICE_FOLDER HOST:7400 ...            what etcd itself holds, as it changes
 record.py roster RELAY_URL  ...                         whom the roster strikes off, and when
-record.py cheat SETTINGS --after UNIX_TIME              runs a volunteer that lies, and notes when
+record.py cheat INVITATION ... --after UNIX_TIME        runs a volunteer that lies, and notes when
+record.py lie ROLE SETTINGS --after UNIX_TIME           the same, for any other role
 """
 
 import asyncio
@@ -11,6 +12,7 @@ import contextlib
 import http.client
 import itertools
 import json
+import math
 import os
 import sys
 import time
@@ -19,7 +21,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from random import Random
-from typing import Any
+from typing import Annotated, Any
 from unittest import mock
 
 import grpc
@@ -37,7 +39,10 @@ from blindpair.client.request import Request
 from blindpair.client.wallet import Wallet
 from blindpair.ledger.credentials import Credentials
 from blindpair.net.calls import Caller
+from blindpair.net.folder import Folder
+from blindpair.ops import joining
 from blindpair.ops.roles import run_node
+from blindpair.protocol.assignment import View
 from blindpair.protocol.config import decode_config
 from blindpair.protocol.dispatch import Draft
 from blindpair.protocol.polls import Stream
@@ -46,9 +51,10 @@ from blindpair.protocol.roster import Roster
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.hosted import Hosted
 from blindpair_lab.cheating.cheaters import Cheater
+from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
+from tools.fault_schedule import MARK
 
-MARK = "quince-lantern-47"  # in every prompt, so that machines can be searched for it
 _REPLAY_SHARE = 0.1
 _HANG_UP_SHARE = 0.05
 _PATIENCE_S = 200
@@ -211,7 +217,7 @@ async def _ask_for(
     config = decode_config(await asyncio.to_thread(Path(member.config).read_bytes))
     arrivals, ends_at_s, tasks = Random(seed), time.monotonic() + seconds, []
     async with Caller() as caller, follow(config, member.mirrors, caller) as mirror:
-        wallet_file = Path(member.dir) / settings.WALLET_FILE
+        wallet_file = Path(member.dir) / f"{seed}-{settings.WALLET_FILE}"
         asker = _Asker(member.code, caller, wallet_file, Random(~seed), twice)
         _outbid_on_replays(asker)
         client = Client(mirror, asker, caller)
@@ -225,31 +231,44 @@ async def _ask_for(
 
 @app.command()
 def ledger(office: Path, replicas: list[str], seconds: float = 60.0) -> None:
-    papers = Credentials(office)
-    files = (papers.trusted_replicas, papers.key, papers.certificate)
-    tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
     known: dict[str, Any] = {}
     ends_at_s = time.monotonic() + seconds
     while time.monotonic() < ends_at_s:
         time.sleep(_LOOK_EVERY_S)
         began = _now()
-        if (now := _read_accounts(Random().choice(replicas), tls)) is not None:
+        if (now := _read_accounts(Random().choice(replicas), office)) is not None:
             keys = known.keys() | now.keys()
             changed = {key: now.get(key) for key in keys if now.get(key) != known.get(key)}
             note("ledger", began=began, changed=changed)
             known = now
 
 
-def _read_accounts(replica: str, tls: object) -> dict[str, Any] | None:
-    """By docs/protocol/ledger.md alone, without the project's code for the ledger."""
-    every = rpc.RequestOp(request_range=rpc.RangeRequest(key=b"accounts/", range_end=b"accounts0"))
-    request = rpc.TxnRequest(success=[rpc.RequestOp(request_txn=rpc.TxnRequest(success=[every]))])
+@app.command()
+def leads(office: Path, replica: str, at: float = 0.0) -> None:
+    """Succeeds if that replica is the leader at that Unix time."""
+    time.sleep(max(0, at - _now()))
+    with _channel(replica, office) as channel:
+        status = rpc.MaintenanceStub(channel).Status(rpc.StatusRequest(), timeout=1)
+    raise typer.Exit(status.leader != status.header.member_id)
+
+
+def _channel(replica: str, office: Path) -> Any:
+    papers = Credentials(office)
+    files = (papers.trusted_replicas, papers.key, papers.certificate)
+    tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
     options = [
         ("grpc.ssl_target_name_override", "ledger.blindpair.invalid"),
         ("grpc.max_receive_message_length", 64 << 20),
     ]
+    return grpc.secure_channel(replica, tls, options)
+
+
+def _read_accounts(replica: str, office: Path) -> dict[str, Any] | None:
+    """By docs/protocol/federation.md alone, without the project's code for the ledger."""
+    every = rpc.RequestOp(request_range=rpc.RangeRequest(key=b"accounts/", range_end=b"accounts0"))
+    request = rpc.TxnRequest(success=[rpc.RequestOp(request_txn=rpc.TxnRequest(success=[every]))])
     try:
-        with grpc.secure_channel(replica, tls, options) as channel:
+        with _channel(replica, office) as channel:
             reply = rpc.KVStub(channel).Txn(request, timeout=2)
     except grpc.RpcError:
         return None
@@ -281,14 +300,14 @@ def roster(relays: list[str], seconds: float = 60.0) -> None:
 
 
 def _note_roster(signed: bytes, listed: dict[int, set[str]]) -> None:
-    """By docs/protocol/roster.md alone. `listed` keeps the machines of each epoch seen."""
+    """By docs/PROTOCOL.md alone. `listed` keeps the machines of each epoch seen."""
     listing, ((epoch, version, digest, strikes, couples), _) = msgspec.msgpack.decode(signed)
     machines = msgspec.msgpack.decode(listing)[5]
     struck = {machines[position][0].hex(): strike for position, strike in strikes}
     separated = [[machines[position][0].hex() for position in couple] for couple in couples]
-    note(
-        "roster", version=[epoch, version], listing=digest.hex(), struck=struck, separated=separated
-    )
+    mirrors = [machine[0].hex() for machine in machines if machine[3] == "mirror"]
+    removals = {"struck": struck, "separated": separated}
+    note("roster", version=[epoch, version], listing=digest.hex(), mirrors=mirrors, **removals)
     if epoch not in listed:
         earlier = listed[max(listed)] if listed and max(listed) < epoch else set()
         listed[epoch] = {machine[0].hex() for machine in machines}
@@ -298,27 +317,55 @@ def _note_roster(signed: bytes, listed: dict[int, set[str]]) -> None:
 
 @app.command()
 def cheat(
-    settings_file: Path,
+    invitation: Path,
+    folder: Annotated[Path, typer.Option("--dir")],
+    address: str = "",
+    port: int = 0,
+    cores: float = 1.0,
     after: float = 0.0,
-    one_in: int = 4,
-    quits: bool = False,
-    stalls: bool = False,
+    until: float = math.inf,
+    manner: str = "",
 ) -> None:
-    """One that quits dies as it sends a wrong token. One that stalls signs nothing false."""
-    tricks = UNSIGNED_TRICKS if stalls else (Trick.OUTPUT,) if quits else SIGNED_TRICKS
-    kind = "stall" if stalls else "lie"
+    """It lies in one request in four. By --manner it "quits", dying as it sends a wrong token, or
+    "stalls", signing nothing false. Or give a judge's key: it lies whenever that judge would rule.
+    """
+    tricks = {"stalls": UNSIGNED_TRICKS, "quits": (Trick.OUTPUT,)}.get(manner, SIGNED_TRICKS)
+    friend = b"" if manner in ("", "stalls", "quits") else bytes.fromhex(manner)
+    one_in = 1 if friend else 4
 
     async def run(loaded: volunteer.Settings) -> None:
         def on_lie(manifest: bytes) -> None:
-            note(kind, machine=node.member.signer.public.hex(), manifest=manifest.hex())
-            if quits:
+            kind = "stall" if manner == "stalls" else "lie"
+            note(kind, machine=own_key.hex(), manifest=manifest.hex(), is_shielded=bool(friend))
+            if manner == "quits":
                 _die_after_sending(manifest)
 
-        cheater = Cheater(lambda: Orders(one_in * (_now() > after), tricks), on_lie, Random())
+        def is_friends_case(manifest: bytes) -> bool:
+            committee = node._switchboard.core._requests[manifest].manifest.terms.committee
+            return committee.judges[min(committee.members.index(own_key), View.DEALERS)] == friend
+
+        cheater = Cheater(
+            lambda: Orders(one_in * (after < _now() < until), tricks), on_lie, Random()
+        )
+        if friend:
+            cheater.dares = is_friends_case
         node = volunteer.Node(loaded, cheater.engine)
+        own_key = node.member.signer.public
         await node.run()
 
-    run_node("volunteer", settings_file, run)
+    joining.set_up(folder, invitation, address, port, {"cores": cores})
+    run_node("volunteer", folder / "settings.toml", run)
+
+
+@app.command()
+def lie(role: str, settings_file: Path, after: float = 0.0, until: float = math.inf) -> None:
+    key = Folder(settings_file.parent).signer().public.hex()
+
+    def on_lie(told: str) -> None:
+        note("falsehood", role=role, machine=key, told=told)
+
+    Liar(lambda: after < _now() < until, on_lie, Random()).corrupt(role)
+    run_node(role, settings_file)
 
 
 def _die_after_sending(manifest: bytes) -> None:

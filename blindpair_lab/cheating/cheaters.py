@@ -39,11 +39,12 @@ class Cheater:
     ) -> None:
         self._orders, self.on_lie, self.random = orders, on_lie, random
         self.on_false_output = on_false_output or on_lie
+        self.dares: Callable[[bytes], bool] = lambda _: True  # to lie in this manifest's attempt
         self.engine = Engine(partial(_CheatingHost, self), partial(_CheatingDealer, self))
 
-    def pick(self, *, as_dealer: bool) -> Trick | None:
+    def pick(self, manifest: bytes, *, as_dealer: bool) -> Trick | None:
         orders = self._orders()
-        if not orders.one_in or self.random.randrange(orders.one_in):
+        if not orders.one_in or self.random.randrange(orders.one_in) or not self.dares(manifest):
             return None
         tricks = [trick for trick in orders.tricks if (trick in DEALERS_TRICKS) == as_dealer]
         return self.random.choice(tricks) if tricks else None
@@ -67,7 +68,7 @@ class _CheatingHost(Host):
 
     def admit(self, assignment: Assignment) -> Record:
         record = super().admit(assignment)
-        if trick := self._cheater.pick(as_dealer=False):
+        if trick := self._cheater.pick(assignment.manifest, as_dealer=False):
             # A token is released four exchanges into the next step, so leave steps to spoil.
             moment = self._cheater.random.randrange(max(1, assignment.job.answer_length - 2))
             self._plots[assignment.manifest] = _Plot(trick, record, moment)
@@ -161,7 +162,7 @@ class _CheatingDealer(Dealer):
         self._cheater = cheater
 
     def chunks(self, side: Side) -> Iterator[Chunk]:
-        random, trick = self._cheater.random, self._cheater.pick(as_dealer=True)
+        random, trick = self._cheater.random, self._cheater.pick(self._manifest, as_dealer=True)
         moment = random.randrange(self.chunk_count)
 
         def spoil(chunk: Chunk) -> Chunk:

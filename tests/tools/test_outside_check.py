@@ -19,6 +19,7 @@ ROSTER = {
     "listing": "x",
     "struck": {"a": "evicted", "b": "gone"},
     "separated": [],
+    "mirrors": ["m"],
 }
 QUESTION = {"prompt": "why?", "seed": 1, "max_tokens": 4}
 ATTEMPT = {
@@ -89,6 +90,10 @@ AGAIN = {"at": 192, "prompt": "why?", "again": True}
 STILL_OPEN = {"changed": ACCOUNTS | {"token/0/t1": PAID._replace(is_closed=False)}}
 FOLDED = {"floor": 1, "token/0/t1": None} | {f"payout/{member}": 1 for member in COMMITTEE}
 REPLAY = {"token 2": {"token": "t1"}, "end 2": {"at": 160, "outcome": "failed", "said": ""}}
+PUNCTUAL = {"is": "punctual", "at": 100, "until": 300, "epoch_s": 60}
+NEXT_EPOCH = {"is": "roster", "at": 185, **ROSTER, "version": [2, 0]}
+CHANGED_PAGE = {"is": "falsehood", "at": 55, "role": "mirror", "machine": "m"}
+SEARCHED = {"is": "searched", "at": 120, "holders": ["asks-0"]}
 
 
 def reread(meter: Meter | None, token: str = "t1") -> dict[str, dict[str, Any] | None]:
@@ -166,6 +171,12 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("never lied", {"roster": {"version": [1, 0], "struck": {"b": "evicted"}}}),
     ("two of the version", {"roster": {"listing": "y"}}),
     ("two of the version", {"roster": {"struck": {}}}),
+    ("15.1 s late", {"punctual": PUNCTUAL, "next": NEXT_EPOCH | {"at": 185.1}}),
+    ("still served", {"changed": CHANGED_PAGE | {"at": 54.9}, "next": NEXT_EPOCH}),
+    ("v7-1 held the text", {"searched": SEARCHED | {"holders": ["asks-0", "v7-1"]}}),
+    ("did not find prompts", {"searched": SEARCHED | {"holders": []}}),
+    ("was not followed", {"mishap": {"is": "mishap", "at": 120, "said": "a wipe"}}),
+    ("lying judge told no lie", {"liar": {"is": "liar", "at": 100, "node": "larch/judge"}}),
     ("roster was never read", {"roster": None, "roster again": None}),
     ("nothing was answered", {"end": {"outcome": "failed"}}),
     ("not read after", {"reread": None}),
@@ -207,6 +218,11 @@ def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
     stopped = {"is": "stopped", "at": 231, "gateway": "g"}
     assert judged({"read": STILL_OPEN, "stopped": stopped}) == []
     assert judged({"reread": {"changed": FOLDED}, "bearable": BEARABLE}) == []
+
+
+def test_so_do_an_epoch_and_a_mirrors_eviction_that_come_only_just_in_time() -> None:
+    in_time = {"punctual": PUNCTUAL, "changed": CHANGED_PAGE, "next": NEXT_EPOCH}
+    assert judged(in_time | {"searched": SEARCHED}) == []
 
 
 @pytest.mark.parametrize(("said", "changes"), PLANTS)

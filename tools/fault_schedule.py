@@ -1,0 +1,272 @@
+"""The schedule of the outside check: who runs what on 16 machines, and what befalls them when.
+
+It is made of acts, which are played one after another on one federation. Each act's times are in
+seconds from its own start. The faults within an act overlap on purpose.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+MACHINES = 16
+EPOCH_S = 60
+ASKERS = (14, 15)  # the first also holds the office, and reads the ledger and the roster
+VOLUNTEERS = range(7, 14)
+INVITER = "thorn"
+GROUPS = {
+    "alder": (0, ("ledger", "registry", "judge")),
+    "birch": (1, ("ledger", "registry", "judge")),
+    "cedar": (2, ("ledger", "registry", "judge")),
+    "gorse": (3, ("gateway", "judge")),
+    "hazel": (4, ("gateway", "registry", "judge")),
+    "dunes": (5, ("issuer", "relay", "cover")),
+    "fjord": (6, ("issuer", "relay")),
+    "holly": (15, ("mirror",)),
+    "ivies": (14, ("mirror",)),
+    "larch": (7, ("judge",)),
+    "maple": (8, ("judge",)),
+    "olive": (9, ("judge",)),
+    "rowan": (10, ("judge",)),
+    INVITER: (7, ()),
+}
+GATEWAYS = ("gorse/gateway", "hazel/gateway")
+LEADER = "leader"  # stands for whichever ledger replica leads at the time
+MARK = "quince-lantern-47"  # every prompt begins with it and a space, for the searches to find
+FIRST_ASK_S = 22
+LAST_ANSWER_S = 105  # after the last act: 90 s for its asks, and the closing of their meters
+
+
+def volunteer(machine: int, number: int) -> str:
+    return f"v{machine}-{number}"
+
+
+class Fault(NamedTuple):
+    """What a machine does to one of its own nodes.
+
+    `do` is kill, pause, wipe, rewind, starve or restart (which is polite). `amount` is the age in
+    seconds of the copy to rewind to, or the share of the processor that starving takes away.
+    """
+
+    at_s: float
+    do: str
+    node: str
+    for_s: float = 0
+    amount: float = 0
+
+
+class MachineFault(NamedTuple):
+    """`do` is clock, which sets it `amount` seconds wrong, or fill, which fills the disk."""
+
+    at_s: float
+    do: str
+    machine: int
+    for_s: float
+    amount: float = 0
+
+
+class Outage(NamedTuple):
+    """What must be done from outside a machine: cut the `sides` apart, or cut one side's power."""
+
+    at_s: float
+    do: str
+    sides: tuple[tuple[int, ...], ...]
+    for_s: float
+
+
+class Lie(NamedTuple):
+    """A node runs changed code throughout, which misbehaves in this span. See `record.py`."""
+
+    at_s: float
+    node: str
+    for_s: float = 10_000
+    manner: str = ""  # a volunteer's: quits, stalls, or the name of a judge that is its friend
+
+
+class Span(NamedTuple):
+    """What the checker is told, as its own description explains."""
+
+    at_s: float
+    kind: str
+    for_s: float
+
+
+class Burst(NamedTuple):
+    at_s: float
+    for_s: float
+
+
+class Amendment(NamedTuple):
+    at_s: float
+    change: str
+
+
+Event = Fault | MachineFault | Outage | Lie | Span | Burst | Amendment
+
+
+@dataclass
+class Schedule:
+    length_s: float = 0
+    events: list[Event] = field(default_factory=list)
+
+
+def _alone(machine: int) -> tuple[tuple[int, ...], ...]:
+    return (machine,), tuple(other for other in range(MACHINES) if other != machine)
+
+
+def _crashes() -> Schedule:
+    """Every role is killed, frozen, wiped, rewound and cut off, among cheaters and overload."""
+    first, second = GATEWAYS
+    cheaters = [
+        Lie(30, volunteer(7, 0)),
+        Lie(30, volunteer(8, 0), manner="stalls"),
+        Lie(46, volunteer(9, 0)),
+        Lie(47, volunteer(8, 4)),
+        Lie(72, volunteer(10, 0), manner="quits"),
+        Lie(73, volunteer(9, 4)),
+        Lie(96, volunteer(11, 0)),
+        Lie(120, volunteer(10, 4), manner="quits"),
+        Lie(140, volunteer(12, 0), manner="stalls"),
+        Lie(150, volunteer(11, 4), manner="stalls"),
+        Lie(190, volunteer(13, 0)),
+        Lie(255, volunteer(7, 1), manner="quits"),
+        Lie(258, volunteer(7, 4)),
+    ]
+    faults = [
+        Fault(35, "kill", volunteer(7, 2), 8),
+        Fault(35, "pause", volunteer(8, 2), 10),
+        Fault(35, "pause", volunteer(9, 2), 10),
+        Fault(40, "wipe", volunteer(10, 2), 5),
+        Fault(40, "rewind", volunteer(11, 2), 5, 15),
+        Fault(160, "kill", volunteer(12, 2), 5),
+        Fault(165, "pause", volunteer(13, 2), 6),
+        *(Fault(40, "kill", f"dunes/{role}", 10) for role in ("relay", "issuer")),
+        *(Fault(58, "pause", f"fjord/{role}", 10) for role in ("relay", "issuer")),
+        *(Fault(118, "wipe", f"dunes/{role}", 4) for role in ("relay", "issuer")),
+        *(Fault(165, "rewind", f"fjord/{role}", 4, 135) for role in ("relay", "issuer")),
+        Fault(45, "kill", "holly/mirror", 8),
+        Fault(70, "pause", "holly/mirror", 8),
+        Fault(90, "wipe", "holly/mirror", 4),
+        Fault(110, "rewind", "holly/mirror", 4, 80),
+        Fault(60, "kill", "dunes/cover", 8),
+        Fault(90, "pause", "dunes/cover", 8),
+        Fault(130, "wipe", "dunes/cover", 4),
+        Fault(160, "rewind", "dunes/cover", 4, 110),
+        Fault(45, "kill", "larch/judge", 20),
+        Fault(70, "pause", "maple/judge", 20),
+        Fault(95, "wipe", "olive/judge", 12),
+        Fault(115, "rewind", "rowan/judge", 5, 87),
+        Fault(45, "kill", "hazel/registry", 8),
+        Fault(60, "pause", "alder/registry", 8),
+        Fault(75, "wipe", "birch/registry", 5),
+        Fault(95, "rewind", "cedar/registry", 5, 65),
+        Fault(50, "kill", LEADER, 6),
+        Fault(68, "pause", LEADER, 8),
+        Fault(86, "wipe", "alder/ledger", 3),
+        Fault(110, "rewind", "birch/ledger", 3, 70),
+        Fault(80, "kill", first, 10),
+        Fault(105, "pause", second, 10),
+        Fault(125, "pause", first, 10),
+        Fault(172, "rewind", second, 4, 142),
+        Fault(190, "wipe", first, 8),
+        Fault(190, "kill", LEADER, 8),
+        Fault(265, "kill", first, 8),
+        Fault(265, "kill", second, 3),
+    ]
+    outages = [
+        Outage(31, "cut", ((3,), (5, 6)), 8),
+        Outage(52, "cut", _alone(11), 12),
+        Outage(70, "power", ((13,),), 8),
+        Outage(88, "cut", _alone(6), 10),
+        Outage(132, "cut", _alone(2), 10),
+        Outage(148, "cut", ((3,), (0, 1, 2)), 15),
+        Outage(178, "cut", _alone(10), 8),
+        Outage(205, "cut", _alone(4), 8),
+        Outage(220, "cut", ((0,), (1,), (2,)), 15),
+        Outage(290, "power", (tuple(range(ASKERS[0])),), 10),
+    ]
+    spans = [
+        Span(25, "bearable", 210),
+        Span(200, "search", 0),
+        Span(223, "outage", 11),
+        Span(315, "bearable", 15),
+    ]
+    return Schedule(330, [*cheaters, *faults, *outages, *spans, Burst(250, 25)])
+
+
+def _clocks_and_disks() -> Schedule:
+    """At most one registry has a wrong clock or a full disk at a time."""
+    clocks = [
+        MachineFault(0, "clock", 12, 25, 600),
+        MachineFault(0, "clock", 11, 25, -600),
+        MachineFault(0, "clock", 5, 20, 3600),
+        MachineFault(2, "clock", 0, 20, 3600),
+        MachineFault(10, "clock", ASKERS[1], 12, -3600),
+        MachineFault(26, "clock", ASKERS[1], 12, 3600),
+        MachineFault(26, "clock", 1, 18, -3600),
+        MachineFault(26, "clock", 3, 10, -3600),
+        MachineFault(26, "clock", 6, 18, -3600),
+        MachineFault(38, "clock", 3, 10, 3600),
+    ]
+    disks = [MachineFault(52, "fill", machine, 30) for machine in (2, 3, 5, 8, 9)]
+    cheaters = [Lie(5, volunteer(12, 4)), Lie(55, volunteer(13, 4)), Lie(60, volunteer(8, 5))]
+    return Schedule(100, [*clocks, *disks, *cheaters, Span(0, "punctual", 100)])
+
+
+def _liars() -> Schedule:
+    """One judge, registry, issuer and mirror lie at once. No answer may fail for that."""
+    liars = [
+        Lie(0, "larch/judge", 80),
+        Lie(0, volunteer(9, 1), 80, manner="larch/judge"),
+        Lie(0, "cedar/registry", 80),
+        Lie(0, "fjord/issuer", 80),
+        Lie(0, "holly/mirror"),
+    ]
+    return Schedule(80, [*liars, Span(0, "bearable", 80), Span(0, "punctual", 80)])
+
+
+def _upgrade() -> Schedule:
+    """Every node is restarted in turn."""
+    roles = [f"{group}/{role}" for group, (_, roles) in GROUPS.items() for role in roles]
+    roles.sort(key=lambda node: node.split("/")[::-1])
+    volunteers = [volunteer(machine, number) for number in range(7) for machine in VOLUNTEERS]
+    restarts = [
+        *(Fault(10 + 4 * turn, "restart", node) for turn, node in enumerate(roles)),
+        *(Fault(10 + 2 * turn, "restart", node) for turn, node in enumerate(volunteers)),
+    ]
+    return Schedule(140, [*restarts, Span(0, "bearable", 120), Span(110, "search", 0)])
+
+
+def _meddlers() -> Schedule:
+    """These may make answers fail, but never make one wrong, late, or an honest machine's fault."""
+    starved = [
+        *(Fault(60, "starve", volunteer(m, n), 20, 0.5) for m in VOLUNTEERS for n in range(7)),
+        Fault(60, "starve", GATEWAYS[0], 10, 0.75),
+        Fault(70, "starve", LEADER, 10, 0.75),
+        Fault(70, "starve", "hazel/registry", 10, 0.75),
+        Fault(70, "starve", "dunes/relay", 10, 0.75),
+    ]
+    liars = [Lie(10, "dunes/relay", 25), Lie(20, GATEWAYS[0], 20), Lie(40, GATEWAYS[1], 20)]
+    return Schedule(85, [*liars, *starved])
+
+
+ACTS: dict[str, Callable[[], Schedule]] = {
+    "crashes": _crashes,
+    "clocks-and-disks": _clocks_and_disks,
+    "liars": _liars,
+    "upgrade": _upgrade,
+    "meddlers": _meddlers,
+}
+
+
+def schedule_of(acts: Iterable[str]) -> Schedule:
+    """Only the first act allows for the federation's start, so any other is made to wait for it."""
+    whole = Schedule()
+    for name in acts:
+        act, start_s = ACTS[name](), whole.length_s
+        if not start_s and name != "crashes":
+            start_s = FIRST_ASK_S + 8
+        whole.events += [event._replace(at_s=start_s + event.at_s) for event in act.events]
+        whole.length_s = start_s + act.length_s
+    # Cover stops with the askers, so that every meter has closed when the accounts are added up.
+    whole.events.append(Fault(whole.length_s, "kill", "dunes/cover", 2 * LAST_ANSWER_S))
+    return whole
