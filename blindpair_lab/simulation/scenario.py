@@ -255,8 +255,9 @@ class Scenario:
 
 
 def _was_too_long(record: Record, ask: Ask) -> bool:
-    """For the pace that its first committee was seen to keep."""
-    replaced_at = record.attempts[1].at if record.attempts[1:] else math.inf
+    """For the pace of the first committee that gave it output. One that was refused gave none."""
+    began_at = record.pieces[0].at if record.pieces else math.inf
+    replaced_at = min((it.at for it in record.attempts if it.at > began_at), default=math.inf)
     pieces = [piece for piece in record.pieces if piece.at <= replaced_at]
     if ask.max_tokens <= USUAL_TOKENS or not pieces[1:]:
         return False
