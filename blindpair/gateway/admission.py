@@ -8,7 +8,7 @@ import math
 from bisect import bisect_left
 
 from blindpair.gateway.attempt import Attempt, State
-from blindpair.gateway.health import Pair
+from blindpair.gateway.health import Hosts, Pair
 from blindpair.gateway.pace import START_S, Paces
 from blindpair.ledger.meter import MAX_ATTEMPTS
 from blindpair.protocol.config import Rules
@@ -34,12 +34,12 @@ class Admission:
         self.paces = Paces()
         self.load = 0  # the attempts in flight
         self.limit = math.inf
-        self._limit_for_retries = math.inf
-        # Once attempts have been set aside, only so many more may come in a batch. Otherwise their
-        # prompts would all fall due at once, on machines that have just proved short of time.
+        # Once attempts have been set aside, only so many newcomers may come in a batch. Otherwise a
+        # herd would enter on the pace of an empty network that has just proved short of time.
         self._rise = math.inf
         self._batches_over_limit = 0
-        self._pairs = 0  # Up to one attempt for each, none slows another.
+        # So many attempts do not slow each other: one for each pair, and one that changes pairs.
+        self._unhindered = 1
         self._budget = _FIRST_BUDGET
         self._aim_before_s = max(0.0, rules.deadline_s - rules.aim_s)
 
@@ -54,25 +54,27 @@ class Admission:
         prompt_s, token_s = self.paces.expected(load)
         return _tokens_within(left_s - prompt_s, token_s)
 
-    def admits_retry(self, tokens: int, left_s: float) -> bool:
+    def admits_retry(self, hosts: Hosts, tokens: int, left_s: float) -> bool:
         """Unless it would only slow the attempts that can still finish."""
         prompt_s, token_s = self.paces.expected(self.load)
-        can_finish = prompt_s + tokens * token_s + _FETCH_S <= left_s
-        return self.load <= self._pairs or (can_finish and self.load < self._limit_for_retries)
+        needed_s = (prompt_s + tokens * token_s) / self.paces.lead_of(hosts)
+        return self.load < self._unhindered or needed_s + _FETCH_S <= left_s
 
     def update(self, attempts: list[Attempt], pairs: list[Pair], now_s: float) -> list[Attempt]:
         """Once a batch, with all that are in flight. Returns those that must be set aside."""
         running = [each for each in attempts if each.state is State.RUNNING]
         self.load = len(attempts)
-        self._pairs = len(pairs)
+        self._unhindered = len(pairs) + 1
         self.paces.update(running, pairs, self.load, now_s)
         self._rise *= _RISE_PER_BATCH
-        self._limit_for_retries = self.load + self._rise
         bearable = self.paces.load_for(_needed_pace_s(running, now_s))
-        self.limit = min(bearable, self.load + self._rise / 2)
-        self._batches_over_limit = self._batches_over_limit + 1 if len(running) > self.limit else 0
+        self.limit = min(bearable, self.load + self._rise)
+        is_over_limit = len(running) > self.limit
         for attempt in running:
-            attempt.is_slow = not self._batches_over_limit and self._may_move(attempt, now_s)
+            attempt.is_slow = not is_over_limit and self._may_move(attempt, now_s)
+        # Silence may be a cut in our own link, which no attempt's giving way would mend.
+        is_starved = is_over_limit and not self.paces.is_silent
+        self._batches_over_limit = self._batches_over_limit + 1 if is_starved else 0
         is_overloaded = self._batches_over_limit >= _BATCHES_TO_SET_ASIDE
         return self._hopeless(running, now_s) if is_overloaded else []
 
@@ -83,17 +85,17 @@ class Admission:
         together. Those that give way are not refused: they are retried if time allows.
         """
         ranked = sorted(running, key=lambda each: each.tokens_left / (each.deadline_s - now_s))
-        counts = range(self._pairs + 1, len(ranked) + 1)
+        counts = range(self._unhindered + 1, len(ranked) + 1)
         spared = bisect_left(counts, True, key=lambda n: self._are_late(ranked[:n], now_s))
-        if hopeless := ranked[self._pairs + spared :]:
-            self._rise = max(1, self._pairs / 4)
+        if hopeless := ranked[self._unhindered + spared :]:
+            self._rise = max(0.5, self._unhindered / 8)
         return hopeless
 
     def _are_late(self, attempts: list[Attempt], now_s: float) -> bool:
         """Each that ends makes the others faster."""
         at_s, done, late = now_s + _FETCH_S, 0, 0
         for ended, attempt in enumerate(sorted(attempts, key=lambda each: each.tokens_left)):
-            token_s = self.paces.at_load(max(len(attempts) - ended, self._pairs))
+            token_s = self.paces.at_load(max(len(attempts) - ended, self._unhindered))
             at_s += (attempt.tokens_left - done) * token_s
             done = attempt.tokens_left
             late += at_s > attempt.deadline_s

@@ -174,7 +174,8 @@ class Core:
             return self._refusal(Reason.OLD_EPOCH if is_past else Reason.BUSY)
         if ask.is_retry:
             # The ledger admits no token on a retry, so a newcomer cannot pose as one.
-            is_admitted = self.admission.admits_retry(ask.answer_length, ask.left_s)
+            hosts = ask.committee.hosts
+            is_admitted = self.admission.admits_retry(hosts, ask.answer_length, ask.left_s)
             return None if is_admitted else self._refusal(Reason.BUSY)
         if load >= self.admission.limit:
             return self._refusal(Reason.BUSY)

@@ -44,10 +44,12 @@ class Paces:
     def __init__(self) -> None:
         self.usual_s = 0.0
         self.is_guessed = True
+        self.is_silent = False  # Most pairs have stopped, so `usual_s` is only for how long.
         self._queueing_s = 0.0
         self._measured_load = 1.0
         self._measurements: dict[Hosts, _Measurement] = {}
         self._slowest: set[Hosts] = set()
+        self._flowing: set[Hosts] = set()  # the pairs that are giving output now
         self._loads: deque[int] = deque(maxlen=_LAG_BATCHES)
 
     def at_load(self, load: int) -> float:
@@ -65,6 +67,11 @@ class Paces:
         token_s = max(self.usual_s, self.at_load(load + 1))
         return _PROMPT_TOKENS * (token_s - self.usual_s + self._queueing_s), token_s
 
+    def lead_of(self, hosts: Hosts) -> float:
+        """How many times faster than the median a pair is proving itself now, and at least 1."""
+        measured = self._measurements.get(hosts) if hosts in self._flowing else None
+        return max(1.0, self.usual_s / measured.token_s) if measured else 1.0
+
     def of_pair(self, hosts: Hosts, members: Sequence[Volunteer]) -> float:
         """As measured, if it is among the slowest. Otherwise, what its round trip suggests."""
         return self._measurements[hosts].token_s if hosts in self._slowest else _guess_s(members)
@@ -75,6 +82,7 @@ class Paces:
             by_pair[attempt.committee.hosts].append(attempt)
         self._loads.append(load)
         self._measure(by_pair, now_s)
+        self._flowing = {each.committee.hosts for each in running if each.pace.latest_s}
         avoided = math.ceil(len(pairs) / _PAIRS_PER_SLOW_ONE)
         self._slowest = set(nlargest(avoided, self._measurements, self._measurements.__getitem__))
 
@@ -92,6 +100,7 @@ class Paces:
 
         self.usual_s = usual.token_s
         self.is_guessed = usual is guess
+        self.is_silent = silence_s > 0
         self._queueing_s = max(0.0, usual.token_s - guess.token_s)
         # While some pairs are idle, more attempts need not slow the others.
         self._measured_load = max(usual.load, len(pairs), 1)

@@ -11,6 +11,7 @@ from blindpair.protocol.dispatch import FromGateway, Run, TagMismatch
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Ask, Poll, Refusal
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
+from tests.support.stand_ins import round_trip_ms_for
 
 _START_S = 0.06  # of the processor. So 400 starts stall it for 24 s, and 64 for 4 s
 
@@ -236,3 +237,35 @@ def test_friends_that_are_late_on_purpose_cannot_let_a_slow_host_keep_its_work()
     world.finish()
     assert person.is_answered
     assert len(person.attempts) == 2
+
+
+@pytest.mark.parametrize("silent_s", [10, 14])
+def test_answers_outlive_a_gateway_that_is_cut_off_and_then_loses_the_ledger(silent_s: int) -> None:
+    """On 16 machines, the cut was taken for overload, and the retries were let in six at a time."""
+    world = Rehearsal(volunteers=48, seats=20)
+    world.set_pace(0.1, round_trip_ms_for(0.1))
+    people = crowd(world, count=300, tokens=300, pace_s=0.1)
+    world.run(10)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    world.run(silent_s)
+    for volunteer in world.volunteers.values():
+        world.core.lose(volunteer.key, world.now_s)
+        volunteer.is_awake = True
+    world.run(3)
+    world.without_ledger.add(world.core)
+    world.run(15)
+    world.without_ledger.clear()
+    world.finish()
+    assert sum(not person.is_answered for person in people) == 0
+    assert Ending.SET_ASIDE not in world.core.totals.endings
+
+
+def test_an_attempt_that_is_set_aside_is_not_let_in_again_just_to_be_set_aside() -> None:
+    """That used up a token's attempts, so that its answer could not even be continued."""
+    world = Rehearsal(volunteers=6, seats=4)
+    world.set_pace(0.25)
+    people = [world.ask(tokens) for tokens in (350, 350, 400, 500)]
+    world.finish()
+    assert all(Accepted() in person.events for person in people)
+    assert max(meter.attempts for meter in world.ledger.meters.values()) <= 3

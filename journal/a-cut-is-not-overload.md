@@ -1,0 +1,32 @@
+# A cut is not overload
+
+**The problem.** The outside check at 67256c8 failed: 65 of 1,158 accepted asks timed out. Both gateways had been unreachable, and
+the ledger then lost its majority for 15 s. Every one of those asks still had time to spare when all was mended.
+
+**How we found it.** The clients' record showed retries sealed again every 3 s and refused as busy, while the network gave about
+650 output tokens a second of the 2,600 that it could. A gateway that is cut off hears nothing from any pair. It took that silence for
+the pace of starved machines, set aside nearly all its attempts, and then let retries in about six to a batch, by the slow rise that
+follows any setting aside. The gateway's core alone reproduces it: in `tests/gateway/test_surge.py`, 250 and 259 of 300 answers failed
+after cuts of 10 s and 14 s.
+
+| Change | Result |
+|---|---|
+| Silence still closes the gateway to newcomers, but sets nothing aside. Only a measured pace does | none of 300 fails, after either cut |
+| The slow rise applies to newcomers alone. A retry is admitted if it can finish, and that already counts the load | with a tenth of the processor left, 44 fail in the test's model, where 49 did |
+| Reckon a prompt at 30 output tokens, not 120, since we measured 25 on the second engine | dropped: the same model, whose prompts cost 120, then failed 4 answers where none may |
+
+The first two are kept, and they remove one of the gateway's two limits.
+
+## An attempt that was let in only to be set aside
+
+Simulator seed 402209 showed a loop. The gateway spared as many attempts as it had pairs, but admitted a retry at that same load, so each
+retry pushed another attempt out, until the tokens' eight attempts were used up. Both rules now use one number.
+
+That broke a test in which ten pairs of twelve become too slow: no work moved to the two fast ones. It had passed by accident, because the
+loop sent retries everywhere. A retry is now judged by its own pair's pace when that pair is giving output faster than the median.
+This shows the question to no further committee, since a client that is told to wait keeps its committee.
+
+The seed still ends with two explicit failures. A gateway with no measurement admitted 360 and 488 tokens on the pace that the round trips
+suggested, and the pairs took 0.25 s a token. The simulator allows a long answer to fail for its first committee's pace, but it had looked at a
+committee that was refused and never ran. It now looks at the first that gave output. We considered refusing long answers until a pace has been
+measured, but on an ordinary day there seldom is one.
