@@ -11,6 +11,7 @@ or seven if it was idling before. Stopping sooner would tell the relay when the 
 
 import asyncio
 import contextlib
+import itertools
 import os
 import time
 from collections.abc import AsyncGenerator, Callable
@@ -70,7 +71,11 @@ class Client:
         whichever gateway an outage had left it, apart from everyone else.
         """
         while True:
-            poller = Poller(self._mirror, self._caller, is_early=True)
+            try:
+                poller = Poller(self._mirror, self._caller, is_early=True)
+            except Refused as refusal:
+                await asyncio.sleep(refusal.retry_after_s)
+                continue
             poller.prolong(_STANDING_SESSION_S)
             self._pollers = [poller, *(each for each in self._pollers if not each.task.done())]
             await asyncio.sleep(_STANDING_SESSION_S)
@@ -128,7 +133,8 @@ class Client:
         self, question: Question, on_progress: Listener
     ) -> AsyncGenerator[Piece, None]:
         """The answer waits in its requests, so no reader can slow a poll."""
-        changed, poller, has_told_set = asyncio.Event(), self._free_poller(), False
+        changed = asyncio.Event()
+        has_told_set = False
 
         def notice_change() -> None:
             nonlocal has_told_set
@@ -141,6 +147,7 @@ class Client:
             changed.set()
 
         try:
+            poller = self._free_poller()
             for request in question.requests:
                 poller.carry(request, notice_change)
             while not question.is_answered:
@@ -151,8 +158,8 @@ class Client:
                     await changed.wait()
         finally:
             if not question.is_answered:
-                for request in question.requests:
-                    poller.drop(request)
+                for each, request in itertools.product(self._pollers, question.requests):
+                    each.drop(request)
             for credit in reversed(question.stop()):  # so that the wallet keeps its order
                 await self._wallet.give_back(credit)
 

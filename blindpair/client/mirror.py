@@ -19,8 +19,11 @@ from blindpair.protocol.roster import (
     open_roster,
 )
 
-# A past epoch gets no more removals, so until we hear of the next we may draw dead machines.
-REFRESH_EVERY_S = 15.0
+# A past epoch gets no more removals, so until we hear of the next we may draw dead machines. That
+# is likeliest in a small network, whose roster is also cheap. So the period follows its size.
+_LEAST_PERIOD_S = 3.0
+_MOST_PERIOD_S = 15.0
+_MACHINES_PER_S = 100
 _LEAST_GAP_S = 1.0
 _FETCH_TIMEOUT_S = 5.0
 _MIRRORS_TRIED_MAX = 5
@@ -38,7 +41,7 @@ class Mirror:
     @property
     def roster(self) -> Roster:
         if self._roster is None:
-            raise Unavailable("no relay gave us a roster that the registries had signed")
+            raise Unavailable("no relay has a signed, current roster; check this machine's clock")
         return self._roster
 
     async def refresh(self) -> Roster:
@@ -57,7 +60,8 @@ class Mirror:
     async def keep_fresh(self) -> None:
         """By the clock alone: a download at the time of a question would give that time away."""
         while True:
-            await asyncio.sleep(REFRESH_EVERY_S)
+            period_s = len(self.roster.listing.machines) / _MACHINES_PER_S
+            await asyncio.sleep(min(max(period_s, _LEAST_PERIOD_S), _MOST_PERIOD_S))
             await self.refresh()
 
     async def _fetch_from_any(self) -> None:

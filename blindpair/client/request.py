@@ -137,7 +137,7 @@ class Request:
         return events
 
     def poll(self, gateway: bytes, roster: Roster, now_s: float) -> SignedPoll | None:
-        """What to say now, or `None` once it is over. Its reply belongs to the present `turn`."""
+        """What to say now, if anything. Its reply belongs to the present `turn`."""
         self.check_time(now_s)
         self._shortlist.follow(roster)
         if gateway != self._gateway and not self.is_over:
@@ -168,8 +168,8 @@ class Request:
             self.stop(f"the answer did not finish within {self._rules.deadline_s:.0f} s")
 
     def stop(self, reason: str) -> None:
-        is_free = self.state is State.UNSPENT
-        error = Refused("no gateway took the question", _RETRY_S) if is_free else Failed(reason)
+        lack = "no gateway took the question" if self._asked else "too few volunteers are online"
+        error = Refused(lack, _RETRY_S) if self.state is State.UNSPENT else Failed(reason)
         self._change(_Change.STOPPED, error)
 
     def resume(self, credit: Credit, now_s: float) -> None:
@@ -207,10 +207,8 @@ class Request:
             ask = Ask(roster.epoch, roster.version, choice.committee, missing, left_s, is_retry)
         if attempt := self._accepted:
             return Poll(None if attempt.is_spoilt else attempt.fetch(have), ask, objection)
-        if ask is None:
-            self._change(_Change.NO_ROOM, Refused("the roster has no committee", _RETRY_S))
-            return None
-        return Poll(step=ask)
+        # A roster without a committee is replaced as soon as volunteers return, so idle until then.
+        return Poll(step=ask) if ask else None
 
     def _choose(self, now_s: float) -> Choice | None:
         choice = self._shortlist.choose(self._place, self._avoided(), now_s)
@@ -301,7 +299,7 @@ class Request:
         self._unavailable = self._unavailable | {choice.place} if refusal.retry_after_s else set()
         self._place = choice.place + 1
         following = self._choose(now_s)
-        if following is None or following.place in self._unavailable:
+        if following and following.place in self._unavailable:
             self._change(_Change.NO_ROOM, error_for(refusal))
 
     def _change(self, change: _Change, error: BlindpairError | None = None) -> None:

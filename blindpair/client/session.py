@@ -16,7 +16,7 @@ gateway. It also leaves a slow relay, which could be letting its polls into chos
 from dataclasses import dataclass
 from random import Random
 
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import Refused
 from blindpair.protocol.assignment import in_order, places_in_line
 from blindpair.protocol.config import Role
 from blindpair.protocol.polls import next_multiple
@@ -27,6 +27,7 @@ _PATIENCE = 2
 # In a batch. One gateway can carry many times more, and over 150 then share each boundary.
 BUSY_DAY_BATCH = 16
 _LINGER_DEADLINES = 3
+_RETRY_S = 10
 
 
 @dataclass(frozen=True)
@@ -151,5 +152,5 @@ class Session:
         if others:
             return self._random.choice(others)
         if present is None:
-            raise Unavailable(f"the roster lists no {role.value}")
+            raise Refused(f"no {role.value} is online", _RETRY_S)
         return present

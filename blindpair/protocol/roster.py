@@ -220,7 +220,7 @@ class Roster:
 
     def check_fresh(self, now_s: float) -> None:
         if now_s >= self.listing.expires_at_s:
-            raise Unavailable("the roster has expired")
+            raise Unavailable("the roster has expired; check this machine's clock")
 
     def _adopt(self, signed: SignedRoster) -> None:
         version, machines = signed.certificate.version, self.listing.machines

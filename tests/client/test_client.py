@@ -24,6 +24,7 @@ from blindpair.net import http
 from blindpair.net.calls import Caller
 from blindpair.net.member import background
 from blindpair.protocol import ohttp, polls
+from blindpair.protocol.config import Role
 from blindpair.protocol.polls import GatewayStatus, Poll, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Listing, Removal, SignedRoster
 from tests.support.network import COMMAND
@@ -273,6 +274,23 @@ async def test_a_roster_without_a_majority_is_not_used(front: Front) -> None:
     front.registries = (0, 0)
     with pytest.raises(Unavailable, match="signed"):
         await front.client(tokens=0)
+
+
+async def test_a_fast_clock_is_named(front: Front, monkeypatch: pytest.MonkeyPatch) -> None:
+    front.signed()
+    monkeypatch.setattr("blindpair.client.mirror.time.time", lambda now=time.time: now() + 3600)
+    with pytest.raises(Unavailable, match="clock"):
+        await front.client(tokens=0)
+
+
+async def test_an_epoch_without_gateways_is_a_free_refusal(front: Front) -> None:
+    whole = front.federation.listing(front.epoch)
+    others = tuple(each for each in whole.machines if each.role is not Role.GATEWAY)
+    front.listings[front.epoch] = replace(whole, machines=others, pairs=(), dealers=())
+    async with await front.client(tokens=1) as client, background(client.stay_online()):
+        with pytest.raises(Refused, match="no gateway is online"):
+            await answer(client, [])
+    assert await front.wallet.count() == 1
 
 
 async def test_a_listing_is_downloaded_once_and_its_removals_still_arrive(

@@ -1,5 +1,6 @@
 """The client's core, on a made-up clock, against gateways that lie."""
 
+import math
 import os
 from collections.abc import Callable
 from random import Random
@@ -16,6 +17,7 @@ from blindpair.client.shortlist import MEMORY_S
 from blindpair.model import catalogue
 from blindpair.protocol import lengths
 from blindpair.protocol.assignment import Committee
+from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import Seat, open_as_dealer
 from blindpair.protocol.polls import (
@@ -59,6 +61,7 @@ class Person:
         self.said: list[Poll] = []
         self.returned: list[Credit] = []
         self.drawn = 0
+        self.roster_at: Callable[[float], Roster] = lambda _: self.roster
 
     @property
     def committees(self) -> list[Committee]:
@@ -94,7 +97,7 @@ class Person:
         for request in self.question.requests:
             request.check_time(self.now_s)
         request, key = self.question.requests[self.now_s % self._opinions], self.gateway
-        if signed := request.poll(key, self.roster, self.now_s):
+        if signed := request.poll(key, self.roster_at(self.now_s), self.now_s):
             self.said.append(signed.open(key))
             request.hear(request.turn, gateway(self.said[-1]), self.now_s)
         self.events += request.take_events()
@@ -229,6 +232,33 @@ def test_silence_before_any_question_is_a_free_refusal(world: World) -> None:
     assert isinstance(person.ask(TRICKS["stalls"]), Refused)
     assert len(person.returned) == 1
     assert not any(isinstance(poll.step, Submit) for poll in person.said)
+
+
+def without_volunteers(world: World, epoch: int) -> Roster:
+    services = tuple(each for each in world.listing.machines if each.role is not Role.VOLUNTEER)
+    listing = replace(world.listing, epoch=epoch, machines=services, pairs=(), dealers=())
+    return Roster(world.config, world.federation.sign(listing))
+
+
+@pytest.mark.parametrize("from_s", [0, 1, 2, 6])
+@pytest.mark.parametrize("for_s", [20, math.inf])
+def test_an_epoch_without_volunteers_costs_time_or_is_a_free_refusal(
+    world: World, from_s: int, for_s: float
+) -> None:
+    person, empty = Person(world), without_volunteers(world, epoch=4)
+    later = Roster(world.config, world.federation.sign(replace(world.listing, epoch=5)))
+
+    def roster_at(now_s: float) -> Roster:
+        return world.roster if now_s <= from_s else empty if now_s <= from_s + for_s else later
+
+    person.roster_at = roster_at
+    error = person.ask()
+    if for_s == math.inf and Accepted() not in person.events:
+        assert isinstance(error, Refused)
+        assert error.reason == "too few volunteers are online"
+        assert len(person.returned) == 1
+    else:
+        assert error is None
 
 
 @pytest.mark.parametrize("is_decided", [True, False])

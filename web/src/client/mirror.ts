@@ -15,8 +15,11 @@ import { call } from "./calls.ts";
 import { shuffled } from "./chance.ts";
 import { wallNowS } from "./clock.ts";
 
-// A past epoch gets no more removals, so until we hear of the next we may draw dead machines.
-const REFRESH_EVERY_S = 15;
+// A past epoch gets no more removals, so until we hear of the next we may draw dead machines. That
+// is likeliest in a small network, whose roster is also cheap. So the period follows its size.
+const LEAST_PERIOD_S = 3;
+const MOST_PERIOD_S = 15;
+const MACHINES_PER_S = 100;
 const FETCH_TIMEOUT_S = 15; // a large roster, over a phone's link
 const MIRRORS_TRIED_MAX = 5;
 const LIMITS = { timeoutS: FETCH_TIMEOUT_S, maxBytes: MAX_ROSTER_BYTES };
@@ -34,8 +37,7 @@ export class Mirror {
   }
 
   get roster(): Roster {
-    if (!this.#roster)
-      throw new Unavailable("no relay gave us a roster that the registries had signed");
+    if (!this.#roster) throw new Unavailable("no relay has a signed, current roster");
     return this.#roster;
   }
 
@@ -57,8 +59,9 @@ export class Mirror {
   }
 
   /** By the clock alone: a download at the time of a question would give that time away. */
-  #keepFresh(): void {
-    setInterval(() => this.refresh(), REFRESH_EVERY_S * 1000);
+  #keepFresh({ listing }: Roster): void {
+    const periodS = Math.max(listing.machines.length / MACHINES_PER_S, LEAST_PERIOD_S);
+    setInterval(() => this.refresh(), Math.min(periodS, MOST_PERIOD_S) * 1000);
   }
 
   async #fetchFromAny(): Promise<void> {
@@ -86,7 +89,7 @@ export class Mirror {
   }
 
   #adopt(roster: Roster): void {
-    if (!this.#roster) this.#keepFresh();
+    if (!this.#roster) this.#keepFresh(roster);
     if (!this.#roster || roster.epoch > this.#roster.epoch) this.#roster = roster;
     else if (roster.epoch === this.#roster.epoch) this.#roster.amend(roster.certificate);
     else throw new Unavailable("the mirror is behind");

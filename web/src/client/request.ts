@@ -118,7 +118,7 @@ export class Request {
     return this.#events.splice(0);
   }
 
-  /** What to say now, or `null` once it is over. Its reply belongs to `turn` as of the call. */
+  /** What to say now, if anything. Its reply belongs to `turn` as of the call. */
   async poll(gateway: Id, roster: Roster, nowS: number): Promise<SignedPoll | null> {
     this.checkTime(nowS);
     this.#occasion.shortlist.follow(roster);
@@ -149,10 +149,8 @@ export class Request {
   }
 
   stop(reason: string): void {
-    const isFree = this.state === "unspent";
-    const error = isFree
-      ? new Refused("no gateway took the question", RETRY_S)
-      : new Failed(reason);
+    const lack = this.#asked ? "no gateway took the question" : "too few volunteers are online";
+    const error = this.state === "unspent" ? new Refused(lack, RETRY_S) : new Failed(reason);
     this.#change("stopped", error);
   }
 
@@ -213,7 +211,7 @@ export class Request {
       const fetch = attempt.isSpoilt ? null : attempt.fetch(have);
       return { fetch, step, objection: attempt.objection };
     }
-    if (!step) this.#change("noRoom", new Refused("the roster has no committee", RETRY_S));
+    // A roster without a committee is replaced as soon as volunteers return, so idle until then.
     return step && { fetch: null, step, objection: null };
   }
 
@@ -303,7 +301,7 @@ export class Request {
     else this.#unavailable.clear();
     this.#place = choice.place + 1;
     const following = this.#choose(nowS);
-    if (!following || this.#unavailable.has(following.place)) {
+    if (following && this.#unavailable.has(following.place)) {
       this.#change("noRoom", errorFor(refusal));
     }
   }

@@ -13,7 +13,7 @@
  */
 
 import type { Id } from "../base/bytes.ts";
-import { Unavailable } from "../base/errors.ts";
+import { Refused } from "../base/errors.ts";
 import type { Role, Rules } from "../protocol/config.ts";
 import { inOrder, placesInLine } from "../protocol/gateways.ts";
 import { nextMultiple } from "../protocol/polls.ts";
@@ -25,6 +25,7 @@ const PATIENCE = 2;
 // In a batch. One gateway can carry many times more, and over 150 then share each boundary.
 export const BUSY_DAY_BATCH = 16;
 const LINGER_DEADLINES = 3;
+const RETRY_S = 10;
 
 export interface Route {
   readonly relay: Machine;
@@ -147,7 +148,7 @@ export class Session {
     const rank = ({ key }: Machine) =>
       roster.isServing(key) ? (places.get(key) ?? 0) : Number.MAX_SAFE_INTEGER;
     const best = shuffled(untried, rank)[0] ?? shuffled(others)[0] ?? present;
-    if (!best) throw new Unavailable(`the roster lists no ${role}`);
+    if (!best) throw new Refused(`no ${role} is online`, RETRY_S);
     return best;
   }
 }

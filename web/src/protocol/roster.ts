@@ -203,7 +203,8 @@ export class Roster {
   }
 
   checkFresh(nowS: number): void {
-    if (nowS >= this.listing.expiresAtS) throw new Unavailable("the roster has expired");
+    if (nowS >= this.listing.expiresAtS)
+      throw new Unavailable("the roster has expired; check this machine's clock");
   }
 
   #adopt(certificate: Certificate): void {
