@@ -45,7 +45,7 @@ ASK: ContextVar[int] = ContextVar("ask")  # whose task this is, in a process of 
 _OPENING_SAMPLE_BYTES = 16
 _OPENING_EVERY = 4  # steps
 _ASKER_LINGERS_S = 15.0  # longer than a host waits for any step
-_HEAD = slice(1, 16)
+_HEAD = slice(1, 32)  # long enough for any tag
 
 
 def tag_of(message: type[Message]) -> bytes:
