@@ -6,6 +6,7 @@ for false ones, so a clue that the defences have emptied costs it next to nothin
 
 import math
 from collections.abc import Callable, Iterator, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,7 @@ RETRIES_FOLLOWED = 3
 _RULES = Rules("", bytes(32))
 _PERIOD_S = _RULES.poll_period_s
 _WRITES_FOLLOWED = 12
+_HEARD_FOLLOWED = 100
 _APART_S = 1e5  # longer than any trial
 
 
@@ -28,7 +30,7 @@ def find_clues(view: View) -> dict[str, list[Clue]]:
         theirs, ours = _each(of_stint, view.stints), _each(of_visit, view.visits)
         return lambda visits, stints: theirs[stints] - ours[visits]
 
-    return {
+    clues = {
         "start": [gap(_started_at_s, at_s) for at_s in (_first_at_s, _second_at_s)],
         "length": [
             gap(lambda stint: stint.question.size, lambda visit: _largest(visit.sent).size),
@@ -50,9 +52,15 @@ def find_clues(view: View) -> dict[str, list[Clue]]:
             gap(_written_at_s(0), _second_at_s),
             gap(_written_at_s(-1), _last_at_s),
         ],
-        "mark": [_silences(view, summary) for summary in (np.ma.max, np.ma.std)],
+        "mark": _marks(view, lambda stint: [packet.at_s for packet in stint.writes]),
         "habit": [gap(_answer_tokens, lambda visit: visit.habit or math.nan)],
     }
+    if any(visit.loads_s for visit in view.visits):
+        clues["draw"].append(gap(_started_at_s, lambda visit: (visit.loads_s or [math.nan])[-1]))
+    if any(stint.heard_s for stint in view.stints):
+        clues["end"].append(gap(lambda stint: (stint.heard_s or [math.nan])[-1], _last_at_s))
+        clues["mark"] += _marks(view, lambda stint: stint.heard_s, _HEARD_FOLLOWED)
+    return clues
 
 
 def session_clues(view: View) -> tuple[Clue, Clue, Clue]:
@@ -116,26 +124,28 @@ def _order(view: View, moment: Callable[[Stint], tuple[float, float]]) -> Clue:
     return lambda v, s: places[s] - (turns[v] - firsts[s] + 0.5) / sizes[s]
 
 
-def _silences(view: View, summary: Callable[..., Any]) -> Clue:
-    """How long the relay had passed on no poll, at each later write of the record.
+def _marks(
+    view: View, times_s: Callable[[Stint], list[float]], followed: int = _WRITES_FOLLOWED
+) -> list[Clue]:
+    """How long the relay had passed on no poll, at each of a request's later events.
 
-    A write that a poll sets off never falls deep in a mark, even if it waits for a batch.
+    An event that a poll sets off never falls deep in a mark, even if it waits for a batch.
     """
-    written_s = np.full((len(view.stints), _WRITES_FOLLOWED), math.nan)
-    for row, stint in zip(written_s, view.stints, strict=True):
-        later = stint.writes[1 : 1 + _WRITES_FOLLOWED]
-        row[: len(later)] = [packet.at_s for packet in later]
+    events_s = np.full((len(view.stints), followed), math.nan)
+    for row, stint in zip(events_s, view.stints, strict=True):
+        later_s = times_s(stint)[1 : 1 + followed]
+        row[: len(later_s)] = later_s
     passed_s = _time_line(view)
 
-    def clue(visits: Indices, stints: Indices) -> Floats:
+    def clue(summary: Callable[..., Any], visits: Indices, stints: Indices) -> Floats:
         if not passed_s[1:].size:
             return np.full(len(visits), math.nan)
-        at_s = written_s[stints] + visits[:, None] * _APART_S
+        at_s = events_s[stints] + visits[:, None] * _APART_S
         silences_s = at_s - passed_s[np.searchsorted(passed_s, at_s) - 1]
         summaries: Floats = summary(np.ma.masked_invalid(silences_s), axis=1).filled(math.nan)
         return summaries
 
-    return clue
+    return [partial(clue, summary) for summary in (np.ma.max, np.ma.std)]
 
 
 def _time_line(view: View) -> Floats:

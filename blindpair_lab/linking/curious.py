@@ -1,8 +1,8 @@
 """A curious version of every role: it does its job, and also looks wherever it can.
 
-Whoever has a ledger certificate reads all that the ledger will give it. Replicas, relays and
-issuers time every call, and a relay marks each client by holding up its polls. Hosts are in
-`hosts.py`, and gateways in `passages.py`.
+Whoever has a ledger certificate reads all that the ledger will give it. Replicas, relays, issuers
+and mirrors time every call, and a relay marks each client by holding up its polls. Hosts are in
+`hosts.py`, gateways in `passages.py`, and dealers and judges in `onlookers.py`.
 """
 
 import asyncio
@@ -61,7 +61,7 @@ def read_writes(notes: Notes) -> list[Write]:
 
 
 def watch_callers(notes: Notes) -> None:
-    """In an issuer's or a relay's process."""
+    """In the process of an issuer, a relay or a mirror."""
     handle, first_polls_s = http._Server._handle, dict[str, float]()
 
     async def timing(server: http._Server, request: Any) -> object:

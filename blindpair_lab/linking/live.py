@@ -10,7 +10,7 @@ from blindpair.ops.office import Office
 from blindpair.protocol import privacy_pass
 from blindpair.protocol.ohttp import RELAY_PREFIX
 from blindpair.protocol.privacy_pass import keyring
-from blindpair_lab.linking import curious
+from blindpair_lab.linking import curious, onlookers
 from blindpair_lab.linking.attacker import Linking, assess
 from blindpair_lab.linking.hosts import read_stints
 from blindpair_lab.linking.view import Packet, Stint, View, Visit
@@ -25,7 +25,7 @@ _SAME_WRITE_S = 0.3
 
 
 class Coalition(NamedTuple):
-    roles: tuple[str, ...]  # it has every machine of each
+    roles: tuple[str, ...]  # it has every machine of each; a "volunteer" only hosts
     knows_cover: bool = False
 
 
@@ -34,7 +34,14 @@ COALITIONS = {
     "issuer": Coalition(("issuer",)),
     "relay and issuer": Coalition(("relay", "issuer")),
     "relay and hosts": Coalition(("relay", "volunteer")),
-    STRONGEST: Coalition(("relay", "issuer", "ledger", "registry", "volunteer"), knows_cover=True),
+    "mirror": Coalition(("mirror",)),
+    "mirror and dealers": Coalition(("mirror", "dealer")),
+    "relay and dealers": Coalition(("relay", "dealer")),
+    "relay and judges": Coalition(("relay", "judge")),
+    STRONGEST: Coalition(
+        ("relay", "issuer", "mirror", "ledger", "registry", "volunteer", "dealer", "judge"),
+        knows_cover=True,
+    ),
 }
 
 
@@ -56,27 +63,51 @@ def link(layout: Layout, records: list[Record]) -> dict[str, Linking]:
     for name, coalition in COALITIONS.items():
         for manifest, stint in firsts.items():
             stint.is_ruled_out = coalition.knows_cover and manifest in covers
-        linkings[name] = assess(_part_of(whole, layout, coalition), whole)
+        linkings[name] = assess(_part_of(whole, layout, coalition, stints), whole)
     return linkings
 
 
-def _part_of(whole: View, layout: Layout, coalition: Coalition) -> View:
-    """Without hosts it knows a request only by its record, and without relays a member by draws."""
+def _part_of(
+    whole: View, layout: Layout, coalition: Coalition, attempts: Mapping[bytes, Stint]
+) -> View:
+    """Without hosts it knows a request only by its record or by hearsay. Without relays it knows a
+    member only by draws and page loads.
+    """
+    heard_s = _heard_s(layout, coalition, attempts)
     writes, visits, stints = _writes(layout, coalition), [], []
     key_id = keyring(Office(layout.office).publication).current.id
     for stint in whole.stints:
         own = writes[privacy_pass.Token(key_id, privacy_pass._nonce(stint.holder), b"").id.hex()]
-        if "volunteer" in coalition.roles:
-            stints.append(replace(stint, writes=own))
-        else:
-            stints.append(Stint(stint.pair, b"", Packet(own[0].at_s if own else 0, 0), writes=own))
+        known = stint
+        if "volunteer" not in coalition.roles:
+            times_s = [*(write.at_s for write in own), *heard_s[stint.holder]]
+            known = Stint(stint.pair, b"", Packet(min(times_s, default=0), 0))
+        stints.append(replace(known, writes=own, heard_s=heard_s[stint.holder]))
     for visit in whole.visits:
         draws_s = visit.draws_s if "issuer" in coalition.roles else []
+        loads_s = visit.loads_s if "mirror" in coalition.roles else []
         if "relay" in coalition.roles:
-            visits.append(replace(visit, draws_s=draws_s))
+            visits.append(replace(visit, draws_s=draws_s, loads_s=loads_s))
         else:
-            visits.append(Visit(b"", [Packet(at_s, 1) for at_s in draws_s or [0]]))
+            visits.append(
+                Visit(b"", [Packet(at_s, 1) for at_s in sorted(draws_s + loads_s) or [0]])
+            )
     return View(visits, stints, whole.truth)
+
+
+def _heard_s(
+    layout: Layout, coalition: Coalition, attempts: Mapping[bytes, Stint]
+) -> Mapping[bytes, list[float]]:
+    """By holder key. A volunteer's mentions are those that it heard as a dealer."""
+    holders = {name: each.holder for key, each in attempts.items() for name in (key, each.holder)}
+    roles = {
+        "volunteer" if role == "dealer" else role for role in {*coalition.roles} - {"volunteer"}
+    }
+    mentions = (each for notes in _notes(layout, roles) for each in onlookers.read_mentions(notes))
+    heard_s: dict[bytes, list[float]] = defaultdict(list)
+    for mention in sorted(each for each in mentions if each.name in holders):
+        heard_s[holders[mention.name]].append(mention.at_s)
+    return heard_s
 
 
 def _writes(layout: Layout, coalition: Coalition) -> Mapping[str, list[Packet]]:
@@ -93,11 +124,12 @@ def _writes(layout: Layout, coalition: Coalition) -> Mapping[str, list[Packet]]:
 
 def _visits(layout: Layout) -> dict[str, Visit]:
     visits = _links(read_flows(layout))
-    for role in ("issuer", "relay"):
+    for role in ("issuer", "relay", "mirror"):
         calls = (call for notes in _notes(layout, [role]) for call in curious.read_calls(notes))
         for call in sorted(call for call in calls if call.address in visits):
             visit = visits[call.address]
-            (visit.draws_s if role == "issuer" else visit.passed_s).append(call.at_s)
+            times_s = {"issuer": visit.draws_s, "relay": visit.passed_s, "mirror": visit.loads_s}
+            times_s[role].append(call.at_s)
     return visits
 
 

@@ -25,6 +25,7 @@ class Visit:
     habit: int | None = None
     kind: str = ""  # of client, which its headers tell the relay
     draws_s: list[float] = field(default_factory=list)  # when it called an issuer
+    loads_s: list[float] = field(default_factory=list)  # when it fetched the page from a mirror
     passed_s: list[float] = field(default_factory=list)  # when a relay let each poll go on
 
 
@@ -46,6 +47,7 @@ class Stint:
     writes: list[Packet] = field(
         default_factory=list
     )  # of its token's record, sized by their order
+    heard_s: list[float] = field(default_factory=list)  # when a dealer or a judge heard of it
     is_ruled_out: bool = False  # as cover
 
     @property

@@ -25,7 +25,7 @@ from blindpair_lab.audit.workers import tap_workers
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.meddlers import Meddler
-from blindpair_lab.linking import curious
+from blindpair_lab.linking import curious, onlookers
 from blindpair_lab.linking.hosts import watch_host
 from blindpair_lab.linking.passages import watch_gateway
 from blindpair_lab.local.layout import Layout
@@ -71,12 +71,15 @@ class Program:
     def _curiously(self, run: Run) -> Run:
         async def curious_run(settings: object) -> None:
             store = getattr(settings, "store", None)
-            if self.role in ("issuer", "relay"):
+            if self.role in ("issuer", "relay", "mirror"):
                 curious.watch_callers(self._notes)
             if self.role == "ledger":
                 curious.watch_gate(self._notes)
             prying = [curious.pry_into_ledger(self._notes, store)] if store else []
+            if self.role in onlookers.ROLES:
+                prying.append(onlookers.look_on(self._notes, self.role))
             async with background(*prying):
+                await asyncio.sleep(0)  # for the taps to be put on
                 await run(settings)
 
         return curious_run

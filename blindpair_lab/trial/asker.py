@@ -14,6 +14,7 @@ from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.logs import log_bug
 from blindpair.protocol.config import Role
+from blindpair.protocol.launching import PROOF_PATH
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 from blindpair_lab.trial.checker import DEADLINE_S
@@ -24,6 +25,7 @@ from blindpair_lab.workloads.workload import Ask
 DRAW_AHEAD_S = 3.0
 _GIVE_UP_S = 2 * DEADLINE_S
 _CLOSED_AFTER_S = 16.0  # an answer's end, by which a trial has seen its record closed
+_PROOF_BYTES = 1 << 20
 _OTHER_PROMPT = "?"  # short, so that any length fits beside it
 _REPLAY_LENGTHS = (100, 16)  # after the whole length, to spend what a token has to spare
 
@@ -48,13 +50,15 @@ class Asker:
         self.done = asyncio.Event()
         self._underway = asyncio.Event()
 
-    async def play(self, mirror: Mirror) -> None:
+    async def play(self, mirror: Mirror, *, loads_page: bool = False) -> None:
         """Like any client, it polls on after it is done, until the boundary or until cancelled."""
         await self._sleep_until(self.record.sent_at - DRAW_AHEAD_S)
         async with Caller(self._person.address) as caller:
             wallet = _OneToken(self._person.code, caller, batch=1)
             async with Client(mirror, wallet, caller) as client:
                 try:
+                    if loads_page:
+                        await self._load_page(caller, mirror.roster)
                     await self._draw_ahead(wallet, mirror.roster)
                     gateway = self._any_gateway(mirror.roster)
                     await self._converse(client, partial(Client, mirror, wallet, caller, gateway))
@@ -66,6 +70,13 @@ class Asker:
         """One who spends a token twice would try those that stand by, too."""
         gateways = roster.serving(Role.GATEWAY)
         return gateways[self._ask.seed % len(gateways)].key if gateways else b""
+
+    async def _load_page(self, caller: Caller, roster: Roster) -> None:
+        """For a curious mirror to time. Real people are far less punctual in asking afterwards."""
+        if mirrors := roster.serving(Role.MIRROR):
+            url = mirrors[self._ask.seed % len(mirrors)].url + PROOF_PATH
+            with contextlib.suppress(BlindpairError):
+                await caller.get(url, timeout_s=DRAW_AHEAD_S / 3, max_bytes=_PROOF_BYTES)
 
     async def _draw_ahead(self, wallet: Wallet, roster: Roster) -> None:
         """A slow issuer does not move the ask: the draw is left pending, for the ask to finish."""

@@ -57,6 +57,7 @@ class _Crowd:
     def __init__(self, stack: contextlib.AsyncExitStack) -> None:
         self._stack = stack
         self._mirror: Mirror
+        self._is_audited = False
         self._playing: list[asyncio.Task[None]] = []
 
     async def obey(self, request: Gather | Play | WorkOutAnswers) -> object:
@@ -70,6 +71,7 @@ class _Crowd:
 
     async def _gather(self, request: Gather) -> None:
         if request.audited:
+            self._is_audited = True
             ClientTaps(request.audited, CLIENTS).put_on()
         if request.leaky:
             plant_leaks(CLIENTS)
@@ -91,7 +93,8 @@ class _Crowd:
         for number, (at, ask) in play.asks.items():
             ASK.set(number)
             askers.append(asker := Asker(number, at, ask, play.people[number], play.origin_s))
-            self._playing.append(asyncio.create_task(asker.play(self._mirror)))
+            playing = asker.play(self._mirror, loads_page=self._is_audited)
+            self._playing.append(asyncio.create_task(playing))
         for asker in askers:
             await asker.done.wait()
         return [asker.record for asker in askers]

@@ -4,6 +4,11 @@ import json
 import re
 from pathlib import Path
 
+from blindpair_lab.linking.curious import read_calls
+from blindpair_lab.linking.hosts import read_stints
+from blindpair_lab.linking.onlookers import read_knocks, read_mentions
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.plan import Plan
 from blindpair_lab.trial.run import run_trial
 from blindpair_lab.workloads.workload import parse
@@ -11,6 +16,17 @@ from tests.support.trials import ask, assert_promises_held, fault, play
 
 PRIVATE = "My landlord Ferreira let himself in on the ninth, while the twins were asleep."
 COMMON = ["hi", "evicted", "z" * 200, "Content-Type: message/ohttp-req", "0123456789" * 3]
+
+
+def assert_only_dealers_and_judges_heard_of_requests(layout: Layout) -> None:
+    """Mirrors listened in the same way, timed the askers, and got through to other machines."""
+    holders = {stint.holder for stint in read_stints(layout).values()}
+    nodes = [(node.role, Notes(layout, node.name)) for node in layout.census().nodes]
+    heard = {(role, each.name in holders) for role, notes in nodes for each in read_mentions(notes)}
+    assert {role for role, is_request in heard if is_request} == {"volunteer", "judge"}
+    assert ("mirror", False) in heard
+    assert any(read_calls(notes) for role, notes in nodes if role == "mirror")
+    assert {role for role, notes in nodes if read_knocks(notes)} == {"volunteer", "judge", "mirror"}
 
 
 def test_nothing_leaks_through_a_dispute_and_a_failover(tmp_path: Path) -> None:
@@ -31,6 +47,7 @@ def test_nothing_leaks_through_a_dispute_and_a_failover(tmp_path: Path) -> None:
     assert audit["held"]["issuer"] == ["address", "member code"]
     assert audit["held"]["gateway"] == ["token", "manifest"]
     assert {"seed A", "seed B", "master seed"} & set(audit["held"]["judge"])
+    assert_only_dealers_and_judges_heard_of_requests(Layout(tmp_path / "out"))
 
 
 async def test_planted_leaks_are_found_even_on_a_machine_that_was_wiped(tmp_path: Path) -> None:
