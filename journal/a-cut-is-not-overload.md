@@ -30,3 +30,13 @@ The seed still ends with two explicit failures. A gateway with no measurement ad
 suggested, and the pairs took 0.25 s a token. The simulator allows a long answer to fail for its first committee's pace, but it had looked at a
 committee that was refused and never ran. It now looks at the first that gave output. We considered refusing long answers until a pace has been
 measured, but on an ordinary day there seldom is one.
+
+## What a prompt costs
+
+On two cores shared by two networks, the trials of a staller refused 11 to 18 of 36 asks. Pairs took 1 s a token there, and the gateway reckoned a
+prompt at 120 output tokens, a figure from the first engine. So it said that no answer at all would fit, and with no work it measured nothing
+new for 30 s. The prompts had in fact taken 7 s. The gateway now measures the wait for each attempt's first output in units of its first pace, and
+takes the median, up to 120. That is right both for real machines and for the test's model, which no constant was.
+
+We also tried believing, at an idle gateway, that less load means a faster pace. It admitted 300 tokens to pairs that had just been seen to take
+0.5 s a token, and `test_pace_is_learnt_from_answers_and_forgotten_again` rightly failed.

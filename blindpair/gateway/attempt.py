@@ -135,7 +135,9 @@ class Output:
 class Pace:
     """Seconds a token of late. The mean since the start would show a slowdown too late to mend."""
 
-    def __init__(self) -> None:
+    def __init__(self, queued_at_s: float) -> None:
+        self.prompt_tokens: float | None = None  # the wait for output, in tokens of the first span
+        self._queued_at_s = queued_at_s
         self.latest_s: float | None = None
         self.sustained_s: float | None = None  # the better of two spans: one pause says nothing
         self._start: tuple[int, float] | None = None  # the count as this span began, and the time
@@ -144,6 +146,8 @@ class Pace:
         before, started_at_s = self._start = self._start or (count, at_s)
         if at_s - started_at_s >= _SPAN_S:
             span_s = (at_s - started_at_s) / (count - before)
+            if self.prompt_tokens is None:
+                self.prompt_tokens = (started_at_s - self._queued_at_s) / span_s
             self.sustained_s = self.latest_s and min(self.latest_s, span_s)
             self.latest_s = span_s
             self._start = (count, at_s)
@@ -184,7 +188,7 @@ class Attempt:
         self.settles_in_s = SETTLE_AFTER_S
         self.has_successor = False  # which needs the meter open, and what is left of the balance
 
-        self.pace = Pace()
+        self.pace = Pace(now_s)
         self.is_slow = False
         self.offers_from_s = now_s
         # Since the last output. It is counted in batches, so our own pauses are nobody's silence.

@@ -19,7 +19,8 @@ START_S = 4.0
 """What an attempt takes besides its output, with room to spare: polls, a batch and the prompt."""
 
 _COMPUTING_S = 0.015  # a token's time besides its round trips, likewise
-_PROMPT_TOKENS = 120  # A usual prompt takes few round trips, but the work of so much output.
+# A prompt takes few round trips, but the work of some output tokens: how many is measured.
+_MOST_PROMPT_TOKENS = 120.0
 
 _LAG_BATCHES = 4  # A pace is that of the load of so many batches.
 _QUORUM = 3  # of pairs, and at least a third of them; until then the median is partly a guess
@@ -46,6 +47,7 @@ class Paces:
         self.is_guessed = True
         self.is_silent = False  # Most pairs have stopped, so `usual_s` is only for how long.
         self._queueing_s = 0.0
+        self._prompt_tokens = _MOST_PROMPT_TOKENS
         self._measured_load = 1.0
         self._measurements: dict[Hosts, _Measurement] = {}
         self._slowest: set[Hosts] = set()
@@ -65,7 +67,7 @@ class Paces:
         That less load has made the pairs faster is believed only once it has been measured.
         """
         token_s = max(self.usual_s, self.at_load(load + 1))
-        return _PROMPT_TOKENS * (token_s - self.usual_s + self._queueing_s), token_s
+        return self._prompt_tokens * (token_s - self.usual_s + self._queueing_s), token_s
 
     def lead_of(self, hosts: Hosts) -> float:
         """How many times faster than the median a pair is proving itself now, and at least 1."""
@@ -104,6 +106,8 @@ class Paces:
         self._queueing_s = max(0.0, usual.token_s - guess.token_s)
         # While some pairs are idle, more attempts need not slow the others.
         self._measured_load = max(usual.load, len(pairs), 1)
+        if prompts := [each.pace.prompt_tokens for each in running if each.pace.prompt_tokens]:
+            self._prompt_tokens = min(median_low(prompts), _MOST_PROMPT_TOKENS)
 
     def _measure(self, by_pair: dict[Hosts, list[Attempt]], now_s: float) -> None:
         known = {pair: it for pair, it in self._measurements.items() if now_s - it.at_s < _KEPT_S}

@@ -383,3 +383,15 @@ def test_a_newcomer_waits_out_a_spell_in_which_every_heartbeat_is_late() -> None
     world.finish()
     assert person.is_answered
     assert len({attempt.committee for attempt in person.attempts}) == 1
+
+
+def test_a_slow_network_still_takes_short_answers_if_it_reads_prompts_quickly() -> None:
+    """A prompt was reckoned at 120 output tokens, so at this pace nothing fitted for 30 s."""
+    world = Rehearsal(volunteers=4)
+    world.set_pace(1.0)
+    for _ in range(8):
+        world.ask(16)
+    world.finish()
+    newcomer = world.ask(16)
+    world.finish()
+    assert newcomer.is_answered

@@ -164,7 +164,7 @@ def test_a_doomed_answer_is_not_moved_from_one_unmeasured_pair_to_the_next() -> 
 
 
 def test_one_pause_is_no_slow_pace() -> None:
-    pace, paces_s = Pace(), []
+    pace, paces_s = Pace(0), []
     for second in range(30):
         pace.note(7 * second, second + 3 * (second > 13))
         paces_s.append(pace.sustained_s)
