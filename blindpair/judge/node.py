@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+from asyncio.staggered import staggered_race
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
+from functools import partial
 from weakref import WeakValueDictionary
 
 from prometheus_client import Counter
@@ -176,21 +178,29 @@ class Node:
             verdict = Verdict(conviction, (first, ours))
             check_notice(self.member.config, verdict)
             return verdict
-        seconding = await self._keep_referring(case, conviction, exhibits, ours)
-        return Verdict(conviction, (ours, seconding)) if seconding else None
+        return await self._keep_referring(case, conviction, exhibits, ours)
 
     async def _keep_referring(
         self, case: Case, conviction: Conviction, exhibits: Exhibits, ours: Attestation
-    ) -> Attestation | None:
+    ) -> Verdict | None:
         """None once the machine is convicted anyway, as when both dealers bring one charge."""
         referral = Referral(case.charge, conviction.spared)
+
+        async def ask(seconder: bytes) -> Verdict:
+            seconding = await _refer(JudgeCall(self.member, seconder), referral, exhibits, ours)
+            verdict = Verdict(conviction, (ours, seconding))
+            check_notice(self.member.charter, verdict)
+            return verdict
+
         # One at a time, or the second would be turned away, and show the view to a spare too.
         turn = self._referring.setdefault(case.manifest_id, asyncio.Lock())
         async with limited_to(evidence.EVIDENCE_S), turn:
             while conviction.key not in self._follower.directory.verdicts:
-                for key in self._seconders(case):
-                    with contextlib.suppress(Unavailable):
-                        return await _refer(JudgeCall(self.member, key), referral, exhibits, ours)
+                # A colleague that fails, lies or stalls is passed over, so it can shield nobody.
+                asks = [partial(ask, key) for key in self._seconders(case)]
+                verdict, *_ = await staggered_race(asks, evidence.PATIENCE_S)
+                if isinstance(verdict, Verdict):
+                    return verdict
                 await asyncio.sleep(_REFER_AGAIN_S)
         return None
 

@@ -106,6 +106,9 @@ MAX_VIEWED_BYTES = 64 * 2**20
 EVIDENCE_S = 60.0
 """From dialling a judge until the last exhibit has gone, the wait for a turn included."""
 
+PATIENCE_S = 8.0
+"""If a judge has brought about no verdict in this long, the next of its panel is asked as well."""
+
 INSIST_S = 25.0
 """A submission that a sitting judge did not see through is brought again for this long."""
 
@@ -118,7 +121,7 @@ ABSENT_S = 4.0
 """A judge that takes this long to answer a call, or to say `KEEPALIVE` again, is passed over."""
 
 CLOSED = b""
-"""A judge's last frame, if there is no use in coming back."""
+"""A judge's last frame, if there is no use in coming back to it."""
 
 
 class HostCharge(Message, tag="host"):

@@ -13,8 +13,8 @@ from blindpair.net.judges import JudgeCall
 from blindpair.net.links import Link
 from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, background
-from blindpair.protocol.assignment import HEARERS, panel
-from blindpair.protocol.evidence import CLOSED, INSIST_S, KEPT_S, decode_proceed
+from blindpair.protocol.assignment import HEARERS, View, panel
+from blindpair.protocol.evidence import CLOSED, INSIST_S, KEPT_S, PATIENCE_S, decode_proceed
 from blindpair.protocol.notices import Complaint, ConflictNotice
 from blindpair.volunteer.channels import Submission
 from blindpair.volunteer.disputes import MEMORY_S
@@ -36,7 +36,7 @@ class EvidenceSender:
         return len(self._submissions) + len(self._reports)
 
     def submit(self, submission: Submission) -> None:
-        self._start(self._submissions, partial(self._insist, submission))
+        self._start(self._submissions, partial(self._submit, submission))
 
     def report(self, notice: Complaint | ConflictNotice) -> None:
         self._start(self._reports, partial(self._report, notice))
@@ -56,7 +56,7 @@ class EvidenceSender:
             async with asyncio.timeout(KEPT_S):
                 await errand()
         except (BlindpairError, TimeoutError):
-            pass  # the judge talks nonsense, or none was to be had
+            pass  # no judge or registry was to be had
         except Exception as bug:
             log_bug(bug)
 
@@ -75,21 +75,38 @@ class EvidenceSender:
                 await follower.tell(notice)
             await asyncio.sleep(_SUBMIT_AGAIN_S)
 
-    async def _insist(self, submission: Submission) -> None:
-        """We never pass over a judge that answers, or the accused could choose who hears us."""
+    async def _submit(self, submission: Submission) -> None:
+        """Only a verdict ends a case, since a judge may lie that it is closed, or sit for ever.
+
+        The next judge of the panel is asked after a fixed time, whatever the first has said. So
+        the accused cannot choose who hears us, and the view still stays within its own panel.
+        """
         terms = submission.manifest.terms
         roster = await self._member.follower.roster_of(terms.epoch)
-        judges = panel(roster, terms.committee, submission.opening.view)[:HEARERS]
+        first, *others = panel(roster, terms.committee, submission.opening.view)[:HEARERS]
+        async with asyncio.TaskGroup() as hearings:
+            hearings.create_task(self._insist(submission, first))
+            for judge in others:
+                await asyncio.sleep(PATIENCE_S)
+                if not self._is_settled(submission):
+                    hearings.create_task(self._insist(submission, judge))
+
+    def _is_settled(self, submission: Submission) -> bool:
+        """A proof shows that one of two has lied. Either's conviction accounts for it."""
+        committee = submission.manifest.terms.committee
+        suspects = committee.dealers if submission.opening.view is View.DEALERS else committee.hosts
+        return any(map(self._member.follower.directory.is_evicted, suspects))
+
+    async def _insist(self, submission: Submission, judge: bytes) -> None:
         until_s = time.monotonic() + INSIST_S
         while time.monotonic() < until_s:
-            for judge in judges:
-                call = JudgeCall(self._member, judge)
-                with contextlib.suppress(Unavailable):
-                    await self._present(submission, call)
-                    return
-                if call.was_present:
-                    break
-            else:
+            call = JudgeCall(self._member, judge)
+            with contextlib.suppress(BlindpairError):
+                await self._present(submission, call)
+                return
+            if self._is_settled(submission):
+                return
+            if not call.was_present:
                 until_s = time.monotonic() + INSIST_S
             await asyncio.sleep(_SUBMIT_AGAIN_S)
 

@@ -10,10 +10,11 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.judge.waiting import MEETING_S
 from blindpair.mpc.job import Side
-from blindpair.net.links import Link
-from blindpair.protocol.assignment import AMPLE_JUDGES, View, panel
+from blindpair.net.judges import keeping_alive
+from blindpair.net.links import Handler, Link
+from blindpair.protocol.assignment import AMPLE_JUDGES, HEARERS, View, panel
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.evidence import KEEPALIVE, Witness
+from blindpair.protocol.evidence import CLOSED, KEEPALIVE, Witness
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.committee import LiveCommittee
 from tests.support.disks import full_disk
@@ -95,6 +96,49 @@ async def test_the_rest_of_the_panel_convict_if_one_judge_is_dead(
         await eventually(lambda: verdicts)
         signers = [judge.enrolment.machine.key for judge in verdicts[committee.hosts[0]].judges]
         assert signers == judges
+
+
+async def _close_the_case(link: Link) -> None:
+    link.post(CLOSED)
+
+
+async def _sit_for_ever(link: Link) -> None:
+    async with keeping_alive(link):
+        await asyncio.Event().wait()
+
+
+async def _talk_nonsense(link: Link) -> None:
+    link.post(b"nonsense")
+
+
+async def test_one_lying_judge_shields_no_cheater(tmp_path: Path) -> None:
+    """Each lie, from the first hearer and from its seconder. They mostly wait, so run together."""
+
+    async def convict_despite(lie: Handler, place: int) -> None:
+        (folder := tmp_path / f"{lie.__name__}{place}").mkdir()
+        async with LiveCommittee(folder, AMPLE_JUDGES).running() as live:
+            committee = live.committee()
+            judges = panel(live.roster, committee, View.HOST_A)
+            liar = live.judges[judges.pop(place)].member
+            await live.kill(liar.signer.public)
+
+            async def attend(link: Link) -> None:
+                await link.receive()
+                link.post(KEEPALIVE)
+                await lie(link)
+
+            async with liar.links.serve(liar.enrolment.machine.address, attend):
+                live.orders[committee.hosts[0]] = Orders(1, (Trick.OPENING,))
+                live.ask(length=2)
+                verdicts = live.judges[judges[0]].member.follower.directory.verdicts
+                async with asyncio.timeout(30):  # the promise
+                    await eventually(lambda: verdicts)
+            signers = [judge.enrolment.machine.key for judge in verdicts[committee.hosts[0]].judges]
+            assert signers == judges
+
+    lies = (_close_the_case, _sit_for_ever, _talk_nonsense)
+    trials = (convict_despite(lie, place) for lie in lies for place in range(HEARERS))
+    assert await asyncio.gather(*trials, return_exceptions=True) == [None] * 6
 
 
 async def test_a_preprocessing_goes_to_one_seconder_though_both_dealers_bring_it(
