@@ -49,7 +49,7 @@ from blindpair.protocol.polls import Stream
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer import node as volunteer
-from blindpair.volunteer.hosted import Hosted
+from blindpair.volunteer.host import Hosted
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick

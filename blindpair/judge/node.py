@@ -12,7 +12,7 @@ from weakref import WeakValueDictionary
 from prometheus_client import Counter
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.judge.exhibits import Exhibits
 from blindpair.judge.inquest import Inquest
 from blindpair.judge.standing import Case, Heard, admit
@@ -189,7 +189,7 @@ class Node:
         async def ask(seconder: bytes) -> Verdict:
             seconding = await _refer(JudgeCall(self.member, seconder), referral, exhibits, ours)
             verdict = Verdict(conviction, (ours, seconding))
-            check_notice(self.member.charter, verdict)
+            check_notice(self.member.config, verdict)
             return verdict
 
         # One at a time, or the second would be turned away, and show the view to a spare too.
@@ -198,9 +198,11 @@ class Node:
             while conviction.key not in self._follower.directory.verdicts:
                 # A colleague that fails, lies or stalls is passed over, so it can shield nobody.
                 asks = [partial(ask, key) for key in self._seconders(case)]
-                verdict, *_ = await staggered_race(asks, evidence.PATIENCE_S)
+                verdict, _, errors = await staggered_race(asks, evidence.PATIENCE_S)
                 if isinstance(verdict, Verdict):
                     return verdict
+                for bug in (each for each in errors if not isinstance(each, BlindpairError | None)):
+                    raise bug
                 await asyncio.sleep(_REFER_AGAIN_S)
         return None
 

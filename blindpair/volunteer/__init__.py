@@ -1,10 +1,9 @@
 """Content side: a machine that hosts shares or deals preprocessing.
 
-the core, with no I/O   core.py, on `context`, `channels`, `clock` and `watch`
-which work it takes     capacity.py, advertiser.py, admission.py, nonces.py
-as a host               hosting.py has a `pair` for each partner, and a `hosted` for each request
-as a dealer             dealing.py
-against a cheater       disputes.py with proof, complaints.py without; evidence.py carries both
+the core, with no I/O   core.py, which routes to the next four; channels.py has what they share
+which work it takes     capacity.py
+as a host; as a dealer  host.py; dealer.py
+against a cheater       disputes.py decides what to show, and evidence.py carries it
 the shell               node.py, and switchboard.py for the links
-its owner's limits      throttle.py, dealing_share.py
+its owner's limits      limits.py
 """

@@ -1,14 +1,55 @@
-"""How the volunteer's core names its links, and reaches them without touching a socket."""
+"""What the parts of a volunteer's core share: its links, its clock, and its requests."""
 
 import enum
+import math
+from collections import deque
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol
 
 from blindpair.base.codec import Message
-from blindpair.protocol.envelopes import Manifest
+from blindpair.base.signing import Signer
+from blindpair.model.model import Model
+from blindpair.mpc.dealer import Dealer
+from blindpair.mpc.host import Host
+from blindpair.mpc.job import Job, Side
+from blindpair.protocol.committee_messages import (
+    DEALER_PING_INTERVAL_S,
+    PING_INTERVAL_S,
+    SILENCE_S,
+    Ping,
+    Pong,
+)
+from blindpair.protocol.dispatch import Outcome
+from blindpair.protocol.envelopes import Manifest, Seat
 from blindpair.protocol.evidence import DealerCharge, HostCharge, Witness
 from blindpair.protocol.notices import Complaint, ConflictNotice
+
+TICK_S = 0.25
+_LONGEST_TICK_S = 2 * TICK_S
+
+
+class Clock:
+    """Stands still while we ourselves are frozen or starved of processor time.
+
+    A peer's messages may be waiting unread in our own buffers then, so that time must not count
+    against it. On an overloaded machine, every limit stretches with the load.
+    """
+
+    def __init__(self, monotonic: Callable[[], float]) -> None:
+        self._monotonic = monotonic
+        self._ticked_at_s = monotonic()
+        self._counted_s = 0.0
+
+    def now_s(self) -> float:
+        return self._counted_s + min(self._monotonic() - self._ticked_at_s, _LONGEST_TICK_S)
+
+    def real_s(self) -> float:
+        """For our own signs of life. Others judge us by clocks that have not stood still."""
+        return self._monotonic()
+
+    def tick(self) -> None:
+        self._counted_s, self._ticked_at_s = self.now_s(), self._monotonic()
 
 
 class Peer(enum.IntEnum):
@@ -53,3 +94,131 @@ class Outbox(Protocol):
 
     def report(self, notice: Complaint | ConflictNotice) -> None:
         """Tell the registries."""
+
+
+_ROUND_TRIPS_KEPT = 32
+_WRAP_MS = 2**32
+
+
+@dataclass
+class _Liveness:
+    heard_at_s: float
+    pinged_at_s: float = -math.inf
+    round_trips_ms: deque[int] = field(default_factory=lambda: deque(maxlen=_ROUND_TRIPS_KEPT))
+
+
+class Watch:
+    def __init__(self, clock: Clock, outbox: Outbox) -> None:
+        self._clock, self._outbox = clock, outbox
+        self._liveness: dict[Channel, _Liveness] = {}
+
+    def __contains__(self, channel: Channel) -> bool:
+        return channel in self._liveness
+
+    def channels(self, *peers: Peer) -> list[Channel]:
+        return [channel for channel in self._liveness if channel.peer in peers]
+
+    def add(self, channel: Channel) -> None:
+        self._liveness[channel] = _Liveness(self._clock.now_s())
+
+    def remove(self, channel: Channel) -> None:
+        self._liveness.pop(channel, None)
+
+    def hear(self, channel: Channel, message: object) -> None:
+        liveness = self._liveness[channel]
+        liveness.heard_at_s = self._clock.now_s()
+        if isinstance(message, Ping) and channel.peer in PARTNERS:
+            self._outbox.send(channel, Pong(message.sent_at_ms))
+        elif isinstance(message, Pong):
+            liveness.round_trips_ms.append((self._now_ms() - message.sent_at_ms) % _WRAP_MS)
+
+    def spare_ping(self, channel: Channel) -> None:
+        """Put off the next ping: preprocessing, or a request for it, has just shown that we are
+        alive.
+        """
+        if liveness := self._liveness.get(channel):
+            liveness.pinged_at_s = self._clock.real_s()
+
+    def round_trip_ms(self, channel: Channel) -> int:
+        """The least of the last few, since the rest is queueing. 0 if there is none yet."""
+        liveness = self._liveness.get(channel)
+        return min(liveness.round_trips_ms, default=0) if liveness else 0
+
+    def tick(self) -> list[Channel]:
+        """Ping the committee members, and return those that have been silent too long."""
+        now_s, real_s = self._clock.now_s(), self._clock.real_s()
+        committee = {
+            c: liveness for c, liveness in self._liveness.items() if c.peer is not Peer.GATEWAY
+        }
+        for channel, liveness in committee.items():
+            interval_s = PING_INTERVAL_S if channel.peer in PARTNERS else DEALER_PING_INTERVAL_S
+            if real_s - liveness.pinged_at_s > interval_s - TICK_S / 2:
+                liveness.pinged_at_s = real_s
+                # Only a partner answers. To a dealer, the time would show how late this tick ran.
+                self._outbox.send(channel, Ping(self._now_ms() if channel.peer in PARTNERS else 0))
+        return [
+            channel
+            for channel, liveness in committee.items()
+            if now_s - liveness.heard_at_s > SILENCE_S
+        ]
+
+    def _now_ms(self) -> int:
+        return int(1000 * self._clock.now_s()) % _WRAP_MS
+
+
+ARRIVAL_S = 4.0
+"""All members get their envelopes at one batch boundary, so none should take longer than this to
+call."""
+
+
+@dataclass(frozen=True)
+class Engine:
+    make_host: Callable[[Model, Side, Signer, bytes, int], Host] = Host
+    make_dealer: Callable[[Model, Job, bytes, bytes, Signer], Dealer] = Dealer
+
+
+@dataclass(frozen=True, repr=False)
+class Request:
+    """Our part in one attempt."""
+
+    id: bytes
+    manifest: Manifest
+    seat: Seat
+    gateway: Channel
+    started_at_s: float
+
+    @property
+    def host_seat(self) -> Seat:
+        return Seat(self.seat.side)
+
+    @property
+    def partner_seat(self) -> Seat:
+        return Seat(1 - self.seat.side)
+
+    @property
+    def dealer_seat(self) -> Seat:
+        return Seat(Seat.DEALER_A + self.seat.side)
+
+    def channel(self, seat: Seat) -> Channel:
+        """The link from our seat to another."""
+        key = self.manifest.terms.committee.members[seat]
+        if not self.seat.is_host:
+            return Channel(Peer.FED_HOST, key)
+        peers = {Seat.HOST_A: Peer.HOST_A, Seat.HOST_B: Peer.HOST_B}
+        return Channel(peers.get(seat, Peer.DEALER), key)
+
+
+class End(Protocol):
+    def __call__(self, request: Request, outcome: Outcome, suspect: Seat | None = None) -> None:
+        """Tell the gateway, free the seat, and `stop` the request. Only the first call counts."""
+
+
+@dataclass(frozen=True, repr=False)
+class Context:
+    model: Model
+    signer: Signer
+    engine: Engine
+    clock: Clock
+    outbox: Outbox
+    watch: Watch
+    end: End

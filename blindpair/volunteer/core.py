@@ -10,24 +10,57 @@ from blindpair.base.signing import Signer
 from blindpair.model.model import Model
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.protocol import committee_messages, dispatch
-from blindpair.protocol.assignment import places_in_line
+from blindpair.protocol.assignment import check_committee, places_in_line
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import MAX_BUNDLED, Bundle, Ended, FromVolunteer, Outcome
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.envelopes import Seat, Terms, open_as_dealer, open_as_host
-from blindpair.volunteer.admission import is_lawful, standing_channels
-from blindpair.volunteer.advertiser import Advertiser
-from blindpair.volunteer.capacity import Capacity, seats_for
-from blindpair.volunteer.channels import Channel, Outbox, Peer
-from blindpair.volunteer.clock import Clock
-from blindpair.volunteer.complaints import Complaints
-from blindpair.volunteer.context import Context, Engine, Request
-from blindpair.volunteer.dealing import Dealing
-from blindpair.volunteer.disputes import Disputes
-from blindpair.volunteer.hosting import Hosting
-from blindpair.volunteer.nonces import Nonces
-from blindpair.volunteer.pair import NoSeat
-from blindpair.volunteer.watch import Watch
+from blindpair.protocol.roster import Roster
+from blindpair.volunteer.capacity import Advertiser, Capacity, Nonces, seats_for
+from blindpair.volunteer.channels import (
+    Channel,
+    Clock,
+    Context,
+    Engine,
+    Outbox,
+    Peer,
+    Request,
+    Watch,
+)
+from blindpair.volunteer.dealer import Dealing
+from blindpair.volunteer.disputes import Complaints, Disputes
+from blindpair.volunteer.host import Hosting, NoSeat
+
+
+def is_lawful(directory: Directory, terms: Terms) -> bool:
+    """Whether that epoch's draw could have given this committee, with nobody evicted since."""
+    roster = directory.rosters.get(terms.epoch)
+    if roster is None:
+        return False
+    try:
+        check_committee(roster, terms.committee)
+    except PeerFault:
+        return False
+    return not any(directory.verdict_on(roster[key]) for key in terms.committee.members)
+
+
+def standing_channels(directory: Directory, key: bytes) -> set[Channel]:
+    """Every gateway, and our partner of every epoch whose requests may still come."""
+    channels = set()
+    for roster in directory.rosters.values():
+        channels |= {Channel(Peer.GATEWAY, gateway.key) for gateway in roster.listed(Role.GATEWAY)}
+        if partner := partner_channel(roster, key):
+            channels.add(partner)
+    return channels
+
+
+def partner_channel(roster: Roster, key: bytes) -> Channel | None:
+    partner = roster.partner(key)
+    if partner is None:
+        return None
+    return Channel(Peer.HOST_B if (key, partner) in roster.pairs else Peer.HOST_A, partner)
+
 
 FEW_REQUESTS = 8
 """With more, news waits for the next advert. Gateways could not bear more from a busy network."""

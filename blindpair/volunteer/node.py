@@ -13,11 +13,10 @@ from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol.config import Role, model_to_run
 from blindpair.volunteer.capacity import Capacity, capacity_for
-from blindpair.volunteer.clock import TICK_S
-from blindpair.volunteer.context import Engine
+from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.core import Equipment
+from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.switchboard import Switchboard
-from blindpair.volunteer.throttle import Throttle
 
 _TRIM_EVERY_S = 5.0
 _FAREWELL_S = 0.5  # for our last frame and tokens to be read before the links close

@@ -25,12 +25,10 @@ from blindpair.net.slots import SlotScheduler
 from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, Hello, decode_hello
 from blindpair.protocol.dispatch import MAX_FROM_GATEWAY_BYTES
 from blindpair.protocol.notices import Complaint, ConflictNotice
-from blindpair.volunteer.channels import DIALLED, Channel, Peer, Submission
-from blindpair.volunteer.clock import TICK_S
+from blindpair.volunteer.channels import DIALLED, TICK_S, Channel, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
-from blindpair.volunteer.dealing_share import DealingShare
 from blindpair.volunteer.evidence import EvidenceSender
-from blindpair.volunteer.throttle import Throttle
+from blindpair.volunteer.limits import DealingShare, Throttle
 
 T = TypeVar("T")
 

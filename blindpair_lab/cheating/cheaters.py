@@ -23,7 +23,7 @@ from blindpair.mpc.replay import Record
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import Stream
-from blindpair.volunteer.context import Engine
+from blindpair.volunteer.channels import Engine
 from blindpair_lab.cheating.orders import DEALERS_TRICKS, Orders, Trick
 
 

@@ -23,7 +23,7 @@ from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.assignment import Committee
-from blindpair.volunteer.context import Engine
+from blindpair.volunteer.channels import Engine
 
 _ERROR_BITS = 10
 _honest_masks = seeds.input_masks

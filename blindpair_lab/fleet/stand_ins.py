@@ -24,7 +24,7 @@ from blindpair.protocol import directory
 from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.volunteer import node as volunteer
-from blindpair.volunteer.watch import Watch
+from blindpair.volunteer.channels import Watch
 from blindpair_lab.local.program import Program
 from blindpair_lab.simulation.sketch import Likeness, continuation, sketch_engine
 from blindpair_lab.trial.references import is_valid

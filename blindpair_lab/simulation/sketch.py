@@ -22,7 +22,7 @@ from blindpair.mpc.host import Host
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
 from blindpair.mpc.transcript import Transcript
-from blindpair.volunteer.context import Engine
+from blindpair.volunteer.channels import Engine
 
 EXCHANGE_S = 0.25
 _TOKENS_PER_CHUNK = 24

@@ -17,7 +17,7 @@ from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_voluntee
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import ConflictNotice, Notice
 from blindpair.volunteer import node as volunteer
-from blindpair.volunteer.context import Engine
+from blindpair.volunteer.channels import Engine
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.orders import Orders
 from blindpair_lab.local.ports import LOOPBACK, Ports

@@ -16,7 +16,7 @@ from blindpair.ledger import meter
 from blindpair.ledger.meter import Meter
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Reason, Stream
-from blindpair.volunteer.advertiser import Advertiser
+from blindpair.volunteer.capacity import Advertiser
 from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
 from blindpair_lab.simulation.seams import substitute
 

@@ -18,9 +18,7 @@ from blindpair.protocol.dispatch import AdvertisedCapacity, decode_from_voluntee
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import Complaint, ConflictNotice
 from blindpair.volunteer.capacity import Capacity
-from blindpair.volunteer.channels import Channel, Peer, Submission
-from blindpair.volunteer.clock import TICK_S
-from blindpair.volunteer.context import Engine
+from blindpair.volunteer.channels import TICK_S, Channel, Engine, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
 from tests.support.asking import MODEL, Asking
 from tests.support.federation import Federation

@@ -14,7 +14,7 @@ from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import ReplyKey, seal_tokens
 from blindpair.registry.agenda import Opening
 from blindpair.registry.council import Council
-from blindpair.volunteer import hosted
+from blindpair.volunteer import host as hosting
 from blindpair_lab.cheating.cheaters import Cheater, flipped
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, Trick
 from blindpair_lab.simulation.faults import FaultPlayer
@@ -262,7 +262,7 @@ def _with_a_false_output(
         boot(world)
 
     substitute(World, boot=note_boot)
-    substitute(hosted, seal_tokens=seal)
+    substitute(hosting, seal_tokens=seal)
     asks = [(1.0, Ask("question", 16, schedule.seed, 0))]
     return dataclasses.replace(_with_one_ask(schedule), is_engine_real=True, asks=asks)
 

@@ -21,12 +21,10 @@ from blindpair.protocol.dispatch import (
     decode_from_volunteer,
 )
 from blindpair.protocol.envelopes import Seat
-from blindpair.volunteer.advertiser import PROMISE_S
-from blindpair.volunteer.capacity import seats_for
-from blindpair.volunteer.channels import Channel, Peer
-from blindpair.volunteer.context import Engine
-from blindpair.volunteer.dealing_share import DealingShare
-from blindpair.volunteer.hosted import PREPROCESSING_S, STARTING_S
+from blindpair.volunteer.capacity import PROMISE_S, seats_for
+from blindpair.volunteer.channels import Channel, Engine, Peer
+from blindpair.volunteer.host import PREPROCESSING_S, STARTING_S
+from blindpair.volunteer.limits import DealingShare
 from tests.support.rig import SEATS, Rig
 
 LONG = 200

@@ -5,7 +5,7 @@ import math
 import pytest
 
 from blindpair.volunteer.channels import Peer
-from blindpair.volunteer.throttle import Throttle
+from blindpair.volunteer.limits import Throttle
 
 CHUNK_BYTES = 10**6
 MINUTE_S = 60.0

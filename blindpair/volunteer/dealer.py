@@ -1,4 +1,4 @@
-"""The dealer's half: preprocessing for each request, as far ahead as its host asks."""
+"""The dealer's half of a volunteer: each request's preprocessing, as far ahead as its host asks."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -6,8 +6,7 @@ from dataclasses import dataclass
 from blindpair.mpc.dealer import Chunk
 from blindpair.protocol.committee_messages import Preprocessing, Ready, Stop, Want
 from blindpair.protocol.dispatch import Outcome
-from blindpair.volunteer.channels import Channel
-from blindpair.volunteer.context import ARRIVAL_S, Context, Request
+from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Request
 
 LINGER_S = 5.0
 """A link outlives its last request by this long: a dial costs 4 ms at each end."""

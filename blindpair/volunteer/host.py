@@ -1,0 +1,298 @@
+"""The host's half of a volunteer: an engine for each partner, fed by each request's dealer."""
+
+from blindpair.base.errors import BlindpairError, DealerFault
+from blindpair.mpc.attempt import Assignment
+from blindpair.mpc.dealer import Chunk
+from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Dropped, Event, Finished, Released
+from blindpair.mpc.job import Side
+from blindpair.mpc.replay import Record
+from blindpair.mpc.transcript import Transcript, joined
+from blindpair.protocol.committee_messages import (
+    Contradiction,
+    Frame,
+    Preprocessing,
+    Ready,
+    Stop,
+    Want,
+)
+from blindpair.protocol.dispatch import Draft, Outcome, Tokens
+from blindpair.protocol.envelopes import HostSecrets, Seat, reply_key, seal_tokens
+from blindpair.protocol.notices import ConflictNotice
+from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
+from blindpair.volunteer.dealer import LINGER_S
+from blindpair.volunteer.disputes import Complaints, Disputes
+
+# These are for a member that answers pings and does no work; a frozen one is caught far sooner.
+# The dealer's is the shorter, so that the host it starves speaks before that host's partner does.
+PREPROCESSING_S = 5.0
+PROGRESS_S = 7.0
+STARTING_S = 6.0  # added to both until the first token: a batch's prompts all fall due at once
+
+
+class Hosted:
+    def __init__(
+        self, context: Context, request: Request, secrets: HostSecrets, record: Record
+    ) -> None:
+        self.request = request
+        self.dealer = request.channel(request.dealer_seat)
+        self.partner = request.channel(request.partner_seat)
+        self._context, self.record = context, record
+        self._reply_key = reply_key(request.id, secrets.seed, secrets.input_key)
+        self._chunks_fed = self._chunks_asked = self._tokens_sent = 0
+        self._unsent = bytearray()
+        self._transcripts: list[Transcript] = []
+        self._starved_at_s = self._progressed_at_s = request.started_at_s
+
+    @property
+    def is_starved(self) -> bool:
+        return self._chunks_fed < self._chunks_asked
+
+    @property
+    def has_met_dealer(self) -> bool:
+        return self._chunks_fed > 0
+
+    def note_step(self) -> None:
+        """Or the partner's dealer could have the partner blamed, by trickling out a long prompt."""
+        self._progressed_at_s = self._context.clock.now_s()
+
+    def want(self, limit: int) -> None:
+        if limit > self._chunks_asked:
+            if not self.is_starved:
+                self._starved_at_s = self._context.clock.now_s()
+            self._chunks_asked = limit
+            self.ask_dealer()
+
+    def ask_dealer(self) -> None:
+        self._context.outbox.send(self.dealer, Want(self.request.id, self._chunks_asked))
+        self._context.watch.spare_ping(self.dealer)
+
+    def count_chunk(self) -> None:
+        self._chunks_fed += 1
+        self._starved_at_s = self._progressed_at_s = self._context.clock.now_s()
+
+    def release(self, masked: int, transcript: Transcript) -> None:
+        self._unsent.append(masked)
+        self._transcripts.append(transcript)
+        self._starved_at_s = self._progressed_at_s = self._context.clock.now_s()
+        if not self._tokens_sent:
+            self.flush()
+
+    def flush(self) -> None:
+        if draft := self.take_tokens():
+            tokens = Tokens.signed(self._context.signer, *draft)
+            self._context.outbox.send(self.request.gateway, tokens)
+
+    def take_tokens(self) -> Draft | None:
+        """The tokens that the gateway has not been sent."""
+        if not self._unsent:
+            return None
+        index, transcript = self._tokens_sent, joined(self._transcripts)
+        sealed = seal_tokens(self._reply_key, index, bytes(self._unsent))
+        self._tokens_sent += len(self._unsent)
+        self._unsent.clear()
+        self._transcripts.clear()
+        return Draft(self.request.id, index, sealed, transcript)
+
+    def dismiss_dealer(self) -> None:
+        is_finished = self._tokens_sent == self.request.manifest.terms.job.answer_length
+        self._context.outbox.send(self.dealer, Stop(self.request.id, is_finished))
+
+    def has_stalled(self, suspect: Seat) -> bool:
+        """Whether its silence is its own doing. Until it starts, it may just lack its envelope."""
+        return self.record.evidence() is not None if suspect.is_host else self.has_met_dealer
+
+    def late_member(self) -> Seat | None:
+        now_s, watch = self._context.clock.now_s(), self._context.watch
+        extra_s = 0 if self._tokens_sent else STARTING_S
+        preprocessing_limit_s = PREPROCESSING_S + extra_s if self.dealer in watch else ARRIVAL_S
+        progress_limit_s = PROGRESS_S + extra_s if self.partner in watch else ARRIVAL_S
+        if self.is_starved and now_s - self._starved_at_s > preprocessing_limit_s:
+            return self.request.dealer_seat
+        if now_s - self._progressed_at_s > progress_limit_s:
+            return self.request.partner_seat
+        return None
+
+
+class NoSeat(BlindpairError):
+    """Requests that we dropped hold their seats until the partner has heard of it."""
+
+
+class Pair:
+    """Lives as long as one link to the partner, since the two engines count its frames."""
+
+    def __init__(self, context: Context, partner: Channel, seats: int) -> None:
+        side = Side.A if partner.peer is Peer.HOST_B else Side.B
+        self._host = context.engine.make_host(
+            context.model, side, context.signer, partner.key, seats
+        )
+        self._context, self._partner, self._seats = context, partner, seats
+        self.running: dict[bytes, Hosted] = {}
+
+    def admit(self, request: Request, secrets: HostSecrets) -> Hosted:
+        if len(self._host) >= self._seats:
+            raise NoSeat("every seat of the pair is taken")
+        job, dealers = request.manifest.terms.job, request.manifest.terms.committee.dealers
+        assignment = Assignment(
+            request.id, job, secrets.seed, secrets.masked_input, secrets.input_key, dealers
+        )
+        hosted = Hosted(self._context, request, secrets, self._host.admit(assignment))
+        self.running[request.id] = hosted
+        hosted.want(self._host.wanted(request.id))
+        return hosted
+
+    def feed(self, hosted: Hosted, chunk: Chunk) -> None:
+        self._host.feed(hosted.request.id, chunk)
+        hosted.count_chunk()
+
+    def drop(self, manifest: bytes) -> None:
+        if self.running.pop(manifest, None):
+            self._host.drop(manifest)
+
+    def exchange(self, frame: bytes) -> list[Event]:
+        """Raises `PartnerFault`, after which this pair is of no more use."""
+        self._host.wake()
+        self.send()
+        events = self._host.receive(frame)
+        self.send()
+        self._host.idle()
+        for manifest in self._host.begun:
+            if hosted := self.running.get(manifest):
+                hosted.note_step()
+                hosted.want(self._host.wanted(manifest))
+        return events
+
+    def send(self) -> None:
+        """Send this exchange's frame, if there is one and it has not gone yet."""
+        if self._partner in self._context.watch and (frame := self._host.send()) is not None:
+            self._context.outbox.send(self._partner, Frame(frame))
+
+
+# Longer than the dealer's own, so that we never hang up just as it starts a request.
+_DEALER_LINGER_S = 2 * LINGER_S
+
+
+class Hosting:
+    def __init__(
+        self, context: Context, seats: int, disputes: Disputes, complaints: Complaints
+    ) -> None:
+        self._context, self._seats = context, seats
+        self._disputes, self._complaints = disputes, complaints
+        self._pairs: dict[Channel, Pair] = {}
+        self._hosted: dict[bytes, Hosted] = {}
+        self._dealer_needed_at_s: dict[Channel, float] = {}
+
+    def channels(self) -> set[Channel]:
+        return {*self._dealer_needed_at_s, *(hosted.partner for hosted in self._hosted.values())}
+
+    def start(self, request: Request, secrets: HostSecrets) -> None:
+        hosted = self._pair(request.channel(request.partner_seat)).admit(request, secrets)
+        self._hosted[request.id] = hosted
+        self._disputes.keep_hosted(request, secrets, hosted.record)
+        self._dealer_needed_at_s[hosted.dealer] = self._context.clock.now_s()
+
+    def stop(self, request: Request) -> None:
+        if hosted := self._hosted.pop(request.id, None):
+            hosted.flush()
+            hosted.dismiss_dealer()
+            if pair := self._pairs.get(hosted.partner):
+                pair.drop(request.id)
+                if not pair.running and hosted.partner not in self._context.watch:
+                    del self._pairs[hosted.partner]  # there is nobody to tell of the drops
+
+    def partners(self) -> list[Channel]:
+        return list(self._pairs)
+
+    def send_frame(self, partner: Channel) -> None:
+        self._pairs[partner].send()
+
+    def receive_frame(self, partner: Channel, frame: Frame) -> None:
+        for event in self._pair(partner).exchange(frame.data):
+            if request := self._disputes.request(event.manifest):
+                self._pursue(request, event)
+            if hosted := self._hosted.get(event.manifest):
+                self._handle(hosted, event)
+
+    def take_tokens(self, gateway: Channel) -> list[Tokens]:
+        its_own = (hosted for hosted in self._hosted.values() if hosted.request.gateway == gateway)
+        drafts = [draft for hosted in its_own if (draft := hosted.take_tokens())]
+        return Tokens.signed_together(self._context.signer, drafts)
+
+    def greet_dealer(self, dealer: Channel) -> None:
+        for hosted in self._hosted.values():
+            if hosted.dealer == dealer:
+                hosted.ask_dealer()
+
+    def receive_from_dealer(self, dealer: Channel, message: Ready | Preprocessing | Stop) -> None:
+        hosted = self._hosted.get(message.manifest)
+        if hosted is None or hosted.dealer != dealer:
+            return  # it has ended here, or not yet begun
+        if isinstance(message, Ready):
+            hosted.ask_dealer()
+        elif isinstance(message, Stop):
+            self._context.end(hosted.request, Outcome.ABANDONED, hosted.request.dealer_seat)
+        else:
+            try:
+                self._pairs[hosted.partner].feed(hosted, message.chunk)
+            except DealerFault:
+                self._give_up(hosted, Outcome.MISBEHAVED, hosted.request.dealer_seat)
+
+    def lose(self, channel: Channel, outcome: Outcome) -> None:
+        self._pairs.pop(channel, None)
+        for hosted in list(self._hosted.values()):
+            if channel == hosted.partner:
+                self._give_up(hosted, outcome, hosted.request.partner_seat)
+            # A dealer that has sent nothing may just have closed an idle link, and dial again.
+            elif channel == hosted.dealer and hosted.has_met_dealer:
+                self._give_up(hosted, outcome, hosted.request.dealer_seat)
+
+    def tick(self) -> None:
+        now_s, needed_at_s = self._context.clock.now_s(), self._dealer_needed_at_s
+        for hosted in list(self._hosted.values()):
+            needed_at_s[hosted.dealer] = now_s
+            if (suspect := hosted.late_member()) is not None:
+                self._give_up(hosted, Outcome.SILENT, suspect)
+        self._dealer_needed_at_s = {
+            dealer: at_s for dealer, at_s in needed_at_s.items() if now_s - at_s < _DEALER_LINGER_S
+        }
+
+    def _handle(self, hosted: Hosted, event: Event) -> None:
+        request, end = hosted.request, self._context.end
+        match event:
+            case Released():
+                hosted.release(event.masked, event.transcript)
+            case Finished():
+                end(request, Outcome.FINISHED)
+            case Dropped():
+                end(request, Outcome.ABANDONED, request.partner_seat)
+            case Aborted():
+                end(request, Outcome.MISBEHAVED, request.partner_seat)
+            case Disputed():
+                end(request, Outcome.DISPUTED, request.partner_seat)
+            case ChunksDiffer():
+                end(request, Outcome.CHUNKS_DIFFER)
+
+    def _pursue(self, request: Request, event: Event) -> None:
+        """Even if the request has ended here in the meantime, or a liar could sign and quit."""
+        outbox = self._context.outbox
+        match event:
+            case Aborted():
+                partner = request.channel(request.partner_seat)
+                self._complaints.of_misconduct(request.manifest.terms, partner.key)
+            case Disputed():
+                outbox.report(ConflictNotice(request.manifest, event.conflict))
+            case ChunksDiffer():
+                dealer = request.channel(request.dealer_seat)
+                outbox.send(dealer, Contradiction(request.id, event.signed_digests))
+
+    def _give_up(self, hosted: Hosted, outcome: Outcome, suspect: Seat) -> None:
+        terms = hosted.request.manifest.terms
+        if outcome is Outcome.MISBEHAVED:
+            self._complaints.of_misconduct(terms, terms.committee.members[suspect])
+        elif outcome is Outcome.SILENT and hosted.has_stalled(suspect):
+            self._complaints.of_stall(terms, terms.committee.members[suspect])
+        self._context.end(hosted.request, outcome, suspect)
+
+    def _pair(self, partner: Channel) -> Pair:
+        if partner not in self._pairs:
+            self._pairs[partner] = Pair(self._context, partner, self._seats)
+        return self._pairs[partner]
