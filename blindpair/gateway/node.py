@@ -25,8 +25,7 @@ from blindpair.ledger.metering import write_batch
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
 from blindpair.net.folder import Folder
-from blindpair.net.links import split_address
-from blindpair.net.listeners import shared_listeners
+from blindpair.net.links import shared_listeners, split_address
 from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.net.metrics import until_next

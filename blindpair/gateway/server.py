@@ -15,8 +15,7 @@ from blindpair.base.errors import BlindpairError, ClientFault, PeerFault, Unavai
 from blindpair.gateway import messages
 from blindpair.gateway.messages import verified
 from blindpair.net import http
-from blindpair.net.links import Link
-from blindpair.net.rate_limit import RateLimit
+from blindpair.net.links import Link, RateLimit
 from blindpair.protocol import ohttp, polls
 from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, decode_from_volunteer

@@ -7,7 +7,6 @@ its pipe to the core, and it ends when that does.
 
 import asyncio
 import contextlib
-import gc
 import os
 import signal
 import socket
@@ -25,8 +24,8 @@ from blindpair.base.errors import Unavailable
 from blindpair.gateway import messages
 from blindpair.gateway.server import PING_S, REPLY_AFTER_S, Server
 from blindpair.net import http
-from blindpair.net.bursts import BURST_EVERY_S, work_in_bursts
 from blindpair.net.folder import Folder, read_file
+from blindpair.net.http import BURST_EVERY_S, work_in_bursts
 from blindpair.net.links import Links
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.net.member import background
@@ -48,7 +47,6 @@ _REPLACE_AFTER_S = 0.25
 _LENGTH_BYTES = 4
 _READ_AHEAD_BYTES = 2**20
 _BACKLOG_BYTES = 2**28  # a last resort: each end stops sending long before, by the pings
-_OBJECTS_PER_COLLECTION = 20_000
 
 Post = Callable[[messages.ToServer], None]
 """The way to one server, which also names it."""
@@ -125,7 +123,7 @@ async def running(scheduler: Scheduler, setups: list[Setup]) -> AsyncIterator[No
                     await each.has_started.wait()
         except TimeoutError:
             raise Unavailable("the gateway's workers did not start") from None
-        _collect_seldom()
+        http.collect_seldom()
         yield
 
 
@@ -192,7 +190,7 @@ def main() -> None:
     """A worker's whole life."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C reaches us too, but is for the gateway.
     end = socket.socket(fileno=os.dup(sys.stdin.fileno()))  # the loop will close no standard stream
-    _collect_seldom()
+    http.collect_seldom()
     try:
         uvloop.run(_serve(msgspec.json.decode(sys.argv[-1], type=Setup), end))
     except* Unavailable:
@@ -218,9 +216,3 @@ async def _serve(setup: Setup, end: socket.socket) -> None:
             _, batch = await pipe.receive()
             for message in batch:
                 server.obey(message)
-
-
-def _collect_seldom() -> None:
-    """A full collection stops a busy process for as long as a reply can wait, and finds little."""
-    gc.freeze()
-    gc.set_threshold(_OBJECTS_PER_COLLECTION)

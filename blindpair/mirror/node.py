@@ -8,10 +8,10 @@ from http import HTTPStatus
 
 import msgspec
 
+from blindpair.net.folder import Pages
 from blindpair.net.http import Reply, Request, Route, serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, belong, make_member
-from blindpair.net.pages import Pages
 from blindpair.protocol import launching
 from blindpair.protocol.config import Role
 

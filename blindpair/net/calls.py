@@ -1,39 +1,28 @@
-"""Calling HTTP servers that we do not trust, over pooled connections, saying as little as we can.
+"""Calling HTTP servers that we do not trust, saying as little as we can.
 
 No cookie is kept, no redirect followed, no proxy taken from the environment, and no header sent
-that would tell one caller from another.
+that would tell one caller from another. Every reply is bounded in time and in size.
 """
 
 import asyncio
 import functools
 import re
-import socket
 import ssl
-import time
-from collections import defaultdict
-from collections.abc import Mapping
 from http import HTTPStatus
-from typing import NamedTuple, Self
-from urllib.parse import urlsplit
+from typing import Any, Self
 
-import aiohappyeyeballs
+import aiohttp
+from aiohttp.client_proto import ResponseHandler
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
-from blindpair.net.connection import Connection, Response
 
 # Below a server's idle limit, so that we never send on a connection that it is closing.
 _KEEP_ALIVE_S = 20.0
-_IDLE_MAX = 2048  # connections to one server
-_NEXT_ADDRESS_S = 0.25  # RFC 8305
+_QUEUED_REPLIES_MAX = 4  # informational replies may come before the real one
 _REASON_MAX_BYTES = 200
 _RETRY_AFTER_MAX_S = 3600
+# A URL comes from another machine. It may hold no password, and nothing that needs escaping.
 _PLAIN_URL = re.compile(r"https?://[-.:\[\]\w]+(/[!-~]*)?", re.ASCII)
-
-
-class _Server(NamedTuple):
-    host: str
-    port: int
-    is_secure: bool
 
 
 class Rejected(BadInput):
@@ -45,21 +34,24 @@ class Rejected(BadInput):
 
 
 class Caller:
-    """Use as `async with`. Calls raise `Rejected` for a 4xx status, `Refused` for a status with
-    a retry hint, and `Unavailable` for anything else that is not a whole, timely 200.
-    Each call under way has a connection to itself."""
+    """A pool of connections. Use it as `async with`.
+
+    Calls raise `Rejected` for a 4xx status, `Refused` for a status with a retry hint, and
+    `Unavailable` for anything else that is not a whole, timely 200.
+    """
 
     def __init__(self, source_host: str | None = None, tls: ssl.SSLContext | None = None) -> None:
-        self._source_host, self._tls = source_host, tls
-        self._idle_since_s: defaultdict[_Server, dict[Connection, float]] = defaultdict(dict)
-        self._open: set[Connection] = set()
+        self._source = (source_host, 0) if source_host else None
+        self._tls = tls
+        self._session: aiohttp.ClientSession | None = None
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        for connection in list(self._open):
-            connection.close()
+        if self._session:
+            await self._session.close()
+            self._session = None
 
     async def get(self, url: str, *, timeout_s: float, max_bytes: int) -> bytes:
         return await self._call("GET", url, {}, None, timeout_s, max_bytes)
@@ -88,105 +80,65 @@ class Caller:
         timeout_s: float,
         max_bytes: int,
     ) -> bytes:
+        if not _PLAIN_URL.fullmatch(url):
+            raise Unavailable("the server's address is not an HTTP URL")
+        self._session = self._session or self._open()
+        call = self._session.request(method, url, headers=headers, data=body, allow_redirects=False)
         try:
-            server, request = _request(method, url, headers, body)
-            async with asyncio.timeout(timeout_s):
-                response = await self._exchange(server, request, max_bytes)
+            async with asyncio.timeout(timeout_s), call as response:
+                content = await _read(response, max(max_bytes, _REASON_MAX_BYTES))
         except TimeoutError:
             raise Unavailable("the server did not answer in time") from None
-        except (OSError, ValueError):
+        except (aiohttp.ClientError, aiohttp.http.HttpProcessingError, OSError, ValueError):
             raise Unavailable("the server could not be reached") from None
         if response.status != HTTPStatus.OK:
-            raise _failure(response)
-        if len(response.body) > max_bytes:
+            raise _failure(response, content)
+        if len(content) > max_bytes:
             raise Unavailable("the server's reply is too large")
-        return bytes(response.body)
+        return content
 
-    async def _exchange(self, server: _Server, request: bytes, max_bytes: int) -> Response:
-        connection = self._reuse(server) or await self._connect(server)
-        try:
-            return await connection.send(request, max_bytes)
-        finally:
-            if connection.is_reusable and len(idle := self._idle_since_s[server]) < _IDLE_MAX:
-                idle[connection] = time.monotonic()
-            else:
-                connection.close()
-
-    def _reuse(self, server: _Server) -> Connection | None:
-        """The one used last, so that a burst's surplus falls idle, and the server closes it."""
-        idle = self._idle_since_s[server]
-        while idle:
-            connection, since_s = idle.popitem()
-            if connection.is_reusable and time.monotonic() - since_s < _KEEP_ALIVE_S:
-                return connection
-            connection.close()
-        return None
-
-    async def _connect(self, server: _Server) -> Connection:
-        def forget(lost: Connection) -> None:
-            self._open.discard(lost)
-            self._idle_since_s[server].pop(lost, None)
-
-        _, connection = await asyncio.get_running_loop().create_connection(
-            lambda: Connection(forget),
-            sock=await _dial(server, self._source_host),
-            ssl=(self._tls or _system_trust()) if server.is_secure else None,
-            server_hostname=server.host if server.is_secure else None,
+    def _open(self) -> aiohttp.ClientSession:
+        pool = aiohttp.TCPConnector(
+            limit=0, local_addr=self._source, ssl=self._tls or True, keepalive_timeout=_KEEP_ALIVE_S
         )
-        self._open.add(connection)
-        return connection
+        pool._factory = functools.partial[Any](_BoundedReplies, loop=asyncio.get_running_loop())
+        return aiohttp.ClientSession(
+            connector=pool,
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+            auto_decompress=False,
+            timeout=aiohttp.ClientTimeout(),
+        )
 
 
-async def _dial(server: _Server, source_host: str | None) -> socket.socket:
-    look_up = functools.partial(asyncio.get_running_loop().getaddrinfo, type=socket.SOCK_STREAM)
-    return await aiohappyeyeballs.start_connection(
-        await look_up(server.host, server.port),
-        local_addr_infos=await look_up(source_host, 0) if source_host else None,
-        happy_eyeballs_delay=_NEXT_ADDRESS_S,
-    )
+class _BoundedReplies(ResponseHandler):
+    """Drops a connection on which replies pile up that nobody asked for.
+
+    aiohttp would queue them without limit, so that a gateway could fill a relay's memory. It has
+    no setting for this. `test_calls.py` fails if an upgrade moves these private names.
+    """
+
+    def data_received(self, data: bytes) -> None:
+        super().data_received(data)
+        if len(self._buffer) > _QUEUED_REPLIES_MAX:
+            self.abort()
 
 
-@functools.cache
-def _system_trust() -> ssl.SSLContext:
-    return ssl.create_default_context()
+async def _read(response: aiohttp.ClientResponse, max_bytes: int) -> bytes:
+    """The body, or one byte more than `max_bytes` of it."""
+    try:
+        return await response.content.readexactly(max_bytes + 1)
+    except asyncio.IncompleteReadError as ended:
+        return ended.partial
 
 
-def _request(
-    method: str, url: str, headers: Mapping[str, str], body: bytes | None
-) -> tuple[_Server, bytes]:
-    server, head = _begin(method, url)
-    for name, value in headers.items():
-        if not value.isprintable():
-            raise ValueError("a header would span lines")
-        head += f"{name}: {value}\r\n"
-    if body is not None:
-        head += f"Content-Length: {len(body)}\r\n"
-    return server, b"".join((head.encode(), b"\r\n", body or b""))
-
-
-@functools.lru_cache(maxsize=256)
-def _begin(method: str, url: str) -> tuple[_Server, str]:
-    """A request's first two lines. The URL is some machine's own word."""
-    parts = urlsplit(url)
-    if not (_PLAIN_URL.fullmatch(url) and parts.hostname):
-        raise Unavailable("the server's address is not an HTTP URL")
-    is_secure = parts.scheme == "https"
-    server = _Server(parts.hostname, parts.port or (443 if is_secure else 80), is_secure)
-    target = (parts.path or "/") + (f"?{parts.query}" if parts.query else "")
-    return server, f"{method} {target} HTTP/1.1\r\nHost: {parts.netloc}\r\n"
-
-
-def _failure(response: Response) -> BlindpairError:
-    reason, hint = _reason(response), response.headers.get(b"retry-after", b"").strip()
-    if hint.isdigit() and len(hint) < 10:
+def _failure(response: aiohttp.ClientResponse, content: bytes) -> BlindpairError:
+    # The server's text may reach a terminal, so it is kept short and free of escapes.
+    reason = content[:_REASON_MAX_BYTES].decode("ascii", "ignore")
+    if not (response.content_type == "text/plain" and reason and reason.isprintable()):
+        reason = "the server declined"
+    if re.fullmatch(r"[0-9]{1,9}", hint := response.headers.get("Retry-After", "").strip()):
         return Refused(reason, min(int(hint), _RETRY_AFTER_MAX_S))
     if 400 <= response.status < 500:
         return Rejected(response.status, reason)
     return Unavailable(f"{reason} (HTTP {response.status})")
-
-
-def _reason(response: Response) -> str:
-    """The server's words may reach a terminal, so they are kept short and free of escapes."""
-    text = response.body[:_REASON_MAX_BYTES].decode("ascii", "ignore")
-    is_text = response.headers.get(b"content-type", b"").startswith(b"text/plain")
-    return text if is_text and text and text.isprintable() else "the server declined"

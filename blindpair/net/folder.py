@@ -1,6 +1,7 @@
 """A node's folder: its keys and whatever else must survive a restart or a power cut."""
 
 import contextlib
+import hashlib
 import os
 import tempfile
 from pathlib import Path
@@ -43,8 +44,12 @@ def write_atomically(path: Path, data: bytes, *, durable: bool = True) -> None:
     except OSError:
         Path(draft).unlink(missing_ok=True)
         raise
-    if durable:
-        _sync_folder(path.parent)
+    if durable:  # The new name is safe only once its folder is.
+        descriptor = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def write_if_room(path: Path, data: bytes, *, durable: bool = True) -> None:
@@ -62,9 +67,23 @@ def read_file(path: str | Path) -> bytes:
         raise BadInput(f"cannot read {path}: {error.strerror}") from None
 
 
-def _sync_folder(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def add_page(folder: Path, page: bytes) -> None:
+    name = f"{hashlib.sha256(page).hexdigest()}.html"
+    write_atomically(Folder(folder / "pages").path / name, page)
+
+
+class Pages:
+    """The web pages that a mirror or a registry has been given, perhaps while it runs."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder / "pages"
+        self._read: set[Path] = set()
+        self._by_hash: dict[bytes, bytes] = {}
+
+    def by_hash(self) -> dict[bytes, bytes]:
+        """A file's name is not believed, so a damaged one is never taken for the real page."""
+        for path in set(self._folder.glob("*.html")) - self._read:
+            page = path.read_bytes()
+            self._by_hash[hashlib.sha256(page).digest()] = page
+            self._read.add(path)
+        return self._by_hash

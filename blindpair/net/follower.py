@@ -12,9 +12,8 @@ from collections.abc import Callable
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.hashing import digest
-from blindpair.net.links import Link, Links
+from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.logs import Event, Key, log
-from blindpair.net.rate_limit import RateLimit
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.directory import MAX_EPOCHS, Directory

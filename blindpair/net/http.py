@@ -5,10 +5,12 @@ any other header, since it never has one.
 """
 
 import asyncio
+import gc
 import logging
 import math
 import socket
 import ssl
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
@@ -18,7 +20,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
-from blindpair.net.listeners import BACKLOG, listen_on
+from blindpair.net.links import BACKLOG, listen_on
 from blindpair.net.logs import log_bug
 
 # Open to every origin, because a page that a launcher runs has none. No cookie is ever honoured.
@@ -37,6 +39,12 @@ _PREFLIGHT_HEADERS = {
 _HEADER_LINE_MAX_BYTES = 2048
 _HEADERS_MAX = 48
 _UNAVAILABLE_RETRY_S = 2.0
+
+BURST_EVERY_S = 0.01
+_BUSY_SHARE = 0.15  # of a core; with less, a nap would gather too little to be worth its delay
+_SPELL_S = 1.0
+_TURNS = 12  # a request takes several, and the loop accepts only one connection in each
+_OBJECTS_PER_COLLECTION = 20_000
 
 # aiohttp's own messages quote the peer's address and the bytes that it sent.
 _SILENCE = logging.Logger("aiohttp", logging.CRITICAL + 1)
@@ -126,7 +134,10 @@ async def serve_on(
     limits: Limits | None = None,
 ) -> AsyncIterator[None]:
     server = _Server(routes, limits or Limits())
-    accepting = await server.listen(listener, tls)
+    handshake_s = server.limits.step_s if tls else None
+    accepting = await asyncio.get_running_loop().create_server(
+        server, sock=listener, ssl=tls, ssl_handshake_timeout=handshake_s, backlog=BACKLOG
+    )
     sweeper = asyncio.create_task(server.sweep())
     try:
         yield
@@ -156,12 +167,6 @@ class _Server(web.Server):
         self._routes = {(route.method, route.path): route for route in routes}
         self._deadlines: dict[web.RequestHandler, float] = {}
         self._transports: dict[web.RequestHandler, asyncio.Transport] = {}
-
-    async def listen(self, listener: socket.socket, tls: ssl.SSLContext | None) -> asyncio.Server:
-        handshake_s = self.limits.step_s if tls else None
-        return await self._loop.create_server(
-            self, sock=listener, ssl=tls, ssl_handshake_timeout=handshake_s, backlog=BACKLOG
-        )
 
     def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
         super().connection_made(handler, transport)
@@ -203,7 +208,8 @@ class _Server(web.Server):
         if request.method == "OPTIONS":
             return Reply(b"", "text/plain", HTTPStatus.NO_CONTENT, _PREFLIGHT_HEADERS)
         path = request.rel_url.raw_path
-        route = self._route(request.method, path)
+        any_segment = (request.method, path.rpartition("/")[0] + "/*")
+        route = self._routes.get((request.method, path)) or self._routes.get(any_segment)
         if route is None:
             return Reply.error(HTTPStatus.NOT_FOUND, "no such resource")
         if route.accepts and request.content_type != route.accepts:
@@ -214,10 +220,6 @@ class _Server(web.Server):
         authorization = request.headers.get("Authorization", "")
         accepts_gzip = "gzip" in request.headers.get("Accept-Encoding", "")
         return await answer(route, Request(path, body, authorization, accepts_gzip))
-
-    def _route(self, method: str, path: str) -> Route | None:
-        exact = self._routes.get((method, path))
-        return exact or self._routes.get((method, path.rpartition("/")[0] + "/*"))
 
 
 async def _read_body(request: web.BaseRequest, max_bytes: int) -> bytes | Reply:
@@ -245,3 +247,35 @@ async def answer(route: Route, request: Request) -> Reply:
     except Exception as error:
         log_bug(error)
         return Reply.error(HTTPStatus.INTERNAL_SERVER_ERROR, "internal error")
+
+
+async def work_in_bursts() -> None:
+    """Makes a busy server nap between bursts of work, which takes a quarter less processor time.
+
+    Woken for each request, it runs every step with cold caches. After a nap it parses a dozen
+    requests, then opens a dozen, and so on (journal/a-gateway-of-many-cores.md). The naps stop the
+    whole loop, by a rhythm that no one request can change.
+    """
+    is_busy = False
+    while True:
+        used_s = time.thread_time()
+        await (_burst_for(_SPELL_S) if is_busy else asyncio.sleep(_SPELL_S))
+        is_busy = time.thread_time() - used_s >= _BUSY_SHARE * _SPELL_S
+
+
+async def _burst_for(time_s: float) -> None:
+    until_s = time.monotonic() + time_s
+    while (started_s := time.monotonic()) < until_s:
+        for _ in range(_TURNS):
+            await asyncio.sleep(0)
+        time.sleep(max(0.0, started_s + BURST_EVERY_S - time.monotonic()))  # noqa: ASYNC251
+
+
+def collect_seldom() -> None:
+    """For a process with hundreds of requests open, once it has started.
+
+    Each request outlives several collections at Python's own pace, and is walked by all of them,
+    though reference counting will free it. That was a fifth of a relay's time.
+    """
+    gc.freeze()
+    gc.set_threshold(_OBJECTS_PER_COLLECTION)

@@ -2,15 +2,20 @@
 
 A frame is a 4-byte big-endian length and that many bytes. A link that breaks or times out raises
 `Unavailable`, and one whose peer breaks these rules raises `PeerFault`. Either way it is closed.
+
+OpenSSL reads and writes each socket itself. The event loop's own TLS keeps 3 MB of buffers for as
+long as a link lives, wakes us for every packet (journal/a-volunteers-overhead.md), and cannot be
+held to a slot scheduler's instants.
 """
 
 import asyncio
 import contextlib
+import math
 import socket
 import ssl
 import sys
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Self, TypeVar
 
 from blindpair.base.codec import Decoder, encode
@@ -18,9 +23,7 @@ from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailab
 from blindpair.base.hashing import Buffer
 from blindpair.base.signing import Signer
 from blindpair.net import logs, tls
-from blindpair.net.listeners import listen_on
-from blindpair.net.slots import SlotScheduler, watcher
-from blindpair.net.stream import RECORD_BYTES, Stream, shake_hands
+from blindpair.net.slots import SlotScheduler, watcher, when_allowed
 
 T = TypeVar("T")
 
@@ -28,21 +31,50 @@ MAX_FRAME_BYTES = 4 * 2**20
 HANDSHAKE_TIMEOUT_S = 10.0
 IDLE_TIMEOUT_S = 60.0
 MAX_LINKS = 8192
-# A handshake takes milliseconds. Unpaced, a crowd that dials at once starves the links that we
-# have, which then time out and join the crowd.
+BACKLOG = 4096
+# A handshake takes milliseconds. Unpaced, many callers at once starve the links that we have, which
+# then time out and call again too.
 HANDSHAKES_PER_S = 100
 HANDSHAKE_BURST = 100
+FRAMES_PER_S = 3000  # a host at full load sends its gateways about a quarter of this
 
-_SO_MAX_PACING_RATE, _MOST_PACED = 47, 2**31  # Python has no name for it; it takes a C int
 _HEADER_BYTES = 4
+_LINGER_S = 2.0
+_RECORD_BYTES = 2**14  # the most that TLS puts in one
+_WRAPPING_BYTES = 22  # the least that TLS adds to a record
+_PACKET_BYTES = 1200  # nearly any path carries this much in one
+_RECORDS_A_TURN = 128  # then other links get theirs
+_TURN_BYTES = _RECORDS_A_TURN * _RECORD_BYTES
+_BEHIND_BYTES = 2**16
+_SO_MAX_PACING_RATE = 47  # Python has no name for it
+_MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 
 
 class Link:
-    """Any task may send. One task at a time may receive."""
+    """Any task may send. One task at a time may receive.
 
-    def __init__(self, stream: Stream) -> None:
-        self._stream, self.peer = stream, tls.peer_key(stream.connection)
-        self._promised_bytes: int | None = None  # by a header whose frame is still on its way
+    It reads only what somebody waits for, so a peer cannot make it hold more than one frame and one
+    record. Under a slot scheduler, only the scheduler touches the socket. Its instants are few, so
+    each moves more: the link reads a frame ahead, and lets more be written before a sender waits.
+    """
+
+    def __init__(self, connection: ssl.SSLSocket, peer: bytes, slots: SlotScheduler | None) -> None:
+        self.peer = peer
+        self._connection, self._descriptor = connection, connection.fileno()
+        self._loop = asyncio.get_running_loop()
+        self._slots, self._watcher = slots, watcher(slots)
+        self._is_closing = False
+
+        self._held = bytearray()
+        self._wanted_bytes = self._ahead_bytes = 0
+        self._low_water_bytes = 1
+        self._may_be_amid_record = False
+        self._arrival: asyncio.Future[None] | None = None
+
+        self._unsent: deque[memoryview] = deque()
+        self._unsent_bytes = 0
+        self._can_write, self._is_writing = True, False
+        self._has_caught_up = asyncio.Event()  # also set at the end, so that nobody waits in vain
 
     def __enter__(self) -> Self:
         return self
@@ -50,72 +82,239 @@ class Link:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def close(self) -> None:
-        """What was sent is still delivered, if the peer takes it promptly."""
-        self._stream.close()
-
-    def leave_slots(self) -> None:
-        """For a caller who may time us. Call it between frames, and before sending any."""
-        self._stream.leave_slots()
-
-    def break_if_unacknowledged(self, after_s: float) -> None:
-        """For a peer that need not answer us. Otherwise TCP backs off for minutes after a cut."""
-        if hasattr(socket, "TCP_USER_TIMEOUT") and self._stream.can_write:
-            connection = self._stream.connection
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * after_s))
-
-    def pace(self, bytes_per_s: float) -> None:
-        """Have the kernel space our packets out. Unpaced, TCP fills the router's queue."""
-        if sys.platform == "linux" and bytes_per_s < _MOST_PACED and self._stream.can_write:
-            connection = self._stream.connection
-            connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(bytes_per_s))
-
     def post(self, frame: Buffer, backlog_bytes: int = 2 * MAX_FRAME_BYTES) -> None:
         """Send without waiting. A peer that has fallen `backlog_bytes` behind loses the link."""
-        if not self._stream.can_write:
+        if not self._can_write:
             raise Unavailable("the link is closed")
-        if self._stream.unsent_bytes > backlog_bytes:
+        if self._unsent_bytes > backlog_bytes:
             raise self._fail(Unavailable("the peer does not keep up"))
-        header, body = len(frame).to_bytes(_HEADER_BYTES), memoryview(bytes(frame))
-        if _HEADER_BYTES + len(body) <= RECORD_BYTES:
-            self._stream.write(memoryview(header + body))
-        else:  # The header goes alone, so the peer learns at once how much to wait for.
-            self._stream.write(memoryview(header), body)
+        header, body = len(frame).to_bytes(_HEADER_BYTES), bytes(frame)
+        size = _HEADER_BYTES + len(body)
+        # A large frame's header goes alone, so that the peer learns at once how much to wait for.
+        self._unsent += map(
+            memoryview, [header + body] if size <= _RECORD_BYTES else [header, body]
+        )
+        self._unsent_bytes += size
+        if self._slots:
+            self._watch_for_room()
+        elif not self._is_writing:
+            self._write()
 
     async def send(self, frame: Buffer, timeout_s: float = IDLE_TIMEOUT_S) -> None:
         """Send, and wait while the peer is behind."""
         self.post(frame, backlog_bytes=64 * MAX_FRAME_BYTES)
-        if not self._stream.writable.is_set():
+        if self._is_behind():
+            self._has_caught_up.clear()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(timeout_s):
-                    await self._stream.writable.wait()
-                if self._stream.can_write:
+                    await self._has_caught_up.wait()
+                if self._can_write:
                     return
             raise self._fail(Unavailable("the peer does not read"))
 
     async def receive(
         self, timeout_s: float = IDLE_TIMEOUT_S, max_bytes: int = MAX_FRAME_BYTES
     ) -> bytes:
-        """The next frame. Cancelling this loses nothing."""
-        stream, deadline_s = self._stream, self._stream.deadline(timeout_s)
-        if self._promised_bytes is None and await stream.fill(_HEADER_BYTES, deadline_s, max_bytes):
-            self._promised_bytes = int.from_bytes(stream.take(_HEADER_BYTES))
-        if (size := self._promised_bytes) is not None:
-            if size > max_bytes:
-                raise self._fail(PeerFault("the frame is too large"))
-            if await stream.fill(size, deadline_s, max_bytes):
-                self._promised_bytes = None
-                return stream.take(size)
-        raise self._fail(Unavailable("the peer fell silent or left"))
+        """The next frame. Cancelling this loses nothing, since a frame is taken only when whole."""
+        deadline_s = self._loop.time() + timeout_s
+        self._ahead_bytes = max_bytes if self._slots else 0
+        await self._fill(_HEADER_BYTES, deadline_s)
+        size = int.from_bytes(self._held[:_HEADER_BYTES])
+        if size > max_bytes:
+            raise self._fail(PeerFault("the frame is too large"))
+        await self._fill(_HEADER_BYTES + size, deadline_s)
+        frame = bytes(memoryview(self._held)[_HEADER_BYTES : _HEADER_BYTES + size])
+        del self._held[: _HEADER_BYTES + size]
+        return frame
 
     async def call(self, request: object, decode: Decoder[T], timeout_s: float) -> T:
         """Send a message and return the reply."""
         await self.send(encode(request), timeout_s)
         return decode(await self.receive(timeout_s))
 
+    def close(self) -> None:
+        """What was sent is still delivered, if the peer takes it promptly."""
+        if not self._is_closing:
+            self._end()
+            self._loop.call_later(_LINGER_S, self._abort)
+            # To close a socket with bytes unread would reset it, and lose those still on their way.
+            self._when_readable(self._discard)
+            when_allowed(self._slots, self._write)
+
+    def leave_slots(self) -> None:
+        """For a caller who may time us. Call it between frames, and before sending any."""
+        if self._slots and not self._is_closing:
+            self._slots.remove_reader(self._descriptor)
+            self._slots, self._watcher = None, self._loop
+
+    def break_if_unacknowledged(self, after_s: float) -> None:
+        """For a peer that need not answer us. Otherwise TCP backs off for minutes after a cut."""
+        self._tune(socket.IPPROTO_TCP, "TCP_USER_TIMEOUT", int(1000 * after_s))
+
+    def pace(self, bytes_per_s: float) -> None:
+        """Have the kernel space our packets out. Unpaced, TCP fills the router's queue."""
+        if sys.platform == "linux" and bytes_per_s < 2**31 and self._can_write:
+            self._connection.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, int(bytes_per_s))
+
+    def _tune(self, level: int, option: str, value: int) -> None:
+        """Not every system has every option, and a link works without them."""
+        try:  # noqa: SIM105 (`suppress` would cost as much as the call)
+            self._connection.setsockopt(level, getattr(socket, option), value)
+        except (AttributeError, OSError):
+            pass
+
+    # Reading
+
+    async def _fill(self, size: int, deadline_s: float) -> None:
+        if len(self._held) < size and not self._is_closing:
+            self._wanted_bytes, self._arrival = size, self._loop.create_future()
+            self._expect_the_rest()
+            self._when_readable(self._read)
+            alarm = self._loop.call_at(deadline_s, self._wake)
+            try:
+                await self._arrival
+            finally:
+                alarm.cancel()
+        if len(self._held) < size:
+            raise self._fail(Unavailable("the peer fell silent or left"))
+
+    def _wake(self) -> None:
+        if self._arrival and not self._arrival.done():
+            self._arrival.set_result(None)
+
+    def _when_readable(self, read: Callable[[], None]) -> None:
+        """After a reset uvloop calls a reader once more, and then keeps its watcher, dead."""
+        try:
+            self._watcher.add_reader(self._descriptor, read)
+        except RuntimeError:
+            self._watcher.remove_reader(self._descriptor)
+            self._watcher.add_reader(self._descriptor, read)
+
+    def _read(self) -> None:
+        if self._arrival is None or self._arrival.done():
+            self._watcher.remove_reader(self._descriptor)
+            return
+        try:
+            for _ in range(_RECORDS_A_TURN):
+                if not (record := self._connection.read(_RECORD_BYTES)):
+                    raise ConnectionError
+                self._held += record
+                self._may_be_amid_record = False
+                if len(self._held) >= max(self._wanted_bytes, self._ahead_bytes):
+                    break
+        except _MUST_WAIT:
+            self._may_be_amid_record = True
+        except OSError:
+            self._abort()
+        if len(self._held) >= self._wanted_bytes:
+            self._wake()
+        else:
+            self._expect_the_rest()
+
+    def _expect_the_rest(self) -> None:
+        """Have the kernel wake us once it is all there, and not for every packet.
+
+        To ask for one byte too many would be to wait for ever, so this counts the least that can
+        still be on its way: OpenSSL may already hold nearly a whole record that we have not seen.
+        """
+        unseen = _RECORD_BYTES if self._may_be_amid_record else 0
+        size = self._wanted_bytes - len(self._held) - unseen
+        on_the_wire = size + math.ceil(size / _RECORD_BYTES) * _WRAPPING_BYTES
+        low_water_bytes = min(on_the_wire, _TURN_BYTES) if size > _PACKET_BYTES else 1
+        if low_water_bytes != self._low_water_bytes and not self._slots:
+            self._low_water_bytes = low_water_bytes
+            self._tune(socket.SOL_SOCKET, "SO_RCVLOWAT", low_water_bytes)
+
+    def _discard(self) -> None:
+        try:
+            if not self._connection.recv(_RECORD_BYTES):
+                self._abort()
+        except _MUST_WAIT:
+            pass
+        except OSError:
+            self._abort()
+
+    # Writing
+
+    def _write(self) -> None:
+        # Uncorked, each record would go as a packet of its own, and wake the peer.
+        if is_corked := self._unsent_bytes > _RECORD_BYTES:
+            self._tune(socket.IPPROTO_TCP, "TCP_CORK", True)
+        try:
+            self._write_records()
+        except _MUST_WAIT:
+            pass
+        except OSError:
+            self._drop_unsent()  # the reader will meet the end, after all that came before it
+        if is_corked:
+            self._tune(socket.IPPROTO_TCP, "TCP_CORK", False)
+        if self._is_writing != bool(self._unsent):
+            self._watch_for_room()
+        if not self._is_behind():
+            self._has_caught_up.set()
+
+    def _write_records(self) -> None:
+        while self._unsent:
+            size = self._connection.write(self._unsent[0])
+            self._unsent_bytes -= size
+            if rest := self._unsent.popleft()[size:]:
+                self._unsent.appendleft(rest)
+        if self._is_closing:
+            self._connection.shutdown(socket.SHUT_WR)
+
+    def _watch_for_room(self) -> None:
+        self._is_writing = bool(self._unsent)
+        if self._is_writing:
+            self._watcher.add_writer(self._descriptor, self._write)
+        else:
+            self._watcher.remove_writer(self._descriptor)
+
+    def _is_behind(self) -> bool:
+        return self._unsent_bytes > (_TURN_BYTES if self._slots else _BEHIND_BYTES)
+
+    def _drop_unsent(self) -> None:
+        self._unsent.clear()
+        self._unsent_bytes, self._can_write = 0, False
+
+    # Ending
+
+    def _end(self) -> None:
+        self._is_closing, self._can_write = True, False
+        self._has_caught_up.set()
+        self._wake()
+
+    def _abort(self) -> None:
+        """It may come twice, and by then the descriptor's number may be another link's."""
+        self._end()
+        if self._connection.fileno() >= 0:
+            self._watcher.remove_reader(self._descriptor)
+            self._watcher.remove_writer(self._descriptor)
+            when_allowed(self._slots, self._connection.close)
+            self._drop_unsent()
+
     def _fail(self, error: BlindpairError) -> BlindpairError:
-        self._stream.abort()
+        self._abort()
         return error
+
+
+class RateLimit:
+    """Keeps one peer from taking all of a node's time with frames that are each in order.
+
+    What we do not read stays with the sender, which TCP then holds up.
+    """
+
+    _BYTES_PER_FRAME = 1024  # a larger one counts as several
+    _BURST_S = 1.0
+
+    def __init__(self) -> None:
+        self._paid_until_s = -math.inf
+
+    async def pay_for(self, frame: bytes) -> None:
+        now_s = asyncio.get_running_loop().time()
+        cost_s = (1 + len(frame) / self._BYTES_PER_FRAME) / FRAMES_PER_S
+        self._paid_until_s = max(self._paid_until_s, now_s - self._BURST_S) + cost_s
+        if self._paid_until_s > now_s:
+            await asyncio.sleep(self._paid_until_s - now_s)
 
 
 Handler = Callable[[Link], Awaitable[None]]
@@ -138,14 +337,12 @@ class Links:
         """Connect to the holder of `key`. Anyone else at that address is sent no frame."""
         try:
             async with asyncio.timeout(timeout_s):
-                stream = await _secure(await _connect(address), self._dialling, slots)
-        except (OSError, ValueError, BadInput):
+                link = await _secure(await _connect(address), self._dialling, slots)
+        except (OSError, ValueError, BadInput, PeerFault):
             raise Unavailable("the peer cannot be reached") from None
-        with contextlib.suppress(PeerFault):
-            if (link := Link(stream)).peer == key:
-                return link
-        stream.abort()
-        raise Unavailable("another machine answers at the peer's address")
+        if link.peer != key:
+            raise link._fail(Unavailable("another machine answers at the peer's address"))
+        return link
 
     @contextlib.asynccontextmanager
     async def serve(
@@ -205,19 +402,16 @@ class _Door:
 
     async def _serve(self, caller: socket.socket) -> None:
         try:
-            with contextlib.closing(await self._shake_hands(caller)) as stream:
-                await self._handle(Link(stream))
-        except BlindpairError:
-            pass  # the peer's fault or the network's, and it costs only this link
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                link = await _secure(caller, self._context, self._slots)
+        except (OSError, PeerFault):
+            return
+        # The peer's fault, or the network's, costs only this link.
+        try:
+            with link, contextlib.suppress(BlindpairError):
+                await self._handle(link)
         except Exception as error:
             logs.log_bug(error)
-
-    async def _shake_hands(self, caller: socket.socket) -> Stream:
-        try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                return await _secure(caller, self._context, self._slots)
-        except OSError:
-            raise Unavailable("the handshake failed") from None
 
 
 async def _connect(address: str) -> socket.socket:
@@ -234,13 +428,20 @@ async def _connect(address: str) -> socket.socket:
 
 
 async def _secure(
-    connection: socket.socket, context: ssl.SSLContext, slots: SlotScheduler | None
-) -> Stream:
+    plain: socket.socket, context: ssl.SSLContext, slots: SlotScheduler | None
+) -> Link:
+    """Raises `OSError` or `PeerFault`. Unless it succeeds, the connection is closed."""
     is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
-    with connection:  # TLS has taken its descriptor over, unless wrapping failed
-        connection.setblocking(False)
-        wrapped = context.wrap_socket(connection, is_server, do_handshake_on_connect=False)
-    return await shake_hands(wrapped, slots)
+    with plain:  # TLS has taken its descriptor over, unless wrapping failed
+        plain.setblocking(False)
+        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection = context.wrap_socket(plain, is_server, do_handshake_on_connect=False)
+    try:
+        await tls.shake_hands(connection, slots)
+        return Link(connection, tls.peer_key(connection), slots)
+    except BaseException:
+        when_allowed(slots, connection.close)
+        raise
 
 
 def split_address(address: str) -> tuple[str, int]:
@@ -248,3 +449,23 @@ def split_address(address: str) -> tuple[str, int]:
     if not (host and port.isascii() and port.isdigit() and int(port) < 2**16):
         raise BadInput("an address must be host:port")
     return host.strip("[]"), int(port)
+
+
+def listen_on(host: str, port: int, *, is_shared: bool = False) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        listener = socket.create_server(
+            (host, port), family=family, backlog=BACKLOG, reuse_port=is_shared
+        )
+    except OSError as error:
+        raise BadInput(f"cannot listen on {host}:{port}: {error.strerror}") from None
+    listener.setblocking(False)
+    return listener
+
+
+@contextlib.contextmanager
+def shared_listeners(host: str, port: int, count: int) -> Iterator[list[socket.socket]]:
+    """The kernel spreads callers evenly over them."""
+    listen_on(host, port).close()  # Or a second copy of the node would quietly share the port too.
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(listen_on(host, port, is_shared=True)) for _ in range(count)]

@@ -6,6 +6,7 @@ whose key is public knowledge. That signature means nothing, and spares us a tru
 would change with every roster.
 """
 
+import asyncio
 import datetime
 import ssl
 import tempfile
@@ -17,6 +18,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer
+from blindpair.net.slots import SlotScheduler, watcher
 
 _PEM = serialization.Encoding.PEM
 _AUTHORITY = "blindpair formality"
@@ -32,6 +34,36 @@ def make_context(signer: Signer, *, server: bool) -> ssl.SSLContext:
         context.num_tickets = 0  # a resumed session would skip the proof of the key
     _load_identity(context, Ed25519PrivateKey.from_private_bytes(signer.secret()))
     return context
+
+
+async def shake_hands(connection: ssl.SSLSocket, slots: SlotScheduler | None) -> None:
+    """Raises `OSError`. Each step is a callback, so that it runs within a scheduler's instant."""
+    descriptor, watching = connection.fileno(), watcher(slots)
+    done = asyncio.get_running_loop().create_future()
+
+    def unwatch() -> None:
+        watching.remove_reader(descriptor)
+        watching.remove_writer(descriptor)
+
+    def step() -> None:
+        unwatch()
+        if done.cancelled():
+            return
+        try:
+            connection.do_handshake()
+            done.set_result(None)
+        except ssl.SSLWantReadError:
+            watching.add_reader(descriptor, step)
+        except ssl.SSLWantWriteError:
+            watching.add_writer(descriptor, step)
+        except OSError as error:
+            done.set_exception(error)
+
+    watching.add_writer(descriptor, step)
+    try:
+        await done
+    finally:
+        unwatch()
 
 
 def peer_key(connection: ssl.SSLSocket) -> bytes:

@@ -16,9 +16,8 @@ from blindpair.base.errors import BadInput
 from blindpair.issuer import folder as issuer_folder
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import start_afresh
-from blindpair.net.folder import Folder, read_file, write_atomically
+from blindpair.net.folder import Folder, add_page, read_file, write_atomically
 from blindpair.net.http import server_tls
-from blindpair.net.pages import add_page
 from blindpair.ops import addresses, page, papers, sites
 from blindpair.ops.office import COVER_ACCOUNT
 from blindpair.ops.papers import Application, Card, Post, VolunteerInvitation, Welcome

@@ -23,8 +23,7 @@ from blindpair.ledger.credentials import Authority
 from blindpair.ledger.founding import found_ledger
 from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.ledger.store import Store, StoreSettings
-from blindpair.net.folder import Folder, read_file, write_atomically
-from blindpair.net.pages import add_page
+from blindpair.net.folder import Folder, add_page, read_file, write_atomically
 from blindpair.ops import page, sites
 from blindpair.ops.sites import (
     CONFIG_FILE,

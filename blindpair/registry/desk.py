@@ -8,9 +8,8 @@ from collections.abc import Awaitable, Callable
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
-from blindpair.net.links import Link, Links
+from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.member import background
-from blindpair.net.rate_limit import RateLimit
 from blindpair.protocol import heartbeat, launching
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory

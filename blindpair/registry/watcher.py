@@ -13,9 +13,8 @@ from pathlib import Path
 
 import aiohttp
 
-from blindpair.net.folder import Folder, write_if_room
+from blindpair.net.folder import Folder, Pages, write_if_room
 from blindpair.net.logs import Event, Key, log
-from blindpair.net.pages import Pages
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, Directory
 from blindpair.protocol.launching import PAGE_MAX_BYTES

@@ -1,8 +1,7 @@
 """A relay's process."""
 
-from blindpair.net.bursts import work_in_bursts
 from blindpair.net.calls import Caller
-from blindpair.net.http import serve, server_tls
+from blindpair.net.http import collect_seldom, serve, server_tls, work_in_bursts
 from blindpair.net.links import split_address
 from blindpair.net.member import MemberSettings, belong, make_member
 from blindpair.protocol.config import Role
@@ -24,4 +23,5 @@ async def run(settings: Settings) -> None:
             serve(*split_address(settings.listen), relay.routes(), server_tls(settings.tls)),
             belong(member, settings.metrics_listen),
         ):
+            collect_seldom()
             await work_in_bursts()

@@ -13,6 +13,7 @@ from blindpair.client.mirror import Mirror, follow
 from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
+from blindpair.net.http import collect_seldom
 from blindpair.ops.roles import allow_many_files
 from blindpair.protocol.config import decode_config
 from blindpair_lab.audit.plants import plant_leaks
@@ -114,4 +115,5 @@ async def _serve() -> None:
 
 def main() -> None:
     allow_many_files()
+    collect_seldom()
     uvloop.run(_serve())

@@ -27,7 +27,7 @@ from blindpair.protocol.config import decode_config
 from blindpair.protocol.roster import open_roster
 
 async def main(folder, code, count):
-    configuration = decode_config((folder / "config").read_bytes())
+    config = decode_config((folder / "config").read_bytes())
     roster = open_roster(config, (folder / "roster").read_bytes(), time.time())
     async with Caller() as caller:
         wallet = Wallet(code, caller, folder / "wallet", batch=8)

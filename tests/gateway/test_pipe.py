@@ -10,7 +10,7 @@ from blindpair.base.errors import BadInput, Unavailable
 from blindpair.gateway import messages
 from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.gateway.workers import Pipe, _Supervisor
-from blindpair.net.listeners import shared_listeners
+from blindpair.net.links import shared_listeners
 from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.polls import Fetch, Poll
 from blindpair_lab.local.ports import LOOPBACK, Ports

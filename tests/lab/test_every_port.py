@@ -18,9 +18,8 @@ from blindpair.base.signing import Signer
 from blindpair.model import catalogue, reference
 from blindpair.net import tls
 from blindpair.net.folder import Folder
-from blindpair.net.links import split_address
+from blindpair.net.links import FRAMES_PER_S, split_address
 from blindpair.net.member import Member, MemberSettings, make_member
-from blindpair.net.rate_limit import FRAMES_PER_S
 from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import AdvertisedCapacity
 from blindpair.protocol.heartbeat import Heartbeat, Join

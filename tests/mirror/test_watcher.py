@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.net.pages import add_page
+from blindpair.net.folder import add_page
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Publication

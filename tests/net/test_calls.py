@@ -1,17 +1,15 @@
-"""What the caller's own pool and framing must get right. `test_http.py` has it meet our server."""
+"""What a caller must survive from a hostile server. `test_http.py` has it meet our server."""
 
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
-from unittest import mock
 
 import pytest
-from hypothesis import given
+from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from blindpair.base.errors import Unavailable
 from blindpair.net.calls import Caller
-from blindpair.net.connection import Connection
 from tests.support.web import PATIENCE_S, raw_reply
 
 OK = b"HTTP/1.1 200 OK\r\n"
@@ -94,13 +92,27 @@ async def test_no_header_can_be_smuggled_in(path: str, code: str) -> None:
 PIECES = [OK, b"\r\n", b"Content-Length: 1\r\n", b"Transfer-Encoding: chunked\r\n", b"0", b"1"]
 
 
+@settings(deadline=None)
 @given(st.lists(st.sampled_from(PIECES) | st.binary(min_size=1, max_size=8)))
 async def test_any_bytes_end_in_a_reply_or_in_unavailable(pieces: list[bytes]) -> None:
-    connection = Connection(lambda _: None)
-    connection.connection_made(mock.Mock(is_closing=lambda: False))
-    outcome = connection.send(b"", 10)
-    for piece in pieces:
-        connection.data_received(piece)
-    connection.connection_lost(None)
-    with contextlib.suppress(Unavailable):
-        assert outcome.result().status >= 200
+    async with scripted([b"".join(pieces)], []) as url, Caller() as caller:
+        with contextlib.suppress(Unavailable):
+            assert len(await get(caller, url)) <= 10
+
+
+async def test_a_server_that_pours_replies_into_an_idle_connection_loses_it() -> None:
+    is_idle, was_dropped = asyncio.Event(), asyncio.Event()
+
+    async def pour(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(raw_reply(200, b"1"))
+        await is_idle.wait()
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            writer.write(raw_reply(200, b"2") * 100)
+            await reader.read()
+        was_dropped.set()
+
+    async with await asyncio.start_server(pour, "127.0.0.1", 0) as server, Caller() as caller:
+        assert await get(caller, f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}") == b"1"
+        is_idle.set()
+        await asyncio.wait_for(was_dropped.wait(), 15)  # sooner than an idle connection expires

@@ -10,8 +10,7 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.net.follower import Follower
-from blindpair.net.links import Handler, Link, Links
-from blindpair.net.rate_limit import FRAMES_PER_S
+from blindpair.net.links import FRAMES_PER_S, Handler, Link, Links
 from blindpair.protocol import heartbeat
 from blindpair.protocol.roster import SignedRoster
 from blindpair_lab.local.ports import LOOPBACK, Ports

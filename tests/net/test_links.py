@@ -189,9 +189,9 @@ def test_a_link_that_was_reset_just_after_a_frame_ends_cleanly_and_at_once(reads
         await link.receive()
         link.post(b"last")
         link.post(b"words")
-        connection = link._stream.connection
+        connection = link._connection
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        link._stream.abort()
+        link._abort()
 
     async def listen() -> None:
         async with serving(speak_and_crash) as address, asyncio.timeout(30):

@@ -115,7 +115,7 @@ async def test_only_a_volunteers_partner_and_gateway_are_served_between_instants
         asking = live.ask(length=100)
         await eventually(asking.text)
         peers = {
-            link._stream.connection: channel.peer
+            link._connection: channel.peer
             for node in live.nodes.values()
             for channel, link in node._switchboard._links.items()
         }
