@@ -224,7 +224,7 @@ def _with_a_liar(
     trick = Random(f"trick {schedule.seed}").choice(tricks)
     lies = [trick]
 
-    def pick(_: Cheater, *, as_dealer: bool) -> Trick | None:
+    def pick(_: Cheater, _manifest: bytes, *, as_dealer: bool) -> Trick | None:
         return lies.pop() if lies and as_dealer == (trick is Trick.PREPROCESSING) else None
 
     substitute(Cheater, pick=pick)
