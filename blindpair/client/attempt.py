@@ -6,11 +6,12 @@ from functools import partial
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
 from blindpair.client.shortlist import Choice
-from blindpair.model import tokenizer
+from blindpair.model import reference, tokenizer
 from blindpair.model.model import Model
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.job import Side
 from blindpair.protocol import lengths
+from blindpair.protocol.config import ModelCard
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import (
     SEALED_TOKEN_BYTES,
@@ -27,18 +28,20 @@ from blindpair.protocol.polls import Fetch, Offer, Stream
 class Query:
     """Making one raises `BadInput` if the model could not answer it.
 
-    With an `expected` answer it is a canary: a committee that gives another is exposed, and so is
+    With `expected` tokens it is a canary: a committee that gives others is exposed, and so is
     the question, to the judges. No person's question has one.
     """
 
-    model: Model = field(compare=False)
+    model: Model | ModelCard = field(compare=False)
     prompt: str
     seed: int
     max_tokens: int
     expected: str = ""
+    temperature: float = 1
 
     def __post_init__(self) -> None:
         tokenizer.encode(self.prompt, self.max_tokens)
+        reference.check_temperature(self.temperature, self.model.has_temperature)
 
     @property
     def length(self) -> int:
@@ -61,7 +64,14 @@ class Attempt:
         roster, committee = choice.roster, choice.committee
         spare = query.length - query.max_tokens
         asker = Asker(
-            query.model, query.prompt, query.seed, query.max_tokens, given, master, spare=spare
+            query.model.alphabet,
+            query.prompt,
+            query.seed,
+            query.max_tokens,
+            given,
+            master,
+            spare,
+            query.temperature,
         )
         terms = Terms(query.model.digest, roster.epoch, asker.job, committee, offer.nonces)
         sealing_keys = [roster[member].sealing_key for member in committee.members]

@@ -24,8 +24,8 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.poller import Poller
 from blindpair.client.question import Question
 from blindpair.client.wallet import Wallet
-from blindpair.model import catalogue
 from blindpair.net.calls import Caller
+from blindpair.protocol.config import model_card
 from blindpair.protocol.privacy_pass import Credit
 
 Listener = Callable[[Event], None]
@@ -44,7 +44,7 @@ class Client:
     ) -> None:
         self._mirror, self._wallet, self._caller, self._gateway = mirror, wallet, caller, gateway
         rules = mirror.config.rules
-        self._model = catalogue.load_exactly(rules.model_name, rules.model_digest)
+        self._model = model_card(rules)
         self._pollers: list[Poller] = []
         self._unanswered: dict[str, Question] = {}  # by prompt, the oldest first
 
@@ -107,6 +107,7 @@ class Client:
         on_progress: Listener = lambda _: None,
         second_opinion: bool = False,
         expected: str = "",
+        temperature: float = 1,
     ) -> AsyncGenerator[Piece, None]:
         """The answer, in order, as it is made. Raises `BadInput`, `Refused` or `Failed`.
 
@@ -114,9 +115,12 @@ class Client:
         nothing else has changed either, the answer goes on from where it stopped, on the same
         credit token. A second opinion takes two tokens.
 
+        After an end token the pieces are empty, but they go on to `max_tokens`, and may still end
+        in `Failed`. Otherwise the time of the next question, or a retry, would tell where it fell.
+
         `expected` is for canaries alone: it opens the question to the judges if the answer differs.
         """
-        query = Query(self._model, prompt, seed, max_tokens, expected)
+        query = Query(self._model, prompt, seed, max_tokens, expected, temperature)
         await self._mirror.require_fresh()
         question = self._unanswered.pop(prompt, None) or Question(self._mirror.roster, os.urandom)
         question.prepare(query, 2 if second_opinion else 1)

@@ -18,8 +18,8 @@ USUAL_MAX_TOKENS = 300
 
 _EITHER = {"model", "seed", "max_tokens", "stop", "stream", "stream_options"}
 _HONOURED = {False: _EITHER | {"prompt"}, True: _EITHER | {"messages", "max_completion_tokens"}}
-# The engine samples in one way only. A program that asks for another still gets a reply of the
-# form that it expects, so these are accepted and named as ignored.
+# The engine samples in one way only, and only some models have a temperature. A program that asks
+# for more still gets a reply of the form that it expects, so these are named as ignored.
 _IGNORED = {"temperature", "top_p", "top_k", "frequency_penalty", "presence_penalty"}
 # These are for a provider's records, and we keep none.
 _IGNORED |= {"user", "metadata", "store", "service_tier", "safety_identifier", "prompt_cache_key"}
@@ -72,6 +72,7 @@ class Order:
     prompt: str
     seed: int
     max_tokens: int
+    temperature: float
     is_streamed: bool
     streams_usage: bool
     stops: Sequence[str]
@@ -79,8 +80,9 @@ class Order:
     dropped_messages: int
 
 
-def read_order(body: bytes, model: str, *, is_chat: bool) -> Order:
+def read_order(body: bytes, model: str, *, is_chat: bool, has_temperature: bool = False) -> Order:
     fields = _read_fields(body)
+    temperature = _field(fields, "temperature", float, 1) if has_temperature else 1
     _refuse_the_rest(fields, _HONOURED[is_chat])
     if _field(fields, "model", str, model) != model:
         raise UnknownModel("model", f"must be {model}, the only one that this federation runs")
@@ -98,23 +100,25 @@ def read_order(body: bytes, model: str, *, is_chat: bool) -> Order:
         prompt=prompt,
         seed=seed,
         max_tokens=max_tokens,
+        temperature=temperature,
         is_streamed=is_streamed,
         streams_usage=options.include_usage,
         stops=[stop for stop in _strings(fields, "stop") if stop],
-        ignored=sorted(fields.keys() & _IGNORED),
+        ignored=sorted(fields.keys() & _IGNORED - ({"temperature"} if has_temperature else set())),
         dropped_messages=dropped,
     )
 
 
 @dataclass(repr=False)
 class Completion:
-    """The model has no end-of-text token, so an answer ends by its length, or at a `stop`."""
+    """An answer ends by its length, at the model's end token, or at a `stop`."""
 
     order: Order
     name: str
     model: str
     created_s: int
     is_stopped: bool = False
+    has_ended: bool = False
     _held: str = ""  # It may turn out to begin a stop.
 
     def take(self, text: str) -> str:
@@ -151,7 +155,7 @@ class Completion:
         return not self.is_stopped and any(s.startswith(self._held) for s in self.order.stops)
 
     def _finish_reason(self) -> str:
-        return "stop" if self.is_stopped else "length"
+        return "stop" if self.is_stopped or self.has_ended else "length"
 
     def _choice(self, chat_field: str, text: str, finish_reason: str | None) -> Json:
         chat = {chat_field: {"role": "assistant", "content": text}}

@@ -52,8 +52,8 @@ _ERRORS: tuple[tuple[type[BlindpairError], HTTPStatus, str], ...] = (
 
 
 class Endpoint:
-    def __init__(self, client: Client, model: str) -> None:
-        self._client, self._model = client, model
+    def __init__(self, client: Client, model: str, has_temperature: bool = False) -> None:
+        self._client, self._model, self._has_temperature = client, model, has_temperature
         self._room = asyncio.Semaphore(ASKS_AT_ONCE)
 
     @contextlib.asynccontextmanager
@@ -95,10 +95,18 @@ class Endpoint:
             return await self._complete(request)
 
     async def _complete(self, request: web.BaseRequest) -> web.StreamResponse:
-        order = read_order(await _read_body(request), self._model, is_chat=_PATHS[request.path])
+        body, is_chat = await _read_body(request), _PATHS[request.path]
+        order = read_order(
+            body, self._model, is_chat=is_chat, has_temperature=self._has_temperature
+        )
         name = f"cmpl-{secrets.token_hex(12)}"
         completion = Completion(order, name, self._model, int(time.time()))
-        pieces = self._client.ask(order.prompt, seed=order.seed, max_tokens=order.max_tokens)
+        pieces = self._client.ask(
+            order.prompt,
+            seed=order.seed,
+            max_tokens=order.max_tokens,
+            temperature=order.temperature,
+        )
         async with contextlib.aclosing(_until_stop(completion, pieces)) as texts:
             if order.is_streamed:
                 return await _stream(request, completion, texts)
@@ -113,7 +121,9 @@ async def serve(settings: Settings, port: int, say_ready: Callable[[str], None])
         async with (
             Client(mirror, wallet, caller) as client,
             background(client.stay_online()),
-            Endpoint(client, config.rules.model_name).listen(port) as url,
+            Endpoint(client, config.rules.model_name, config.rules.has_temperature).listen(
+                port
+            ) as url,
         ):
             say_ready(url)
             while True:
@@ -150,6 +160,7 @@ async def _until_stop(
     async with contextlib.aclosing(pieces):
         try:
             async for piece in pieces:
+                completion.has_ended = piece.has_ended
                 yield completion.take(piece.text)
         except BlindpairError:
             if not completion.is_stopped:

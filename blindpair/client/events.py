@@ -10,10 +10,12 @@ from blindpair.protocol.polls import Reason, Refusal
 
 @dataclass(frozen=True)
 class Piece:
-    """`index` is that of the piece's first token."""
+    """What the output tokens from `index` up to `stop` spell, which may be nothing."""
 
     index: int
+    stop: int
     text: str = field(repr=False)
+    has_ended: bool = field(default=False, repr=False)  # at an end token, here or before
 
 
 @dataclass(frozen=True)

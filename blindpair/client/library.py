@@ -23,7 +23,7 @@ from blindpair.client.client import Client
 from blindpair.client.completions import USUAL_MAX_TOKENS
 from blindpair.client.detach import LOST, Release, Result, run_detached
 from blindpair.model import tokenizer
-from blindpair.model.reference import SEED_BITS
+from blindpair.model.reference import SEED_BITS, check_temperature
 
 __all__ = ["BadInput", "BlindpairError", "Connection", "Refused", "connect"]
 
@@ -33,6 +33,7 @@ class _Wish(msgspec.Struct):
     seed: int
     max_tokens: int
     second_opinion: bool
+    temperature: float
 
 
 def connect(folder: str | os.PathLike[str]) -> "Connection":
@@ -77,15 +78,21 @@ class Connection:
         seed: int | None = None,
         max_tokens: int = USUAL_MAX_TOKENS,
         second_opinion: bool = False,
+        temperature: float = 1,
     ) -> str:
-        """The whole answer, of `max_tokens` characters. Without a seed, a new one is drawn.
+        """The whole answer. Without a seed, a new one is drawn. It takes the time of `max_tokens`
+        tokens even if it ends sooner, so that the next question cannot tell where it ended.
 
         Raises `BadInput` if it could never be asked, and `Refused`, with `retry_after_s`, if the
         network is busy. Both are free. After any other `BlindpairError` a credit may be spent,
         and asking the same with the same seed continues on it.
         """
         pieces = self.stream(
-            prompt, seed=seed, max_tokens=max_tokens, second_opinion=second_opinion
+            prompt,
+            seed=seed,
+            max_tokens=max_tokens,
+            second_opinion=second_opinion,
+            temperature=temperature,
         )
         return "".join(pieces)
 
@@ -96,13 +103,15 @@ class Connection:
         seed: int | None = None,
         max_tokens: int = USUAL_MAX_TOKENS,
         second_opinion: bool = False,
+        temperature: float = 1,
     ) -> Iterator[str]:
         """As `ask`, in pieces as they come. What is left of an earlier answer is thrown away."""
         tokenizer.encode(prompt, max_tokens)
+        check_temperature(temperature, is_on_offer=True)  # JSON cannot carry what is no number
         with contextlib.suppress(BlindpairError):
             list(self._pieces(self._asked))
         seed = secrets.randbits(SEED_BITS) if seed is None else seed
-        wish = _Wish(prompt, seed, max_tokens, second_opinion)
+        wish = _Wish(prompt, seed, max_tokens, second_opinion, temperature)
         with contextlib.suppress(OSError):  # Reading will find that the other end has gone.
             self._line.write(msgspec.json.encode(wish) + b"\n")
             self._line.flush()
@@ -116,11 +125,11 @@ class Connection:
                 return
             line = self._line.readline()
             said = _decode_said(line) if line else LOST
-            if isinstance(said, str):
-                yield said
-            else:
+            if isinstance(said, Result):
                 self._is_answering = False
                 said.check()
+            elif said:
+                yield said
         raise BadInput("a later question has thrown the rest of this answer away")
 
 

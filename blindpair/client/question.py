@@ -12,6 +12,7 @@ from blindpair.client.attempt import Query
 from blindpair.client.events import Disagreed, Failed, Piece
 from blindpair.client.request import Request, State
 from blindpair.client.shortlist import Shortlist
+from blindpair.model.tokenizer import Speller
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 
@@ -36,6 +37,7 @@ class Question:
         if (query, opinions) != (self._query, self._opinions):
             self.requests = []
         self._query, self._opinions, self._given = query, opinions, 0
+        self._speller = Speller(query.model.alphabet)
 
     def begin(self, taken: Sequence[Credit], now_s: float) -> None:
         assert self._query
@@ -55,10 +57,11 @@ class Question:
         """What all opinions have added. Raises once there will be no more."""
         assert self._query
         texts = [request.text[self._given :] for request in self.requests]
-        if text := _common_start(texts):
-            self._given += len(text)
+        if tokens := _common_start(texts):
+            self._given += len(tokens)
             self.is_answered = self._given == self._query.max_tokens
-            return Piece(self._given - len(text), text)
+            text = self._speller.spell(tokens, self.is_answered)
+            return Piece(self._given - len(tokens), self._given, text, self._speller.has_ended)
         if all(texts):
             self._query = None  # neither answer is worth continuing
             raise Disagreed("the two committees disagree, so one of them is cheating")

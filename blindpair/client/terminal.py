@@ -29,6 +29,7 @@ class Wish:
     second_opinion: bool
     min_crowd: int
     patience_s: float
+    temperature: float = 1
 
 
 def ask(settings: Settings, wish: Wish) -> None:
@@ -100,6 +101,7 @@ async def _stream(client: Client, wish: Wish) -> None:
         max_tokens=wish.max_tokens,
         on_progress=_tell,
         second_opinion=wish.second_opinion,
+        temperature=wish.temperature,
     )
     async with contextlib.aclosing(pieces):
         # A whole answer fits in any pipe's buffer, so a slow reader cannot hold up a poll.

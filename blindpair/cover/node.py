@@ -78,7 +78,7 @@ class Node:
         self._is_draining = False
         self._config = decode_config(read_file(settings.config))
         self._rules, self._random = self._config.rules, random.SystemRandom()
-        model = catalogue.load_exactly(self._rules.model_name, self._rules.model_digest)
+        model = catalogue.find(self._rules.model_digest, Path(settings.dir))
         self._composer = Composer(model, _lengths(settings), _texts(settings), self._random)
         self._caller = Caller()
         self._wallet = make_wallet(
@@ -220,10 +220,10 @@ class Node:
         hangs_up = self._random.random() < self._settings.hang_up_share
         leaves_at = self._random.randrange(query.max_tokens) if hangs_up else math.inf
         async with contextlib.aclosing(pieces):
-            first = have = len((await anext(pieces)).text)
+            first = have = (await anext(pieces)).stop
             began_at_s = time.monotonic()
             while have <= leaves_at and (piece := await anext(pieces, None)):
-                have += len(piece.text)
+                have = piece.stop
                 self._allowance.observe(have - first, time.monotonic() - began_at_s, query.length)
         if hangs_up:
             visitor.hang_up()

@@ -16,6 +16,8 @@ Lengths = tuple[int, int]
 _USUAL_ANSWER_TOKENS = 300
 _SHORT_ANSWER_TOKENS = 100  # the page's other choice
 _ODD_PROMPT_SHARE = 0.3
+_COOLED_SHARE = 0.5
+_PAGES_TEMPERATURE = 2 / 3  # its only choice other than 1
 _DRAFTS = 32
 
 
@@ -31,13 +33,19 @@ class Composer:
         random = self._random
         size_bytes, tokens = random.choice(self._lengths) if self._lengths else self._guess()
         seed = random.getrandbits(reference.SEED_BITS)
-        return Query(self._model, self._write(size_bytes), seed, tokens)
+        is_cooled = self._model.has_temperature and random.random() < _COOLED_SHARE
+        temperature = (
+            random.choice([_PAGES_TEMPERATURE, random.uniform(0.5, 1)]) if is_cooled else 1
+        )
+        return Query(self._model, self._write(size_bytes), seed, tokens, temperature=temperature)
 
     def compose_canary(self) -> Query:
         """This runs the plain model, which takes a while."""
         query = self.compose()
-        answer = reference.answer(self._model, query.prompt, query.seed, query.max_tokens)
-        return dataclasses.replace(query, expected=answer)
+        tokens = reference.generate(
+            self._model, query.prompt, query.seed, query.max_tokens, query.temperature
+        )
+        return dataclasses.replace(query, expected="".join(tokens))
 
     def _guess(self) -> Lengths:
         """Mostly about 600 and 300, but no job is so odd that it must be a real one."""

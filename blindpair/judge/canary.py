@@ -93,4 +93,5 @@ class _Word:
 def _masked_answer(model: Model, manifest: Manifest, secrets: Secrets) -> bytes:
     job = manifest.terms.job
     tokens, draws = seeds.unmask_input(secrets.masked_input, secrets.master, job)
-    return seeds.mask_output(reference.continuation(model, tokens, draws), secrets.master, job)
+    answer = reference.continuation(model, tokens, draws)
+    return seeds.mask_output(model.alphabet, answer, secrets.master, job)

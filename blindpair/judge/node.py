@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
 from functools import partial
+from pathlib import Path
 from weakref import WeakValueDictionary
 
 from prometheus_client import Counter
@@ -62,7 +63,7 @@ class Node:
         self._settings = settings
         self.member = make_member(settings, Role.JUDGE)
         rules = self.member.config.rules
-        self._model = model_to_run(rules)
+        self._model = model_to_run(rules, Path(settings.dir))
         self._follower = self.member.follower
         self._heard, self._witnesses = Heard(), Witnesses()
         # Separate dockets, or two busy judges would each wait for the other to second a verdict.

@@ -1,10 +1,11 @@
-"""An integer transformer: its tables, the widths of its wires, and the file that holds them.
+"""An integer transformer: its alphabet, its tables, its wires, and the file that holds them.
 
 The blocks have attention and MLP side by side, and `tanh` in place of normalisation (DyT).
 Everything is a sum, a product or a table lookup, and a lookup is the only place that rounds.
 `reference.py` says how the tables are used. Shapes are given beside each one.
 """
 
+import hashlib
 from dataclasses import dataclass, fields
 from functools import cached_property
 
@@ -13,9 +14,8 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import NDArray
 
-from blindpair.base import hashing
 from blindpair.base.errors import ModelFault
-from blindpair.model.tokenizer import ALPHABET, INPUT_TOKENS
+from blindpair.model.tokenizer import INPUT_TOKENS, Alphabet
 
 Integers = NDArray[np.int64]
 Terms = NDArray[np.int32]
@@ -23,6 +23,9 @@ Terms = NDArray[np.int32]
 PIECE_BITS = 7
 """A draw's three little-endian bytes hold one piece each: a fraction's two halves, and a dither."""
 FRACTION_BITS = 2 * PIECE_BITS
+
+COOLING_STEPS = 8
+"""The three bytes' top bits spell a *cooling*, from 0 to 7. Temperature is 8 / (8 + cooling)."""
 
 TERM_BITS = 24
 """A term is the product of a `normed` entry and a matrix entry, with this many bits rounded off."""
@@ -125,6 +128,7 @@ class Model:
     """Raises `ModelFault` unless the tables fit the wires, and the MACs protect every wire."""
 
     name: str
+    alphabet: Alphabet
     ring: int  # shares and MACs are integers modulo 2^ring
     width: int
     heads: int
@@ -135,6 +139,9 @@ class Model:
     final: Integers  # (last stream's top,): the final DyT
     unembedding: Integers  # (width, alphabet)
     exponential: Integers  # (logit's top,): a token's weight
+    # The logit that no temperature moves: the log of the weights' usual total, since the sampler
+    # subtracts no maximum. Without one the model has no temperature, and pays for none.
+    pivot: int | None
 
     def __post_init__(self) -> None:
         _check_wires(self)
@@ -145,9 +152,14 @@ class Model:
     def layers(self) -> tuple[Layer, ...]:
         return (self.first, *self.later)
 
+    @property
+    def has_temperature(self) -> bool:
+        return self.pivot is not None
+
     @cached_property
     def digest(self) -> bytes:
-        return hashing.digest("model", save(self))
+        """Of its file, so that `sha256sum` shows which model a federation runs."""
+        return hashlib.sha256(save(self)).digest()
 
 
 def _require(holds: bool | np.bool_, otherwise: str) -> None:
@@ -208,7 +220,7 @@ def _check_shapes(model: Model) -> None:
     _require(min(width, heads) >= 1, "the model needs a width and a head")
     shapes: dict[str, tuple[int, ...]] = {
         "final": (2 ** model.layers[-1].stream.top,),
-        "unembedding": (width, len(ALPHABET)),
+        "unembedding": (width, len(model.alphabet)),
         "exponential": (2**model.logit.top,),
         "0.gain": (model.first.window,),
         "0.weight": (heads, INPUT_TOKENS, INPUT_TOKENS),
@@ -245,9 +257,13 @@ def _check_sums(model: Model) -> None:
     _check_weights(0, first, first.weight, first.decay.cumsum(1).max(0))
     for n, layer in enumerate(model.later, 1):
         _check_weights(n, layer, layer.weight, np.arange(1, layer.window + 1))
+    _require(
+        model.pivot is None or not (np.append(model.final, model.pivot) % COOLING_STEPS).any(),
+        f"for temperature to be exact, the pivot and final must be multiples of {COOLING_STEPS}",
+    )
     _require(model.exponential.min() >= 0, "the sampler has a negative weight")
     _require(
-        len(ALPHABET) * int(model.exponential.max()) < 2 ** sum(model.margin),
+        len(model.alphabet) * int(model.exponential.max()) < 2 ** sum(model.margin),
         "the sum of the sampler's weights could outgrow the margin",
     )
 

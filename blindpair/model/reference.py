@@ -1,24 +1,46 @@
 """The plaintext reference: what every answer must equal. It shares no code with the circuit."""
 
 from collections.abc import Iterator
+from itertools import cycle
 
 import numpy as np
 
+from blindpair.base.errors import BadInput
 from blindpair.base.hashing import expand
 from blindpair.model import tokenizer
-from blindpair.model.model import FRACTION_BITS, PIECE_BITS, Integers, Layer, Model, Wire
+from blindpair.model.model import (
+    COOLING_STEPS,
+    FRACTION_BITS,
+    PIECE_BITS,
+    Integers,
+    Layer,
+    Model,
+    Wire,
+)
 
 SEED_BITS = 64
 """Clients and cover all draw this many. A guessable seed predicts a prompt's whole run."""
 
 
-def answer(model: Model, prompt: str, seed: int, max_tokens: int) -> str:
-    return "".join(generate(model, prompt, seed, max_tokens))
+def answer(model: Model, prompt: str, seed: int, max_tokens: int, temperature: float = 1) -> str:
+    tokens = "".join(generate(model, prompt, seed, max_tokens, temperature))
+    return tokenizer.Speller(model.alphabet).spell(tokens, is_last=True)
 
 
-def generate(model: Model, prompt: str, seed: int, max_tokens: int) -> Iterator[str]:
-    tokens = tokenizer.encode(prompt, max_tokens)
-    return map(chr, continuation(model, tokens, draws(seed, max_tokens)))
+def generate(
+    model: Model, prompt: str, seed: int, max_tokens: int, temperature: float = 1
+) -> Iterator[str]:
+    """A character for each output token. As on shares, an end token does not stop it."""
+    check_temperature(temperature, model.has_temperature)
+    tokens = model.alphabet.encode(prompt, max_tokens)
+    return map(chr, continuation(model, tokens, draws(seed, max_tokens, temperature)))
+
+
+def check_temperature(temperature: float, is_on_offer: bool) -> None:
+    if not temperature >= 0:
+        raise BadInput("the temperature must be a number, and not negative")
+    if temperature != 1 and not is_on_offer:
+        raise BadInput("this model samples only at a temperature of 1")
 
 
 def continuation(model: Model, tokens: bytes, drawn: list[int]) -> Iterator[int]:
@@ -29,21 +51,30 @@ def continuation(model: Model, tokens: bytes, drawn: list[int]) -> Iterator[int]
         yield token
 
 
-def draws(seed: int, count: int) -> list[int]:
-    """The numbers that sample an answer's tokens. They are the seed's only use."""
+def draws(seed: int, count: int, temperature: float = 1) -> list[int]:
+    """The numbers that sample an answer's tokens. They are the seed's only use.
+
+    Each also carries the temperature: the nearest of the eight from 1 down to 8/15.
+    """
+    cooling = int(COOLING_STEPS / min(max(temperature, 8 / 15), 1) + 0.5) - COOLING_STEPS
     stream = expand("sampling", (seed % 2**SEED_BITS).to_bytes(8, "little"), size=3 * count)
-    pieces = bytes(byte % 2**PIECE_BITS for byte in stream)
+    top_bits = cycle((cooling >> place & 1) << PIECE_BITS for place in range(3))
+    pieces = bytes(byte % 2**PIECE_BITS + next(top_bits) for byte in stream)
     return [int.from_bytes(pieces[at : at + 3], "little") for at in range(0, len(pieces), 3)]
 
 
 def sample(model: Model, logits: Integers, draw: int) -> int:
     """Inverse CDF over powers of two. One dither, added to every logit, makes the rounding fair."""
-    high, low, dither = (byte % 2**PIECE_BITS for byte in draw.to_bytes(3, "little"))
+    pieces = draw.to_bytes(3, "little")
+    high, low, dither = (byte % 2**PIECE_BITS for byte in pieces)
+    if model.pivot is not None:
+        cooling = sum(byte >> PIECE_BITS << place for place, byte in enumerate(pieces))
+        logits = logits + cooling * (logits - model.pivot) // COOLING_STEPS
     dithered = logits + (dither << model.logit.low >> PIECE_BITS)
     running = model.exponential[_top(model.logit, dithered)].cumsum()  # (alphabet,)
     fraction = (high << PIECE_BITS) + low
     threshold = fraction * int(running[-1]) >> FRACTION_BITS
-    return tokenizer.ALPHABET[np.count_nonzero(running[:-1] <= threshold)]
+    return model.alphabet.tokens[np.count_nonzero(running[:-1] <= threshold)]
 
 
 class Transformer:

@@ -1,12 +1,22 @@
-"""Bytes in, printable ASCII out. A token is its own byte."""
+"""Between text and tokens. A token is one byte, and a model's alphabet says what it spells.
 
+A prompt's limits and its padded length count its UTF-8 bytes, so they are alike for every model.
+Inside a client, an answer is a `str` with one character for each token, until it is spelt.
+"""
+
+import codecs
+import re
+from functools import cached_property
+
+from blindpair.base.codec import Message
 from blindpair.base.errors import BadInput
 
 INPUT_TOKENS = 256
-ALPHABET = b"\n" + bytes(range(0x20, 0x7F))
 CONTEXT_TOKENS = 1024
 PAD_MULTIPLE = 64
 PAD = b"\xff"  # never part of UTF-8, so no prompt can imitate it
+MOST_SPELLING_BYTES = 16
+PRINTABLE = b"\n" + bytes(range(0x20, 0x7F))
 
 
 def encode(prompt: str, max_tokens: int) -> bytes:
@@ -22,3 +32,62 @@ def encode(prompt: str, max_tokens: int) -> bytes:
     if len(text) + max_tokens > CONTEXT_TOKENS:
         raise BadInput(f"prompt bytes and answer tokens together may not pass {CONTEXT_TOKENS}")
     return PAD * (-len(text) % PAD_MULTIPLE) + text
+
+
+class Alphabet(Message, dict=True):
+    """The tokens that a model can sample, and what each spells: a byte, or a piece of a word.
+
+    One that spells nothing is an end token. A token that is not listed stands for its own byte.
+    """
+
+    tokens: bytes
+    spellings: tuple[bytes, ...]
+
+    def __post_init__(self) -> None:
+        """A decoder turns these errors into the fault of whoever wrote the data."""
+        if not 3 <= len(set(self.tokens)) == len(self.tokens) == len(self.spellings):
+            raise ValueError("the alphabet needs three or more distinct tokens, each spelt")
+        if max(map(len, self.spellings)) > MOST_SPELLING_BYTES:
+            raise ValueError(f"a token may spell at most {MOST_SPELLING_BYTES} bytes")
+
+    def __len__(self) -> int:
+        return len(self.tokens)
+
+    @cached_property
+    def spelling(self) -> list[bytes]:
+        """By token."""
+        listed = dict(zip(self.tokens, self.spellings, strict=True))
+        return [listed.get(token, bytes([token])) for token in range(INPUT_TOKENS)]
+
+    def read(self, text: bytes) -> bytes:
+        """Takes the longest spelling each time. A byte that no token spells becomes padding."""
+        token_of = {spelt: bytes([token]) for token, spelt in enumerate(self.spelling)}
+        pieces = sorted((spelt for spelt in token_of if len(spelt) > 1), key=len, reverse=True)
+        pattern = re.compile(b"|".join([*map(re.escape, pieces), b"."]), re.DOTALL)
+        return b"".join(token_of.get(spelt, PAD) for spelt in pattern.findall(text))
+
+    def encode(self, prompt: str, max_tokens: int) -> bytes:
+        """Padded to the length of the bytes, so that nobody learns how well the words pack."""
+        padded = encode(prompt, max_tokens)
+        return self.read(padded).rjust(len(padded), PAD)
+
+
+ASCII = Alphabet(PRINTABLE, tuple(bytes([token]) for token in PRINTABLE))
+
+
+class Speller:
+    """Turns an answer's tokens into text as they come. It shows nothing after an end token."""
+
+    def __init__(self, alphabet: Alphabet) -> None:
+        self._spelling = alphabet.spelling
+        self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
+        self.has_ended = False
+
+    def spell(self, tokens: str, is_last: bool) -> str:
+        """A character that is split across tokens waits for its last byte."""
+        spelt = b""
+        for token in tokens:
+            spelling = self._spelling[ord(token)]
+            self.has_ended |= not spelling
+            spelt += b"" if self.has_ended else spelling
+        return self._decoder.decode(spelt, final=is_last or self.has_ended)

@@ -3,8 +3,8 @@
 from functools import cached_property
 
 from blindpair.base.errors import BadInput, PeerFault
-from blindpair.model import reference, tokenizer
-from blindpair.model.model import Model
+from blindpair.model import reference
+from blindpair.model.tokenizer import Alphabet
 from blindpair.mpc import seeds
 from blindpair.mpc.job import Job
 
@@ -18,21 +18,23 @@ class Asker:
 
     def __init__(
         self,
-        model: Model,
+        alphabet: Alphabet,
         prompt: str,
         seed: int,
         max_tokens: int,
         given: str,
         master: bytes,
         spare: int = 0,
+        temperature: float = 1,
     ) -> None:
-        tokens = tokenizer.encode(prompt, max_tokens) + given.encode()
-        draws = reference.draws(seed, max_tokens + spare)[len(given) :]
-        if not draws or not set(given.encode()) <= set(tokenizer.ALPHABET):
+        tokens = alphabet.encode(prompt, max_tokens)
+        draws = reference.draws(seed, max_tokens + spare, temperature)[len(given) :]
+        if not draws or not set(map(ord, given)) <= set(alphabet.tokens):
             raise BadInput("the tokens given are not the start of an unfinished answer")
+        tokens += bytes(map(ord, given))
         self.job = Job(len(tokens), len(draws))
         self.masked_input = seeds.mask_input(tokens, draws, master)
-        self._master = master
+        self._alphabet, self._master = alphabet, master
 
     @cached_property
     def _output_masks(self) -> bytes:
@@ -41,6 +43,6 @@ class Asker:
     def unmask(self, index: int, masked: int) -> str:
         """This attempt's token at `index`. Call it only once both hosts vouch for `masked`."""
         place = (masked - self._output_masks[index]) % 256
-        if place >= len(tokenizer.ALPHABET):
+        if place >= len(self._alphabet):
             raise PeerFault("both hosts vouched for a token that the model cannot produce")
-        return chr(tokenizer.ALPHABET[place])
+        return chr(self._alphabet.tokens[place])

@@ -10,15 +10,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from blindpair.model.model import FRACTION_BITS, PIECE_BITS, LaterLayer, Layer, Model
-from blindpair.model.tokenizer import ALPHABET, INPUT_TOKENS
+from blindpair.model.model import COOLING_STEPS, FRACTION_BITS, PIECE_BITS, LaterLayer, Layer, Model
+from blindpair.model.tokenizer import INPUT_TOKENS
 from blindpair.mpc.job import MAX_POSITIONS
 from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.recording import Cells, concatenate
 from blindpair.mpc.wires import Borrows, CircuitError, Field, Masked, Opened, Party, Pending, Shared
-
-# One-hot vectors list the alphabet first, so that a sampled token needs only their start.
-_TOKEN_ORDER = np.array([*ALPHABET, *(t for t in range(INPUT_TOKENS) if t not in ALPHABET)])
 
 
 class Form(NamedTuple):
@@ -113,10 +110,14 @@ class Circuit:
     def __init__(self, model: Model) -> None:
         self.model = model
         first = model.first
-        in_order = first.weight[:, _TOKEN_ORDER][:, :, _TOKEN_ORDER]
+        # One-hot vectors list the alphabet first, so that a sampled token needs only their start.
+        sampled = model.alphabet.tokens
+        order = np.array([*sampled, *(t for t in range(INPUT_TOKENS) if t not in sampled)])
+        self._token_order = order
+        in_order = first.weight[:, order][:, :, order]
         self._first_weight = _words(in_order.swapaxes(0, 1))
-        self._first_value = _words(first.value[_TOKEN_ORDER])
-        self._first_base = _words(first.base[_TOKEN_ORDER])
+        self._first_value = _words(first.value[order])
+        self._first_base = _words(first.base[order])
         self._terms = [
             _Terms(np.concatenate([layer.key, layer.value, layer.up], 2)) for layer in model.later
         ]
@@ -131,7 +132,7 @@ class Circuit:
             for it, length in zip(model.later, lengths[1:], strict=True)
         ]
         if not form.slots:
-            one_hot = party.one_hot(row.token, 8)[0].take(_TOKEN_ORDER)
+            one_hot = party.one_hot(row.token, 8)[0].take(self._token_order)
             tokens.write(
                 row.position, *party.exchange(party.open(one_hot, model.first.stream.bits))
             )
@@ -141,7 +142,9 @@ class Circuit:
             _Window(layer, row.position, slots)
             for layer, slots in zip(model.layers, form.slots, strict=False)
         ]
-        stream = self._first_layer(party, tokens, windows[0], form.vocabulary)
+        is_cooled = model.pivot is not None and len(windows) == len(model.layers)
+        riders = [self._open_cooling(party, row)] if is_cooled else []
+        stream, coolings = self._first_layer(party, tokens, windows[0], form.vocabulary, riders)
         for layer, terms, cache, window in zip(
             model.later, self._terms, caches, [*windows[1:], None], strict=False
         ):
@@ -152,13 +155,19 @@ class Circuit:
             if not window:
                 return
             stream = block.attend(row.position, window)
-        tokens.write(row.position + 1, self._sample(party, stream, row))
+        tokens.write(row.position + 1, self._sample(party, stream, row, *coolings))
 
     def _first_layer(
-        self, party: Party, tokens: _History, window: _Window, vocabulary: int
-    ) -> Masked:
+        self,
+        party: Party,
+        tokens: _History,
+        window: _Window,
+        vocabulary: int,
+        riders: list[Pending],
+    ) -> tuple[Masked, list[Opened]]:
         """Two exchanges. A weight is a table of two tokens times a table of the slot. So the slots
-        are summed first, into how much of each token has been seen.
+        are summed first, into how much of each token has been seen. The `riders` are other
+        openings, which share the first exchange.
         """
         layer = self.model.first
         past = tokens.read(window.positions)
@@ -166,7 +175,8 @@ class Circuit:
         seen = past.times("su,hs->hu", window.is_present * layer.decay[:, : window.slots])
         by_token = token.times("t,thu->hu", self._first_weight[:vocabulary])
         weights = party.multiply("hu,hu->hu", by_token, seen)
-        sums, totals = party.exchange(
+        *ridden, sums, totals = party.exchange(
+            *riders,
             party.open(weights.times("hu,uhj->hj", self._first_value), layer.stream.bits),
             party.open(weights.sum(1), layer.sums.bits),
         )
@@ -177,9 +187,32 @@ class Circuit:
             heads, token.shared.times("t,tj->j", self._first_base[:vocabulary])
         )
         (opened,) = party.exchange(party.open_rounded(borrows, Field(heads, layer.stream.bits)))
-        return opened.masked.sum(0)
+        return opened.masked.sum(0), ridden
 
-    def _sample(self, party: Party, stream: Masked, row: Row) -> Opened:
+    def _open_cooling(self, party: Party, row: Row) -> Pending:
+        """The client's temperature: the number that the top bits of its draw's bytes spell."""
+        worth = np.outer([1, 2, 4], np.arange(256) >> PIECE_BITS).reshape(-1, 1)
+        cooling = party.one_hot(row.draw, 8).reshape(-1).times("x,xc->c", worth)
+        return party.open(cooling, self.model.logit.bits)
+
+    def _final(
+        self, party: Party, stream: Masked, cooling: Opened | None
+    ) -> tuple[Borrows, Shared]:
+        """The final DyT over the temperature. The cooling's mask is a lane, so that this product
+        needs no exchange.
+        """
+        model, wire = self.model, self.model.layers[-1].stream
+        if cooling is None:
+            return party.round(stream, wire, model.final)
+        lanes = cooling.masked.map(lambda planes: planes.broadcast(1, model.width, 1))
+        borrows, looked_up = party.round(stream, wire, model.final // COOLING_STEPS, lanes)
+        step = looked_up[:, :, :1]
+        times_cooling = step.times_masked(cooling.masked) - looked_up[:, :, 1:]
+        return borrows, step * COOLING_STEPS + times_cooling
+
+    def _sample(
+        self, party: Party, stream: Masked, row: Row, cooling: Opened | None = None
+    ) -> Opened:
         """Three exchanges, to the next token's one-hot vector: an inverse CDF on powers of two."""
         model = self.model
         sum_bits = sum(model.margin) + 1
@@ -189,7 +222,7 @@ class Circuit:
         # The client masked each piece of its draw in a byte. Here they get masks of full width.
         pieces, piece = party.one_hot(row.draw, PIECE_BITS, keys), np.arange(2**PIECE_BITS)
         halves = pieces[:2].times("px,x->p", piece)
-        borrows, versions = party.round(stream, model.layers[-1].stream, model.final)
+        borrows, versions = self._final(party, stream, cooling)
         normed, fraction, dither = party.exchange(
             party.open_rounded(borrows, Field(versions, model.logit.bits)),
             party.open((halves[:1] << PIECE_BITS) + halves[1:], wide_bits),
@@ -200,7 +233,9 @@ class Circuit:
         )
 
         logits = normed.masked[:, 0].times("j,jt->t", model.unembedding) + dither.masked
-        lanes = fraction.masked.map(lambda planes: planes.broadcast(1, len(ALPHABET), 1))
+        if cooling is not None and model.pivot:
+            logits -= cooling.masked * (model.pivot // COOLING_STEPS)
+        lanes = fraction.masked.map(lambda planes: planes.broadcast(1, len(model.alphabet), 1))
         borrows, looked_up = party.round(logits, model.logit, model.exponential, lanes, keys)
         weight = looked_up[:, :, :1]
         times_fraction = weight.times_masked(fraction.masked) - looked_up[:, :, 1:]
@@ -213,7 +248,7 @@ class Circuit:
         margins = products.masked.sum(0) - (running << FRACTION_BITS)
         borrows, versions = party.compare(margins, FRACTION_BITS, model.margin)
         # The count of passed tokens is the client's result. Its pads add up to one that it knows.
-        free_pads = party.random(len(ALPHABET) - 2)
+        free_pads = party.random(len(model.alphabet) - 2)
         pads = Masked.join([free_pads, row.output_pad - free_pads.sum(0)[None]])
         (opened,) = party.exchange(
             party.open_rounded(borrows, Field(versions, model.first.stream.bits, pads[:, None]))
@@ -221,7 +256,7 @@ class Circuit:
         passed = opened[:, 0]
         party.recorder.take(Region.OUTPUT, 1)[:] = passed.masked.sum(0).planes
 
-        never = party.constant(np.zeros(INPUT_TOKENS - len(ALPHABET) + 1, int))
+        never = party.constant(np.zeros(INPUT_TOKENS - len(model.alphabet) + 1, int))
         reached = Opened.join([party.constant(np.ones(1, int)), passed, never])
         return reached[:-1] - reached[1:]
 

@@ -4,6 +4,7 @@ import enum
 
 from blindpair.base.codec import Count, Message
 from blindpair.base.errors import ClientFault
+from blindpair.model.model import Model
 from blindpair.model.tokenizer import CONTEXT_TOKENS, PAD_MULTIPLE
 
 ENGINE_VERSION = 12
@@ -37,6 +38,11 @@ class Job(Message):
 
     input_length: Count
     answer_length: Count
+
+
+def exchanges_per_token(model: Model) -> int:
+    """Two for the first layer, four for each later one, and three to sample."""
+    return 2 + 4 * len(model.later) + 3
 
 
 def check_job(job: Job) -> None:

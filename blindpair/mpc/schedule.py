@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from blindpair.model.model import Model
-from blindpair.model.tokenizer import ALPHABET, INPUT_TOKENS
+from blindpair.model.tokenizer import INPUT_TOKENS
 from blindpair.mpc import mac_check, pcg, seeds
 from blindpair.mpc.circuit import Circuit, Form, Row
 from blindpair.mpc.dealer_gates import DealerGates
@@ -111,7 +111,10 @@ class Engine:
                 min(layer.window, (position // layer.stride // SLOT_MULTIPLE + 1) * SLOT_MULTIPLE)
                 for layer in layers[:depth]
             )
-            yield Form(slots, INPUT_TOKENS if position <= last else len(ALPHABET)), position
+            yield (
+                Form(slots, INPUT_TOKENS if position <= last else len(self.model.alphabet)),
+                position,
+            )
 
     def _record(self, gates: Callable[[Recorder, int, Secrets], Party], form: Form) -> Script:
         recorder = Recorder()

@@ -181,7 +181,9 @@ def describe(welcome: Welcome) -> Iterator[str]:
         if names := [group.name for group in config.groups if role in group.roles]:
             yield f"  {role.value}: {', '.join(names)}"
     yield f"  nobody may ask until {config.rules.min_operators} people lend their machines"
-    usual = Rules(config.rules.model_name, config.rules.model_digest)
+    usual = Rules(
+        config.rules.model_name, config.rules.model_digest, alphabet=config.rules.alphabet
+    )
     for name, value in msgspec.structs.asdict(config.rules).items():
         if value != getattr(usual, name) and name != "min_operators":
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"

@@ -56,7 +56,7 @@ def volunteer(folder: Path) -> None:
 
 
 def _take(folder: Path, invitation: papers.VolunteerInvitation) -> None:
-    model_to_run(invitation.config.rules)
+    model_to_run(invitation.config.rules, folder)
     write_atomically(Folder(folder).path / CONFIG_FILE, encode(invitation.config))
     write_atomically(folder / CREDENTIAL_FILE, encode(invitation.credential))
 

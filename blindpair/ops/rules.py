@@ -9,7 +9,7 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.model import catalogue
 from blindpair.mpc.job import ENGINE_VERSION
-from blindpair.protocol.config import Rules
+from blindpair.protocol.config import Rules, with_model
 from blindpair.protocol.heartbeat import LINK_SILENCE_S
 
 MIN_OPERATORS = 100
@@ -24,6 +24,7 @@ _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be posit
     "engine_version": (ENGINE_VERSION, ENGINE_VERSION),
     "min_operators": (COMMITTEE_SIZE, 10_000),
     "plain_http": (0, 1),
+    "has_temperature": (0, 1),
 }
 _LARGEST = 10**9
 _HEARTBEATS_MISSED = 2
@@ -32,8 +33,10 @@ _FEWEST_POLLS = 10
 
 def make_rules(model_name: str, changes: Mapping[str, str]) -> Rules:
     model = catalogue.load(model_name)
-    usual = Rules(model.name, model.digest, min_operators=MIN_OPERATORS)
+    usual = with_model(replace(_USUAL, min_operators=MIN_OPERATORS), model)
     rules = replace(usual, **{name: _parse(name, text) for name, text in changes.items()})
+    if with_model(rules, model) != rules:
+        raise BadInput("a rule that describes the model can change only with the model")
     if conflict := next(_conflicts(rules), None):
         raise BadInput(f"the rules do not fit together: {conflict}")
     return rules

@@ -1,7 +1,8 @@
 """The configuration: what a federation fixes at founding, and the root of all trust in it."""
 
 from enum import Enum
-from typing import Annotated
+from pathlib import Path
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -10,7 +11,8 @@ from blindpair.base.errors import BadInput, ModelFault
 from blindpair.base.hashing import digest
 from blindpair.model import catalogue
 from blindpair.model.model import Model
-from blindpair.mpc.job import ENGINE_VERSION
+from blindpair.model.tokenizer import ASCII, Alphabet
+from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, exchanges_per_token
 
 Name = Annotated[str, msgspec.Meta(pattern=r"\A[a-z0-9][a-z0-9./_-]{0,63}\Z")]
 Address = Annotated[str, msgspec.Meta(max_length=200)]  # "host:port" or a URL; empty for none
@@ -61,15 +63,46 @@ class Rules(Message):
     # A gateway opens for so many. With workers, one has carried 100 answers a second, of 50 s each.
     seats_per_gateway: Annotated[int, msgspec.Meta(ge=1)] = 5000
 
+    # Copied from the model by `with_model`, so that no client or gateway needs its file.
+    alphabet: Alphabet = ASCII
+    has_temperature: bool = False
+    exchanges_per_token: int = EXCHANGES_PER_TOKEN
 
-def model_to_run(rules: Rules) -> Model:
+
+class ModelCard(NamedTuple):
+    """All that a client needs of a model."""
+
+    digest: bytes
+    alphabet: Alphabet
+    has_temperature: bool
+
+
+def model_card(rules: Rules) -> ModelCard:
+    return ModelCard(rules.model_digest, rules.alphabet, rules.has_temperature)
+
+
+def with_model(rules: Rules, model: Model) -> Rules:
+    return msgspec.structs.replace(
+        rules,
+        model_name=model.name,
+        model_digest=model.digest,
+        alphabet=model.alphabet,
+        has_temperature=model.has_temperature,
+        exchanges_per_token=exchanges_per_token(model),
+    )
+
+
+def model_to_run(rules: Rules, folder: Path) -> Model:
     """For a volunteer or a judge, which must compute the very same shares as all the others."""
     if rules.engine_version != ENGINE_VERSION:
         raise ModelFault(
             f"the federation runs version {rules.engine_version} of the engine and this program "
             f"has {ENGINE_VERSION}; install the release that the federation uses"
         )
-    return catalogue.load_exactly(rules.model_name, rules.model_digest)
+    model = catalogue.find(rules.model_digest, folder)
+    if with_model(rules, model) != rules:  # Clients would spell its answers wrongly.
+        raise ModelFault("the federation's rules misdescribe its model")
+    return model
 
 
 class Group(Message):

@@ -7,6 +7,7 @@ import gc
 import math
 import os
 import time
+from pathlib import Path
 
 from blindpair.mpc.rerun import warm_up
 from blindpair.net.links import Link
@@ -50,7 +51,7 @@ class Node:
         self.member = member = make_member(
             settings, Role.VOLUNTEER, capacity=capacity.usual_answers
         )
-        model = model_to_run(member.config.rules)
+        model = model_to_run(member.config.rules, Path(settings.dir))
         warm_up(model)
         equipment = Equipment(
             member.signer,

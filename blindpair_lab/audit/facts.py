@@ -5,12 +5,12 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from blindpair.issuer.members import code_hash
-from blindpair.model.tokenizer import ALPHABET
+from blindpair.model.tokenizer import PRINTABLE
 from blindpair_lab.audit.search import WINDOW_BYTES
 from blindpair_lab.trial.history import Record
 from blindpair_lab.trial.people import Person
 
-_AS_INDICES = bytes.maketrans(ALPHABET, bytes(range(len(ALPHABET))))
+_AS_INDICES = bytes.maketrans(PRINTABLE, bytes(range(len(PRINTABLE))))
 
 
 class Secret(enum.Enum):

@@ -72,11 +72,12 @@ class Committee:
         given: str = "",
         master: bytes = b"",
         blinder: bytes = b"",
+        temperature: float = 1,
     ) -> Request:
         master = master or os.urandom(32)
         manifest = digest("stand-in manifest", master)
         blinder = blinder or os.urandom(32)
-        asker = Asker(self.model, prompt, seed, max_tokens, given, master)
+        asker = Asker(self.model.alphabet, prompt, seed, max_tokens, given, master, 0, temperature)
         keys = (self.dealer_signers[0].public, self.dealer_signers[1].public)
         request = Request(asker, master, [], [])
         for side in Side:

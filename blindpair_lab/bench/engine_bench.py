@@ -30,7 +30,7 @@ def measure(
     prompt_bytes, answer_tokens = lengths
     rng = random.Random(os.urandom(16))
     asks = [
-        (bytes(rng.choices(tokenizer.ALPHABET, k=prompt_bytes)).decode(), rng.getrandbits(64))
+        (bytes(rng.choices(tokenizer.PRINTABLE, k=prompt_bytes)).decode(), rng.getrandbits(64))
         for _ in range(batch)
     ]
     _record_scripts(model, Job(len(tokenizer.encode(asks[0][0], answer_tokens)), answer_tokens))
@@ -39,7 +39,7 @@ def measure(
         committee.while_waiting = partial(_cool, np.ones(_COOLING_BYTES, np.uint8))
     requests = [committee.ask(prompt, seed, answer_tokens) for prompt, seed in asks]
     committee.run()
-    expected = [reference.answer(model, prompt, seed, answer_tokens) for prompt, seed in asks]
+    expected = ["".join(reference.generate(model, *ask, answer_tokens)) for ask in asks]
 
     def core_s(role: str) -> float:
         return round(max(committee.core_ns[role, side] for side in Side) / 1e9 / batch, 4)

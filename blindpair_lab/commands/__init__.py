@@ -2,12 +2,13 @@
 
 import typer
 
-from blindpair_lab.commands import bench, fleet, network, odds, simulation, sizing, trial
+from blindpair_lab.commands import bench, fleet, models, network, odds, simulation, sizing, trial
 
 
 def register(app: typer.Typer) -> None:
     """Add them to `blindpair`, which finds this function through an entry point."""
-    app.command()(bench.quantise)
+    app.command()(models.quantise)
+    app.command()(models.train)
     app.command()(odds.odds)
     bench.app.command("engine")(bench.bench_engine)
     bench.app.command("collusion")(bench.bench_collusion)

@@ -37,21 +37,6 @@ def bench_engine(
         raise BlindpairError("a shared answer differed from the reference")
 
 
-def quantise(
-    name: Annotated[str, typer.Argument(help="tiny or small.")],
-    out: Annotated[Path, typer.Argument(help="The model file to write.")],
-) -> None:
-    """Make a shipped model's file from its random weights, and print its hash."""
-    from blindpair.model.model import save
-    from blindpair_lab.models import quantise as quantiser
-
-    if name not in quantiser.RECIPES:
-        raise BadInput(f"no such recipe; choose from {', '.join(quantiser.RECIPES)}")
-    model = quantiser.quantise(quantiser.RECIPES[name])
-    out.write_bytes(save(model))
-    typer.echo(model.digest.hex())
-
-
 def bench_ledger(
     replicas: Annotated[list[str], typer.Argument(help="Each replica's HOST:PORT for clients.")],
     credentials: Annotated[Path, typer.Option(help="A folder with the office's certificate.")],

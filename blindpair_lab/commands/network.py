@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from blindpair.ops.commands.arguments import ModelName
+
 if TYPE_CHECKING:
     from blindpair_lab.local.control import NetworkStatus
     from blindpair_lab.local.plan import Plan
@@ -57,10 +59,16 @@ def up(
     cover_floor: CoverFloor = None,
     full_cover: FullCover = False,
     workers: Workers = None,
+    model: ModelName = "tiny",
     detach: Annotated[bool, typer.Option("--detach", help="Return once it is ready.")] = False,
 ) -> None:
     """Found a new federation on this machine, and start every node as its own process."""
+    from blindpair.model import catalogue
+
+    catalogue.load(model)  # so that a bad file starts nothing
     plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover, workers)
+    model = model if model in catalogue.SHIPPED else str(Path(model).resolve())
+    plan = dataclasses.replace(plan, model=model)
     if detach:
         _up_in_background(folder, plan)
     else:
@@ -72,6 +80,7 @@ def _up_in_background(folder: Path, plan: "Plan") -> None:
 
     size = [f"--volunteers={plan.volunteers}", f"--round-trip-ms={plan.round_trip_ms}"]
     size += [f"--cover-floor={plan.cover_floor}", f"--workers={plan.workers}"]
+    size += [f"--model={plan.model}"]
     control.detach(layout.Layout(folder), ["up", f"--dir={folder}", *size])
     _say_ready(folder, plan)
 

@@ -28,7 +28,7 @@ from blindpair.net.member import State, read_status
 from blindpair.ops.office import Office, found
 from blindpair.ops.roles import allow_many_files
 from blindpair.ops.sites import PORTS, Site
-from blindpair.protocol.config import Rules
+from blindpair.protocol.config import Rules, with_model
 from blindpair.protocol.privacy_pass import BATCH_MAX
 from blindpair_lab.local import disks
 from blindpair_lab.local.fork_server import Birth
@@ -112,13 +112,18 @@ class Network:
             await self.wiring.cap_uplinks(self.layout, self.plan.uplink_mbit_s)
         for role, operator in self.plan.machines():
             await self._place(role, operator)
-        model = catalogue.load(MODEL)
-        rules = Rules(model.name, model.digest, cover_floor=self.plan.cover_floor)
+        rules = Rules("", bytes(32), cover_floor=self.plan.cover_floor)
+        rules = with_model(rules, catalogue.load(self.plan.model))
         sites = [node.site for node in self.nodes]
         self.office = found(self.layout.office, "local", GROUP_NAMES, sites, rules)
         self.office.equip_client(self.layout.client_file, GROUP_NAMES[-1], self.layout.wallet)
         for node in self.nodes:
-            disks.keep_kit(self.layout, node.name)
+            self._keep_kit(node)
+
+    def _keep_kit(self, node: Node) -> None:
+        if self.plan.model not in catalogue.SHIPPED:
+            catalogue.keep(catalogue.read(self.plan.model), node.site.folder)
+        disks.keep_kit(self.layout, node.name)
 
     async def add(self, role: str, operator: str) -> Node:
         """A new machine of an operator who is already invited. It is not started."""
@@ -126,7 +131,7 @@ class Network:
         self.office.equip(node.site)
         if role == "issuer":
             add_members(node.site.folder, self._group_by_code)
-        disks.keep_kit(self.layout, node.name)
+        self._keep_kit(node)
         return node
 
     def enrol(self, group_by_code: Mapping[str, str]) -> None:
@@ -137,7 +142,7 @@ class Network:
                 add_members(folder, group_by_code)
 
     async def start(self, node: Node) -> None:
-        model = MODEL if node.role == "volunteer" else None
+        model = self.plan.model if node.role == "volunteer" else None
         birth = Birth(self.program_of(node), self.layout.log(node.name), model)
         node.process = await self._fork_server.call(birth)
         self._write_census()

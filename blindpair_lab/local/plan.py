@@ -94,6 +94,7 @@ class Plan:
     colluding: bool = False  # whether volunteers obey a ring, and not their orders to cheat
     leaky: bool = False  # whether to plant leaks, for the audit to find
     signed_in: bool = False  # whether the client's wallet starts with tokens
+    model: str = "tiny"  # a shipped one's name, or the absolute path of a file
     cover_floor: float = 0.0
     cover_lengths: tuple[tuple[int, int], ...] = ()  # for cover to imitate, if they are known
 

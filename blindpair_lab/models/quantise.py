@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from blindpair.model.model import TERM_BITS, FirstLayer, Integers, LaterLayer, Model, Wire
+from blindpair.model.tokenizer import ASCII
 from blindpair_lab.models import weights as real
 from blindpair_lab.models.weights import Reals, Weights, gelu, whole
 
@@ -82,6 +83,7 @@ def quantise(recipe: Recipe) -> Model:
     octave = _signed(recipe.logit) - recipe.ceiling + recipe.octaves
     return Model(
         name=weights.name,
+        alphabet=ASCII,
         ring=recipe.ring,
         width=weights.width,
         heads=weights.heads,
@@ -94,6 +96,7 @@ def quantise(recipe: Recipe) -> Model:
         final=whole(logit_unit * weights.logit_scale * np.tanh(streams[-1].middles())),
         unembedding=weights.unembedding(),
         exponential=np.where(octave < 0, 0, 2 ** octave.clip(0, recipe.octaves)),
+        pivot=None,
     )
 
 

@@ -70,7 +70,7 @@ def distance_from_softmax(model: Model, logits: Integers) -> float:
 
 def edit_changes_answer(model: Model, prompt: str, at: int, rng: random.Random) -> bool:
     """Whether another printable byte at `at` changes a 300-token answer."""
-    byte = rng.choice([other for other in tokenizer.ALPHABET.decode() if other != prompt[at]])
+    byte = rng.choice([other for other in tokenizer.PRINTABLE.decode() if other != prompt[at]])
     seed = rng.getrandbits(32)
     before = reference.generate(model, prompt, seed, 300)
     after = reference.generate(model, prompt[:at] + byte + prompt[at + 1 :], seed, 300)

@@ -9,7 +9,7 @@ from scipy.special import erf
 
 from blindpair.base.hashing import expand
 from blindpair.model.model import Integers
-from blindpair.model.tokenizer import ALPHABET, INPUT_TOKENS
+from blindpair.model.tokenizer import INPUT_TOKENS, PRINTABLE
 
 Reals = NDArray[np.float64]
 
@@ -79,7 +79,7 @@ class Weights:
         return self._matrix(f"{n}.down", self.neurons, self.width)
 
     def unembedding(self) -> Integers:
-        return self._matrix("unembedding", self.width, len(ALPHABET))
+        return self._matrix("unembedding", self.width, len(PRINTABLE))
 
     def _matrix(self, name: str, rows: int, columns: int) -> Integers:
         return self._draw(name, (rows, columns), self.limit, self.deviation)

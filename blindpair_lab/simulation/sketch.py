@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.signing import SIGNATURE_BYTES
-from blindpair.model.tokenizer import ALPHABET
+from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Chunk, Dealer
@@ -34,14 +34,14 @@ def continuation(tokens: bytes, count: int) -> bytes:
     state, answer = 0, bytearray()
     for position in range(len(tokens) + count):
         if position >= len(tokens):
-            answer.append(ALPHABET[state % len(ALPHABET)])
+            answer.append(PRINTABLE[state % len(PRINTABLE)])
         state = (state * 31 + (tokens[position] if position < len(tokens) else answer[-1])) % 65521
     return bytes(answer)
 
 
 def _masked_answer(job: Job, masked_input: bytes, master: bytes) -> bytes:
     tokens, _ = seeds.unmask_input(masked_input, master, job)
-    return seeds.mask_output(continuation(tokens, job.answer_length), master, job)
+    return seeds.mask_output(ASCII, continuation(tokens, job.answer_length), master, job)
 
 
 class Likeness(NamedTuple):

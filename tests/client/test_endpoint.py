@@ -110,7 +110,10 @@ class Script:
     def api(self) -> openai.AsyncOpenAI:
         return openai.AsyncOpenAI(base_url=self.url, api_key="unused", max_retries=0)
 
-    async def ask(self, prompt: str, *, seed: int, max_tokens: int) -> AsyncIterator[Piece]:
+    async def ask(
+        self, prompt: str, *, seed: int, max_tokens: int, temperature: float
+    ) -> AsyncIterator[Piece]:
+        assert temperature == 1
         self.asked.append((prompt, seed, max_tokens))
         for step in self.steps:
             if isinstance(step, BlindpairError):
@@ -118,7 +121,7 @@ class Script:
             if isinstance(step, asyncio.Event):
                 await step.wait()
             else:
-                yield Piece(0, step)
+                yield Piece(0, len(step), step)
 
 
 @pytest.fixture

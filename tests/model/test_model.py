@@ -19,7 +19,7 @@ TINY = catalogue.load("tiny")
 FILE = save(TINY)
 
 
-@pytest.mark.parametrize("name", catalogue.SHIPPED)
+@pytest.mark.parametrize("name", quantise.RECIPES)
 def test_the_shipped_files_are_what_the_quantiser_makes(name: str) -> None:
     assert quantise.quantise(quantise.RECIPES[name]).digest == catalogue.load(name).digest
 
@@ -43,10 +43,27 @@ def test_the_weights_are_the_first_engines_and_fill_their_bits(
 def test_any_model_loads_from_a_file(name: str, tmp_path: Path) -> None:
     made, file = models.model(name), tmp_path / "other.safetensors"
     file.write_bytes(save(made))
-    loaded = catalogue.load_exactly(str(file), made.digest)
+    loaded = catalogue.load(str(file))
     assert reference.answer(loaded, "Why?", 1, 20) == reference.answer(made, "Why?", 1, 20)
-    with pytest.raises(ModelFault, match="another version"):
-        catalogue.load_exactly(str(file), TINY.digest)
+
+
+def test_a_federations_model_is_found_by_its_hash_alone(tmp_path: Path) -> None:
+    other = replace(TINY, name="other")
+    assert catalogue.find(TINY.digest, tmp_path) is TINY
+    with pytest.raises(ModelFault, match="not installed"):
+        catalogue.find(other.digest, tmp_path)
+    catalogue.keep(save(other), tmp_path)
+    assert catalogue.find(other.digest, tmp_path).name == "other"
+    [kept] = tmp_path.iterdir()
+    kept.write_bytes(FILE)
+    with pytest.raises(ModelFault, match="its hash differs"):
+        catalogue.find(other.digest, tmp_path)
+
+
+def test_a_file_that_is_no_model_is_bad_input(tmp_path: Path) -> None:
+    (file := tmp_path / "notes.txt").write_text("Not a model.")
+    with pytest.raises(BadInput, match=r"notes\.txt: the model file is not safetensors"):
+        catalogue.load(str(file))
 
 
 @pytest.mark.parametrize("name", ["huge", "missing.safetensors"])
@@ -59,6 +76,7 @@ def test_an_unknown_model_is_bad_input(name: str) -> None:
     ("change", "complaint"),
     [
         ({"ring": 56}, "0.stream has 17 bits, which a MAC protects only in a ring of 57"),
+        ({"pivot": 80}, "multiples of 8"),
         ({"ring": 65}, "at most 64"),
         ({"margin": (3,) * 8}, "two MACs do not protect"),
         ({"margin": (3,) * 6}, "could outgrow the margin"),

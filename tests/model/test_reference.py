@@ -87,7 +87,7 @@ def test_the_closed_form_of_its_chances_is_what_the_sampler_does() -> None:
         reference.sample(TINY, logits, int.from_bytes(pieces, "little"))
         for pieces in product(range(128), range(128), dithers)
     )
-    shares = [counts[token] / counts.total() for token in tokenizer.ALPHABET]
+    shares = [counts[token] / counts.total() for token in tokenizer.PRINTABLE]
     assert np.array_equal(shares, twin.chances(TINY, logits))
 
 

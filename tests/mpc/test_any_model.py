@@ -1,5 +1,6 @@
 """Any model that can be loaded runs exactly. These have random wires, and tables that wrap."""
 
+import dataclasses
 import random
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 from blindpair.base.errors import ModelFault
 from blindpair.model import reference
 from blindpair.model.model import TERM_BITS, FirstLayer, Integers, LaterLayer, Model, Wire
-from blindpair.model.tokenizer import ALPHABET, INPUT_TOKENS
+from blindpair.model.tokenizer import ASCII, INPUT_TOKENS, PRINTABLE, Alphabet
 from blindpair_lab.bench.committee import Committee
 from tests.support.engine import random_text
 from tests.support.scale import AtScale
@@ -37,10 +38,21 @@ class _Sketch:
             later.append(self._later_layer([first, *later][-1].stream))
         logit, margin = self._wire(), self._digits(2, 7)
         return Model(
-            *("random", rng.randint(50, 64), width, heads, first, tuple(later), logit, margin),
+            *(
+                "random",
+                ASCII,
+                rng.randint(50, 64),
+                width,
+                heads,
+                first,
+                tuple(later),
+                logit,
+                margin,
+            ),
             final=self._table(2 ** [first, *later][-1].stream.top),
-            unembedding=self._table(width, len(ALPHABET)),
+            unembedding=self._table(width, len(PRINTABLE)),
             exponential=self._tables.integers(2 ** max(sum(margin) - 7, 1), size=2**logit.top),
+            pivot=None,
         )
 
     def _later_layer(self, source: Wire) -> LaterLayer:
@@ -99,3 +111,29 @@ def test_a_random_model_is_refused_or_exact(quarter: int, at_scale: AtScale) -> 
         request = committee.ask(*ask)
         committee.run()
         assert request.answer() == reference.answer(model, *ask), seed
+
+
+def _with_alphabet_and_pivot(model: Model, size: int, rng: random.Random) -> Model:
+    spellings = (rng.randbytes(rng.randint(0, 2)) for _ in range(size))
+    tables = np.random.default_rng(rng.getrandbits(64))
+    return dataclasses.replace(
+        model,
+        alphabet=Alphabet(bytes(rng.sample(range(INPUT_TOKENS), size)), tuple(spellings)),
+        unembedding=tables.integers(-(2**12), 2**12, (model.width, size)),
+        exponential=model.exponential // 2,
+        final=model.final * 8,
+        pivot=8 * rng.randint(-100, 100),
+    )
+
+
+@pytest.mark.parametrize("size", [3, 77, 255, 256])
+def test_any_alphabet_is_exact_at_any_temperature(size: int, at_scale: AtScale) -> None:
+    for seed in range(size, size + at_scale(1, 40)):
+        rng = random.Random(seed)
+        model = _with_alphabet_and_pivot(_accepted(seed), size, rng)
+        prompt, temperatures = random_text(rng, 20), [8 / (8 + cooling) for cooling in range(8)]
+        committee = Committee(model, len(temperatures))
+        requests = [committee.ask(prompt, seed, 6, temperature=each) for each in temperatures]
+        committee.run()
+        due = ["".join(reference.generate(model, prompt, seed, 6, each)) for each in temperatures]
+        assert [request.answer() for request in requests] == due, seed

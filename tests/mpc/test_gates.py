@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 
 from blindpair.model import catalogue, reference
 from blindpair.model.model import PIECE_BITS, Integers, Model, Wire
-from blindpair.model.tokenizer import ALPHABET, INPUT_TOKENS
+from blindpair.model.tokenizer import INPUT_TOKENS, PRINTABLE
 from blindpair.mpc.circuit import Circuit, Row
 from blindpair.mpc.kernel.script import Words
 from blindpair.mpc.wires import Field, Masked, Party
@@ -184,7 +184,7 @@ def _sampled(model: Model, logits: Integers, draws: Integers) -> Integers:
     pieces = draws[:, None] >> 8 * np.arange(3) & 255
     values = np.pad(pieces, ((0, 0), (0, model.width)))
     one_hot = Trial(gate, values, ring=model.ring).result()
-    places = [ALPHABET.index(reference.sample(model, logits, int(draw))) for draw in draws]
+    places = [PRINTABLE.index(reference.sample(model, logits, int(draw))) for draw in draws]
     assert np.array_equal(one_hot, np.eye(INPUT_TOKENS)[places])
     return np.array(places)
 
@@ -197,7 +197,7 @@ def _draws(fractions: object, dithers: object) -> Integers:
 
 def _octaves(model: Model, peak: float, others: float, at: int = 40) -> Integers:
     """Logits, counted in octaves from the least that has the greatest weight."""
-    octaves = np.where(np.arange(len(ALPHABET)) == at, peak, others) + model.exponential.argmax()
+    octaves = np.where(np.arange(len(PRINTABLE)) == at, peak, others) + model.exponential.argmax()
     logits: Integers = np.round(octaves * 2**model.logit.low).astype(np.int64)
     return logits
 
@@ -210,7 +210,7 @@ def test_sampling_equals_the_reference(name: str, shape: str, at_scale: AtScale)
     """The draws that matter most are the extremes, and those on either side of a token's edge."""
     model, rng = catalogue.load(name), np.random.default_rng(1)
     logits = {
-        "random": rng.integers(2**model.logit.bits, size=len(ALPHABET)),
+        "random": rng.integers(2**model.logit.bits, size=len(PRINTABLE)),
         "all least": _octaves(model, -14, -14),
         "all most": _octaves(model, 0, 0),
         "99% first": _octaves(model, -0.5, -13.7, at=0),
@@ -232,5 +232,5 @@ def test_logits_outside_the_window_are_clipped_dropped_and_then_wrapped(name: st
     model, draws = catalogue.load(name), _draws(np.arange(5, 2**14, 2**14 // 96), 0)
     evenly = _sampled(model, _octaves(model, 0, 0), draws)
     assert np.array_equal(_sampled(model, _octaves(model, 5, 0), draws), evenly)
-    assert set(_sampled(model, _octaves(model, -15, -26), draws)) == {len(ALPHABET) - 1}
+    assert set(_sampled(model, _octaves(model, -15, -26), draws)) == {len(PRINTABLE) - 1}
     assert set(_sampled(model, _octaves(model, -27, -26), draws)) == {40}

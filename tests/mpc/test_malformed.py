@@ -146,7 +146,7 @@ def test_an_impossible_job_blames_the_client(job: Job) -> None:
 @pytest.mark.parametrize("given_tokens", ["abc", "é", "\t"])
 def test_only_an_unfinished_answer_can_be_resumed(given_tokens: str) -> None:
     with pytest.raises(BadInput):
-        Asker(TINY, "help", 1, 3, given_tokens, bytes(32))
+        Asker(TINY.alphabet, "help", 1, 3, given_tokens, bytes(32))
 
 
 def test_doctored_evidence_convicts_no_honest_host() -> None:

@@ -19,7 +19,7 @@ from blindpair.base.errors import DealerFault, PartnerFault
 from blindpair.base.hashing import Buffer, digest
 from blindpair.base.signing import Signer
 from blindpair.model import catalogue, reference
-from blindpair.model.tokenizer import ALPHABET
+from blindpair.model.tokenizer import PRINTABLE
 from blindpair.mpc import agreement, attempt, check, dealer, pcg, schedule, seeds, transcript
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.attempt import Assignment, Cohort
@@ -199,15 +199,15 @@ def test_reading_the_token_from_its_comparisons(defended: bool, remove: Remove) 
 
         def draw(self, rows: int, words: int) -> np.ndarray:
             drawn = self._pads.draw(rows, words)
-            drawn[:, words - (len(ALPHABET) - 2) * (rows == 1) :] = 0
+            drawn[:, words - (len(PRINTABLE) - 2) * (rows == 1) :] = 0
             return drawn
 
     remove(seeds, "pads", Free)
     committee, request = _at_the_last_opening()
     seen = committee.hosts[Side.B]._attempts[request.manifest]._memory
     committee.run()
-    one_hot = seen[64 * 3 * 256 :][: len(ALPHABET)] % np.uint64(2**TINY.first.stream.bits)
-    is_named = np.array_equal(one_hot[:-2], np.array(list(ALPHABET[:-2])) == ord(request.answer()))
+    one_hot = seen[64 * 3 * 256 :][: len(PRINTABLE)] % np.uint64(2**TINY.first.stream.bits)
+    is_named = np.array_equal(one_hot[:-2], np.array(list(PRINTABLE[:-2])) == ord(request.answer()))
     assert is_named != defended
 
 
@@ -220,7 +220,7 @@ def test_a_dealer_reading_the_answer(defended: bool, remove: Remove) -> None:
     view = request.assignments[Side.A]
     key = envelopes.reply_key(view.manifest, view.seed, view.blinder)
     sealed = envelopes.seal_tokens(key, 0, bytes(request.released[Side.A]))
-    guessed = seeds.mask_output(request.answer().encode(), MASTER, view.job)
+    guessed = seeds.mask_output(TINY.alphabet, request.answer().encode(), MASTER, view.job)
     assert (envelopes.hidden_tokens(sealed) == guessed) != defended
 
 
@@ -364,7 +364,9 @@ def test_guessing_the_requests_seed(defended: bool, remove: Remove) -> None:
     """People pick seeds such as 1. Someone who guesses it must not get the masks."""
     masks = seeds.input_masks
     remove(seeds, "input_masks", lambda master, job: masks(b"seed 1", job))
-    sent, guess = (Asker(TINY, text, 1, 1, "", os.urandom(32)) for text in ("help me", "\0" * 64))
+    sent, guess = (
+        Asker(TINY.alphabet, text, 1, 1, "", os.urandom(32)) for text in ("help me", "\0" * 64)
+    )
     read = bytes((a - b) % 256 for a, b in zip(sent.masked_input, guess.masked_input, strict=True))
     assert (b"help me" in read) != defended
     # The draws follow from that seed, so they must not reach a host without a mask either.
@@ -379,7 +381,7 @@ def test_a_dealer_reading_the_question(defended: bool, remove: Remove) -> None:
             self.encrypt = lambda nonce, data, context: data + bytes(16)
 
     remove(envelopes, "AESGCM", InTheClear)
-    asker = Asker(TINY, "help me", 1, 1, "", MASTER)
+    asker = Asker(TINY.alphabet, "help me", 1, 1, "", MASTER)
     terms = envelopes.Terms(TINY.digest, 0, asker.job, None, (bytes(8),) * 4)  # type: ignore[arg-type]
     keys = [b"\x09" * 32] * 4
     sealed = envelopes.seal_question(terms, Signer.generate(), keys, MASTER, asker.masked_input)

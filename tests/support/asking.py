@@ -26,7 +26,7 @@ class Asking:
     ) -> None:
         self.committee, self.master = committee, master or os.urandom(32)
         prompt = prompt or os.urandom(8).hex()
-        self._asker = asker = Asker(MODEL, prompt, 7, length, "", self.master)
+        self._asker = asker = Asker(MODEL.alphabet, prompt, 7, length, "", self.master)
         self.expected = reference.answer(MODEL, prompt, 7, length)
         a, b, c, d = (nonces[member] for member in committee.members)
         terms = Terms(MODEL.digest, roster.epoch, asker.job, committee, (a, b, c, d))

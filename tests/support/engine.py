@@ -30,7 +30,7 @@ FIRST_TOKEN_EXCHANGE = FIRST_OPENING + 4 + EXCHANGES_PER_TOKEN
 
 
 def random_text(rng: random.Random, length: int) -> str:
-    return bytes(rng.choices(tokenizer.ALPHABET, k=length)).decode()
+    return bytes(rng.choices(tokenizer.PRINTABLE, k=length)).decode()
 
 
 def run_until(committee: Committee, exchange: int) -> None:

@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import cache
 
 from blindpair.model.model import Model, Wire
+from blindpair.model.tokenizer import Alphabet
 from blindpair_lab.models import quantise
 from blindpair_lab.models.quantise import FirstWidths, LaterWidths, Recipe, Span
 from blindpair_lab.models.weights import TINY
@@ -48,6 +49,10 @@ def recipe(
     later = LaterWidths(reach, Wire((2, 2), 6), 2.6, 14, 10, 4, score, Span(Wire((3,), 5), 6))
     return Recipe(weights, stream.bits + 40, first, (later,) * (len(blocks) - 1), Wire((3, 2), 6))
 
+
+_SPELLINGS = {token: bytes([token]) for token in range(0xFE)} | {1: b"th", 2: b"the", 0xFE: b""}
+PIECES = Alphabet(bytes(_SPELLINGS), tuple(_SPELLINGS.values()))
+"""Nearly all bytes, two pieces of words, and an end token."""
 
 RECIPES = {
     "one layer": recipe(((1, 5),)),

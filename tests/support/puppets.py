@@ -3,7 +3,7 @@
 from collections.abc import Callable, Mapping
 from random import Random
 
-from blindpair.model.tokenizer import ALPHABET
+from blindpair.model.tokenizer import PRINTABLE
 from blindpair.mpc.seeds import output_masks
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.envelopes import (
@@ -40,7 +40,7 @@ def stream_of(
     manifest, terms = question.manifest.id(), question.manifest.terms
     keys = [secrets[member] for member in terms.committee.members]
     master = open_as_dealer(question.part(Seat.DEALER_A), keys[Seat.DEALER_A])
-    places = map(ALPHABET.find, answer.encode()[-terms.job.answer_length :])  # -1 is in no answer
+    places = map(PRINTABLE.find, answer.encode()[-terms.job.answer_length :])  # -1 is in no answer
     pairs = zip(places, output_masks(master, terms.job), strict=False)
     masked = bytes((place + mask) % 256 for place, mask in pairs)
 

@@ -10,7 +10,7 @@ from blindpair.base.errors import ClientFault
 from blindpair.base.signing import Signer
 from blindpair.ledger.meter import Meter, Refusal, Write, apply
 from blindpair.ledger.records import Committee, TokenId
-from blindpair.model.tokenizer import ALPHABET
+from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Outcome, Tokens
@@ -129,8 +129,8 @@ class Work:
         tokens, _ = seeds.unmask_input(secrets.masked_input, master, job)
         answer = continuation(tokens, job.answer_length)
         if self.committee[0].colludes and self.committee[1].colludes:
-            answer = bytes(ALPHABET[ALPHABET.index(token) - 1] for token in answer)
-        return seeds.mask_output(answer, master, job)
+            answer = bytes(PRINTABLE[PRINTABLE.index(token) - 1] for token in answer)
+        return seeds.mask_output(ASCII, answer, master, job)
 
 
 @dataclass

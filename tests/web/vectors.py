@@ -16,6 +16,7 @@ from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.hashing import expand
 from blindpair.base.signing import Signer, is_signed
 from blindpair.model import tokenizer
+from blindpair.mpc.asker import Asker
 from blindpair.mpc.job import Job
 from blindpair.ops.page import Federation
 from blindpair.protocol import (
@@ -32,6 +33,7 @@ from blindpair.protocol import (
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import Certificate, Listing, Removal, SignedRoster
+from tests.support.models import PIECES
 from tests.support.puppets import OFFER
 from tests.web import scenes
 from tests.web.world import EPHEMERAL_SEED, NOW_S, World, fixed_randomness
@@ -44,6 +46,7 @@ _MESSAGES: tuple[type[Message], ...] = (
     *(
         assignment.Committee,
         Job,
+        tokenizer.Alphabet,
         envelopes.Terms,
         envelopes.Manifest,
         envelopes.Question,
@@ -93,6 +96,32 @@ def _prompts() -> Iterator[Case]:
         ("\ud83d", 1),
     ):
         yield {"prompt": prompt, "maxTokens": most, **_outcome(tokenizer.encode, prompt, most)}
+
+
+def _masked_inputs() -> Iterator[Case]:
+    for prompt, given, temperature in (
+        ("the theme, then", "", 1),
+        ("señor \x01 € th", "\x01\xc3\xfe", 0.7),
+        ("the " * 16, "a", 0),
+        ("a", "", 2),
+        ("a", "", 0.64),  # halfway between two temperatures
+    ):
+        asker = Asker(PIECES, prompt, 1, 8, given, bytes(32), temperature=temperature)
+        case = {"prompt": prompt, "given": given, "temperature": temperature}
+        yield {**case, "result": asker.masked_input}
+
+
+def _spellings() -> Iterator[Case]:
+    for pieces in (
+        ["\x02 \x01", "a\xc3", "\xb1"],
+        ["a\xfeb", "c"],
+        ["a\xc3", "\xfe\xb1"],
+        ["\xb1a\xc3"],
+        ["\xef\xbb\xbfa"],  # a byte order mark, which browsers drop unless they are told not to
+    ):
+        speller = tokenizer.Speller(PIECES)
+        result = [speller.spell(tokens, at == len(pieces)) for at, tokens in enumerate(pieces, 1)]
+        yield {"pieces": pieces, "result": result}
 
 
 def _lengths() -> Iterator[Case]:
@@ -309,6 +338,9 @@ def _vectors(world: World) -> Case:
         "hashes": [*_hashes()],
         "signatures": [*_signatures()],
         "prompts": [*_prompts()],
+        "alphabet": encode(PIECES),
+        "maskedInputs": [*_masked_inputs()],
+        "spellings": [*_spellings()],
         "lengths": [*_lengths()],
         "rosters": [*_rosters(world)],
         "amendments": [*_amendments(world)],

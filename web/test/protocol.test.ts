@@ -6,8 +6,9 @@ import { concat, fromHex, item, toHex } from "../src/base/bytes.ts";
 import { decode, encode } from "../src/base/codec.ts";
 import { expand } from "../src/base/hashing.ts";
 import { isSigned } from "../src/base/signing.ts";
+import { Asker } from "../src/mpc/asker.ts";
 import { Job } from "../src/mpc/job.ts";
-import { tokenize } from "../src/mpc/tokenizer.ts";
+import { Alphabet, Speller, tokenize } from "../src/mpc/tokenizer.ts";
 import { Federation } from "../src/page/federation.ts";
 import { Committee, drawCommittee } from "../src/protocol/committees.ts";
 import * as configs from "../src/protocol/config.ts";
@@ -35,6 +36,7 @@ test("every message has Python's fields, in its order", () => {
     ...configs,
     ...questions,
     ...rosters,
+    Alphabet,
     Committee,
     Federation,
     Job,
@@ -60,6 +62,18 @@ each("signatures", vectors.signatures, ({ key, signature }) =>
 );
 
 each("prompts", vectors.prompts, ({ prompt, maxTokens }) => toHex(tokenize(prompt, maxTokens)));
+
+const alphabet = decode(Alphabet, fromHex(vectors.alphabet));
+
+each("masked inputs", vectors.maskedInputs, ({ prompt, given, temperature }) => {
+  const query = { prompt, seed: 1n, maxTokens: 8, length: 8, temperature };
+  return toHex(new Asker(alphabet, query, given, new Uint8Array(32)).maskedInput);
+});
+
+each("spellings", vectors.spellings, ({ pieces }) => {
+  const speller = new Speller(alphabet);
+  return pieces.map((tokens, at) => speller.spell(tokens, at === pieces.length - 1));
+});
 
 each("lengths", vectors.lengths, ({ tokens }) => [roundDown(tokens), roundUp(tokens)]);
 

@@ -10,6 +10,9 @@ import typer
 from blindpair.ops.commands.arguments import MaxTokens, ModelName, Prompt, Seed, read_prompt
 
 Folder = Annotated[Path, typer.Option("--dir", help="The folder that holds client.toml.")]
+Temperature = Annotated[
+    float, typer.Option(help="From 1 down to 0.53, in eight steps, if the model has them.")
+]
 LOG_WARNING = (
     "Some programs keep their own log of your questions, or send it away. "
     "With llm, run `llm logs off`; with LangChain, leave tracing off."
@@ -23,6 +26,7 @@ def ask(
         int | None, typer.Option(help="Repeats an answer. By default a new one, which is safer.")
     ] = None,
     max_tokens: MaxTokens = 300,
+    temperature: Temperature = 1,
     second_opinion: Annotated[
         bool, typer.Option(help="Have two separate committees answer, for two tokens.")
     ] = False,
@@ -40,7 +44,7 @@ def ask(
         typer.echo(f"The answer is that of --seed {seed}", err=True)
     is_typed = prompt == "-" and sys.stdin.isatty()
     text = "" if is_typed else read_prompt(prompt)
-    wish = terminal.Wish(text, seed, max_tokens, second_opinion, min_crowd, patience_s)
+    wish = terminal.Wish(text, seed, max_tokens, second_opinion, min_crowd, patience_s, temperature)
     loaded = settings.load(folder / settings.SETTINGS_FILE)
     if is_typed:
         terminal.ask_as_typed(loaded, wish, lambda: read_prompt(prompt))
@@ -81,10 +85,16 @@ def sign_in(
 
 
 def reference(
-    prompt: Prompt, seed: Seed = 0, max_tokens: MaxTokens = 300, model: ModelName = "tiny"
+    prompt: Prompt,
+    seed: Seed = 0,
+    max_tokens: MaxTokens = 300,
+    model: ModelName = "tiny",
+    temperature: Temperature = 1,
 ) -> None:
     """Print the plaintext answer, which the network's must equal."""
     from blindpair.model import catalogue
     from blindpair.model.reference import answer
 
-    sys.stdout.write(answer(catalogue.load(model), read_prompt(prompt), seed, max_tokens))
+    sys.stdout.write(
+        answer(catalogue.load(model), read_prompt(prompt), seed, max_tokens, temperature)
+    )

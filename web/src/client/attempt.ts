@@ -37,7 +37,7 @@ export class Attempt {
     secrets: Secrets,
   ) {
     const { roster, committee, members } = choice;
-    const asker = new Asker(query, given, secrets.master);
+    const asker = new Asker(roster.config.rules.alphabet, query, given, secrets.master);
     const model = roster.config.rules.modelDigest;
     const terms = { model, epoch: roster.epoch, job: asker.job, committee, nonces: offer.nonces };
     this.#asker = asker;

@@ -2,7 +2,7 @@
 
 import { randomBytes } from "../base/bytes.ts";
 import type { Query } from "../mpc/asker.ts";
-import { tokenize } from "../mpc/tokenizer.ts";
+import { Speller, tokenize } from "../mpc/tokenizer.ts";
 import { roundUp } from "../protocol/lengths.ts";
 import { steadyNowS } from "./clock.ts";
 import type { Event } from "./events.ts";
@@ -18,8 +18,11 @@ export interface Wish extends Omit<Query, "length"> {
 
 export interface Listener {
   onEvent(event: Event): void;
-  /** The part of the answer that starts at `index`. Each try starts from 0. */
-  onText(index: number, text: string): void;
+  /**
+   * The part of the answer that starts at `index`, once so many `tokens` have come. Each try starts
+   * from 0. After an end token the parts are empty, but they go on to the length that was asked for.
+   */
+  onText(index: number, text: string, tokens: number): void;
 }
 
 /** One person's connection, for one question at a time. */
@@ -81,15 +84,18 @@ export class Client {
   async #follow(question: Question, listener: Listener): Promise<void> {
     let wake = () => {};
     for (const request of question.requests) this.#livePoller().carry(request, () => wake());
-    for (let given = 0; !question.isAnswered; ) {
-      const text = question.nextPiece();
+    const speller = new Speller(this.#mirror.config.rules.alphabet);
+    for (let given = 0, shown = 0; !question.isAnswered; ) {
+      const tokens = question.nextPiece();
+      const text = speller.spell(tokens, question.isAnswered);
+      given += tokens.length;
       // A reply may hold both a lost committee's last output and the next offer, which is later news.
-      if (text) listener.onText(given, text);
-      given += text.length;
+      if (tokens) listener.onText(shown, text, given);
+      shown += text.length;
       for (const event of question.requests.flatMap((request) => request.takeEvents())) {
         if (event !== "accepted" || !given) listener.onEvent(event);
       }
-      if (text) continue;
+      if (tokens) continue;
       await new Promise<void>((resolve) => {
         wake = resolve;
       });

@@ -35,7 +35,8 @@ export class Question {
 
   /** With another seed or length it is another answer, and only the committees stay. */
   prepare(query: Query, opinions: number): void {
-    const isSame = query.seed === this.#query?.seed && query.maxTokens === this.#query.maxTokens;
+    const terms = ["seed", "maxTokens", "temperature"] as const;
+    const isSame = terms.every((term) => query[term] === this.#query?.[term]);
     if (!isSame || opinions !== this.#opinions) this.requests = [];
     this.#query = query;
     this.#opinions = opinions;

@@ -1,14 +1,15 @@
 /** The client's part of the engine: mask what goes in, unmask what comes out. */
 
-import { type Bytes, concat, item, littleEndian, utf8 } from "../base/bytes.ts";
+import { type Bytes, concat, item, littleEndian } from "../base/bytes.ts";
 import { PeerFault } from "../base/errors.ts";
 import { expand } from "../base/hashing.ts";
 import type { Job } from "./job.ts";
 import { maskInput, outputMasks } from "./seeds.ts";
-import { ALPHABET, tokenize } from "./tokenizer.ts";
+import { type Alphabet, inTokens, tokenize } from "./tokenizer.ts";
 
 const DRAW_BYTES = 3;
 const PIECE_VALUES = 2 ** 7;
+const COOLING_STEPS = 8;
 
 /**
  * `seed` only samples the answer. The committee is asked for `length` tokens, and only the client knows
@@ -19,6 +20,8 @@ export interface Query {
   readonly seed: bigint;
   readonly maxTokens: number;
   readonly length: number;
+  /** 1 if it is left out. Like the seed, it reaches the committee only under masks. */
+  readonly temperature?: number;
 }
 
 /** Throws `BadInput` if the model could not answer `query`. */
@@ -29,12 +32,18 @@ export function jobOf(query: Query, given: number): Job {
 
 /** One attempt at the tokens that follow `given`. `master` is fresh from the operating system. */
 export class Asker {
+  readonly #alphabet: Alphabet;
   readonly #outputMasks: Bytes;
   readonly job: Job;
   readonly maskedInput: Bytes;
 
-  constructor(query: Query, given: string, master: Bytes) {
-    const tokens = concat(tokenize(query.prompt, query.maxTokens), utf8(given));
+  constructor(alphabet: Alphabet, query: Query, given: string, master: Bytes) {
+    const prompt = inTokens(alphabet, tokenize(query.prompt, query.maxTokens));
+    const tokens = concat(
+      prompt,
+      Uint8Array.from(given, (token) => token.charCodeAt(0)),
+    );
+    this.#alphabet = alphabet;
     this.job = jobOf(query, given.length);
     this.maskedInput = maskInput(master, tokens, draws(query).slice(DRAW_BYTES * given.length));
     this.#outputMasks = outputMasks(master, this.job.answerLength);
@@ -42,16 +51,22 @@ export class Asker {
 
   /** This attempt's token at `index`. Call it only once both hosts vouch for `masked`. */
   unmask(index: number, masked: number): string {
-    const token = ALPHABET[(masked - item(this.#outputMasks, index)) & 255];
+    const token = this.#alphabet.tokens[(masked - item(this.#outputMasks, index)) & 255];
     if (token === undefined) {
       throw new PeerFault("both hosts vouched for a token that the model cannot produce");
     }
-    return token;
+    return String.fromCharCode(token);
   }
 }
 
-/** Each draw is three pieces: the two halves of a fraction, and a dither. */
+/**
+ * Each draw is three pieces: the two halves of a fraction, and a dither. Their bytes' top bits
+ * spell the temperature, which is the nearest of the eight from 1 down to 8/15.
+ */
 function draws(query: Query): Bytes {
   const stream = expand("sampling", [littleEndian(query.seed, 8)], DRAW_BYTES * query.length);
-  return stream.map((byte) => byte % PIECE_VALUES);
+  const temperature = Math.min(Math.max(query.temperature ?? 1, 8 / 15), 1);
+  const cooling = Math.round(COOLING_STEPS / temperature) - COOLING_STEPS;
+  const topBit = (at: number) => (cooling >> (at % DRAW_BYTES)) & 1;
+  return stream.map((byte, at) => (byte % PIECE_VALUES) + topBit(at) * PIECE_VALUES);
 }

@@ -1,14 +1,24 @@
-/** Bytes in, printable ASCII out. A token is its own byte. */
+/**
+ * Between text and tokens. A token is one byte, and the model's alphabet says what it spells.
+ * Inside the client, an answer is a string with one character for each token, until it is spelt.
+ */
 
-import { type Bytes, concat, utf8 } from "../base/bytes.ts";
+import { type Bytes, concat, item, toHex, utf8 } from "../base/bytes.ts";
+import { bytes, list, message, type Of } from "../base/codec.ts";
 import { BadInput } from "../base/errors.ts";
 
 export const CONTEXT_TOKENS = 1024;
 const PAD_MULTIPLE = 64;
 const PAD = 0xff; // never part of UTF-8, so no prompt can imitate it
+const INPUT_TOKENS = 256;
+const MOST_SPELLING_BYTES = 16;
 
-const PRINTABLE = Array.from({ length: 0x7f - 0x20 }, (_, at) => 0x20 + at);
-export const ALPHABET = String.fromCharCode(0x0a, ...PRINTABLE);
+/** The tokens that the model can sample, and what each spells. An end token spells nothing. */
+export const Alphabet = message({
+  tokens: bytes(),
+  spellings: list(bytes(0, MOST_SPELLING_BYTES)),
+});
+export type Alphabet = Of<typeof Alphabet>;
 
 /** The prompt's bytes, padded on the left so that no machine learns its exact length. */
 export function tokenize(prompt: string, maxTokens: number): Bytes {
@@ -21,4 +31,51 @@ export function tokenize(prompt: string, maxTokens: number): Bytes {
   }
   const paddedLength = Math.ceil(text.length / PAD_MULTIPLE) * PAD_MULTIPLE;
   return concat(new Uint8Array(paddedLength - text.length).fill(PAD), text);
+}
+
+/** What each token spells, by token. One that the alphabet does not list stands for its own byte. */
+function spellingsOf({ tokens, spellings }: Alphabet): Bytes[] {
+  return Array.from(
+    { length: INPUT_TOKENS },
+    (_, token) => spellings[tokens.indexOf(token)] ?? Uint8Array.of(token),
+  );
+}
+
+/**
+ * Takes the longest spelling each time; a byte that no token spells becomes padding. The result is
+ * as long as `padded`, so that nobody learns how well the words pack.
+ */
+export function inTokens(alphabet: Alphabet, padded: Bytes): Bytes {
+  const tokenOf = new Map(spellingsOf(alphabet).map((spelt, token) => [toHex(spelt), token]));
+  const tokens: number[] = [];
+  for (let at = 0; at < padded.length; ) {
+    let size = Math.min(MOST_SPELLING_BYTES, padded.length - at);
+    const token = () => tokenOf.get(toHex(padded.subarray(at, at + size)));
+    while (size > 1 && token() === undefined) size--;
+    tokens.push(token() ?? PAD);
+    at += size;
+  }
+  return concat(new Uint8Array(padded.length - tokens.length).fill(PAD), Uint8Array.from(tokens));
+}
+
+/** Turns an answer's tokens into text as they come. It shows nothing after an end token. */
+export class Speller {
+  readonly #spellings: Bytes[];
+  readonly #decoder = new TextDecoder("utf-8", { ignoreBOM: true });
+  #hasEnded = false;
+
+  constructor(alphabet: Alphabet) {
+    this.#spellings = spellingsOf(alphabet);
+  }
+
+  /** A character that is split across tokens waits for its last byte. */
+  spell(tokens: string, isLast: boolean): string {
+    const spelt: Bytes[] = [];
+    for (const token of tokens) {
+      const spelling = item(this.#spellings, token.charCodeAt(0));
+      this.#hasEnded ||= !spelling.length;
+      if (!this.#hasEnded) spelt.push(spelling);
+    }
+    return this.#decoder.decode(concat(...spelt), { stream: !isLast && !this.#hasEnded });
+  }
 }

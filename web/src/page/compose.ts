@@ -8,10 +8,13 @@ import { type Order, type Visit, WANTED_CROWD } from "./visit.ts";
 import { lastPart, lettersLeft, turn } from "./wording.ts";
 import { type Phrase, say } from "./words.ts";
 
+const PLAIN_TEMPERATURE = 2 / 3;
+
 let earlier = ""; // the chat that the question in the form follows up
 
 export function invite(visit: Visit): void {
   say(compose.crowdHint, "crowdHint", WANTED_CROWD);
+  compose.plainChoice.hidden = !visit.hasTemperature;
   // It changes only with the form, so that asking the same again continues the same answer.
   let drawnSeed = randomBytes(8);
   compose.form.addEventListener("input", () => {
@@ -69,6 +72,7 @@ function orderInForm(drawnSeed: Bytes): Order {
     prompt: promptInForm(),
     seed: BigInt(compose.seed.value || `0x${toHex(drawnSeed)}`),
     maxTokens: Number(compose.length.value),
+    temperature: compose.plain.checked ? PLAIN_TEMPERATURE : 1,
     secondOpinion: compose.secondOpinion.checked,
     takesTime: compose.takeTime.checked,
     waitsForCrowd: compose.waitForCrowd.checked,

@@ -76,11 +76,11 @@ function watcher(cancelled: AbortSignal): Watcher {
       if (event === "retrying" && conversation.statusText.dataset.text === "reconnecting") return;
       report("working", event === "attempting" ? "sending" : event);
     },
-    onText(index, text) {
+    onText(index, text, tokens) {
       if (cancelled.aborted) return;
       tell("working", "answering");
       typewriter.write(index, text);
-      conversation.progress.value = index + text.length;
+      conversation.progress.value = tokens;
     },
   };
 }

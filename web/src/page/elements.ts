@@ -50,6 +50,8 @@ export const compose = {
   waitForCrowd: input("wait-for-crowd"),
   crowdHint: part("crowd-hint"),
   secondOpinion: input("second-opinion"),
+  plainChoice: part("plain-choice"),
+  plain: input("plain"),
   length: find("length", HTMLSelectElement),
   seed: input("seed"),
 };

@@ -10,7 +10,7 @@ import { sleep, steadyNowS } from "../client/clock.ts";
 
 const MARGIN_S = 5; // so that the last letter is on show before the deadline
 
-/** `ask` gives its listener an answer of `length` letters. Resolves once all of it is shown. */
+/** `ask` gives its listener an answer of `length` tokens. Resolves once all of it is shown. */
 export async function revealSlowly(
   ask: (listener: Listener) => Promise<void>,
   listener: Listener,
@@ -20,12 +20,12 @@ export async function revealSlowly(
   const [startS, share] = [steadyNowS(), uniform()];
   let shown = Promise.resolve();
   let hasFailed = false;
-  const onText = (index: number, text: string) => {
-    const latestS = startS + ((deadlineS - MARGIN_S) * (index + text.length)) / length;
+  const onText = (index: number, text: string, tokens: number) => {
+    const latestS = startS + ((deadlineS - MARGIN_S) * tokens) / length;
     const dueS = steadyNowS() + share * (latestS - steadyNowS());
     shown = shown.then(async () => {
       while (!hasFailed && steadyNowS() < dueS) await sleep(Math.min(1, dueS - steadyNowS()));
-      listener.onText(index, text);
+      listener.onText(index, text, tokens);
     });
   };
   try {

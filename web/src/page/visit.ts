@@ -64,6 +64,10 @@ export class Visit {
     });
   }
 
+  get hasTemperature(): boolean {
+    return this.#mirror.config.rules.hasTemperature;
+  }
+
   /** Throws unless the member can ask. */
   async open(): Promise<void> {
     await this.#topUp(1, WAIT_AFTER_EARLY_DRAW_MAX_S);

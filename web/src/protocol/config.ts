@@ -14,6 +14,7 @@ import {
   text,
 } from "../base/codec.ts";
 import { digest } from "../base/hashing.ts";
+import { Alphabet } from "../mpc/tokenizer.ts";
 
 export const Name = text(/^[a-z0-9][a-z0-9./_-]{0,63}$/);
 export const Address = text(/^.{0,200}$/su);
@@ -44,6 +45,9 @@ export const Rules = message({
   plainHttp: flag,
   aimS: real,
   seatsPerGateway: count,
+  alphabet: Alphabet,
+  hasTemperature: flag,
+  exchangesPerToken: count,
 });
 export type Rules = Of<typeof Rules>;
 

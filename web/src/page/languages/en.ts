@@ -40,6 +40,7 @@ export const en = {
   crowdHint: "Hold my question until it can go in a crowd of {n} or more.",
   opinionLabel: "Get a second opinion",
   opinionHint: "Two separate teams must agree on the answer. It costs your group double.",
+  plainLabel: "Prefer common words",
   lengthLabel: "Length of answer",
   lengthShort: "Short",
   lengthUsual: "Usual",
@@ -90,7 +91,7 @@ export const en = {
     "Few people are asking just now. If it is safe to, leave this page open for a few minutes after your answer. That helps to hide which question was yours.",
   noticeTitle: "Answers are not advice.",
   notice:
-    "This trial model has random weights, so it only writes nonsense. For real help, talk to your group.",
+    "This is a demonstration. It only writes nonsense, even when the words look real. For real help, talk to your group.",
 
   seesTitle: "Who can see what",
   whoYouAre: "Who you are",

@@ -41,6 +41,7 @@ export const es: Phrases = {
   opinionLabel: "Pedir una segunda opinión",
   opinionHint:
     "Dos equipos distintos deben coincidir en la respuesta. A tu grupo le cuesta el doble.",
+  plainLabel: "Preferir palabras comunes",
   lengthLabel: "Largo de la respuesta",
   lengthShort: "Corta",
   lengthUsual: "Normal",
@@ -94,7 +95,7 @@ export const es: Phrases = {
     "Ahora pregunta poca gente. Si no corres peligro, deja esta página abierta unos minutos después de la respuesta. Eso ayuda a ocultar cuál fue tu pregunta.",
   noticeTitle: "Las respuestas no son consejos.",
   notice:
-    "Este modelo de prueba tiene pesos aleatorios y solo escribe cosas sin sentido. Si necesitas ayuda, habla con tu grupo.",
+    "Esto es una demostración. Solo escribe cosas sin sentido, aunque las palabras parezcan reales. Si necesitas ayuda, habla con tu grupo.",
 
   seesTitle: "Quién puede ver qué",
   whoYouAre: "Quién eres",
