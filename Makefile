@@ -84,8 +84,15 @@ $(BIN)/pip:
 	$(INSTALL) --no-build-isolation --editable . --editable blindpair_lab
 	@touch $@
 
+# Prints the path of an etcd whose release is sound, or fails.
+FIND_ETCD := $(BIN)/python -c 'from blindpair.ledger.replica.etcd import find_etcd; print(find_etcd())'
 .tools/etcd: | .venv/.package
-	$(BIN)/python -m blindpair.ledger.replica.binary
+	mkdir -p .tools
+	$(FIND_ETCD) >/dev/null 2>&1 \
+		|| ( $(call unpack,etcd-server,.tools/etcd-package) && cp usr/bin/etcd .. ) \
+		|| { echo "Install etcd (Debian: apt install etcd-server)."; exit 1; }
+	rm -rf .tools/etcd-package
+	found="$$($(FIND_ETCD))" || { rm -f $@; exit 1; }; test -e $@ || cp "$$found" $@
 
 %/node_modules/.package-lock.json: %/package-lock.json | .venv/.test-requirements
 	cd $* && $(NODE) npm ci --ignore-scripts --no-audit --no-fund --loglevel=error

@@ -1,6 +1,6 @@
 """Balances, charges and payouts on the replicated store.
 
-the store         store.py, on batching.py and connection.py
+the store         store.py, on connection.py
 who may use it    credentials.py, rights.py
 what it holds     records.py, codes.py, reports.py
 for an issuer     accounts.py

@@ -9,7 +9,6 @@ import datetime
 import ipaddress
 import ssl
 from collections.abc import Iterable
-from dataclasses import dataclass
 from pathlib import Path
 
 from cryptography import x509
@@ -37,28 +36,14 @@ class Admission(Message):
     trusted_callers: bytes = b""
 
 
-@dataclass(frozen=True)
 class Credentials:
     """The files in one node's folder."""
 
-    folder: Path
-
-    @property
-    def key(self) -> Path:
-        return self.folder / "ledger-key.pem"
-
-    @property
-    def certificate(self) -> Path:
-        return self.folder / "ledger-certificate.pem"
-
-    @property
-    def trusted_replicas(self) -> Path:
-        return self.folder / "ledger-replicas.pem"
-
-    @property
-    def trusted_callers(self) -> Path:
-        """Only a replica has this one."""
-        return self.folder / "ledger-callers.pem"
+    def __init__(self, folder: str | Path) -> None:
+        self.key = Path(folder, "ledger-key.pem")
+        self.certificate = Path(folder, "ledger-certificate.pem")
+        self.trusted_replicas = Path(folder, "ledger-replicas.pem")
+        self.trusted_callers = Path(folder, "ledger-callers.pem")  # Only a replica has this one.
 
     def public_key(self) -> bytes:
         """The private key is made on first use, and never leaves the folder."""
@@ -106,68 +91,48 @@ class Authority:
         credentials = Credentials(folder)
         credentials.install(self.certify_client(credentials.public_key(), role))
 
-    def admit_replica(self, folder: Path, hosts: Iterable[str]) -> None:
-        credentials = Credentials(folder)
-        credentials.install(self.certify_replica(credentials.public_key(), hosts))
-
 
 class _Root:
+    """One authority: a file with its private key and its own certificate."""
+
     def __init__(self, path: Path) -> None:
         self._path = path
+        self._name = x509.Name.from_rfc4514_string(f"CN={path.stem}")
         if not path.exists():
             path.parent.mkdir(parents=True, exist_ok=True)
             self.renew()
 
     @property
     def pem(self) -> bytes:
-        return self._certificate().public_bytes(_PEM)
+        return x509.load_pem_x509_certificate(self._path.read_bytes()).public_bytes(_PEM)
 
     def renew(self) -> None:
-        write_atomically(self._path, _new_root(self._path.stem))
+        key = ec.generate_private_key(_CURVE)
+        draft = self._draft(key.public_key(), self._name)
+        draft = draft.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        certificate = draft.sign(key, hashes.SHA256()).public_bytes(_PEM)
+        write_atomically(self._path, _key_pem(key) + certificate)
 
     def certify(self, public_key: bytes, hosts: list[str]) -> bytes:
         try:
             key = ec.EllipticCurvePublicKey.from_encoded_point(_CURVE, public_key)
         except ValueError:
             raise BadInput("that is not a key for the ledger") from None
-        names = x509.SubjectAlternativeName(map(_host_name, hosts))
-        draft = _draft(key, _name(hosts[0]), self._certificate().subject)
-        draft = draft.add_extension(names, critical=False)
+        draft = self._draft(key, x509.Name([x509.NameAttribute(x509.OID_COMMON_NAME, hosts[0])]))
+        draft = draft.add_extension(x509.SubjectAlternativeName(map(_host_name, hosts)), False)
         return draft.sign(_load_key(self._path), hashes.SHA256()).public_bytes(_PEM)
 
-    def _certificate(self) -> x509.Certificate:
-        return x509.load_pem_x509_certificate(self._path.read_bytes())
+    def _draft(self, key: ec.EllipticCurvePublicKey, subject: x509.Name) -> x509.CertificateBuilder:
+        now = datetime.datetime.now(datetime.UTC)
+        validity = now - _CLOCK_SLACK, now + _LIFETIME
+        serial_number = x509.random_serial_number()
+        return x509.CertificateBuilder(self._name, subject, key, serial_number, *validity)
 
 
 def _load_key(path: Path) -> ec.EllipticCurvePrivateKey:
     key = serialization.load_pem_private_key(path.read_bytes(), password=None)
     assert isinstance(key, ec.EllipticCurvePrivateKey)
     return key
-
-
-def _new_root(name: str) -> bytes:
-    key = ec.generate_private_key(_CURVE)
-    draft = _draft(key.public_key(), _name(name), _name(name))
-    draft = draft.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-    return _key_pem(key) + draft.sign(key, hashes.SHA256()).public_bytes(_PEM)
-
-
-def _draft(
-    key: ec.EllipticCurvePublicKey, subject: x509.Name, issuer: x509.Name
-) -> x509.CertificateBuilder:
-    now = datetime.datetime.now(datetime.UTC)
-    return x509.CertificateBuilder(
-        issuer_name=issuer,
-        subject_name=subject,
-        public_key=key,
-        serial_number=x509.random_serial_number(),
-        not_valid_before=now - _CLOCK_SLACK,
-        not_valid_after=now + _LIFETIME,
-    )
-
-
-def _name(text: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, text)])
 
 
 def _host_name(host: str) -> x509.GeneralName:

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from blindpair.base.errors import BadInput
-from blindpair.ledger.credentials import Authority
-from blindpair.ledger.replica.disk import Disk, alone_in
+from blindpair.ledger.credentials import Authority, Credentials
+from blindpair.ledger.replica.etcd import Disk, alone_in
 from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.replica.settings import REPLICA_COUNT, Settings
 from blindpair.net.links import split_address
@@ -20,7 +20,8 @@ def found_ledger(founder: Path, replicas: Sequence[Settings]) -> None:
     authority = Authority(founder)
     for replica in replicas:
         hosts = [split_address(address)[0] for address in replica.advertised.peers]
-        authority.admit_replica(Path(replica.folder), hosts)
+        credentials = Credentials(replica.folder)
+        credentials.install(authority.certify_replica(credentials.public_key(), hosts))
         Disk(replica.folder).past = Past.FOUNDING
     authority.admit_client(founder, "office")
 

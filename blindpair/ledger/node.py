@@ -8,11 +8,10 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger.connection import Replica
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.replica.disk import alone_in
+from blindpair.ledger.replica.etcd import alone_in
 from blindpair.ledger.replica.gate import guarding
-from blindpair.ledger.replica.peers import Peers
 from blindpair.ledger.replica.settings import Addresses, Settings
-from blindpair.ledger.replica.supervisor import Supervisor
+from blindpair.ledger.replica.supervisor import Peers, Supervisor
 from blindpair.ledger.store import Store, StoreSettings
 
 __all__ = ["Addresses", "Settings", "run"]
@@ -24,7 +23,7 @@ async def run(settings: Settings) -> None:
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(alone_in(Path(settings.folder)))
         await stack.enter_async_context(guarding(settings))
-        own = Replica(settings.listen.client, Credentials(Path(settings.folder)))
+        own = Replica(settings.listen.client, Credentials(settings.folder))
         stack.push_async_callback(own.close)
         peers = Peers(settings)
         stack.push_async_callback(peers.sponsor.close)

@@ -7,17 +7,16 @@ returns within a few seconds or raises `Unavailable`, which for a write means "o
 import asyncio
 import os
 import secrets
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections import deque
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
-from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, NamedTuple, Self, TypeVar
 
 import msgspec
 from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.batching import Batcher
-from blindpair.ledger.connection import Replica, Rotation
+from blindpair.ledger.connection import PATIENCE_S, Replica, Rotation, through_log
 from blindpair.ledger.credentials import Credentials
 
 T = TypeVar("T")
@@ -28,6 +27,9 @@ ABSENT = 0  # The version of a key that does not exist.
 _ATTEMPT_ID_BYTES = 8
 _PAGE_KEYS = 5000
 _MAX_CONFLICTS = 32
+_MAX_BATCH = 512
+_MAX_BATCH_BYTES = 1 << 20
+_MAX_WAITING = 8192
 
 
 class StoreSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -57,10 +59,10 @@ class Store:
     """Create it inside the event loop, and use it as `async with`."""
 
     def __init__(self, settings: StoreSettings) -> None:
-        credentials = Credentials(Path(settings.credentials))
+        credentials = Credentials(settings.credentials)
         self._replicas = [Replica(address, credentials) for address in settings.replicas]
         self._rotation = Rotation(self._replicas, secrets.randbelow(len(self._replicas)))
-        self._batcher = Batcher(self._rotation)
+        self._batcher = _Batcher(self._rotation)
 
     async def __aenter__(self) -> Self:
         return self
@@ -75,13 +77,13 @@ class Store:
 
     async def get_together(self, keys: Sequence[str]) -> Sequence[Entry | None]:
         request = rpc.TxnRequest(success=map(_read, keys))
-        reply, _ = await self._batcher.submit(request, frozenset(keys), frozenset())
+        reply, _ = await self._batcher.submit(request, reads=keys)
         return [next(map(_entry, each.response_range.kvs), None) for each in reply.responses]
 
     async def revision(self) -> int:
         """A point in history that includes every write acknowledged so far."""
         request = rpc.TxnRequest(success=[_read(NO_KEY)])
-        reply, _ = await self._batcher.submit(request, frozenset(), frozenset())
+        reply, _ = await self._batcher.submit(request)
         return int(reply.responses[0].response_range.header.revision)
 
     async def list(self, prefix: str, revision: int | None = None) -> dict[str, Entry]:
@@ -107,9 +109,8 @@ class Store:
     async def commit(self, change: Change) -> bool:
         """True if the change was applied, False if it certainly was not."""
         attempt_id = os.urandom(_ATTEMPT_ID_BYTES)
-        reply, repeated = await self._batcher.submit(
-            _transaction(change, attempt_id), frozenset(change.expect), frozenset(change.write)
-        )
+        request = _transaction(change, attempt_id)
+        reply, repeated = await self._batcher.submit(request, change.expect, change.write)
         if reply.succeeded or _bears(reply, attempt_id):
             return True
         if repeated:
@@ -142,21 +143,95 @@ class Store:
 
 
 class Transaction:
-    """Remembers the version of all that it reads. Put what is to be written in `write`."""
+    """Put what is to be written in `write`. It commits only if all that was read is unchanged."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
+        self._seen: dict[str, bytes | None] = {}
         self.expect: dict[str, int] = {}
         self.write: dict[str, bytes | None] = {}
 
     async def read(self, *keys: str) -> list[bytes | None]:
-        entries = await self._store.get_together(keys)
-        for key, entry in zip(keys, entries, strict=True):
-            self.expect.setdefault(key, entry.version if entry else ABSENT)
-        return [entry.value if entry else None for entry in entries]
+        """The values with our own writes applied. Each key is fetched only once."""
+        if unseen := [key for key in keys if key not in self._seen]:
+            for key, entry in zip(unseen, await self._store.get_together(unseen), strict=True):
+                self._seen[key] = entry.value if entry else None
+                self.expect.setdefault(key, entry.version if entry else ABSENT)
+        return [self.write.get(key, self._seen[key]) for key in keys]
 
     def change(self) -> Change:
         return Change(self.expect, self.write)
+
+
+class _Call(NamedTuple):
+    transaction: Any
+    reads: Collection[str]
+    writes: Collection[str]
+    reply: asyncio.Future[tuple[Any, bool]]
+
+
+class _Batcher:
+    """Puts many small transactions in one entry of the log, so that they share its round trips.
+
+    It keeps one batch in flight. Whatever arrives meanwhile goes next.
+    """
+
+    def __init__(self, rotation: Rotation) -> None:
+        self._rotation = rotation
+        self._waiting: deque[_Call] = deque()
+        self._sender: asyncio.Task[None] | None = None
+
+    async def submit(
+        self, transaction: Any, reads: Collection[str] = (), writes: Collection[str] = ()
+    ) -> tuple[Any, bool]:
+        """The transaction's own reply, and whether it had to be sent more than once."""
+        if len(self._waiting) >= _MAX_WAITING:
+            raise Unavailable("too many calls are waiting for the ledger")
+        call = _Call(transaction, reads, writes, asyncio.get_running_loop().create_future())
+        self._waiting.append(call)
+        if self._sender is None or self._sender.done():
+            self._sender = asyncio.create_task(self._drain())
+        try:
+            # Not `wait_for`, which drops our cancellation if the reply comes at the same moment.
+            async with asyncio.timeout(PATIENCE_S):
+                return await call.reply
+        except TimeoutError:
+            raise Unavailable("the ledger has no majority") from None
+
+    def close(self) -> None:
+        if self._sender is not None:
+            self._sender.cancel()
+
+    async def _drain(self) -> None:
+        while batch := self._take_batch():
+            request = through_log([call.transaction for call in batch])
+            try:
+                reply, repeated = await self._rotation.call(lambda each: each.keys.Txn, request)
+            except Unavailable:
+                continue  # Each caller's own deadline has passed by now.
+            for call, response in zip(batch, reply.responses, strict=True):
+                if not call.reply.done():
+                    call.reply.set_result((response.response_txn, repeated))
+
+    def _take_batch(self) -> list[_Call]:
+        """Take calls from the front, up to the first that depends on an earlier one.
+
+        etcd tests every condition of a batch before it applies any of it, and rejects a batch that
+        writes one key twice. So a batch equals its calls in sequence only if they are independent.
+        """
+        batch: list[_Call] = []
+        written: set[str] = set()
+        size_bytes = 0
+        while self._waiting and len(batch) < _MAX_BATCH:
+            call = self._waiting[0]
+            size_bytes += call.transaction.ByteSize()
+            is_independent = written.isdisjoint(call.reads) and written.isdisjoint(call.writes)
+            if batch and (size_bytes > _MAX_BATCH_BYTES or not is_independent):
+                break
+            if not self._waiting.popleft().reply.done():
+                batch.append(call)
+                written.update(call.writes)
+        return batch
 
 
 def _transaction(change: Change, attempt_id: bytes) -> Any:

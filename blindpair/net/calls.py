@@ -9,7 +9,7 @@ import functools
 import re
 import ssl
 from http import HTTPStatus
-from typing import Any, Self
+from typing import Self
 
 import aiohttp
 from aiohttp.client_proto import ResponseHandler
@@ -101,7 +101,7 @@ class Caller:
         pool = aiohttp.TCPConnector(
             limit=0, local_addr=self._source, ssl=self._tls or True, keepalive_timeout=_KEEP_ALIVE_S
         )
-        pool._factory = functools.partial[Any](_BoundedReplies, loop=asyncio.get_running_loop())
+        pool._factory = functools.partial(_BoundedReplies, pool._loop)  # type: ignore[assignment]
         return aiohttp.ClientSession(
             connector=pool,
             cookie_jar=aiohttp.DummyCookieJar(),

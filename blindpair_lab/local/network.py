@@ -20,7 +20,7 @@ from blindpair.client.mirror import Mirror
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from blindpair.issuer.folder import add_members
-from blindpair.ledger.replica.binary import find_etcd
+from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.folder import write_atomically

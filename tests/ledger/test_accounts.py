@@ -221,7 +221,7 @@ async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
 
     debit = Debit(new_token(), new_attempt(), 300, 64)
     monkeypatch.setattr(connection.Rotation, "call", saved_in_silence)
-    monkeypatch.setattr("blindpair.ledger.batching.PATIENCE_S", 1)
+    monkeypatch.setattr("blindpair.ledger.store.PATIENCE_S", 1)
     with pytest.raises(Unavailable):
         await write_batch(store, [debit])
     monkeypatch.undo()

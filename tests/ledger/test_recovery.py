@@ -13,7 +13,7 @@ from blindpair.base.errors import PeerFault
 from blindpair.ledger import records
 from blindpair.ledger.meter import decode_meter
 from blindpair.ledger.replica import recovery
-from blindpair.ledger.replica.binary import is_suitable
+from blindpair.ledger.replica.etcd import is_suitable
 from blindpair.ledger.replica.recovery import Past, Report, Step
 from blindpair.ledger.replica.wal import Log, read_log
 

@@ -24,7 +24,6 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger.credentials import Authority
 from blindpair.ledger.founding import found_ledger
 from blindpair.ledger.node import Addresses, Settings
-from blindpair.ledger.replica.binary import provide_etcd
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import Process
@@ -38,8 +37,8 @@ settings = msgspec.json.decode(open(sys.argv[1]).read(), type=node.Settings)
 """
 SUPERVISED = _PROLOGUE + "asyncio.run(node.run(settings))"
 PLAIN_ETCD = f"""{_PROLOGUE}
-from blindpair.ledger.replica import disk, etcd, gate
-etcd.Etcd(settings, disk.Disk(settings.folder)).found()
+from blindpair.ledger.replica import etcd, gate
+etcd.Etcd(settings, etcd.Disk(settings.folder)).found()
 async def serve():
     async with gate.guarding(settings):
         await asyncio.Future()
@@ -51,7 +50,6 @@ class LocalLedger:
     """With `forwarded`, replicas listen on other ports than they advertise: forward those."""
 
     def __init__(self, folder: Path, program: str = SUPERVISED, forwarded: bool = False) -> None:
-        provide_etcd()
         self._program = program
         self._ports = Ports()
         self._running: dict[int, subprocess.Popen[bytes]] = {}

@@ -16,7 +16,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 from blindpair.ledger.node import Addresses
-from blindpair.ledger.replica.disk import Disk
+from blindpair.ledger.replica.etcd import Disk
 from blindpair.net.links import split_address
 from blindpair_lab.bench.ledger_load import Findings, Load, loaded
 from blindpair_lab.local.helper import Helper

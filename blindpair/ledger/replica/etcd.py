@@ -1,17 +1,29 @@
-"""The etcd process. It shares the supervisor's process group, and dies with it."""
+"""This replica's etcd: the program, its files, and the process, which dies with its supervisor."""
 
+import contextlib
+import fcntl
+import functools
 import os
+import re
+import shutil
 import subprocess
 import sys
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from blindpair.base.errors import BadInput
 from blindpair.ledger.connection import MAX_REQUEST_BYTES
 from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.replica.binary import find_etcd
-from blindpair.ledger.replica.disk import SOCKET, Disk
+from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.replica.settings import Settings
+from blindpair.ledger.replica.wal import Log, read_log
+from blindpair.net.folder import write_atomically
 
+SOCKET = "clients:0"  # etcd takes only a name of the form host:port, in its working folder
+
+_TOOLS = Path(__file__).parents[3] / ".tools"  # where `make install` puts one
+# Earlier releases of 3.5 can corrupt data when killed, and 3.6 lays out its disk differently.
+_LOWEST_PATCH = {(3, 4): 23, (3, 5): 7}
 _TETHER = Path(__file__).with_name("tether.py")
 _ENVIRONMENT = {"GOMAXPROCS": "4"}  # And no ETCD_* or proxy variable that could override a flag.
 _FIXED_FLAGS = {
@@ -36,10 +48,105 @@ _FIXED_FLAGS = {
 }
 
 
+@functools.cache
+def find_etcd() -> Path:
+    for found in filter(None, (shutil.which("etcd", path=_TOOLS), shutil.which("etcd"))):
+        if is_suitable(subprocess.run([found, "--version"], capture_output=True, text=True).stdout):
+            return Path(found).absolute()
+    raise BadInput("install etcd 3.4 from 3.4.23 on, or 3.5 from 3.5.7 on (Debian: etcd-server)")
+
+
+def is_suitable(version_text: str) -> bool:
+    found = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", version_text)
+    if found is None:
+        return False
+    major, minor, patch = map(int, found.groups())
+    return patch >= _LOWEST_PATCH.get((major, minor), sys.maxsize)
+
+
+@contextlib.contextmanager
+def alone_in(folder: Path) -> Iterator[None]:
+    with (folder / "ledger.lock").open("w") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInput(f"another replica is running in {folder}; stop it first") from None
+        yield
+
+
+class Disk:
+    """All that lasts is under `root`, so that losing it leaves the node's certificates alone."""
+
+    def __init__(self, folder: str | Path) -> None:
+        self.root = Path(folder) / "replica"
+        self.data = self.root / "etcd"
+        self.sockets = Path(folder) / "sockets"  # Whoever can enter it has the whole ledger.
+        for each in (self.root, self.sockets):
+            each.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self.sockets.chmod(0o700)
+
+    @contextlib.contextmanager
+    def short_socket_path(self) -> Iterator[str]:
+        """A socket's path may have only 107 bytes, and the folder may be anywhere."""
+        descriptor = os.open(self.sockets, os.O_PATH)
+        try:
+            yield f"/proc/self/fd/{descriptor}/{SOCKET}"
+        finally:
+            os.close(descriptor)
+
+    def log(self) -> Log | None:
+        segments = sorted(self.data.glob("member/wal/*.wal"))
+        snapshots = self.data.glob("member/snap/*.snap")
+        return read_log(map(Path.read_bytes, segments), map(Path.read_bytes, snapshots))
+
+    def set_aside(self) -> None:
+        """The last data that we gave up stays for an operator to look at."""
+        if self.data.exists():
+            shutil.rmtree(self.root / "previous", ignore_errors=True)
+            self.data.replace(self.root / "previous")
+
+    @property
+    def past(self) -> Past:
+        with contextlib.suppress(ValueError):
+            return Past(self._note("past"))
+        return Past.UNKNOWN
+
+    @past.setter
+    def past(self, past: Past) -> None:
+        self._write_note("past", past.value)
+
+    @property
+    def peer_port(self) -> int:
+        """Which of our two peer addresses the member in `data` has."""
+        return int(self._note("peer-port") == "1")
+
+    @peer_port.setter
+    def peer_port(self, which: int) -> None:
+        self._write_note("peer-port", str(which))
+
+    @property
+    def written_off(self) -> int | None:
+        note = self._note("written-off")
+        return int(note) if note.isdecimal() else None
+
+    @written_off.setter
+    def written_off(self, index: int | None) -> None:
+        self._write_note("written-off", "" if index is None else str(index))
+
+    def _note(self, name: str) -> str:
+        with contextlib.suppress(FileNotFoundError):
+            return (self.root / name).read_text(errors="replace")
+        return ""
+
+    def _write_note(self, name: str, text: str) -> None:
+        if self._note(name) != text:
+            write_atomically(self.root / name, text.encode())
+
+
 class Etcd:
     def __init__(self, settings: Settings, disk: Disk) -> None:
         self._settings, self._disk = settings, disk
-        self._program = find_etcd().absolute()
+        self._program = find_etcd()
         self._process: subprocess.Popen[bytes] | None = None
 
     @property
@@ -65,33 +172,25 @@ class Etcd:
     def _start(self, peer_urls: Sequence[str], state: str) -> None:
         assert not self.alive
         (self._disk.sockets / SOCKET).unlink(missing_ok=True)  # A killed etcd leaves it behind.
-        flags = _FIXED_FLAGS | self._place_flags() | self._tls_flags()
-        flags["initial-cluster"] = ",".join(f"{self._name(url)}={url}" for url in peer_urls)
-        flags["initial-cluster-state"] = state
+        credentials = Credentials(Path(self._settings.folder).absolute())
+        flags = _FIXED_FLAGS | {
+            "name": self._name(self._peer_url()),
+            "data-dir": self._disk.data.absolute(),
+            "listen-client-urls": f"unix://{SOCKET}",
+            "advertise-client-urls": f"https://{self._settings.advertised.client}",
+            "listen-peer-urls": self._settings.listen.peer_urls()[self._disk.peer_port],
+            "initial-advertise-peer-urls": self._peer_url(),
+            "initial-cluster": ",".join(f"{self._name(url)}={url}" for url in peer_urls),
+            "initial-cluster-state": state,
+            "peer-cert-file": credentials.certificate,
+            "peer-key-file": credentials.key,
+            "peer-trusted-ca-file": credentials.trusted_replicas,
+        }
         tether = [sys.executable, "-I", "-S", str(_TETHER), str(os.getpid()), str(self._program)]
         command = tether + [f"--{flag}={value}" for flag, value in flags.items()]
         self._process = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, env=_ENVIRONMENT, cwd=self._disk.sockets
         )
-
-    def _place_flags(self) -> dict[str, object]:
-        listen = self._settings.listen
-        return {
-            "name": self._name(self._peer_url()),
-            "data-dir": self._disk.data.absolute(),
-            "listen-client-urls": f"unix://{SOCKET}",
-            "advertise-client-urls": f"https://{self._settings.advertised.client}",
-            "listen-peer-urls": listen.peer_urls()[self._disk.peer_port],
-            "initial-advertise-peer-urls": self._peer_url(),
-        }
-
-    def _tls_flags(self) -> dict[str, object]:
-        credentials = Credentials(Path(self._settings.folder).absolute())
-        return {
-            "peer-cert-file": credentials.certificate,
-            "peer-key-file": credentials.key,
-            "peer-trusted-ca-file": credentials.trusted_replicas,
-        }
 
     def _peer_url(self) -> str:
         return self._settings.advertised.peer_urls()[self._disk.peer_port]

@@ -6,7 +6,6 @@ watch, snapshot, lease or page of metrics to tell one role what another is doing
 
 import contextlib
 from collections.abc import AsyncIterator, Callable
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import grpc
@@ -16,7 +15,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger import rights
 from blindpair.ledger.connection import MAX_REQUEST_BYTES, REDIAL_OPTIONS, call_once
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
-from blindpair.ledger.replica.disk import Disk
+from blindpair.ledger.replica.etcd import Disk
 from blindpair.ledger.replica.settings import Settings
 from blindpair.ledger.rights import Rights
 
@@ -57,7 +56,7 @@ _SERVICES = {
 @contextlib.asynccontextmanager
 async def guarding(settings: Settings) -> AsyncIterator[None]:
     """Serve the replica's client address. Calls fail as unavailable while etcd is stopped."""
-    credentials = Credentials(Path(settings.folder))
+    credentials = Credentials(settings.folder)
     identity = credentials.key.read_bytes(), credentials.certificate.read_bytes()
     callers = credentials.trusted_callers.read_bytes()
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)

@@ -3,21 +3,26 @@
 Starting it to ask would let it vote. No I/O: the files' contents are passed in.
 """
 
+import contextlib
 import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import google_crc32c
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.message import DecodeError
+from google.protobuf.unknown_fields import UnknownFieldSet
 from msgspec import Meta
 
 from blindpair.base.codec import Message
+
+T = TypeVar("T")
 
 # From etcd's wal.go and raft.proto.
 _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = range(1, 6)
 _MEMBERSHIP_ENTRY = 1
 _ADD_VOTER, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
-_VARINT, _BYTES = 0, 2
 
 _Members = Annotated[frozenset[int], Meta(max_length=64)]
 
@@ -36,18 +41,12 @@ class Log(Message):
         return self.term, self.index
 
 
-class _Damaged(Exception):
-    pass
-
-
 def read_log(segments: Iterable[bytes], snapshots: Iterable[bytes]) -> Log | None:
     """The log up to its first damaged record, as after a power cut. None if it is unusable."""
     replay = _Replay()
-    try:
+    with contextlib.suppress(DecodeError):
         for kind, data in _records(segments):
             replay.take(kind, _Fields(data))
-    except _Damaged:
-        pass
     usable = [each for each in map(_snapshot, snapshots) if each and replay.vouches_for(each)]
     return replay.finish(max(usable, key=lambda each: each.index, default=_NO_SNAPSHOT))
 
@@ -105,9 +104,9 @@ def _records(segments: Iterable[bytes]) -> Iterator[tuple[int, bytes]]:
             if record.number(1) == _CHECKSUM:
                 checksum = record.number(2) & 0xFFFFFFFF
                 continue
-            checksum = _extend(checksum, record.data(3))
+            checksum = google_crc32c.extend(checksum, record.data(3))
             if checksum != record.number(2):
-                raise _Damaged
+                return
             yield record.number(1), record.data(3)
 
 
@@ -124,47 +123,25 @@ def _snapshot(file: bytes) -> Log | None:
         wrapper = _Fields(file)
         metadata = _Fields(_Fields(wrapper.data(2)).data(2))
         members = _Fields(metadata.data(1))
-    except _Damaged:
+    except DecodeError:
         return None
-    if _extend(0, wrapper.data(2)) != wrapper.number(1):
+    if google_crc32c.value(wrapper.data(2)) != wrapper.number(1):
         return None
-    voters, learners = (frozenset(members.numbers.get(tag, ())) for tag in (1, 2))
+    voters, learners = (frozenset(members.all(tag, int)) for tag in (1, 2))
     return Log(0, metadata.number(3), metadata.number(2), voters, learners)
 
 
-def _extend(checksum: int, data: bytes) -> int:
-    return int(google_crc32c.extend(checksum, data))
-
-
 class _Fields:
-    """A protocol buffer by field number. etcd ships no Python schema for its disk."""
+    """A protocol buffer by field number, since etcd ships no Python schema for its disk."""
 
     def __init__(self, message: bytes) -> None:
-        self.numbers: dict[int, list[int]] = {}
-        self._strings: dict[int, bytes] = {}
-        offset = 0
-        while offset < len(message):
-            key, offset = _varint(message, offset)
-            value, offset = _varint(message, offset)
-            if key & 7 == _VARINT:
-                self.numbers.setdefault(key >> 3, []).append(value)
-            elif key & 7 == _BYTES:
-                self._strings[key >> 3] = message[offset : offset + value]
-                offset += value
-            else:
-                raise _Damaged
+        self._fields = list(UnknownFieldSet(Empty.FromString(message)))
+
+    def all(self, tag: int, kind: type[T]) -> list[T]:
+        return [f.data for f in self._fields if f.field_number == tag and isinstance(f.data, kind)]
 
     def number(self, tag: int) -> int:
-        return self.numbers.get(tag, [0])[-1]
+        return [0, *self.all(tag, int)][-1]
 
     def data(self, tag: int) -> bytes:
-        return self._strings.get(tag, b"")
-
-
-def _varint(message: bytes, offset: int) -> tuple[int, int]:
-    value = 0
-    for position, byte in enumerate(message[offset : offset + 10]):
-        value |= (byte & 0x7F) << (7 * position)
-        if byte < 0x80:
-            return value, offset + position + 1
-    raise _Damaged
+        return [b"", *self.all(tag, bytes)][-1]
