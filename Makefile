@@ -13,9 +13,18 @@ APT := apt-get -qq -oDir::State::Lists="$$PWD/lists" -oDir::Cache="$$PWD/cache"
 unpack = mkdir -p $(2)/lists/partial $(2)/cache/archives/partial && cd $(2) \
 	&& $(APT) update && $(APT) download $(1) && dpkg-deb -x $(1)_*.deb .
 
-.PHONY: install demo develop peers bytecode test thorough lint format page pin
+.PHONY: install wheel demo develop peers bytecode test thorough lint format page pin
 
 install: .venv/.package .tools/etcd
+
+# What volunteers and groups install. It holds the compiled kernel, for this kind of processor.
+# It is built from a source archive, which leaves out whatever an earlier build left in the tree.
+DIST ?= dist
+wheel: .venv/.run-requirements
+	mkdir -p $(DIST) && rm -f $(DIST)/blindpair-*
+	$(BIN)/python -c 'from setuptools.build_meta import build_sdist; build_sdist("$(DIST)")' >/dev/null
+	$(BIN)/pip wheel --quiet --no-deps --no-build-isolation --no-cache-dir --wheel-dir $(DIST) $(DIST)/blindpair-*.tar.gz
+	@rm $(DIST)/blindpair-*.tar.gz && ls $(DIST)/blindpair-*.whl
 
 demo: install
 	$(BIN)/blindpair demo
@@ -23,7 +32,7 @@ demo: install
 develop: install .venv/.test-requirements
 
 # Independent software that the tests talk to.
-peers: develop .tools/kernel-checkers .tools/nginx .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
+peers: develop .tools/kernel-checkers .tools/nginx .tools/promtool .tools/browsers $(WEB) tests/interop/node_modules/.package-lock.json
 
 # Tests start hundreds of interpreters. Under PYTHONDONTWRITEBYTECODE each would compile anew.
 bytecode: develop
@@ -121,3 +130,10 @@ CHECKERS := valgrind $(if $(filter aarch64,$(shell uname -m)),,qemu-user gcc-aar
 		|| ( $(call unpack,nginx,.tools/nginx-package) && usr/sbin/nginx -v && cp usr/sbin/nginx .. ) \
 		|| { echo "Install nginx (Debian: apt install nginx)."; exit 1; }
 	rm -rf .tools/nginx-package
+
+.tools/promtool:
+	mkdir -p .tools
+	cp "$$(command -v promtool)" $@ 2>/dev/null \
+		|| ( $(call unpack,prometheus,.tools/prometheus-package) && cp usr/bin/promtool .. ) \
+		|| { echo "Install promtool (Debian: apt install prometheus)."; exit 1; }
+	rm -rf .tools/prometheus-package

@@ -3,7 +3,6 @@
 import ctypes
 from collections.abc import Callable
 from functools import cache
-from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +14,7 @@ LINE_WORDS = 8  # a vector that straddles two cache lines takes twice as long
 WORD, OCTET = np.dtype(np.uint64), np.dtype(np.uint8)
 
 _no_bytes_at: Callable[[Any], Any] = (ctypes.c_char * 0).from_buffer
-_BUILT = Path(__file__).parents[1] / f"_kernel{EXTENSION_SUFFIXES[0]}"
+_BUILT = min(Path(__file__).parents[1].glob("_kernel.*.so"), default="_kernel.abi3.so")
 
 
 @cache
