@@ -56,8 +56,8 @@ def found(
         _blindpair("group", "apply", group, "--dir", folder / group, *running)
 
     def accept(group: str) -> None:
-        welcome = folder / "office" / "welcomes" / f"{group}.welcome"
-        _blindpair("group", "accept", "--dir", folder / group, welcome)
+        bundle = folder / "office" / "federation.bundle"
+        _blindpair("group", "accept", "--dir", folder / group, bundle)
 
     def invite(volunteer: str) -> None:
         _blindpair("group", "invite", volunteer, "--dir", folder / plan.INVITER)

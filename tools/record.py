@@ -40,7 +40,7 @@ from blindpair.client.wallet import Wallet
 from blindpair.ledger.credentials import Credentials
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
-from blindpair.ops import joining
+from blindpair.ops import volunteering
 from blindpair.ops.roles import run_node
 from blindpair.protocol.assignment import View
 from blindpair.protocol.config import decode_config
@@ -353,7 +353,7 @@ def cheat(
         own_key = node.member.signer.public
         await node.run()
 
-    joining.set_up(folder, invitation, address, port, {"cores": cores})
+    volunteering.set_up(folder, invitation, address, port, {"cores": cores})
     run_node("volunteer", folder / "settings.toml", run)
 
 

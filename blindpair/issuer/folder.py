@@ -48,6 +48,9 @@ class IssuerFolder:
             self._keys[public.id] = self._load_key(public)
         return self._keys[public.id]
 
+    def holds(self, public: TokenKey) -> bool:
+        return _key_path(self._folder, public).exists()
+
     def group_of(self, code: str) -> str | None:
         self._refresh_members()
         return self._members.get(code_hash(code)) or None
@@ -56,7 +59,7 @@ class IssuerFolder:
         path = _key_path(self._folder, public)
         key = IssuerKey(path.read_bytes()) if path.exists() else None
         if key is None or key.public.id != public.id:
-            raise Unavailable("this issuer has not been given that token key")
+            raise Unavailable("this issuer has not yet received that token key")
         return key
 
     def _refresh_members(self) -> None:

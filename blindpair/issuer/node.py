@@ -2,20 +2,25 @@
 
 import asyncio
 import contextlib
+import time
 from pathlib import Path
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.issuer.folder import IssuerFolder, amend_members
+from blindpair.issuer.keys import Voter
 from blindpair.issuer.service import Issuer
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
+from blindpair.ledger.reports import COVER_DREW_AT
 from blindpair.ledger.store import ABSENT, Store, StoreSettings
 from blindpair.net.http import serve, server_tls
 from blindpair.net.links import split_address
-from blindpair.net.member import MemberSettings, belong, make_member
+from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.protocol.config import Role
+from blindpair.protocol.rotation import BALLOTS, open_ballots, sign_ballot
 
-_COPY_CODES_EVERY_S = 2.0
+_LOOK_EVERY_S = 2.0
 
 
 class Settings(MemberSettings, kw_only=True):
@@ -34,6 +39,7 @@ async def run(settings: Settings) -> None:
         async with (
             serve(*split_address(settings.listen), issuer.routes(), server_tls(settings.tls)),
             belong(member, settings.metrics_listen),
+            background(_keep_voting(member, store), _report_cover(issuer, store)),
         ):
             await _copy_codes(Codes(store), member.folder.path)
 
@@ -46,4 +52,29 @@ async def _copy_codes(codes: Codes, folder: Path) -> None:
             if (version := await codes.version()) != copied:
                 await asyncio.to_thread(amend_members, folder, await codes.list())
                 copied = version
-        await asyncio.sleep(_COPY_CODES_EVERY_S)
+        await asyncio.sleep(_LOOK_EVERY_S)
+
+
+async def _keep_voting(member: Member, store: Store) -> None:
+    voter = Voter(member.folder.path, member.signer.public, member.sealing_secret)
+    while True:
+        with contextlib.suppress(Unavailable):
+            roster = member.follower.roster
+            entries = [entry.value for entry in (await store.list(BALLOTS)).values()]
+            ballots = open_ballots(roster, entries)
+            ours = voter.ballot(roster, ballots.values())
+            if ours != ballots.get(member.signer.public):
+                await store.put(
+                    BALLOTS + member.signer.public.hex(), sign_ballot(member.signer, ours)
+                )
+        await asyncio.sleep(_LOOK_EVERY_S)
+
+
+async def _report_cover(issuer: Issuer, store: Store) -> None:
+    """Cover is on no roster, so its draws are the only sign that it runs."""
+    while True:
+        await issuer.cover_has_drawn.wait()
+        with contextlib.suppress(Unavailable):
+            await store.put(COVER_DREW_AT, encode(int(time.time())))
+            issuer.cover_has_drawn.clear()
+        await asyncio.sleep(_LOOK_EVERY_S)

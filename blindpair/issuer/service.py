@@ -9,7 +9,7 @@ from http import HTTPStatus
 
 from blindpair.base.errors import ClientFault, Refused
 from blindpair.issuer.folder import IssuerFolder
-from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.records import NoCredit, TokenExpired
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import privacy_pass
@@ -37,6 +37,7 @@ class Issuer:
         self._accounts = accounts
         self._roster = roster
         self._in_flight: Counter[str] = Counter()
+        self.cover_has_drawn = asyncio.Event()
 
     def routes(self) -> list[Route]:
         one, batch = privacy_pass.REQUEST_BYTES, privacy_pass.REQUEST_BYTES * privacy_pass.BATCH_MAX
@@ -93,6 +94,8 @@ class Issuer:
             return _UNKNOWN_KEY
         except NoCredit:
             return _NO_CREDIT
+        if group == COVER_ACCOUNT:
+            self.cover_has_drawn.set()
         return Reply(signed, response_type)
 
     async def _sell(

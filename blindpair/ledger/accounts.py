@@ -14,6 +14,8 @@ from blindpair.ledger.connection import PATIENCE_S
 from blindpair.ledger.records import Group, NoCredit, Transfer
 from blindpair.ledger.store import ABSENT, Store, Transaction
 
+COVER_ACCOUNT = "federation/cover"  # no group's name has a slash
+
 _MAX_COUNT = 2**40
 _DRAWS_AT_ONCE = 400
 _REST_TRIES = (3, 7)  # after a write we rest for a random time: as long as so many tries take

@@ -9,6 +9,7 @@ from blindpair.ledger.store import ABSENT, Store
 PERIOD_S = 60
 
 PREFIX = "status/gateway/"
+COVER_DREW_AT = "status/cover"  # Unix time, written by the issuers
 
 
 class HourlyReport(Message):

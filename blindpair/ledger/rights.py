@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from blindpair.ledger import codes, records, reports
 from blindpair.ledger.store import NO_KEY
+from blindpair.protocol.rotation import BALLOTS
 
 _REGISTRIES = "registry/"
 
@@ -26,9 +27,11 @@ BY_ROLE = {
     # It cannot scan the tokens, so it reads the records only of those that it was shown.
     "gateway": Rights(get=(records.FLOOR,), write=(records.TOKENS, records.BATCH, reports.PREFIX)),
     "issuer": Rights(
-        get=(records.FLOOR,), scan=(codes.ROOT,), write=(records.GROUPS, records.DRAWS)
+        get=(records.FLOOR,),
+        scan=(codes.ROOT, BALLOTS),
+        write=(records.GROUPS, records.DRAWS, BALLOTS, reports.COVER_DREW_AT),
     ),
-    "registry": Rights(scan=(_REGISTRIES,), write=(_REGISTRIES,)),
+    "registry": Rights(scan=(_REGISTRIES, BALLOTS), write=(_REGISTRIES,)),
     "office": EVERYTHING,
 }
 

@@ -106,6 +106,10 @@ class Store:
     async def compare_and_set(self, key: str, version: int, value: bytes | None) -> bool:
         return await self.commit(Change({key: version}, {key: value}))
 
+    async def put(self, key: str, value: bytes) -> None:
+        """For a key whose last writer may win."""
+        await self.commit(Change({}, {key: value}))
+
     async def commit(self, change: Change) -> bool:
         """True if the change was applied, False if it certainly was not."""
         attempt_id = os.urandom(_ATTEMPT_ID_BYTES)

@@ -50,6 +50,19 @@ _SO_MAX_PACING_RATE = 47  # Python has no name for it
 _MUST_WAIT = (ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError)
 
 
+class Traffic:
+    """What all the links of a process have sent and received, as its provider would count it."""
+
+    total_bytes = 0
+
+    def count(self, frame_bytes: int) -> None:
+        # TLS, TCP and IP headers, and the acknowledgements that come back.
+        self.total_bytes += frame_bytes + frame_bytes // 16 + 130
+
+
+traffic = Traffic()
+
+
 class Link:
     """Any task may send. One task at a time may receive.
 
@@ -95,6 +108,7 @@ class Link:
             memoryview, [header + body] if size <= _RECORD_BYTES else [header, body]
         )
         self._unsent_bytes += size
+        traffic.count(size)
         if self._slots:
             self._watch_for_room()
         elif not self._is_writing:
@@ -125,6 +139,7 @@ class Link:
         await self._fill(_HEADER_BYTES + size, deadline_s)
         frame = bytes(memoryview(self._held)[_HEADER_BYTES : _HEADER_BYTES + size])
         del self._held[: _HEADER_BYTES + size]
+        traffic.count(size)
         return frame
 
     async def call(self, request: object, decode: Decoder[T], timeout_s: float) -> T:

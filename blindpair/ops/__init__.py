@@ -1,10 +1,13 @@
-"""Founding a federation, and running one of its nodes from a file of settings.
+"""Founding a federation, and running its machines. `commands/` only parses arguments.
 
-files that people carry   papers.py
-the office                office.py, rules.py, welcomes.py, books.py, renewal.py, page.py
-its status report         health.py, status_page.py
-a group                   group.py, cases.py
-a volunteer               joining.py, outlook.py
-a member                  signing_in.py
-any node                  sites.py and addresses.py make its settings, and roles.py runs it
+founding.py      the application that a group sends, and the bundle that comes back
+office.py        the office's folder: it founds, and certifies keys for the ledger
+accounts.py      what the office does in a running ledger: credit, codes and backups
+group.py         a group's folder: its keys, its roles' settings, and its invitations
+supervisor.py    one service for all of a group's roles
+volunteering.py  a volunteer's machine, within its owner's hours and data cap
+sign_in.py       a member's folder
+status.py        whether a federation, a group's machine or a volunteer is working
+evidence.py      the evidence behind an eviction, in words
+sites.py         the settings of any node, and roles.py its process
 """

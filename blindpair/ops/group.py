@@ -1,226 +1,233 @@
 """A group's own folder, on its own machine: its keys, and a subfolder for each role that it runs.
 
-Every private key in it was made here, but for an issuer's token keys, which all issuers share.
+Every private key in it was made here, except the token keys, which issuers share among themselves.
 """
 
+import asyncio
+import contextlib
 import hashlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
-from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput
-from blindpair.issuer import folder as issuer_folder
+from blindpair.base.errors import BadInput, BlindpairError, Unavailable
+from blindpair.base.signing import Signer
+from blindpair.issuer.members import code_hash
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import start_afresh
 from blindpair.net.folder import Folder, add_page, read_file, write_atomically
 from blindpair.net.http import server_tls
-from blindpair.ops import addresses, page, papers, sites
-from blindpair.ops.office import COVER_ACCOUNT
-from blindpair.ops.papers import Application, Card, Post, VolunteerInvitation, Welcome
-from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site, write_settings
-from blindpair.protocol.config import Config, Role, Rules, decode_config
+from blindpair.net.links import Links
+from blindpair.ops import founding, page, sites
+from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle
+from blindpair.ops.sign_in import CARD_FILE, Card
+from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
+from blindpair.ops.volunteering import InvitationFile
+from blindpair.protocol import heartbeat
+from blindpair.protocol.config import Config, Registry, Role, Rules, decode_config
 from blindpair.protocol.enrolment import invite
-from blindpair.protocol.privacy_pass import IssuerKey
+from blindpair.protocol.notices import revoke
 
-ROLES = ("ledger", "registry", "gateway", "judge", "issuer", "relay", "cover", "mirror")
-# Each role has the same ports in every group, so that one firewall rule serves them all.
-PORT_NUMBERS = {
-    place: 7400 + at
-    for at, place in enumerate((role, port) for role in ROLES for port in sites.PORTS[role])
-}
-METRICS_PORTS = {role: 7420 + at for at, role in enumerate(ROLES) if role != "ledger"}
-CARD_FILE = "federation.card"
-_RECORD_FILE = "group.json"
+RECORD_FILE = "group.json"
+METRICS_PORTS = {role: 7420 + at for at, role in enumerate(("supervisor", *ROLES[1:]))}
+_REPORT_TIMEOUT_S = 10.0
 
 
-class _Record(msgspec.Struct):
+class Record(msgspec.Struct):
     application: Application
     listen: str
     tls: str
     helpline: str = ""
-    # From the welcomes accepted so far.
-    office_key: bytes = b""
-    config_digest: bytes = b""
-    serial: int = 0
-    ledger_number: int = -1
 
 
 class GroupFolder:
     def __init__(self, path: Path) -> None:
-        if not (path / _RECORD_FILE).exists():
+        if not (path / RECORD_FILE).exists():
             raise BadInput(f"{path} is not a group's folder; `blindpair group apply` makes one")
-        self._record = msgspec.json.decode(read_file(path / _RECORD_FILE), type=_Record)
-        self._folder = Folder(path)
-        self.path, self.application = path, self._record.application
-
-    def accept(self, data: bytes, helpline: str | None = None) -> tuple[Welcome, str]:
-        """Equip each role from a welcome. Also returns the federation's fingerprint."""
-        office_key, welcome = papers.open_welcome(data, self._folder.secret("sealing"))
-        self._check_sender(office_key, welcome)
-        self._check_terms(welcome)
-        if helpline is not None:
-            self._record.helpline = helpline
-        # It is made here, because a launcher from the office could run any page.
-        launcher = page.render_launcher(welcome.config, welcome.page_mirrors, self._record.helpline)
-        if self.application.post("ledger") and welcome.ledger_number > self._record.ledger_number:
-            start_afresh(self.path / "ledger")
-        self._remember(office_key, welcome)
-        write_atomically(self.path / CONFIG_FILE, encode(welcome.config))
-        write_atomically(self.path / CARD_FILE, encode(Card(welcome.config, welcome.mirrors)))
-        write_atomically(self.path / page.LAUNCHER_FILE, launcher)
-        for post in self.application.posts:
-            self._equip(self._site(post), welcome)
-        return welcome, papers.fingerprint(
-            welcome.config, office_key, welcome.mirrors, welcome.page_mirrors
-        )
+        self.record = msgspec.json.decode(read_file(path / RECORD_FILE), type=Record)
+        self.path, self.application = path, self.record.application
 
     def config(self) -> Config:
-        if not self._record.office_key:
-            raise BadInput("this group has not yet accepted its welcome")
+        self.bundle()
         return decode_config(read_file(self.path / CONFIG_FILE))
+
+    def bundle(self) -> Bundle:
+        if not (self.path / BUNDLE_FILE).exists():
+            raise BadInput("this group has not yet accepted its federation's bundle")
+        return founding.read_bundle(self.path / BUNDLE_FILE)
+
+    def duties(self, config: Config) -> list[str]:
+        """The roles that are set up here, and that `config` gives to this group."""
+        ours = self.application
+        if not (group := config.group(ours.name)):
+            return []
+        given = {"ledger", "cover", *(role.value for role in group.roles)}
+        if any(registry.key == ours.registry_key for registry in config.registries):
+            given.add("registry")
+        return [r for r in ours.roles if r in given and (self.path / r / SETTINGS_FILE).exists()]
+
+    def metrics_listen(self, role: str) -> str:
+        host = sites.loopback_or(self.record.listen, sites.LOOPBACK)
+        return sites.with_port(host, METRICS_PORTS[role])
+
+    def accept(self, file: Path, helpline: str | None = None) -> Bundle:
+        """Set up each role from the office's bundle, or bring it up to date."""
+        bundle = founding.read_bundle(file)
+        earlier = self.bundle() if (self.path / BUNDLE_FILE).exists() else None
+        mirrors = founding.urls_of(bundle.applications, "relay")
+        html = page.render(bundle.config, mirrors)
+        self._check(bundle, earlier, html)
+        if helpline is not None:
+            self.record.helpline = helpline
+        # It is made here, because a launcher from the office could run any page.
+        page_mirrors = founding.urls_of(bundle.applications, "mirror")
+        launcher = page.render_launcher(bundle.config, page_mirrors, self.record.helpline)
+        is_new_ledger = not earlier or bundle.ledger_number > earlier.ledger_number
+        if "ledger" in self.application.roles and is_new_ledger:
+            start_afresh(self.path / "ledger")
+        write_atomically(self.path / BUNDLE_FILE, read_file(file))
+        write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
+        write_atomically(self.path / CONFIG_FILE, encode(bundle.config))
+        write_atomically(self.path / CARD_FILE, encode(Card(bundle.config, tuple(mirrors))))
+        write_atomically(self.path / page.LAUNCHER_FILE, launcher)
+        for role in self.application.roles:
+            self._equip(role, bundle, html)
+        return bundle
 
     def invite(self, person: str, machine_limit: int) -> bytes:
         """One name for one person: two names could be drawn as both hosts of a question."""
-        if any(post.role in papers.IDENTITY_SIDE for post in self.application.posts):
+        if founding.IDENTITY_SIDE & set(self.application.roles):
             raise BadInput(
                 "this group sees who asks, so it may not choose who works on questions: "
                 "that would put it on both sides. Ask another group to invite them"
             )
-        operator = f"{self.application.name}/{papers.check_name(person)}"
-        credential = invite(self._folder.signer(), operator, machine_limit)
-        return encode(VolunteerInvitation(self.config(), credential))
+        credential = invite(Folder(self.path).signer(), self._operator(person), machine_limit)
+        return encode(InvitationFile(self.config(), credential))
 
-    def _check_sender(self, office_key: bytes, welcome: Welcome) -> None:
-        record = self._record
-        known = (record.office_key, record.config_digest)
-        if record.office_key and known != (office_key, welcome.config.digest()):
-            raise BadInput("that welcome is from another federation than this group joined")
-        if welcome.serial < record.serial:
-            raise BadInput("this group has already accepted a later welcome")
+    async def withdraw(self, person: str) -> None:
+        """A majority keeps the machines off the roster, and the rest hear through the ledger."""
+        report = heartbeat.Report(revoke(Folder(self.path).signer(), self._operator(person)))
+        config = self.config()
+        taken = await asyncio.gather(*(_deliver(report, each) for each in config.registries))
+        if sum(taken) < config.majority:
+            raise Unavailable("too few registries took the withdrawal; try again")
 
-    def _check_terms(self, welcome: Welcome) -> None:
-        """The office is not trusted with the page, which could send a question anywhere."""
-        ours = welcome.config.group(self.application.name)
-        if not ours or ours.key != self.application.key:
-            raise BadInput("the configuration does not hold this group's key")
-        html = page.render(welcome.config, welcome.mirrors)
-        if hashlib.sha256(html).digest() != welcome.publication.page_hash:
+    def _operator(self, person: str) -> str:
+        return f"{self.application.name}/{founding.check_name(person)}"
+
+    def _check(self, bundle: Bundle, earlier: Bundle | None, html: bytes) -> None:
+        if earlier and (earlier.office_key, earlier.config) != (bundle.office_key, bundle.config):
+            raise BadInput("that bundle is from another federation than this group joined")
+        if earlier and bundle.serial < earlier.serial:
+            raise BadInput("this group has already accepted a later bundle")
+        ours = bundle.config.group(self.application.name)
+        if self.application not in bundle.applications or (
+            ours and ours.key != self.application.key
+        ):
+            raise BadInput("that bundle does not hold this group's application as it stands")
+        # The office is not trusted with the page, which could send a question anywhere.
+        if hashlib.sha256(html).digest() != bundle.publication.page_hash:
             raise BadInput(
                 "the office's web page is not the one in this release of Blindpair; "
                 "the office and every group must install the same release"
             )
 
-    def _remember(self, office_key: bytes, welcome: Welcome) -> None:
-        record = self._record
-        record.office_key, record.config_digest = office_key, welcome.config.digest()
-        record.serial, record.ledger_number = welcome.serial, welcome.ledger_number
-        write_atomically(self.path / _RECORD_FILE, msgspec.json.encode(record))
-
-    def _site(self, post: Post) -> Site:
-        listen, options = self._record.listen, {}
-        ports = {
-            name: Port(addresses.with_port(listen, PORT_NUMBERS[post.role, name]), address)
-            for name, address in post.addresses.items()
-        }
-        if "http" in ports and self._record.tls:
-            options["tls"] = self._record.tls
-        if number := METRICS_PORTS.get(post.role):
-            options["metrics_listen"] = addresses.with_port(
-                addresses.loopback_or(listen, addresses.LOOPBACK), number
-            )
-        return Site(post.role, self.application.name, self.path / post.role, ports, options)
-
-    def _equip(self, site: Site, welcome: Welcome) -> None:
-        folder = Folder(site.folder).path
-        write_atomically(folder / CONFIG_FILE, encode(welcome.config))
-        if admission := welcome.admissions.get(site.role):
+    def _equip(self, role: str, bundle: Bundle, html: bytes) -> None:
+        folder = Folder(self.path / role).path
+        write_atomically(folder / CONFIG_FILE, encode(bundle.config))
+        if admission := bundle.certificates.get(f"{self.application.name}/{role}"):
             Credentials(folder).install(admission)
-        if site.role in sites.PAGE_HOLDERS:
-            add_page(folder, page.render(welcome.config, welcome.mirrors))
-        if site.role == "registry":
-            write_atomically(folder / sites.PUBLICATION_FILE, encode(welcome.publication))
-        if site.role == "issuer":
-            _equip_issuer(folder, welcome)
-        if not (folder / SETTINGS_FILE).exists():  # Its owner may have edited it.
-            self._set_up(site, welcome)
+        if role in sites.PAGE_HOLDERS:
+            add_page(folder, html)
+        if role == "registry":
+            write_atomically(folder / sites.PUBLICATION_FILE, encode(bundle.publication))
+        if (folder / SETTINGS_FILE).exists():  # Its owner may have edited it.
+            return
+        if role not in ("ledger", "registry", "cover"):
+            signer, name = Folder(self.path).signer(), self.application.name
+            credential = invite(signer, name, sites.GROUP_MACHINE_LIMIT)
+            write_atomically(folder / sites.CREDENTIAL_FILE, encode(credential))
+        sites.write_settings(folder / SETTINGS_FILE, self._settings(role, bundle.applications))
 
-    def _set_up(self, site: Site, welcome: Welcome) -> None:
-        if site.role not in ("ledger", "registry", "cover"):
-            credential = invite(self._folder.signer(), site.operator, sites.GROUP_MACHINE_LIMIT)
-            write_atomically(site.folder / sites.CREDENTIAL_FILE, encode(credential))
-        write_settings(site.folder / SETTINGS_FILE, _settings(site, welcome))
+    def _settings(self, role: str, groups: Sequence[Application]) -> Any:
+        listen, dialled = (
+            founding.addresses_at(self.record.listen, role),
+            self.application.addresses(role),
+        )
+        ports = {name: Port(listen[name], dialled[name]) for name in listen}
+        options = {"metrics_listen": self.metrics_listen(role)} if role in METRICS_PORTS else {}
+        if "http" in ports and self.record.tls:
+            options["tls"] = self.record.tls
+        site = Site(role, self.application.name, self.path / role, ports, options)
+        if role == "cover":
+            mirrors, nodes = founding.urls_of(groups, "relay"), founding.running(groups, "cover")
+            return sites.cover_settings(site, mirrors, _cover_code(self.path), len(nodes))
+        replicas = founding.replicas_of(groups)
+        if role == "ledger":
+            return sites.replica_settings(site, replicas)
+        return sites.node_settings(site, [replica.client for replica in replicas])
 
 
 def apply(
     path: Path, name: str, roles: Sequence[str], host: str, listen: str = "", tls: str = ""
 ) -> Application:
-    """Make the group's keys, and those of its roles. Others will reach the machine at `host`."""
-    if (path / _RECORD_FILE).exists():
-        raise BadInput(f"{path} already belongs to a group")
-    _check_wishes(name, roles, host)
+    """Make the keys of the group and of its roles. Applying again, with other roles, keeps them."""
+    founding.check_roles(founding.check_name(name), roles, host)
     server_tls(tls)
-    folder = Folder(path)
-    posts = tuple(_post(path / role, host) for role in ROLES if role in roles)
-    sealing_key = crypto_scalarmult_base(folder.secret("sealing"))
-    application = Application(name, folder.signer().public, sealing_key, bool(tls), posts)
-    record = _Record(application, listen or addresses.loopback_or(host, addresses.EVERYWHERE), tls)
-    write_atomically(path / _RECORD_FILE, msgspec.json.encode(record))
+    earlier = GroupFolder(path).record if (path / RECORD_FILE).exists() else None
+    if earlier and earlier.application.name != name:
+        raise BadInput(f"{path} already belongs to the group {earlier.application.name}")
+    application = Application(
+        name,
+        Folder(path).signer().public,
+        tuple(role for role in ROLES if role in roles),
+        host,
+        bool(tls),
+        Folder(path / "registry").signer().public if "registry" in roles else None,
+        {
+            r: Credentials(Folder(path / r).path).public_key()
+            for r in roles
+            if r in sites.LEDGER_USERS
+        },
+        code_hash(_cover_code(path)) if "cover" in roles else "",
+    )
+    listen = listen or sites.loopback_or(host, sites.EVERYWHERE)
+    record = Record(application, listen, tls, earlier.helpline if earlier else "")
+    write_atomically(path / RECORD_FILE, msgspec.json.encode(record))
     return application
 
 
-def describe(welcome: Welcome) -> Iterator[str]:
+def describe(bundle: Bundle) -> Iterator[str]:
     """What the office chose, for a person to check: it could have made groups up."""
-    config, publication = welcome.config, welcome.publication
-    yield f"The federation {config.name!r} has {len(config.groups)} founding groups."
+    config = bundle.config
+    yield f"The federation {config.name!r} has {len(config.groups)} groups."
+    yield f"  ledger: {', '.join(a.name for a in founding.running(bundle.applications, 'ledger'))}"
     yield f"  registry: {', '.join(registry.operator for registry in config.registries)}"
     for role in Role:
         if names := [group.name for group in config.groups if role in group.roles]:
             yield f"  {role.value}: {', '.join(names)}"
     yield f"  nobody may ask until {config.rules.min_operators} people lend their machines"
-    usual = Rules(
-        config.rules.model_name, config.rules.model_digest, alphabet=config.rules.alphabet
-    )
-    for name, value in msgspec.structs.asdict(config.rules).items():
+    rules = config.rules
+    usual = Rules(rules.model_name, rules.model_digest, alphabet=rules.alphabet)
+    for name, value in msgspec.structs.asdict(rules).items():
         if value != getattr(usual, name) and name != "min_operators":
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
-    for key in publication.pardons:
+    for key in bundle.publication.pardons:
         yield f"  the operator of the evicted machine {key.hex()[:8]} is reinstated"
+    if floor := bundle.publication.token_key_floor:
+        yield f"  the ledger was restored, which voids every token key numbered below {floor}"
 
 
-def _check_wishes(name: str, roles: Sequence[str], host: str) -> None:
-    papers.check_one_side(papers.check_name(name), roles)
-    if not set(roles) <= set(ROLES):
-        raise BadInput(f"a role is one of: {', '.join(ROLES)}")
-    if not host and any(sites.PORTS[role] for role in roles):
-        raise BadInput("say with --host at what name or address others can reach this machine")
-    addresses.check_host(host)
+def _cover_code(path: Path) -> str:
+    return Folder(path / "cover").secret("code").hex()
 
 
-def _post(folder: Path, host: str) -> Post:
-    role = Folder(folder).path.name
-    places = {
-        port: addresses.with_port(host, PORT_NUMBERS[role, port]) for port in sites.PORTS[role]
-    }
-    registry_key = Folder(folder).signer().public if role == "registry" else None
-    needs_ledger = role == "ledger" or role in sites.LEDGER_CLIENTS
-    return Post(
-        role, places, registry_key, Credentials(folder).public_key() if needs_ledger else b""
-    )
-
-
-def _settings(site: Site, welcome: Welcome) -> Any:
-    if site.role == "cover":
-        return sites.cover_settings(site, welcome.mirrors, welcome.cover_code, welcome.cover_nodes)
-    if site.role == "ledger":
-        return sites.replica_settings(site, welcome.replicas)
-    return sites.node_settings(site, [replica.client for replica in welcome.replicas])
-
-
-def _equip_issuer(folder: Path, welcome: Welcome) -> None:
-    issuer_folder.add_members(folder, {welcome.cover_code: COVER_ACCOUNT})
-    for pem in welcome.token_keys:
-        issuer_folder.add_key(folder, IssuerKey(pem))
+async def _deliver(report: heartbeat.Report, registry: Registry) -> bool:
+    with contextlib.suppress(BlindpairError):
+        with await Links(Signer.generate()).dial(registry.address, registry.key) as link:
+            reply = await link.call(report, heartbeat.decode_reply, _REPORT_TIMEOUT_S)
+        return reply == heartbeat.Ruling()
+    return False

@@ -1,28 +1,32 @@
 """Running a node: what `blindpair ROLE SETTINGS.toml` does."""
 
 import asyncio
-import importlib
+import contextlib
+import errno
 import os
 import resource
+import shutil
 import signal
 from collections.abc import Callable, Coroutine
 from pathlib import Path
-from types import ModuleType
 from typing import Any
 
-import msgspec
 import uvloop
 
 from blindpair.base.errors import BadInput, BlindpairError
-from blindpair.net.folder import read_file
-from blindpair.net.logs import log_bug
+from blindpair.net.logs import Event, log, log_bug
+from blindpair.ops.sites import module_of, read_settings
 
 Run = Callable[[Any], Coroutine[Any, Any, None]]
 
+DISK_FULL = "the disk is full, so nothing can be saved; free some space"
+_FULL_BELOW_BYTES = 16 * 2**20
+_DISK_EVERY_S = 10.0
+_PID_FILE = "pid"
 
-def module_of(role: str) -> ModuleType:
-    """Each has a `Settings` struct and an `async def run(settings)`."""
-    return importlib.import_module(f"blindpair.{role}.node")
+
+class DiskFull(Event):
+    advice: str
 
 
 def run_node(role: str, settings_file: Path, run: Run | None = None) -> None:
@@ -32,14 +36,15 @@ def run_node(role: str, settings_file: Path, run: Run | None = None) -> None:
     run_until_signalled(role, (run or module.run)(settings))
 
 
-def run_until_signalled(role: str, work: Coroutine[Any, Any, None]) -> None:
+def run_until_signalled(role: str, work: Coroutine[Any, Any, None], folder: Path = Path()) -> None:
     allow_many_files()
     try:
-        uvloop.run(until_signalled(work))
+        uvloop.run(_watching_disk(folder, work))
     except BlindpairError:
         raise
     except OSError as error:
-        raise BlindpairError(f"the {role} stopped: {error}") from None
+        reason = DISK_FULL if error.errno == errno.ENOSPC else error
+        raise BlindpairError(f"the {role} stopped: {reason}") from None
     except Exception as error:
         log_bug(error)  # A traceback would print the message, which may quote a secret.
         raise BlindpairError(f"the {role} stopped on a bug; its place is in the log") from None
@@ -67,8 +72,43 @@ def enter_settings(path: Path, kind: type) -> Any:
     return settings
 
 
-def read_settings(path: Path, kind: type) -> Any:
+def claim(folder: Path) -> None:
+    """Hold the folder until this process ends. The lock, unlike the file, is never stale."""
+    descriptor = os.open(folder / _PID_FILE, os.O_RDWR | os.O_CREAT, 0o600)
     try:
-        return msgspec.toml.decode(read_file(path), type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise BadInput(f"{path}: {error}") from None
+        os.lockf(descriptor, os.F_TLOCK, 0)
+    except OSError:
+        raise BadInput(f"something is already running in {folder.absolute()}") from None
+    with contextlib.suppress(OSError):  # A full disk costs the number, and not the node.
+        os.ftruncate(descriptor, 0)
+        os.write(descriptor, b"%d\n" % os.getpid())
+
+
+def is_running(folder: Path) -> bool:
+    """Never call it from the process that holds the folder: closing the file drops its lock."""
+    with contextlib.suppress(FileNotFoundError), (folder / _PID_FILE).open() as file:
+        try:
+            os.lockf(file.fileno(), os.F_TEST, 0)
+        except OSError:
+            return True
+    return False
+
+
+def is_disk_full(folder: Path) -> bool:
+    return shutil.disk_usage(folder).free < _FULL_BELOW_BYTES
+
+
+async def _watching_disk(folder: Path, work: Coroutine[Any, Any, None]) -> None:
+    """A node does without many of its files, so no error need ever say that the disk is full."""
+
+    async def watch() -> None:
+        while True:
+            if is_disk_full(folder):
+                log(DiskFull(DISK_FULL))
+            await asyncio.sleep(_DISK_EVERY_S)
+
+    watching = asyncio.create_task(watch())
+    try:
+        await until_signalled(work)
+    finally:
+        watching.cancel()

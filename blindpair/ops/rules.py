@@ -25,6 +25,7 @@ _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be posit
     "min_operators": (COMMITTEE_SIZE, 10_000),
     "plain_http": (0, 1),
     "has_temperature": (0, 1),
+    "token_key_floor": (0, 2**32 - 2**16),
 }
 _LARGEST = 10**9
 _HEARTBEATS_MISSED = 2

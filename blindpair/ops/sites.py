@@ -1,18 +1,25 @@
 """A machine as its founder describes it, and the file of settings that follows from that."""
 
+import importlib
+import ipaddress
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
+from types import ModuleType
+from typing import Any, TypeVar
 
 import msgspec
 
+from blindpair.base.codec import Decoder
 from blindpair.base.errors import BadInput
 from blindpair.ledger.replica.settings import Addresses
 from blindpair.ledger.store import StoreSettings
-from blindpair.net.folder import write_atomically
-from blindpair.ops.roles import module_of
+from blindpair.net.folder import read_file, write_atomically
 
+T = TypeVar("T")
+
+EVERYWHERE = "0.0.0.0"
+LOOPBACK = "127.0.0.1"
 SETTINGS_FILE = "settings.toml"
 CONFIG_FILE = "config"
 CREDENTIAL_FILE = "credential"
@@ -31,6 +38,7 @@ PORTS: Mapping[str, tuple[str, ...]] = {
     "mirror": ("http",),
 }
 LEDGER_CLIENTS = frozenset({"registry", "issuer", "gateway"})
+LEDGER_USERS = LEDGER_CLIENTS | {"ledger"}  # each has a key that the office certifies
 PAGE_HOLDERS = frozenset({"mirror", "registry"})  # one serves it, and the other compares
 
 
@@ -58,6 +66,11 @@ class Site:
         is_behind_nat = self.role == "volunteer" and not self.ports
         if set(self.ports) != set(PORTS[self.role]) and not is_behind_nat:
             raise BadInput(f"a {self.role} needs these ports: {', '.join(PORTS[self.role])}")
+
+
+def module_of(role: str) -> ModuleType:
+    """Each has a `Settings` struct and an `async def run(settings)`."""
+    return importlib.import_module(f"blindpair.{role}.node")
 
 
 def replica_settings(site: Site, replicas: Sequence[Addresses]) -> Any:
@@ -109,3 +122,47 @@ def url_of(site: Site) -> str:
 
 def write_settings(path: Path, settings: msgspec.Struct) -> None:
     write_atomically(path, msgspec.toml.encode(settings))
+
+
+def read_settings(path: Path, kind: type) -> Any:
+    try:
+        return msgspec.toml.decode(read_file(path), type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise BadInput(f"{path}: {error}") from None
+
+
+def changed_settings(path: Path, kind: type[msgspec.Struct], changes: Mapping[str, object]) -> Any:
+    """What is saved at `path`, if anything, with those of `changes` that are fields of `kind`."""
+    saved = read_settings(path, dict) if path.exists() else {}
+    ours = {name: value for name, value in changes.items() if name in kind.__struct_fields__}
+    try:
+        return msgspec.convert(saved | ours, kind)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"a limit is out of range: {error}") from None
+
+
+def read_message(path: Path, decode: Decoder[T], what: str) -> T:
+    """For a file that a person brought from another machine."""
+    data = read_file(path)
+    try:
+        return decode(data)
+    except BadInput:
+        raise BadInput(f"{path} is not {what}, or another release of Blindpair made it") from None
+
+
+def check_host(host: str) -> str:
+    if "/" in host or host.count(":") == 1 or not host.isascii():
+        raise BadInput("a host is a name or an address, without a port or https://")
+    return host
+
+
+def with_port(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def loopback_or(host: str, otherwise: str) -> str:
+    """Groups that rehearse on one machine each have a loopback address, and bind only that."""
+    try:
+        return host if ipaddress.ip_address(host).is_loopback else otherwise
+    except ValueError:
+        return otherwise

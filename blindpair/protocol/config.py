@@ -6,7 +6,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from blindpair.base.codec import Bytes32, Decoder, Message, encode
+from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, ModelFault
 from blindpair.base.hashing import digest
 from blindpair.model import catalogue
@@ -67,6 +67,9 @@ class Rules(Message):
     alphabet: Alphabet = ASCII
     has_temperature: bool = False
     exchanges_per_token: int = EXCHANGES_PER_TOKEN
+
+    token_key_s: float = 30 * 86400.0  # a key is drawn under for so long, and spent for twice it
+    token_key_floor: Count = 0  # raising it voids the token keys below that number at once
 
 
 class ModelCard(NamedTuple):

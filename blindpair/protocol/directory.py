@@ -5,14 +5,22 @@ from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Config, Role
-from blindpair.protocol.notices import Complaint, ConflictNotice, Notice, Verdict, check_notice
+from blindpair.protocol.notices import (
+    Complaint,
+    ConflictNotice,
+    Notice,
+    Revocation,
+    Verdict,
+    check_notice,
+)
 from blindpair.protocol.roster import Machine, Removal, Roster, SignedRoster
 
 MAX_EPOCHS = 32
 MAX_COMPLAINTS_PER_ACCUSER = 64  # bounds what one host can make us keep
+MAX_REVOCATIONS_PER_GROUP = 1024
 MAX_CLOCK_SKEW_S = 60
 CONFLICT_KEPT_S = 30.0  # long enough to reach a member whose link to a registry was just renewed
 
@@ -31,6 +39,7 @@ class Directory:
         self.verdicts: dict[bytes, Verdict] = {}  # by the convict, oldest first; none lapses
         self.complaints: dict[tuple[int, bytes, bytes, bool], Complaint] = {}
         self.conflicts: dict[bytes, HeardConflict] = {}  # by manifest
+        self.revocations: dict[str, Revocation] = {}  # by operator; none lapses
         self._by_operator: dict[str, list[Verdict]] = defaultdict(list)
         self._accusations: Counter[bytes] = Counter()
         self._breaches: Counter[tuple[bytes, bytes]] = Counter()  # by accuser and accused
@@ -55,6 +64,8 @@ class Directory:
             return self._add_verdict(notice)
         if isinstance(notice, Complaint):
             return self._add_complaint(notice, now_s)
+        if isinstance(notice, Revocation):
+            return self._add_revocation(notice)
         return self._add_conflict(notice, now_s)
 
     def forget(self, now_s: float) -> None:
@@ -129,6 +140,16 @@ class Directory:
         self._accusations[accusation.accuser] += 1
         self._breaches.update(_breach_in(complaint))
         self.complaints[name] = complaint
+        return True
+
+    def _add_revocation(self, revocation: Revocation) -> bool:
+        if revocation.operator in self.revocations:
+            return False
+        check_notice(self.config, revocation)
+        group = revocation.operator.partition("/")[0] + "/"
+        if sum(name.startswith(group) for name in self.revocations) >= MAX_REVOCATIONS_PER_GROUP:
+            raise PeerFault("the group has withdrawn too many invitations")
+        self.revocations[revocation.operator] = revocation
         return True
 
     def _add_conflict(self, notice: ConflictNotice, now_s: float) -> bool:

@@ -1,4 +1,4 @@
-"""What machines report to the registries: verdicts, complaints, and conflicts between hosts.
+"""What machines report to the registries: verdicts, complaints, conflicts and revocations.
 
 Each carries its own signatures, so it travels without the ledger. None lets one machine put another
 out of work.
@@ -93,7 +93,22 @@ class ConflictNotice(Message, tag="conflict notice"):
         return self.manifest.id()
 
 
-Notice = Verdict | Complaint | ConflictNotice
+class Revocation(Message, tag="revocation"):
+    """A group withdraws, for good, every invitation that it made in one volunteer's name."""
+
+    operator: Name
+    signature: Bytes64  # the group's
+
+    @property
+    def name(self) -> bytes:
+        return self.signature
+
+
+Notice = Verdict | Complaint | ConflictNotice | Revocation
+
+
+def revoke(group: Signer, operator: str) -> Revocation:
+    return Revocation(operator, group.sign("revocation", operator.encode()))
 
 
 def convict(
@@ -127,8 +142,17 @@ def check_notice(config: Config, notice: Notice) -> None:
         _check_verdict(config, notice)
     elif isinstance(notice, Complaint):
         _check_complaint(config, notice)
+    elif isinstance(notice, Revocation):
+        _check_revocation(config, notice)
     else:
         _check_conflict(notice)
+
+
+def _check_revocation(config: Config, revocation: Revocation) -> None:
+    name, _, person = revocation.operator.partition("/")
+    group, signed = config.group(name), revocation.operator.encode()
+    if not (group and person and is_signed(group.key, revocation.signature, "revocation", signed)):
+        raise PeerFault("only the group that invited a volunteer can withdraw the invitation")
 
 
 def _check_verdict(config: Config, verdict: Verdict) -> None:

@@ -51,6 +51,7 @@ class Publication(Message):
     page_hash: bytes = b""  # SHA-256 of the web page that the registries endorse
     token_key_floor: Count = 0  # the key epoch of the first of `token_keys`; earlier ones expired
     pardons: tuple[Bytes32, ...] = ()  # convicted keys whose operators may enrol new machines
+    token_key_since_s: Count = 0  # Unix time at which the last of `token_keys` was elected
 
 
 class Listing(Message):

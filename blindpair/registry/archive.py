@@ -1,4 +1,4 @@
-"""Takes in reports. Verdicts and complaints are kept in the ledger, and verdicts on disk too."""
+"""Takes in reports. They are kept in the ledger, and those that never lapse on disk too."""
 
 import asyncio
 import contextlib
@@ -12,7 +12,14 @@ from blindpair.ledger.store import ABSENT, Store
 from blindpair.net.folder import Folder, write_if_room
 from blindpair.net.logs import Event, Key, log
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.notices import Complaint, ConflictNotice, Notice, Verdict, check_notice
+from blindpair.protocol.notices import (
+    Complaint,
+    ConflictNotice,
+    Notice,
+    Revocation,
+    Verdict,
+    check_notice,
+)
 
 # A report goes to every registry, so reading the ledger is only for what we missed.
 REREAD_S = 30.0
@@ -50,7 +57,8 @@ class Archive:
             self._announce()
             if isinstance(notice, Verdict):
                 log(Evicted(notice.conviction.key))
-                path = self._verdicts / f"{notice.conviction.key.hex()}.verdict"
+            if not isinstance(notice, Complaint):
+                path = self._verdicts / f"{notice.name.hex()}.verdict"
                 await asyncio.to_thread(write_if_room, path, encode(notice))
 
     async def reread(self) -> None:
@@ -61,6 +69,7 @@ class Archive:
             if isinstance(notice, Complaint) and not directory.is_current(notice, time.time()):
                 await self._store.compare_and_set(key, entry.version, None)
         lasting: list[Notice] = [*directory.verdicts.values(), *directory.complaints.values()]
+        lasting += directory.revocations.values()
         self._unsaved = {notice for notice in lasting if _key(notice) not in entries}
         self._announce()
 
@@ -84,9 +93,9 @@ class Archive:
             return None
         return notice
 
-    def _has_standing(self, notice: Verdict | Complaint) -> bool:
+    def _has_standing(self, notice: Verdict | Complaint | Revocation) -> bool:
         """A host may complain of its partner or a dealer. An absence explains a stall by itself."""
-        if isinstance(notice, Verdict):
+        if not isinstance(notice, Complaint):
             return True
         accusation = notice.accusation
         roster = self._directory.rosters.get(accusation.epoch)

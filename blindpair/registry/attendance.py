@@ -76,6 +76,7 @@ class Attendance:
         if machine.key != peer:
             raise PeerFault("the enrolment is another machine's")
         check_enrolment(self._directory.config, enrolment)
+        self._require_invited(machine)
         self._make_room(enrolment)
         earlier = self._presences.get(peer)
         if earlier and earlier.enrolment == enrolment:
@@ -96,6 +97,7 @@ class Attendance:
                 self._presences.setdefault(enrolment.machine.key, presence)
 
     def hear(self, presence: Presence, draining: bool) -> None:
+        self._require_invited(presence.enrolment.machine)
         presence.heard_s, presence.draining = self._clock_s, draining
 
     def roll(self) -> Roll:
@@ -197,6 +199,11 @@ class Attendance:
         if presence := self._presences.get(machine.key):
             return self._clock_s - presence.heard_s > limit_s and machine.key not in self._needed
         return self.has_heard_all and self._clock_s > limit_s
+
+    def _require_invited(self, machine: Machine) -> None:
+        """A machine that we refuse to hear is soon removed, as any silent one is."""
+        if machine.operator in self._directory.revocations:
+            raise PeerFault("its group has withdrawn the invitation")
 
     def _make_room(self, enrolment: Enrolment) -> None:
         terms = enrolment.invitation.terms

@@ -13,7 +13,7 @@ from blindpair.net.member import background
 from blindpair.protocol import heartbeat, launching
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.notices import Notice
+from blindpair.protocol.notices import Notice, Revocation
 from blindpair.protocol.roster import Machine
 from blindpair.registry.attendance import Attendance, Presence
 
@@ -119,8 +119,12 @@ class Desk:
 
     async def handle(self, link: Link) -> None:
         try:
-            if isinstance(join := await _receive(link, RateLimit()), heartbeat.Join):
-                await self._attend(link, self._attendance.join(link.peer, join.enrolment))
+            match await _receive(link, RateLimit()):
+                case heartbeat.Join(enrolment):
+                    await self._attend(link, self._attendance.join(link.peer, enrolment))
+                case heartbeat.Report(Revocation() as notice):  # a group need run no machine
+                    await self._take_notice(notice, link.peer)
+                    link.post(encode(heartbeat.Ruling()))
         except PeerFault as fault:
             link.post(encode(heartbeat.Ruling(str(fault))))
 

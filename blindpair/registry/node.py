@@ -20,12 +20,14 @@ from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.config import Config, Role, decode_config
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Publication, Removal, Roster
+from blindpair.registry.agenda import agreed_publication
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.board import Board, Table
 from blindpair.registry.council import Council, Memory, decode_memory
 from blindpair.registry.desk import Desk, News
 from blindpair.registry.rolls import open_roll, roll_digest
+from blindpair.registry.rotation import Tally
 from blindpair.registry.shelf import Shelf
 from blindpair.registry.watcher import Watcher
 
@@ -105,6 +107,7 @@ class Node:
         self._weighed_s = 0.0
         self._attendance = Attendance(self._directory, time.monotonic())
         self._archive = Archive(self._folder, store, self._directory, self._news.announce)
+        self._tally = Tally(store, self._directory)
         self._shelf = Shelf(self._folder, self._directory)
         self._watcher = Watcher(self._folder.path, self._directory, settings.watch_proxy)
 
@@ -118,6 +121,7 @@ class Node:
             serve_metrics(self._settings.metrics_listen),
             links.serve(self._settings.listen, desk.handle),
             background(self._keep_time(), self._archive.run(), self._watcher.run()),
+            background(self._tally.run()),
         ):
             await self._sit()
 
@@ -191,6 +195,8 @@ class Node:
             return False
         self._weighed_s = time.monotonic()
         roster = self._directory.newest if self._directory.rosters else None
+        if roster and self._tally.following(present := roster.listing.publication) != present:
+            return True
         return self._attendance.wants_new_epoch(roster, time.time())
 
     async def _call(self) -> None:
@@ -201,7 +207,17 @@ class Node:
         roll = self._attendance.roll()
         digest = roll_digest(encoded := encode(roll))
         await self._board.put_roll(digest, encoded, keep=self._council.own_rolls())
-        self._council.call(digest, self._publication, os.urandom(32))
+        self._council.call(digest, self._next_publication(), os.urandom(32))
+
+    def _next_publication(self) -> Publication:
+        """Token keys follow from the last epoch's. Our file says where they begin: at founding,
+        and again, from a higher floor, after the ledger has been restored."""
+        agenda, ours = self._council.agenda, self._publication
+        last = agenda and agreed_publication(self._config, agenda.opening.calls)
+        if not last or last.token_key_floor < ours.token_key_floor:
+            return ours
+        following = self._tally.following(last)
+        return msgspec.structs.replace(following, page_hash=ours.page_hash, pardons=ours.pardons)
 
     async def _save_memory(self) -> None:
         if (memory := self._council.memory) != self._saved:

@@ -8,11 +8,11 @@ from collections import Counter
 from pathlib import Path
 
 from blindpair.net.member import background, read_status
-from blindpair.ops.office import Office
 from blindpair_lab.bench import soak
 from blindpair_lab.bench.metered import Row, run_metered
 from blindpair_lab.bench.registry_bench import CROWDS, crowd, process
 from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.office import LocalOffice
 from blindpair_lab.local.plan import volunteer_operator
 from blindpair_lab.workloads.workload import Event, Fault, Workload
 
@@ -70,7 +70,7 @@ async def _bytes_by_socket(pid: int) -> Counter[str]:
 
 async def _fill_roster(layout: Layout) -> None:
     await asyncio.sleep(_RESTED_S)
-    office = Office(layout.office)
+    office = LocalOffice(layout.office)
     # The first few have been invited already, for the real volunteers.
     operators = [volunteer_operator(number) for number in range(_OPERATORS, 2 * _OPERATORS)]
     invited = [office.invite(operator, _MACHINES) for operator in operators]

@@ -131,12 +131,23 @@ def down(folder: Folder) -> None:
     control.down(layout.Layout(folder))
 
 
-def status(folder: Folder, as_json: Annotated[bool, typer.Option("--json")] = False) -> None:
-    """List the nodes of a local network."""
+def status(
+    folder: Annotated[Path, typer.Option("--dir", help="A local network's, or any node's.")],
+    as_json: Annotated[bool, typer.Option("--json", help="Print it for a script.")] = False,
+    page: Annotated[Path | None, typer.Option(help="Also write a web page here.")] = None,
+) -> None:
+    """Say what is working, and exit with 0 only if everything is. List a local network's nodes."""
     import msgspec
 
+    from blindpair.ops import group, office
+    from blindpair.ops.commands import machine
+    from blindpair.ops.volunteering import QUOTA_FILE
     from blindpair_lab.local import control, layout
 
+    if any(
+        (folder / name).exists() for name in (office.RECORD_FILE, group.RECORD_FILE, QUOTA_FILE)
+    ):
+        machine.status(folder, as_json, page)
     found = control.status(layout.Layout(folder.resolve()))
     if as_json:
         sys.stdout.write(msgspec.json.format(msgspec.json.encode(found).decode()) + "\n")

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from blindpair.base.errors import BadInput
 from blindpair.net.member import background
-from blindpair.ops.office import Office
 from blindpair.ops.roles import allow_many_files
 from blindpair_lab.fleet import testimony
 from blindpair_lab.fleet.machine import LocalFaults, Machine
@@ -19,6 +18,7 @@ from blindpair_lab.fleet.verdict import reference_for
 from blindpair_lab.local import disks
 from blindpair_lab.local.helper import Helper
 from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.office import LocalOffice
 from blindpair_lab.local.plan import GROUP_NAMES, cores
 from blindpair_lab.local.processes import Process
 from blindpair_lab.trial.crowd import Gather, Play
@@ -41,7 +41,7 @@ async def play(layout: Layout, address: str, start_unix_s: float, out: Path) -> 
         fork_server = await Helper.start("blindpair_lab.local.fork_server")
         stack.push_async_callback(fork_server.stop)
         machine = Machine(layout, script, address, start_unix_s, fork_server)
-        machine.office = Office(layout.office)
+        machine.office = LocalOffice(layout.office)
         store = await stack.enter_async_context(machine.office.store())
         await _Player(machine, Witness(machine, store, start_unix_s), out).run()
 

@@ -12,12 +12,12 @@ import msgspec
 from blindpair.base.errors import BadInput
 from blindpair.model import catalogue
 from blindpair.net.folder import read_file
-from blindpair.ops.office import found
 from blindpair.ops.sites import PORTS, Port, Site
 from blindpair.protocol.config import Rules
 from blindpair_lab.local import disks
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.network import MODEL
+from blindpair_lab.local.office import found
 from blindpair_lab.local.plan import GROUP_NAMES
 from blindpair_lab.trial.history import Blow
 from blindpair_lab.trial.run import sample_lengths

@@ -18,8 +18,8 @@ from blindpair.mpc.dealer import SignedDigest
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 from blindpair.mpc.transcript import ROUND_HASH_BYTES, Transcript
 from blindpair.net.member import STATUS_FILE
-from blindpair.ops.roles import read_settings, run_until_signalled
-from blindpair.ops.sites import SETTINGS_FILE
+from blindpair.ops.roles import run_until_signalled
+from blindpair.ops.sites import SETTINGS_FILE, read_settings
 from blindpair.protocol import directory
 from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Roster, SignedRoster

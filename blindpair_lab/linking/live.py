@@ -6,10 +6,8 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple
 
-from blindpair.ops.office import Office
 from blindpair.protocol import privacy_pass
 from blindpair.protocol.ohttp import RELAY_PREFIX
-from blindpair.protocol.privacy_pass import keyring
 from blindpair_lab.linking import curious, onlookers
 from blindpair_lab.linking.attacker import Linking, assess
 from blindpair_lab.linking.hosts import read_stints
@@ -17,6 +15,7 @@ from blindpair_lab.linking.view import Packet, Stint, View, Visit
 from blindpair_lab.local.capture import Flow, read_flows
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.notes import CoverManifests, Notes
+from blindpair_lab.local.office import LocalOffice
 from blindpair_lab.trial.history import Record
 from blindpair_lab.trial.people import address_of
 
@@ -75,7 +74,7 @@ def _part_of(
     """
     heard_s = _heard_s(layout, coalition, attempts)
     writes, visits, stints = _writes(layout, coalition), [], []
-    key_id = keyring(Office(layout.office).publication).current.id
+    key_id = LocalOffice(layout.office).token_key.public.id
     for stint in whole.stints:
         own = writes[privacy_pass.Token(key_id, privacy_pass._nonce(stint.holder), b"").id.hex()]
         known = stint

@@ -46,7 +46,7 @@ def status(layout: Layout) -> NetworkStatus:
     if not nodes:
         return NetworkStatus(None, None, None, nodes)
     mirrors = [node for node in nodes if node.role == "mirror"]
-    pairs = zip(Office(layout.office).page_mirrors, mirrors, strict=False)
+    pairs = zip(Office(layout.office).record.page_mirrors, mirrors, strict=False)
     pages = (url + "/" for url, mirror in pairs if mirror.state == State.SERVING.value)
     code = client_settings.load(layout.client_file).code
     return NetworkStatus(str(layout.office / LAUNCHER_FILE), next(pages, None), code, nodes)

@@ -25,7 +25,6 @@ from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.folder import write_atomically
 from blindpair.net.member import State, read_status
-from blindpair.ops.office import Office, found
 from blindpair.ops.roles import allow_many_files
 from blindpair.ops.sites import PORTS, Site
 from blindpair.protocol.config import Rules, with_model
@@ -34,6 +33,7 @@ from blindpair_lab.local import disks
 from blindpair_lab.local.fork_server import Birth
 from blindpair_lab.local.helper import Helper
 from blindpair_lab.local.layout import Census, Layout, NodeEntry
+from blindpair_lab.local.office import LocalOffice, found
 from blindpair_lab.local.plan import GROUP_NAMES, Plan, cores
 from blindpair_lab.local.ports import Ports
 from blindpair_lab.local.processes import Process
@@ -84,7 +84,7 @@ class Node:
 class Network:
     """Make one with `launch`."""
 
-    office: Office
+    office: LocalOffice
 
     def __init__(self, layout: Layout, plan: Plan, helpers: list[Helper], ports: Ports) -> None:
         self.layout, self.plan = layout, plan

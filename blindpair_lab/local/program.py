@@ -13,8 +13,8 @@ from blindpair.client.wallet import Wallet
 from blindpair.cover import node as cover
 from blindpair.net.member import background
 from blindpair.net.metrics import Snapshot
-from blindpair.ops.roles import Run, module_of, run_node
-from blindpair.ops.sites import PORTS, SETTINGS_FILE
+from blindpair.ops.roles import Run, run_node
+from blindpair.ops.sites import PORTS, SETTINGS_FILE, module_of
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster

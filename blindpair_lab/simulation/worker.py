@@ -20,8 +20,7 @@ from blindpair.model import catalogue
 from blindpair.mpc.dealer import deal
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.schedule import engine_for
-from blindpair.ops.roles import module_of
-from blindpair.ops.sites import PORTS
+from blindpair.ops.sites import PORTS, module_of
 from blindpair_lab.simulation.result import Result
 from blindpair_lab.simulation.runs import Order
 from blindpair_lab.simulation.scenario import Scenario

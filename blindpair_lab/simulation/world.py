@@ -17,14 +17,12 @@ from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.gateway.core import Core
 from blindpair.issuer import folder as issuer_folder
-from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.model import catalogue
 from blindpair.net.folder import Folder
 from blindpair.ops import sites
-from blindpair.ops.office import COVER_ACCOUNT
-from blindpair.ops.roles import module_of
-from blindpair.ops.sites import PORTS, Port, Site
+from blindpair.ops.sites import PORTS, Port, Site, module_of
 from blindpair.protocol.blind_rsa import EXPONENT, MODULUS_BYTES
 from blindpair.protocol.config import Config, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import invite
@@ -188,7 +186,7 @@ class World:
         return config
 
     def _found_registry(self, site: Site) -> Registry:
-        publication = Publication((token_key().public.encoded,))
+        publication = Publication((token_key().public.encoded,), token_key_since_s=2**32 - 1)
         Path(site.options[sites.PUBLICATION_FILE]).write_bytes(encode(publication))
         key = Folder(site.folder).signer().public
         return Registry(key, site.ports["links"].address, site.operator)

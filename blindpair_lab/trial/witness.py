@@ -9,9 +9,9 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 from blindpair.base.errors import Unavailable
+from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.store import Store
-from blindpair.ops.office import COVER_ACCOUNT
 from blindpair_lab.linking.passages import Passage, read_passages
 from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes

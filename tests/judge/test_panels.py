@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import Unavailable
 from blindpair.base.signing import Signer
-from blindpair.ops.health import Health
+from blindpair.ops.status import Status, assess_roster
 from blindpair.protocol.assignment import Committee, View, draw_committee, judges_needed, panel
 from blindpair.protocol.config import Group, Role
 from blindpair.protocol.roster import Roster
@@ -64,5 +64,5 @@ def test_two_judges_are_left_for_every_view_whichever_is_lost(courts: int, lendi
     ("courts", "lending", "warns"), [(8, 0, True), (9, 0, False), (10, 2, True)]
 )
 def test_a_federation_with_too_few_judges_says_so(courts: int, lending: int, warns: bool) -> None:
-    sections = Health("test", 0, 3, {}, roster_with(courts, lending)).sections()
-    assert any("Too few groups run a judge" in section.note for section in sections) == warns
+    assess_roster(status := Status("test"), roster_with(courts, lending))
+    assert any("Too few groups run a judge" in note for note in status.notes) == warns

@@ -10,7 +10,7 @@ import pytest
 from blindpair.client.events import Attempting, Event
 from blindpair.model import catalogue, reference
 from blindpair.net.member import State, read_status
-from blindpair.ops.cases import describe_cases
+from blindpair.ops.evidence import describe_evidence
 from blindpair.ops.office import Office
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.envelopes import Seat
@@ -132,5 +132,5 @@ async def test_the_office_lists_an_eviction_and_its_judge_has_the_evidence(trial
     machine, office = first.hosts[0].hex()[:8], trial.network.layout.office
     wait_until(lambda: machine in blindpair("office", "evictions", "--dir", office).stdout)
     judges = [Path(judge.dir) for judge in trial.network.nodes("judge")]
-    cases = [case for judge in judges for case in describe_cases(Office(office).config, judge)]
+    cases = [case for judge in judges for case in describe_evidence(Office(office).config, judge)]
     assert any(machine in case and "As a host" in case for case in cases)

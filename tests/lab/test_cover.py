@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.ops.office import COVER_ACCOUNT
+from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair_lab.local.network import OPENING_CREDIT, OPENING_TOKENS
 from blindpair_lab.local.notes import Notes
 from tests.support import trials

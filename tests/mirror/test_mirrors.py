@@ -14,7 +14,6 @@ from blindpair.net.http import Reply, Request, Route, serve
 from blindpair.net.links import split_address
 from blindpair.ops import page
 from blindpair.ops.office import Office
-from blindpair.ops.renewal import fetch_roster
 from blindpair.protocol.config import Role
 from blindpair.protocol.launching import PROOF_PATH, Proof
 from blindpair.protocol.roster import Roster
@@ -43,7 +42,7 @@ def apart(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Apart]:
 
 
 def urls(apart: Apart) -> list[str]:
-    return Office(apart.root / "office").page_mirrors
+    return Office(apart.root / "office").record.page_mirrors
 
 
 async def served(url: str, holding: bytes = b"<html") -> tuple[bytes, bytes]:
@@ -59,7 +58,7 @@ async def roster_after(apart: Apart, epochs: int) -> Roster:
     async with asyncio.timeout(PATIENCE_S):
         while True:
             with contextlib.suppress(BlindpairError):
-                roster = await fetch_roster(office)
+                roster = await office.roster()
                 first = first or roster.epoch
                 if roster.epoch >= first + epochs:
                     return roster
@@ -153,4 +152,4 @@ async def test_a_mirror_that_lies_now_and_then_is_removed_and_stays_out(apart: A
     (apart.root / LIAR / "mirror" / "signing.key").unlink()
     apart.start(*restarted)
     assert mirrors_of(await roster_after(apart, epochs=3)) == {HONEST}
-    assert f"No mirror is running at: {LIAR}" in await asyncio.to_thread(apart.office, "status")
+    assert (await asyncio.to_thread(apart.status)).problems["mirror"].endswith(f"at: {LIAR}.")

@@ -1,19 +1,23 @@
 """The guides' commands, from the first application to a restored ledger.
 
-The tests of a running federation share one, and follow its life in order.
+The tests share one federation, and follow its life in order. Its token key changes throughout.
 """
 
 import asyncio
 import contextlib
+import os
 import re
 import shutil
+import signal
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, Unavailable
+from blindpair.base.errors import BadInput, Refused, Unavailable
+from blindpair.client.purse import FilePurse
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.meter import Attempt, Debit, Meter, Refusal
 from blindpair.ledger.metering import write_batch
@@ -23,9 +27,10 @@ from blindpair.model import catalogue, reference
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, make_member
 from blindpair.ops.office import Office
-from blindpair.ops.renewal import fetch_roster
 from blindpair.protocol.config import Role
 from blindpair.protocol.notices import Conviction, Verdict
+from blindpair.protocol.privacy_pass import keyring
+from blindpair.protocol.roster import Publication
 from blindpair.registry import archive
 from tests.support.apart import GROUPS, Apart, command
 from tests.support.network import blindpair
@@ -36,22 +41,45 @@ BEHIND_NAT = "di"
 ANSWER = reference.answer(catalogue.load("tiny"), "Hello?", 1, 8)
 
 
+GUIDE = Path(__file__).parents[2] / "docs/guides/founding.md"
+# Cover would spoil the counts of answers.
+RULES = {"epoch_s": 5, "token_key_s": 30, "deadline_s": 30, "aim_s": 30, "cover_floor": 0}
+
+
+def founding_commands() -> list[list[str]]:
+    """The guide's, up to the first invitation. Those shown for one group are made for each."""
+    text = GUIDE.read_text().partition("## 5.")[0]
+    shown = [line.split()[1:] for line in text.splitlines() if line.startswith("    blindpair ")]
+    return [
+        [group if word == "alder" else word for word in words]
+        for words in shown
+        for group in (GROUPS if {"accept", "run"} & set(words[:2]) else ["alder"])
+    ]
+
+
+def _follow_the_guide(apart: Apart) -> None:
+    for words in founding_commands():
+        if words[0] == "run":
+            apart.supervise(words[-1])
+            continue
+        if words[1] == "found":
+            words[-1:] = map(str, sorted(apart.root.glob(words[-1])))
+            words += [f"--rule={name}={value}" for name, value in RULES.items()]
+        with contextlib.chdir(apart.root):
+            command(*(apart.new_host() if each.endswith(".org") else each for each in words))
+
+
 @pytest.fixture(scope="module")
 def apart(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Apart]:
     with contextlib.closing(Apart(tmp_path_factory.mktemp("apart"))) as apart:
-        for group, roles in GROUPS.items():
-            apart.apply(group, roles)
-        apart.found("--rule", "epoch_s=5", "--rule", "min_operators=4")
-        for group in GROUPS:
-            apart.accept(group)
-        apart.start(*apart.nodes())
+        _follow_the_guide(apart)
         for person in PEOPLE:
             apart.join(person, "--address", apart.new_host())
             if person == BEHIND_NAT:
                 _move_behind_nat(apart, person)
         wait_until(lambda: all("Serving." in apart.said(person) for person in PEOPLE))
         apart.office("grant", "alder", 100)
-        _sign_in(apart, "member", apart.office("codes", "alder").strip())
+        wait_until(lambda: not apart.status().problems)
         yield apart
 
 
@@ -71,7 +99,7 @@ def _sign_in(apart: Apart, member: str, code: str) -> None:
 
 def _can_sign_in(apart: Apart, member: str, code: str) -> bool:
     card, folder = apart.root / "alder" / "federation.card", apart.root / member
-    with contextlib.suppress(Unavailable):
+    with contextlib.suppress(Unavailable, Refused):
         try:
             command("sign-in", card, "--dir", folder, "--code", code)
         except BadInput as error:
@@ -81,19 +109,28 @@ def _can_sign_in(apart: Apart, member: str, code: str) -> bool:
     return False
 
 
-def _ask(apart: Apart) -> None:
+def _new_member(apart: Apart) -> Path:
+    name = f"member-{len(list(apart.root.glob('member-*')))}"
+    _sign_in(apart, name, apart.office("codes", "alder").strip())
+    return apart.root / name
+
+
+def _ask(apart: Apart, member: Path | None = None) -> TokenId:
     """Until the volunteers have reached the gateway, an ask is refused."""
+    folder = member or _new_member(apart)
 
     def is_answered() -> bool:
-        folder = apart.root / "member"
         result = blindpair("ask", "--dir", folder, "--seed", 1, "--max-tokens", 8, "Hello?")
         assert result.returncode == 75 or result.stdout == ANSWER, result.stderr
         return result.returncode == 0
 
-    charged = _audit(apart).charged
+    before = _audit(apart)
     wait_until(is_answered)
-    assert _audit(apart).charged == charged + 1
+    after = _audit(apart)
+    assert after.charged == before.charged + 1
     wait_until(lambda: not _audit(apart).open)
+    (spent,) = after.meters.keys() - before.meters.keys()
+    return spent
 
 
 def _audit(apart: Apart) -> Audit:
@@ -104,15 +141,19 @@ def _audit(apart: Apart) -> Audit:
     return asyncio.run(take())
 
 
-def _await_publication(apart: Apart) -> None:
-    office = Office(apart.root / "office")
+def _publication(apart: Apart) -> Publication:
+    with contextlib.suppress(Unavailable):
+        return asyncio.run(Office(apart.root / "office").roster()).listing.publication
+    return Publication()
 
-    def is_published() -> bool:
-        with contextlib.suppress(Unavailable):
-            return asyncio.run(fetch_roster(office)).listing.publication == office.publication
-        return False
 
-    wait_until(is_published)
+def test_each_group_gives_three_commands_and_makes_one_exchange(apart: Apart) -> None:
+    commands = founding_commands()
+    by_folder = Counter(words[words.index("--dir") + 1] for words in commands)
+    assert by_folder == {"office": 1} | dict.fromkeys(GROUPS, 3)
+    carried = {word for words in commands for word in words if "/" in word}
+    assert carried == {"*/*.application", "office/federation.bundle"}
+    assert all(not apart.status(group).problems for group in GROUPS)
 
 
 def test_a_member_is_answered_and_the_volunteers_are_paid(apart: Apart) -> None:
@@ -125,8 +166,11 @@ def test_a_member_is_answered_and_the_volunteers_are_paid(apart: Apart) -> None:
 def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> None:
     assert "so this machine will host and deal" in apart.said("ana")
     assert "so this machine will only deal" in apart.said(BEHIND_NAT)
+    assert re.search(r"with \d volunteers, expect about \d+ GB a month", apart.said("ana"))
+    assert not apart.status(BEHIND_NAT).problems
     apart.stop(BEHIND_NAT)
-    assert apart.said(BEHIND_NAT).endswith("Stopped. Hosted 0, dealt for 1. Credits earned: 1.\n")
+    assert "not running" in apart.status(BEHIND_NAT).problems["volunteer"]
+    assert apart.said(BEHIND_NAT).endswith(" Hosted 0, dealt for 1. Credits earned: 1.\n")
     apart.join(BEHIND_NAT)
 
 
@@ -145,65 +189,101 @@ def test_a_later_group_gets_credit_once_and_a_revoked_code_draws_nothing(apart: 
 
 
 def test_a_wallet_outlives_one_rotation(apart: Apart) -> None:
-    apart.office("rotate")
-    with pytest.raises(BadInput, match="too soon"):
-        apart.office("rotate")
-    for group in reversed(GROUPS):
-        apart.accept(group)
-    _await_publication(apart)
-    _ask(apart)
-    assert {token.epoch for token in _audit(apart).meters} == {0}
+    member = _new_member(apart)
+    drawn_under = FilePurse(member / "wallet").read().key_epoch
+
+    def has_rotated() -> bool:
+        ring = keyring(_publication(apart))
+        return bool(ring.keys) and ring.key_epoch(ring.current) > drawn_under
+
+    wait_until(has_rotated)
+    assert _ask(apart, member).epoch == drawn_under
 
 
-def test_the_second_rotation_clears_the_first_keys_records(apart: Apart) -> None:
+def test_a_lost_replica_shows_in_the_status_until_it_is_replaced(apart: Apart) -> None:
+    wait_until(lambda: not apart.status().problems)
+    apart.stop("cedar")
+    shutil.rmtree(apart.root / "cedar" / "ledger" / "replica")
+    wait_until(lambda: apart.status().figures["ledger_replicas"] == 2)
+    apart.status("office", "--page", page := apart.root / "status.html")
+    assert "A ledger replica is missing" in page.read_text()
+    assert "No registry answers at: cedar." in page.read_text()
+    assert apart.status("cedar").problems.keys() == {"ledger", "registry", "judge"}
+    apart.supervise("cedar")
+    wait_until(lambda: not apart.status().problems)
+
+
+def test_a_role_that_dies_is_missed_at_once_and_started_again(apart: Apart) -> None:
+    """Its supervisor is held still meanwhile. The roster would list a gateway for a minute more."""
+    for node, problem in (("alder/gateway", "gateway"), ("dunes/relay", "roster")):
+        supervisor, pid = apart.running[node.partition("/")[0]], apart.pid(node)
+        supervisor.send_signal(signal.SIGSTOP)
+        os.kill(pid, signal.SIGKILL)
+        assert problem in apart.status().problems
+        supervisor.send_signal(signal.SIGCONT)
+        wait_until(lambda: not apart.status().problems)
+        assert apart.pid(node) != pid
+
+
+def test_a_withdrawn_invitation_stays_out_though_every_registry_restarts(apart: Apart) -> None:
+    apart.join("fay", "--address", apart.new_host())
+    wait_until(lambda: "Serving." in apart.said("fay"))
+    apart.group("birch", "withdraw", "fay")
+    wait_until(lambda: "withdrawn" in apart.status("fay").problems.get("volunteer", ""))
+    wait_until(lambda: apart.status().figures.get("operators") == len(PEOPLE))
+    apart.stop("fay")
+    for node in apart.nodes("registry"):
+        os.kill(apart.pid(node), signal.SIGKILL)
+    shutil.rmtree(apart.root / "fay")
+    apart.join("fay", "--address", apart.new_host())
+    wait_until(lambda: "withdrawn" in apart.said("fay").rpartition("Stopped")[2])
+    wait_until(lambda: not apart.status().problems)
+    assert apart.status().figures["operators"] == len(PEOPLE)
+    apart.stop("fay")
+
+
+def test_a_volunteer_leaves_at_its_data_cap_and_remembers_why(apart: Apart) -> None:
+    apart.join("gus", "--address", apart.new_host(), "--monthly-gb", 0.00005)
+    wait_until(lambda: "Paused until next month" in apart.said("gus"))
+    assert not apart.status("gus").problems
+    apart.stop("gus")
+    apart.join("gus")
+    wait_until(lambda: "Paused" in apart.said("gus").rpartition("Stopped")[2])
+    assert "Checking" not in apart.said("gus").rpartition("Stopped")[2]
+    apart.stop("gus")
+
+
+def test_later_rotations_clear_the_first_keys_records(apart: Apart) -> None:
     """This is all that bounds the ledger."""
     before = _audit(apart)
-    apart.office("rotate")
-    for group in reversed(GROUPS):
-        apart.accept(group)
-    _await_publication(apart)
     wait_until(lambda: not _audit(apart).meters)
     after = _audit(apart)
-    assert before.meters
-    assert (after.charged, after.payouts) == (before.charged, before.payouts)
+    assert (after.charged, after.payouts) == (2, before.payouts)
+    assert sum(after.payouts.values()) == 8
     assert after.violations() == []
 
 
 def test_a_restored_ledger_honours_no_token_spent_since_the_backup(apart: Apart) -> None:
+    member = _new_member(apart)
     apart.office("backup", copy := apart.root / "backup")
     before, balances = _audit(apart), apart.office("balances")
-    _ask(apart)
-    (spent,) = _audit(apart).meters.keys() - before.meters.keys()
+    spent = _ask(apart, member)
     with pytest.raises(BadInput, match="only into a new ledger"):
         apart.office("restore", copy)
 
     _replace_ledger(apart)
     wait_until(lambda: _is_reachable(apart, "office"))
-    assert not _is_reachable(apart, "alder/gateway")  # although its group has the latest welcome
+    assert not _is_reachable(apart, "alder/gateway")  # although its group has the latest bundle
     apart.office("restore", copy)
     after = _audit(apart)
     assert (after.charged, after.payouts) == (before.charged, before.payouts)
     assert (after.violations(), apart.office("balances")) == ([], balances)
 
-    apart.stop(*(clients := apart.nodes("issuer", "gateway", "registry")))
     for group in GROUPS:
         apart.accept(group)
     assert asyncio.run(_admit(apart, spent)) == [Refusal.EXPIRED]
-    apart.start(*clients)
-    _await_publication(apart)
+    wait_until(lambda: _publication(apart).token_key_floor > 10**9)
     _ask(apart)
-
-
-def test_a_lost_replica_shows_in_the_status_until_it_is_replaced(apart: Apart) -> None:
-    wait_until(lambda: "Everything is working" in apart.office("status"))
-    apart.stop("cedar/ledger", "cedar/registry")
-    shutil.rmtree(apart.root / "cedar" / "ledger" / "replica")
-    wait_until(lambda: "2 of 3" in apart.office("status"))
-    apart.office("status", "--page", page := apart.root / "status.html")
-    assert "A ledger replica is missing" in page.read_text()
-    assert "No registry answers at: cedar." in page.read_text()
-    apart.start("cedar/ledger", "cedar/registry")
-    wait_until(lambda: "Everything is working" in apart.office("status"))
 
 
 def test_an_evicted_volunteer_is_told_and_can_be_reinstated(apart: Apart) -> None:
@@ -216,7 +296,7 @@ def test_an_evicted_volunteer_is_told_and_can_be_reinstated(apart: Apart) -> Non
     assert "birch/eve may join again" in apart.office("reinstate", machine)
     for group in GROUPS:
         assert f"{machine} is reinstated" in apart.accept(group)
-    _await_publication(apart)
+    wait_until(lambda: _publication(apart).pardons)
     shutil.rmtree(apart.root / "eve")
     apart.join("eve", "--address", apart.new_host())
     wait_until(lambda: "Serving." in apart.said("eve").rpartition("Stopped")[2])
@@ -240,14 +320,14 @@ def _replace_ledger(apart: Apart) -> None:
     apart.office("new-ledger", "--yes")
     with pytest.raises(BadInput, match="stop it first"):
         apart.accept("alder")
-    apart.stop(*apart.nodes("ledger"))
+    apart.stop(*(keepers := ("alder", "birch", "cedar")))
     for group in GROUPS:
         apart.accept(group)
-    apart.start(*apart.nodes("ledger"))
+    apart.supervise(*keepers)
 
 
 def _store(apart: Apart, folder: str) -> Store:
-    replicas = tuple(Office(apart.root / "office").replicas)
+    replicas = tuple(Office(apart.root / "office").record.replicas)
     return Store(StoreSettings(replicas, str(Path(apart.root, folder))))
 
 
@@ -268,5 +348,5 @@ async def _admit(apart: Apart, token: TokenId) -> list[Meter | Refusal]:
 
 
 def test_the_status_weighs_the_real_ledger(apart: Apart, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("blindpair.ops.health._LARGE_LEDGER_BYTES", 10_000)
-    wait_until(lambda: "office rotate" in apart.office("status"))
+    monkeypatch.setattr("blindpair.ops.status._LARGE_LEDGER_BYTES", 10_000)
+    wait_until(lambda: "ledger_size" in apart.status().problems)

@@ -13,9 +13,9 @@ from blindpair.base.errors import BadInput
 from blindpair.client.detach import stop_detached
 from blindpair.model import catalogue, reference
 from blindpair.net.member import read_status
-from blindpair.ops.office import found
 from blindpair.ops.sites import PORTS, SETTINGS_FILE, Port, Site
 from blindpair.protocol.config import Rules
+from blindpair_lab.local.office import found
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import die_with
 from tests.support.network import COMMAND, blindpair

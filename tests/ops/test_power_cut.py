@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.ops import joining
+from blindpair.ops import volunteering
 from tests.support.apart import GROUPS, Apart
 
 
@@ -24,7 +24,7 @@ def test_every_file_of_a_founding_is_synced(
     for group in GROUPS:
         apart.accept(group)
     apart.group("birch", "invite", "ana")
-    joining.set_up(tmp_path / "ana", tmp_path / "birch/invitations/ana.invitation", "", 0, {})
+    volunteering.set_up(tmp_path / "ana", tmp_path / "birch/invitations/ana.invitation", "", 0, {})
 
     files = [path for path in tmp_path.rglob("*") if path.is_file() and path.suffix != ".lock"]
     assert tmp_path / "alder/ledger/ledger-key.pem" in files

@@ -1,6 +1,6 @@
 """A federation founded as the guide says, by its commands alone.
 
-Each machine has a loopback address and a folder of its own, and only papers pass between them.
+Each machine has a loopback address and a folder of its own, and they share no secret.
 """
 
 import contextlib
@@ -10,10 +10,12 @@ import signal
 import subprocess
 from pathlib import Path
 
+import msgspec
 from typer.testing import CliRunner
 
 from blindpair.client.detach import stop_detached
 from blindpair.ops.commands.main import app
+from blindpair.ops.status import Status
 from blindpair_lab.local.processes import die_with
 from tests.support.network import COMMAND
 from tests.support.waiting import PATIENCE_S
@@ -22,7 +24,7 @@ GROUPS = {
     "alder": "ledger,registry,judge,gateway",
     "birch": "ledger,registry,judge",
     "cedar": "ledger,registry,judge",
-    "dunes": "issuer,relay",
+    "dunes": "issuer,relay,cover",
     "gorse": "registry,judge",
     "hazel": "judge",
     "larch": "judge",
@@ -55,7 +57,21 @@ class Apart:
         return self.office("found", "test", *sorted(self.root.glob("*/*.application")), *options)
 
     def accept(self, group: str) -> str:
-        return self.group(group, "accept", self.root / "office" / "welcomes" / f"{group}.welcome")
+        return self.group(group, "accept", self.root / "office" / "federation.bundle")
+
+    def status(self, folder: str = "office", *options: object) -> Status:
+        arguments = ["status", "--json", "--dir", self.root / folder, *options]
+        result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+        found = msgspec.json.decode(result.stdout, type=Status)
+        assert result.exit_code == (1 if found.problems else 0)
+        return found
+
+    def supervise(self, *groups: str) -> None:
+        for group in groups:
+            self._spawn(group, "run", "--dir", self.root / group)
+
+    def pid(self, node: str) -> int:
+        return int((self.root / node / "pid").read_text() or 0)
 
     def group(self, group: str, *arguments: object) -> str:
         return command("group", *arguments, "--dir", self.root / group)

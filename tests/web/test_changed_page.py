@@ -11,7 +11,6 @@ from playwright.async_api import expect
 from blindpair.net.calls import Caller, Rejected
 from blindpair.ops.office import Office
 from blindpair.ops.page import render_launcher
-from blindpair.ops.renewal import fetch_roster
 from blindpair.protocol.config import Role
 from blindpair.protocol.launching import PAGE_MAX_BYTES, PROOF_PATH
 from tests.support.browser import PROMPT, Visit, expected
@@ -57,7 +56,7 @@ async def test_a_changed_page_reads_only_those_who_come_without_the_launcher(
         return path.as_uri()
 
     office = Office(visit.network.layout.office)
-    honest = office.page_mirrors[0]
+    honest = office.record.page_mirrors[0]
     page, proof = await get(honest), await get(honest + PROOF_PATH)
     async with (
         recorder(raw_reply(200, b"")) as (port, log),
@@ -74,7 +73,7 @@ async def test_a_changed_page_reads_only_those_who_come_without_the_launcher(
 
 
 async def test_no_issuer_serves_a_page(visit: Visit) -> None:
-    roster = await fetch_roster(Office(visit.network.layout.office))
+    roster = await Office(visit.network.layout.office).roster()
     assert roster.listed(Role.ISSUER)
     for issuer in roster.listed(Role.ISSUER):
         with pytest.raises(Rejected, match="404"):

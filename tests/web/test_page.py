@@ -11,13 +11,12 @@ from playwright.async_api import Browser, Route, expect
 
 from blindpair.client.session import BUSY_DAY_BATCH
 from blindpair.ledger.accounts import Accounts
-from blindpair.ops.office import Office
-from blindpair.ops.renewal import fetch_roster
 from blindpair.protocol.config import IDENTITY_SIDE
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply
 from blindpair.protocol.privacy_pass import BATCH_PREFIX
+from blindpair_lab.local.office import LocalOffice
 from blindpair_lab.local.plan import GROUP_NAMES
 from tests.support.browser import DESKTOP, PROMPT, Meddler, Visit, expected, visiting
 from tests.support.network import LocalNetwork
@@ -95,7 +94,7 @@ async def test_a_launched_page_calls_only_the_identity_side(visit: Visit) -> Non
     await visit.enter()
     await visit.ask(PROMPT)
     assert await visit.answer() == expected()
-    listing = (await fetch_roster(Office(visit.network.layout.office))).listing
+    listing = (await LocalOffice(visit.network.layout.office).roster()).listing
     ours = {urlsplit(m.url).netloc for m in listing.machines if m.role in IDENTITY_SIDE}
     assert {urlsplit(request.url).netloc for request in visit.requests[1:]} <= ours
     assert not any(request.headers.get("referer") for request in visit.requests)
@@ -304,7 +303,7 @@ async def test_a_wrong_code_no_credit_and_no_network_are_each_said(visit: Visit)
         await visit.page.click("#enter")
         await expect(visit.page.get_by_role("alert")).to_contain_text(words)
 
-    office, group = Office(visit.network.layout.office), GROUP_NAMES[-2]
+    office, group = LocalOffice(visit.network.layout.office), GROUP_NAMES[-2]
     async with office.store() as store:
         await Accounts(store).draw(group, await Accounts(store).balance(group), bytes(32), 0)
     await is_answered("AAAA-BBBB", "know that code")

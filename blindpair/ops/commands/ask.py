@@ -78,7 +78,7 @@ def sign_in(
     """Prepare a folder for `ask` and `serve`. Whoever can read it can ask in your group's name."""
     import asyncio
 
-    from blindpair.ops.signing_in import sign_in
+    from blindpair.ops.sign_in import sign_in
 
     name = asyncio.run(sign_in(card, code, folder))
     typer.echo(f"Signed in to {name!r}. Try: blindpair ask --dir {folder} -", err=True)

@@ -1,8 +1,10 @@
 """Commands that a member group runs on its own machine."""
 
+import asyncio
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 app = typer.Typer(no_args_is_help=True, help="For a member group, on its own machine.")
@@ -28,14 +30,16 @@ def apply(
 ) -> None:
     """Make the group's keys, and an application to send to the office."""
     from blindpair.net.folder import write_atomically
-    from blindpair.ops import group
+    from blindpair.ops import founding, group
 
     roles = run.replace(",", " ").split()
     made = group.apply(folder, name, roles, host, listen, str(tls.absolute()) if tls else "")
-    write_atomically(path := folder / f"{name}.application", made.json())
+    write_atomically(
+        path := folder / f"{name}.application", msgspec.json.format(msgspec.json.encode(made))
+    )
     typer.echo(f"Send {path} to the office. It holds no secret.")
     typer.echo(f"Its fingerprint, to read out to them: {made.fingerprint()}")
-    if ports := [str(n) for (role, _), n in group.PORT_NUMBERS.items() if role in roles]:
+    if ports := [str(n) for (role, _), n in founding.PORT_NUMBERS.items() if role in roles]:
         typer.echo(f"Open these TCP ports: {', '.join(ports)}.")
     if not tls and {"issuer", "relay", "mirror"} & set(roles):
         typer.echo(
@@ -45,26 +49,21 @@ def apply(
 
 @app.command()
 def accept(
-    welcome: Annotated[Path, typer.Argument(help="The file that the office sent.")],
+    bundle: Annotated[Path, typer.Argument(help="The file that the office sent.")],
     folder: Folder,
     helpline: Annotated[
         str | None, typer.Option(help="A telephone number to show your members. It is remembered.")
     ] = None,
 ) -> None:
-    """Set up the group's roles from the office's welcome, or bring them up to date."""
-    from blindpair.net.folder import read_file
+    """Set up the group's roles from the office's bundle, or bring them up to date."""
     from blindpair.ops.group import GroupFolder, describe
     from blindpair.ops.page import LAUNCHER_FILE
 
-    group = GroupFolder(folder)
-    accepted, fingerprint = group.accept(read_file(welcome), helpline)
+    accepted = GroupFolder(folder).accept(bundle, helpline)
     typer.echo("\n".join(describe(accepted)))
-    typer.echo(f"Check by voice that the other groups see this fingerprint: {fingerprint}")
+    typer.echo(f"Check by voice that other groups see this fingerprint: {accepted.fingerprint()}")
     typer.echo(f"Give each member {LAUNCHER_FILE}, from this folder, along with their code.")
-    for post in group.application.posts:
-        typer.echo(
-            f"To run the {post.role}: blindpair {post.role} {folder / post.role}/settings.toml"
-        )
+    typer.echo(f"To run this group's roles: blindpair run --dir {folder}")
 
 
 @app.command()
@@ -84,10 +83,25 @@ def invite(
 
 
 @app.command()
-def evidence(folder: Folder) -> None:
-    """Read and check the evidence for each eviction that this group's judge decided."""
-    from blindpair.ops.cases import describe_cases
+def withdraw(
+    person: Annotated[str, typer.Argument(help="As they were invited.")], folder: Folder
+) -> None:
+    """Withdraw a volunteer's invitation. Their machines leave, and the name is dead for good."""
     from blindpair.ops.group import GroupFolder
 
-    cases = describe_cases(GroupFolder(folder).config(), folder / "judge")
+    if not (folder / "invitations" / f"{person}.invitation").exists():
+        typer.confirm(
+            f"This folder has no invitation for {person}. Withdraw it anyway?", abort=True
+        )
+    asyncio.run(GroupFolder(folder).withdraw(person))
+    typer.echo(f"Withdrawn. To have {person} back, invite them under another name.")
+
+
+@app.command()
+def evidence(folder: Folder) -> None:
+    """Read and check the evidence for each eviction that this group's judge decided."""
+    from blindpair.ops.evidence import describe_evidence
+    from blindpair.ops.group import GroupFolder
+
+    cases = describe_evidence(GroupFolder(folder).config(), folder / "judge")
     typer.echo("\n\n".join(cases) or "This group's judge has evicted nobody.")

@@ -1,5 +1,6 @@
 """The table of commands, and the one place where errors become exit codes."""
 
+import errno
 import os
 import sys
 from importlib.metadata import entry_points, version
@@ -8,7 +9,7 @@ from typing import Annotated
 import typer
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused
-from blindpair.ops.commands import ask, group, join, ledger, office, roles
+from blindpair.ops.commands import ask, group, machine, office
 
 EXIT_FAILED = 1
 EXIT_BAD_INPUT = 2
@@ -19,13 +20,15 @@ app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_comp
 app.command()(ask.ask)
 app.command()(ask.serve)
 app.command()(ask.sign_in)
-app.command()(join.join)
+app.command()(machine.join)
+app.command()(machine.status)
 app.command()(ask.reference)
-app.command(rich_help_panel="A real federation")(ledger.write_off)
+app.command(rich_help_panel="A real federation")(machine.run)
+app.command(rich_help_panel="A real federation")(machine.write_off)
 app.add_typer(group.app, name="group", rich_help_panel="A real federation")
 app.add_typer(office.app, name="office", rich_help_panel="A real federation")
-for _role, _help in roles.ABOUT.items():
-    app.command(_role, help=_help, rich_help_panel="Roles")(roles.command(_role))
+for _role, _help in machine.ROLES.items():
+    app.command(_role, help=_help, rich_help_panel="Roles")(machine.role_command(_role))
 # The lab is a package of its own, so that a volunteer installs no attacker. It adds its commands.
 for _extension in entry_points(group="blindpair.commands"):
     _extension.load()(app)
@@ -62,6 +65,10 @@ def main() -> None:
     except (FileNotFoundError, IsADirectoryError, NotADirectoryError, PermissionError) as error:
         typer.echo(f"blindpair: cannot use {error.filename}: {error.strerror}", err=True)
         sys.exit(EXIT_BAD_INPUT)
+    except OSError as error:
+        if error.errno != errno.ENOSPC:
+            raise
+        sys.exit("blindpair: the disk is full; free some space, and run this again")
 
 
 def _exit_code(error: BlindpairError) -> int:

@@ -8,12 +8,13 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
-from blindpair.base.errors import BadInput
+from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ops.commands.arguments import ModelName, read_prompt
 
 if TYPE_CHECKING:
-    from blindpair.ops.books import Books
+    from blindpair.ops.accounts import Treasurer
     from blindpair.ops.office import Office
+    from blindpair.protocol.notices import Verdict
 
 T = TypeVar("T")
 
@@ -33,29 +34,41 @@ def found(
         list[str] | None, typer.Option(help="Change a rule, as in cover_floor=2. Repeatable.")
     ] = None,
 ) -> None:
-    """Write the configuration from the groups' applications, and a welcome for each."""
-    from blindpair.net.folder import read_file
-    from blindpair.ops import papers, welcomes
+    """Write the federation's bundle from the groups' applications."""
+    from blindpair.ops import founding, office
     from blindpair.ops.rules import make_rules
     from blindpair.protocol.assignment import AMPLE_JUDGES
 
-    groups = [papers.read_application(read_file(path)) for path in applications]
+    groups = [founding.read_application(path) for path in applications]
     rules = make_rules(model, dict(each.partition("=")[::2] for each in rule or ()))
-    written = welcomes.found_apart(folder, name, groups, rules)
-    rows = [(g.name, ",".join(p.role for p in g.posts) or "-", g.fingerprint()) for g in groups]
+    founded = office.found(folder, name, groups, rules)
+    rows = [(each.name, ",".join(each.roles) or "-", each.fingerprint()) for each in groups]
     _table(("group", "runs", "its application's fingerprint"), rows)
-    typer.echo(f"Founded. The federation's fingerprint is {written.fingerprint()}")
-    typer.echo(f"Send each group its file from {written.folder}. Only that group can read it.")
-    if not written.running("cover"):
+    _ask_to_accept(founded, "every group")
+    if not founding.running(groups, "cover"):
         typer.echo("Nobody runs cover, so on a quiet day a question will set off alone.")
-    if len(written.running("judge")) < AMPLE_JUDGES:
+    if len(founding.running(groups, "judge")) < AMPLE_JUDGES:
         typer.echo(f"Fewer than {AMPLE_JUDGES} run a judge, so losing one can let a cheater stay.")
 
 
 @app.command()
+def admit(
+    application: Annotated[Path, typer.Argument(help="From a new group, or one with new roles.")],
+    folder: Folder,
+) -> None:
+    """Add an application to the bundle. The group serves once an amendment lets it."""
+    from blindpair.ops.founding import read_application
+
+    office, group = _office(folder), read_application(application)
+    office.admit(group)
+    typer.echo(f"The application's fingerprint is {group.fingerprint()}")
+    _ask_to_accept(office, group.name)
+
+
+@app.command()
 def add_group(group: GroupName, folder: Folder) -> None:
-    """Add a group whose members ask. Only founding groups run machines or invite volunteers."""
-    _in_books(folder, lambda books: books.add_group(group))
+    """Add a group whose members ask. To run machines or invite volunteers, it must apply."""
+    _in_ledger(folder, lambda treasurer: treasurer.add_group(group))
     typer.echo(f"Added {group}. Now grant it credit, and make codes for its members.")
 
 
@@ -69,7 +82,7 @@ def grant(
     ] = "",
 ) -> None:
     """Give a group credit."""
-    balance = _in_books(folder, lambda books: books.grant(group, count, reference))
+    balance = _in_ledger(folder, lambda treasurer: treasurer.grant(group, count, reference))
     typer.echo(f"{group} has {balance} credits.")
 
 
@@ -80,7 +93,7 @@ def codes(
     count: Annotated[int, typer.Option(min=1, max=10_000)] = 1,
 ) -> None:
     """Print new codes for a group's members. They are shown only this once."""
-    typer.echo("\n".join(_in_books(folder, lambda books: books.make_codes(group, count))))
+    typer.echo("\n".join(_in_ledger(folder, lambda treasurer: treasurer.make_codes(group, count))))
 
 
 @app.command()
@@ -90,7 +103,7 @@ def revoke(
 ) -> None:
     """Stop a code from drawing tokens. Those it has already drawn cannot be traced."""
     given = read_prompt(code).strip()
-    if not _in_books(folder, lambda books: books.revoke(given)):
+    if not _in_ledger(folder, lambda treasurer: treasurer.revoke(given)):
         raise BadInput("that code is barred now, but the ledger never had it: check for a mistake")
     typer.echo("Revoked. The issuers will refuse it within a few seconds.")
 
@@ -98,7 +111,7 @@ def revoke(
 @app.command()
 def balances(folder: Folder) -> None:
     """List each group's credit."""
-    groups = sorted(_in_books(folder, lambda books: books.balances()).items())
+    groups = sorted(_in_ledger(folder, lambda treasurer: treasurer.balances()).items())
     rows = [(name, group.granted, group.drawn, group.balance) for name, group in groups]
     _table(("group", "granted", "drawn", "left"), rows)
 
@@ -107,10 +120,9 @@ def balances(folder: Folder) -> None:
 def payouts(folder: Folder) -> None:
     """List the credits that volunteers have earned: one for each answer they worked on."""
     from blindpair.ledger.audit import take_audit
-    from blindpair.ops.renewal import fetch_roster
 
-    audit = _in_books(folder, lambda books: take_audit(books.store))
-    roster = asyncio.run(fetch_roster(_office(folder)))
+    audit = _in_ledger(folder, lambda treasurer: take_audit(treasurer.store))
+    roster = asyncio.run(_office(folder).roster())
     rows = [
         (machine.operator if (machine := roster.machine(key)) else "(away)", key.hex()[:8], shares)
         for key, shares in audit.payouts.items()
@@ -119,29 +131,14 @@ def payouts(folder: Folder) -> None:
 
 
 @app.command()
-def status(
-    folder: Folder,
-    page: Annotated[Path | None, typer.Option(help="Write a web page here, instead.")] = None,
-) -> None:
-    """Show capacity, refusals, latency, evictions and the ledger's health."""
-    from blindpair.ops import health, status_page
-
-    found = asyncio.run(health.examine(_office(folder)))
-    if page:
-        page.write_text(status_page.as_html(found), encoding="utf-8")
-    else:
-        typer.echo(status_page.as_text(found))
-
-
-@app.command()
 def evictions(folder: Folder) -> None:
     """List the evicted machines, and who keeps the evidence."""
-    from blindpair.ops.cases import judges_of
+    from blindpair.ops.evidence import judges_of
 
-    pardons, rows = _office(folder).publication.pardons, []
-    for verdict in _in_books(folder, lambda books: books.verdicts()):
+    pardons, rows = asyncio.run(_office(folder).roster()).listing.publication.pardons, []
+    for verdict in _verdicts(folder):
         key, operator = verdict.conviction.key, verdict.conviction.operator
-        rows.append((key.hex()[:8], operator, *judges_of(verdict), "yes" * (key in pardons)))
+        rows.append((key.hex()[:8], operator, *judges_of(verdict), "yes" if key in pardons else ""))
     _table(("machine", "operator", "evidence kept by", "seconded by", "reinstated"), rows)
 
 
@@ -150,36 +147,21 @@ def reinstate(
     machine: Annotated[str, typer.Argument(help="As `office evictions` lists it.")], folder: Folder
 ) -> None:
     """Let an evicted machine's operator join again, if most registries' groups accept."""
-    from blindpair.ops import renewal
-
-    verdict = asyncio.run(renewal.reinstate(_office(folder), machine))
-    typer.echo(f"{verdict.conviction.operator} may join again, in a new folder, after this:")
-    _ask_to_accept(folder, "registry")
-
-
-@app.command()
-def rotate(
-    folder: Folder,
-    now: Annotated[bool, typer.Option("--now", help="Void every token at once.")] = False,
-) -> None:
-    """Make a new token key. Tokens drawn before the last rotation expire."""
-    from blindpair.ops import renewal
-
-    asyncio.run(renewal.rotate(_office(folder), is_urgent=now))
-    typer.echo("Nobody can ask until these are done:" if now else "Next, in this order:")
-    _ask_to_accept(folder, "issuer")
-    _ask_to_accept(folder, "registry")
+    office = _office(folder)
+    named = [v.conviction for v in _verdicts(folder) if v.conviction.key.hex()[:8] == machine[:8]]
+    if len(named) != 1:
+        raise BadInput("name one evicted machine, as `office evictions` lists it")
+    office.publish(pardons=tuple(sorted({*office.bundle().publication.pardons, named[0].key})))
+    typer.echo(f"{named[0].operator} may join again, in a new folder, after this:")
+    _ask_to_accept(office, "each group that runs a registry")
 
 
 @app.command()
 def new_page(folder: Folder) -> None:
     """Publish this release's web page, and withdraw the old one. Launchers need no change."""
-    from blindpair.ops import renewal
-
-    renewal.publish_page(_office(folder))
-    typer.echo("Each of these groups installs this release. Then, in this order:")
-    _ask_to_accept(folder, "mirror")
-    _ask_to_accept(folder, "registry")
+    office = _office(folder)
+    office.publish(page_hash=office.page_hash())
+    _ask_to_accept(office, "the mirrors' groups, and then the registries'")
 
 
 @app.command()
@@ -189,7 +171,7 @@ def backup(file: Annotated[Path, typer.Argument(help="Where to write.")], folder
 
     if not file.parent.is_dir():
         raise BadInput(f"there is no folder {file.parent}")
-    write_atomically(file, _in_books(folder, lambda books: books.back_up()))
+    write_atomically(file, _in_ledger(folder, lambda treasurer: treasurer.back_up()))
     typer.echo(f"Saved {file}.")
 
 
@@ -198,29 +180,21 @@ def new_ledger(
     folder: Folder, yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False
 ) -> None:
     """Give up the ledger for an empty one, to restore a backup into."""
-    from blindpair.ops import renewal
-
     office = _office(folder)
     if not yes:
         typer.confirm("This cannot be undone, and voids every token. Have a backup?", abort=True)
-    renewal.begin_restoring(office)
-    typer.echo("Have the three replicas stopped. Then:")
-    _ask_to_accept(folder, "ledger")
+    office.close_ledger()
+    _ask_to_accept(office, "each group that runs a replica, with its service stopped")
     typer.echo("Once all three run again, use `office restore`.")
 
 
 @app.command()
 def restore(file: Annotated[Path, typer.Argument(help="A backup.")], folder: Folder) -> None:
     """Fill a new ledger from a backup. Every earlier token is void, so none is spent twice."""
-    from blindpair.net.folder import read_file
-    from blindpair.ops import books, renewal
-
-    copy = books.read_backup(read_file(file))
-    asyncio.run(renewal.finish_restoring(_office(folder), copy))
-    taken_at = datetime.fromtimestamp(copy.taken_at_s, UTC)
-    typer.echo(f"The accounts are as they were at {taken_at:%Y-%m-%d %H:%M} UTC. Next:")
-    _ask_to_accept(folder, "issuer", "gateway", "registry")
-    typer.echo("Each then restarts its issuer, gateway and registry.")
+    taken_at_s = _in_ledger(folder, lambda treasurer: treasurer.restore(file.read_bytes()))
+    taken_at = datetime.fromtimestamp(taken_at_s, UTC)
+    typer.echo(f"The accounts are as they were at {taken_at:%Y-%m-%d %H:%M} UTC.")
+    _ask_to_accept(_office(folder), "each group that runs an issuer, a gateway or a registry")
 
 
 def _office(folder: Path) -> "Office":
@@ -229,22 +203,31 @@ def _office(folder: Path) -> "Office":
     return Office(folder)
 
 
-def _in_books(folder: Path, work: Callable[["Books"], Awaitable[T]]) -> T:
-    from blindpair.ops.books import open_books
+def _in_ledger(folder: Path, work: Callable[["Treasurer"], Awaitable[T]]) -> T:
+    from blindpair.ops.accounts import Treasurer
 
-    async def run() -> T:
-        async with open_books(_office(folder)) as books:
-            return await work(books)
+    async def run(office: "Office") -> T:
+        async with office.store() as store:
+            try:
+                await store.revision()
+            except Unavailable:
+                raise Unavailable("the ledger does not answer: two replicas must be up") from None
+            return await work(Treasurer(office, store))
 
-    return asyncio.run(run())
+    return asyncio.run(run(_office(folder)))
 
 
-def _ask_to_accept(folder: Path, *roles: str) -> None:
-    from blindpair.ops.welcomes import Welcomes
+def _verdicts(folder: Path) -> list["Verdict"]:
+    from blindpair.ops.accounts import verdicts
 
-    welcomes = Welcomes(_office(folder))
-    names = ", ".join(welcomes.running(*roles))
-    typer.echo(f"  Send {names} the new files in {welcomes.folder}, for `blindpair group accept`.")
+    return _in_ledger(folder, lambda treasurer: verdicts(treasurer.store, treasurer.office.config))
+
+
+def _ask_to_accept(office: "Office", whom: str) -> None:
+    from blindpair.ops.founding import BUNDLE_FILE
+
+    typer.echo(f"Send {office.path / BUNDLE_FILE} to {whom}, for `blindpair group accept`.")
+    typer.echo(f"It holds no secret. Its fingerprint is {office.bundle().fingerprint()}")
 
 
 def _table(heads: tuple[str, ...], rows: Iterable[tuple[object, ...]]) -> None:

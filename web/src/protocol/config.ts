@@ -48,6 +48,8 @@ export const Rules = message({
   alphabet: Alphabet,
   hasTemperature: flag,
   exchangesPerToken: count,
+  tokenKeyS: real,
+  tokenKeyFloor: count,
 });
 export type Rules = Of<typeof Rules>;
 

@@ -31,6 +31,7 @@ export const Publication = message({
   pageHash: bytes(),
   tokenKeyFloor: count,
   pardons: list(bytes32),
+  tokenKeySinceS: count,
 });
 export type Publication = Of<typeof Publication>;
 

@@ -13,7 +13,7 @@ from blindpair.protocol.notices import Verdict, check_notice
 _decode_case: Decoder[tuple[Verdict, Charge]] = Decoder(tuple[Verdict, Charge])
 
 
-def describe_cases(config: Config, judge_folder: Path) -> Iterator[str]:
+def describe_evidence(config: Config, judge_folder: Path) -> Iterator[str]:
     for path in sorted((judge_folder / "verdicts").glob("[0-9a-f]*")):
         try:
             verdict, charge = _decode_case(path.read_bytes())

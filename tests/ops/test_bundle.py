@@ -1,10 +1,13 @@
 """What founding refuses, and what never leaves a group's machine. No node runs here."""
 
+import base64
 import contextlib
 import json
 import shutil
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
+from unittest.mock import ANY
 
 import pytest
 from hypothesis import given
@@ -15,9 +18,10 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, ModelFault
 from blindpair.base.signing import Signer
 from blindpair.net.folder import Folder
-from blindpair.ops import papers
+from blindpair.ops import founding, sign_in, volunteering
+from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
-from blindpair.ops.welcomes import Welcomes
+from blindpair.protocol.config import Group, Role
 from tests.support.apart import GROUPS, Apart, command
 
 
@@ -30,17 +34,12 @@ def applied(root: Path, **changes: str) -> Apart:
 
 @pytest.fixture(scope="module")
 def founded(tmp_path_factory: pytest.TempPathFactory) -> Apart:
-    apart = applied(tmp_path_factory.mktemp("papers"), elms="cover")
+    apart = applied(tmp_path_factory.mktemp("bundle"), elms="cover")
     apart.found("--rule", "cover_floor=2")
     for group in (*GROUPS, "elms"):
         apart.accept(group)
     apart.group("birch", "invite", "ana")
     return apart
-
-
-def welcome_of(apart: Apart, group: str) -> papers.Welcome:
-    data = (apart.root / "office" / "welcomes" / f"{group}.welcome").read_bytes()
-    return papers.open_welcome(data, Folder(apart.root / group).secret("sealing"))[1]
 
 
 def test_no_private_key_of_a_group_is_anywhere_else(founded: Apart) -> None:
@@ -49,17 +48,19 @@ def test_no_private_key_of_a_group_is_anywhere_else(founded: Apart) -> None:
         home = founded.root / group
         keys = [files[path] for path in (*home.rglob("*.key"), *home.rglob("ledger-key.pem"))]
         elsewhere = [data for path, data in files.items() if not path.is_relative_to(home)]
-        assert len(keys) >= (2 if GROUPS[group] in ("mirror", "judge") else 3)  # no ledger key
-        assert not any(key in data for key in keys for data in elsewhere)
-    assert [group for group in GROUPS if welcome_of(founded, group).token_keys] == ["dunes"]
+        assert len(keys) >= (1 if GROUPS[group] in ("mirror", "judge") else 3)
+        forms = [form for key in keys for form in (key, key.hex().encode(), base64.b64encode(key))]
+        assert not any(form in data for form in forms for data in elsewhere)
+    assert b"PRIVATE KEY" not in files[founded.root / "office" / "federation.bundle"]
+    assert not list(founded.root.rglob("token-key-*"))
 
 
 def test_a_group_keeps_its_helpline_in_its_own_launcher(tmp_path: Path) -> None:
     founded = applied(tmp_path)
     founded.found()
     founded.accept("alder")
-    welcome = founded.root / "office" / "welcomes" / "birch.welcome"
-    founded.group("birch", "accept", welcome, "--helpline", "020 7946 0000")
+    bundle = founded.root / "office" / "federation.bundle"
+    founded.group("birch", "accept", bundle, "--helpline", "020 7946 0000")
     founded.accept("birch")
     launchers = founded.root.glob("*/launcher.html")
     assert [path.parent.name for path in launchers if "7946 0000" in path.read_text()] == ["birch"]
@@ -68,7 +69,7 @@ def test_a_group_keeps_its_helpline_in_its_own_launcher(tmp_path: Path) -> None:
 def test_every_group_reads_the_same_terms(founded: Apart) -> None:
     (said,) = {founded.accept(group).partition("To run")[0] for group in GROUPS}
     assert "cover_floor is 2.0, in place of 0.25" in said
-    assert Welcomes(Office(founded.root / "office")).fingerprint() in said
+    assert Office(founded.root / "office").bundle().fingerprint() in said
 
 
 @pytest.mark.parametrize(
@@ -95,7 +96,7 @@ def test_the_office_refuses_plain_http_off_loopback_unless_told(tmp_path: Path) 
 def test_the_office_refuses_an_application_edited_onto_both_sides(tmp_path: Path) -> None:
     apart, path = applied(tmp_path), tmp_path / "birch" / "birch.application"
     application = json.loads(path.read_text())
-    application["posts"].append({"role": "relay", "addresses": {"http": "elsewhere:1"}})
+    application["roles"].append("relay")
     path.write_text(json.dumps(application))
     with pytest.raises(BadInput, match="both sides"):
         apart.found()
@@ -124,25 +125,40 @@ def test_the_side_that_sees_who_asks_invites_no_volunteer(founded: Apart) -> Non
         founded.group("dunes", "invite", "ana")
 
 
-def test_a_group_refuses_a_welcome_that_is_not_right(founded: Apart, tmp_path: Path) -> None:
-    good, office = welcome_of(founded, "alder"), Folder(founded.root / "office").signer()
-    own_page = replace(good.publication, page_hash=bytes(32))
-    sealing_key = papers.read_application(
-        (founded.root / "alder" / "alder.application").read_bytes()
-    ).sealing_key
-    for welcome, signer, complaint in (
-        (good, Signer.generate(), "another federation"),
+def test_a_group_refuses_a_bundle_that_is_not_right(founded: Apart, tmp_path: Path) -> None:
+    good, office = (
+        Office(founded.root / "office").bundle(),
+        Folder(founded.root / "office").signer(),
+    )
+    own_page, stranger = replace(good.publication, page_hash=bytes(32)), Signer.generate()
+    moved = tuple(replace(each, host="elsewhere.example.org") for each in good.applications)
+    for bundle, signer, complaint in (
+        (good, stranger, "not properly signed"),
+        (replace(good, office_key=stranger.public), stranger, "another federation"),
         (replace(good, config=replace(good.config, name="other")), office, "another federation"),
-        (replace(good, serial=good.serial - 1), office, "a later welcome"),
+        (replace(good, serial=good.serial - 1), office, "a later bundle"),
         (replace(good, publication=own_page), office, "web page"),
+        (replace(good, applications=moved), office, "this group's application"),
     ):
-        (path := tmp_path / "welcome").write_bytes(
-            papers.seal_welcome(welcome, signer, sealing_key)
-        )
+        (path := tmp_path / "bundle").write_bytes(bundle.signed_by(signer))
         with pytest.raises(BadInput, match=complaint):
             founded.group("alder", "accept", path)
-    with pytest.raises(BadInput, match="not a welcome for this group"):
-        founded.group("alder", "accept", founded.root / "office" / "welcomes" / "birch.welcome")
+
+
+def test_a_later_group_makes_the_same_exchange_and_disturbs_nobody(tmp_path: Path) -> None:
+    apart = applied(tmp_path)
+    apart.found()
+    before = Office(tmp_path / "office").bundle()
+    apart.apply("elms", "gateway")
+    with pytest.raises(BadInput, match="this group's application"):
+        apart.accept("elms")
+    apart.office("admit", tmp_path / "elms" / "elms.application")
+    apart.accept("elms")
+    after, elms = Office(tmp_path / "office").bundle(), GroupFolder(tmp_path / "elms")
+    assert after.certificates == before.certificates | {"elms/gateway": ANY}
+    assert elms.duties(before.config) == []
+    ours = Group("elms", elms.application.key, (Role.GATEWAY,))
+    assert elms.duties(replace(before.config, groups=(*before.config.groups, ours))) == ["gateway"]
 
 
 def test_accepting_again_spares_the_replica_and_edited_settings(founded: Apart) -> None:
@@ -164,7 +180,7 @@ def test_accepting_again_spares_the_replica_and_edited_settings(founded: Apart) 
 def test_joining_explains_a_mismatch(
     founded: Apart, tmp_path: Path, change: dict[str, object], complaint: str
 ) -> None:
-    good = papers.read_invitation((founded.root / "birch/invitations/ana.invitation").read_bytes())
+    good = volunteering.read_invitation(founded.root / "birch/invitations/ana.invitation")
     config = replace(good.config, rules=replace(good.config.rules, **change))
     (path := tmp_path / "invitation").write_bytes(encode(replace(good, config=config)))
     with pytest.raises(ModelFault, match=complaint):
@@ -172,21 +188,22 @@ def test_joining_explains_a_mismatch(
 
 
 @given(st.floats(0, 1), st.integers(0, 4), st.binary(max_size=4))
-def test_a_damaged_paper_is_read_or_refused(
+def test_a_damaged_file_is_read_or_refused(
     founded: Apart, place: float, cut: int, patch: bytes
 ) -> None:
-    root = founded.root
-    readers: dict[bytes, Callable[[bytes], object]] = {
-        (root / "alder/alder.application").read_bytes(): papers.read_application,
-        (root / "alder/federation.card").read_bytes(): papers.read_card,
-        (root / "birch/invitations/ana.invitation").read_bytes(): papers.read_invitation,
-        encode(welcome_of(founded, "alder")): papers._decode_welcome,
+    readers: dict[str, Callable[[Path], object]] = {
+        "alder/alder.application": founding.read_application,
+        "alder/federation.card": sign_in.read_card,
+        "birch/invitations/ana.invitation": volunteering.read_invitation,
+        "office/federation.bundle": founding.read_bundle,
     }
-    for sound, read in readers.items():
+    for name, read in readers.items():
+        read(founded.root / name)
+        sound = (founded.root / name).read_bytes()
         at = int(place * len(sound))
-        read(sound)
-        with contextlib.suppress(BadInput):
-            read(sound[:at] + patch + sound[at + cut :])
+        with tempfile.NamedTemporaryFile() as damaged, contextlib.suppress(BadInput):
+            Path(damaged.name).write_bytes(sound[:at] + patch + sound[at + cut :])
+            read(Path(damaged.name))
 
 
 def test_an_issuers_group_may_not_serve_the_page(tmp_path: Path) -> None:

@@ -1,20 +1,21 @@
-"""What the office does in a running ledger: groups, codes, credit, verdicts and backups."""
+"""What the office does in a running ledger: credit, members' codes, verdicts and backups."""
 
 import contextlib
 import os
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import Mapping
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.ledger import backup, codes, records
-from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.store import Store
-from blindpair.ops.office import COVER_ACCOUNT, Office
-from blindpair.ops.papers import check_name
+from blindpair.ops.founding import check_name, running
+from blindpair.ops.office import Office
+from blindpair.protocol.config import Config
 from blindpair.protocol.notices import Verdict, check_notice
 from blindpair.registry import archive
 
@@ -28,9 +29,9 @@ class Backup(Message):
 _decode_backup: Decoder[Backup] = Decoder(Backup, BadInput)
 
 
-class Books:
+class Treasurer:
     def __init__(self, office: Office, store: Store) -> None:
-        self._office, self.store = office, store
+        self.office, self.store = office, store
         self._accounts, self._codes = Accounts(store), Codes(store)
 
     async def add_group(self, name: str) -> None:
@@ -41,6 +42,9 @@ class Books:
     async def grant(self, group: str, count: int, reference: str) -> int:
         """Returns the new balance. A `reference` that was used before grants nothing more."""
         await self._require_group(group)
+        if group == COVER_ACCOUNT:  # Cover nodes make their own codes, and apply with the hashes.
+            nodes = running(self.office.applications(), "cover")
+            await self._codes.put({each.cover_code_hash: group for each in nodes})
         await self._accounts.grant(group, count, reference.encode() or os.urandom(16))
         return await self._accounts.balance(group)
 
@@ -53,7 +57,7 @@ class Books:
 
     async def revoke(self, code: str) -> bool:
         """Whether it was known here. One made since a restored backup is known only to issuers."""
-        known = {*await self._codes.list(), *map(code_hash, self._office.code_by_group.values())}
+        known = await self._codes.list()
         await self._codes.put({code_hash(code): codes.REVOKED})
         return code_hash(code) in known
 
@@ -62,17 +66,7 @@ class Books:
             key.removeprefix(records.GROUPS): records.decode_group(entry.value)
             for key, entry in (await self.store.list(records.GROUPS)).items()
         }
-        return {group.name: records.Group() for group in self._office.config.groups} | stored
-
-    async def verdicts(self) -> list[Verdict]:
-        """Those that two judges really signed: anyone who can write to the ledger might add one."""
-        found = {}
-        for entry in (await self.store.list(archive.PREFIX)).values():
-            with contextlib.suppress(PeerFault):
-                if isinstance(notice := archive.decode_notice(entry.value), Verdict):
-                    check_notice(self._office.config, notice)
-                    found[notice.conviction.key] = notice
-        return list(found.values())
+        return {group.name: records.Group() for group in self.office.config.groups} | stored
 
     async def back_up(self) -> bytes:
         values, now_s = await backup.copy_accounts(self.store), int(time.time())
@@ -80,26 +74,44 @@ class Books:
             values |= {key: entry.value for key, entry in (await self.store.list(prefix)).items()}
         return encode(Backup(now_s, values, _digest(now_s, values)))
 
+    async def restore(self, data: bytes) -> int:
+        """Returns when the backup was taken. Every token key that there has been is void."""
+        copy = _read_backup(data)
+        if not self.office.record.is_ledger_closed:
+            raise BadInput("a backup goes only into a new ledger; begin with `office new-ledger`")
+        # Neither the backup nor our folder knows the last key's number. The clock is above it,
+        # since keys are made less often than one a second.
+        floor = int(time.time())
+        try:
+            await backup.restore(self.store, copy.values, floor)
+        except Unavailable:
+            raise Unavailable("the new ledger does not answer: start all three replicas") from None
+        self.office.open_ledger(floor)
+        return copy.taken_at_s
+
     async def _is_group(self, name: str) -> bool:
-        is_founding = name == COVER_ACCOUNT or self._office.config.group(name) is not None
-        return is_founding or await self._accounts.exists(name)
+        known = [COVER_ACCOUNT, *(each.name for each in self.office.applications())]
+        return bool(
+            name in known or self.office.config.group(name) or await self._accounts.exists(name)
+        )
 
     async def _require_group(self, name: str) -> None:
         if not await self._is_group(name):
             raise BadInput(f"there is no group named {name}; `office add-group` makes one")
 
 
-@contextlib.asynccontextmanager
-async def open_books(office: Office) -> AsyncIterator[Books]:
-    async with office.store() as store:
-        try:
-            await store.revision()
-        except Unavailable:
-            raise Unavailable("the ledger does not answer: two replicas must be up") from None
-        yield Books(office, store)
+async def verdicts(store: Store, config: Config) -> list[Verdict]:
+    """Those that two judges really signed: anyone who can write to the ledger might add one."""
+    found = {}
+    for entry in (await store.list(archive.PREFIX)).values():
+        with contextlib.suppress(PeerFault):
+            if isinstance(notice := archive.decode_notice(entry.value), Verdict):
+                check_notice(config, notice)
+                found[notice.conviction.key] = notice
+    return list(found.values())
 
 
-def read_backup(data: bytes) -> Backup:
+def _read_backup(data: bytes) -> Backup:
     with contextlib.suppress(BadInput):
         found = _decode_backup(data)
         if found.digest == _digest(found.taken_at_s, found.values):

@@ -1,0 +1,93 @@
+"""Commands that run a machine, and that say how it is doing."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+ROLES = {
+    "volunteer": "Lend this machine, as a host and a dealer.",
+    "issuer": "Sell blind tokens to members.",
+    "relay": "Pass clients' polls to the gateways, without their addresses.",
+    "mirror": "Serve the web page, with the proof that launchers check.",
+    "gateway": "Admit questions, batch them, and settle for them.",
+    "registry": "Track who is alive, sign the roster, and watch the page's mirrors.",
+    "judge": "Replay disputed requests, and convict who signed a lie.",
+    "cover": "Ask cover questions, so that no real one travels alone.",
+    "ledger": "Keep one replica of the accounts.",
+}
+SettingsFile = Annotated[Path, typer.Argument(help="In TOML. Its paths are relative to it.")]
+
+
+def join(
+    folder: Annotated[Path, typer.Option("--dir", help="For this machine's keys and settings.")],
+    invitation: Annotated[
+        Path | None, typer.Argument(help="From your group. Needed only the first time.")
+    ] = None,
+    cores: Annotated[float | None, typer.Option(min=0.05, help="At most 1, the default.")] = None,
+    memory_mb: Annotated[int | None, typer.Option(help="By default 1300.")] = None,
+    download_mbit_s: Annotated[float | None, typer.Option(help="By default 500.")] = None,
+    upload_mbit_s: Annotated[float | None, typer.Option(help="By default 100.")] = None,
+    monthly_gb: Annotated[float | None, typer.Option(help="A data cap. 0 removes it.")] = None,
+    hours: Annotated[str | None, typer.Option(help="When to work, as in 22-7 or 0-24.")] = None,
+    address: Annotated[str, typer.Option(help="The public name or address, if behind NAT.")] = "",
+    port: Annotated[int, typer.Option(min=0, max=65535, help="0 is the usual: 7440.")] = 0,
+) -> None:
+    """Lend this machine to a federation, and watch it work. Your choices are remembered."""
+    from blindpair.ops import volunteering
+
+    limits = {"cores": cores, "memory_mb": memory_mb, "monthly_gb": monthly_gb, "hours": hours}
+    limits |= {"download_mbit_s": download_mbit_s, "upload_mbit_s": upload_mbit_s}
+    given = {name: limit for name, limit in limits.items() if limit is not None}
+    volunteering.set_up(folder, invitation, address, port, given)
+    volunteering.volunteer(folder)
+
+
+def run(folder: Annotated[Path, typer.Option("--dir", help="The group's folder.")]) -> None:
+    """Run all of a group's roles, and restart each as needed, until Ctrl-C."""
+    from blindpair.ops import roles
+    from blindpair.ops.supervisor import Supervisor
+
+    supervisor = Supervisor(folder)
+    roles.claim(folder)
+    roles.run_until_signalled("supervisor", supervisor.run(), folder)
+
+
+def status(
+    folder: Annotated[Path, typer.Option("--dir", help="An office's, a group's or a volunteer's.")],
+    as_json: Annotated[bool, typer.Option("--json", help="Print it for a script.")] = False,
+    page: Annotated[Path | None, typer.Option(help="Also write a web page here.")] = None,
+) -> None:
+    """Say what is working. The exit code is 0 only if everything is."""
+    from blindpair.ops.status import examine
+
+    found = asyncio.run(examine(folder))
+    if page:
+        page.write_text(found.as_html(), encoding="utf-8")
+    typer.echo(msgspec.json.format(msgspec.json.encode(found)) if as_json else found.as_text())
+    raise typer.Exit(1 if found.problems else 0)
+
+
+def write_off(
+    settings: Annotated[Path, typer.Argument(help="The settings of the replica that you run.")],
+    gone: Annotated[int, typer.Argument(help="The index of the replica that is gone.")],
+) -> None:
+    """Let the ledger recover once without a replica. Run it on both of the others."""
+    from blindpair.ledger import founding, node
+    from blindpair.ops.roles import enter_settings
+
+    founding.write_off(enter_settings(settings, node.Settings), gone)
+    typer.echo("Noted. The ledger recovers once the other survivor's operator agrees.", err=True)
+
+
+def role_command(role: str) -> Callable[[Path], None]:
+    def run_role(settings: SettingsFile) -> None:
+        from blindpair.ops import roles
+
+        roles.claim(settings.parent)
+        roles.run_node(role, settings)
+
+    return run_role

@@ -1,0 +1,184 @@
+"""The two files that found a federation. Neither holds a secret, so they may travel by any means.
+
+Each group sends the office an `Application`, with its public keys. The office answers with one
+`Bundle`, the same for everybody. A group that joins later makes the same exchange.
+"""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
+from blindpair.base.errors import BadInput
+from blindpair.base.hashing import digest
+from blindpair.base.signing import Signer, is_signed
+from blindpair.ledger.credentials import Admission
+from blindpair.ledger.replica.settings import REPLICA_COUNT, Addresses
+from blindpair.net.folder import read_file
+from blindpair.ops import sites
+from blindpair.protocol.assignment import FEWEST_JUDGES
+from blindpair.protocol.config import Address, Config, Group, Registry, Role, Rules
+from blindpair.protocol.enrolment import may_serve_at
+from blindpair.protocol.roster import Publication
+
+BUNDLE_FILE = "federation.bundle"
+ROLES = ("ledger", "registry", "gateway", "judge", "issuer", "relay", "cover", "mirror")
+# A cover node is a client. On the content side, its operator could subtract the cover.
+IDENTITY_SIDE = frozenset({"issuer", "relay", "cover", "mirror"})
+# Each role has the same ports in every group, so that one firewall rule serves them all.
+PORT_NUMBERS = {
+    place: 7400 + at
+    for at, place in enumerate((role, port) for role in ROLES for port in sites.PORTS[role])
+}
+_FEWEST = {
+    "registry": 4,
+    "judge": FEWEST_JUDGES,
+    "gateway": 1,
+    "issuer": 1,
+    "relay": 1,
+    "mirror": 1,
+}
+_FINGERPRINT_DIGITS = 32
+
+PlainName = Annotated[str, msgspec.Meta(pattern=r"\A[a-z0-9][a-z0-9-]{0,29}\Z")]
+
+
+class Application(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """It travels as JSON, so that anyone can see that it holds no secret."""
+
+    name: PlainName
+    key: Bytes32
+    roles: tuple[str, ...]
+    host: Address
+    uses_tls: bool
+    registry_key: Bytes32 | None
+    ledger_keys: dict[str, bytes]  # by role, for the office to certify
+    cover_code_hash: str  # of the code with which the group's cover node draws tokens
+
+    def __post_init__(self) -> None:
+        check_roles(self.name, self.roles, self.host)
+        keyed = set(self.roles) & sites.LEDGER_USERS
+        if set(self.ledger_keys) != keyed or bool(self.registry_key) != ("registry" in self.roles):
+            raise BadInput(f"the keys of {self.name} do not match its roles")
+
+    def addresses(self, role: str) -> dict[str, str]:
+        return addresses_at(self.host, role)
+
+    def url(self, role: str) -> str:
+        return f"{'https' if self.uses_tls else 'http'}://{self.addresses(role)['http']}"
+
+    def fingerprint(self) -> str:
+        return _spoken(digest("application", encode(self)))
+
+
+class Bundle(Message):
+    """The office writes a later one only to admit a group, or to restore the ledger."""
+
+    office_key: Bytes32
+    serial: Count
+    config: Config
+    applications: tuple[Application, ...]
+    publication: Publication
+    certificates: dict[str, Admission]  # for the ledger, by "group/role"
+    ledger_number: Count = 0  # how often the ledger has been started afresh
+
+    def fingerprint(self) -> str:
+        """Groups that read out the same one have accepted the same federation."""
+        return _spoken(digest("bundle", encode(self)))
+
+    def signed_by(self, office: Signer) -> bytes:
+        return encode((self, office.sign("bundle", encode(self))))
+
+
+_decode_bundle: Decoder[tuple[Bundle, bytes]] = Decoder(tuple[Bundle, Bytes64], BadInput)
+
+
+def read_application(path: Path) -> Application:
+    try:
+        return msgspec.json.decode(read_file(path), type=Application)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise BadInput(f"{path} is not an application: {error}") from None
+
+
+def read_bundle(path: Path) -> Bundle:
+    """It is signed by the key that it names. The caller must still recognise that key."""
+    bundle, signature = sites.read_message(path, _decode_bundle, "a federation's bundle")
+    if not is_signed(bundle.office_key, signature, "bundle", encode(bundle)):
+        raise BadInput(f"{path} is not properly signed")
+    return bundle
+
+
+def addresses_at(host: str, role: str) -> dict[str, str]:
+    return {port: sites.with_port(host, PORT_NUMBERS[role, port]) for port in sites.PORTS[role]}
+
+
+def running(applications: Sequence[Application], role: str) -> list[Application]:
+    return [each for each in applications if role in each.roles]
+
+
+def urls_of(applications: Sequence[Application], role: str) -> list[str]:
+    return [each.url(role) for each in running(applications, role)]
+
+
+def replicas_of(applications: Sequence[Application]) -> list[Addresses]:
+    return [sites.replica_addresses(a.addresses("ledger")) for a in running(applications, "ledger")]
+
+
+def config_of(name: str, applications: Sequence[Application], rules: Rules) -> Config:
+    registries = tuple(
+        Registry(each.registry_key, each.addresses("registry")["links"], each.name)
+        for each in applications
+        if each.registry_key
+    )
+    groups = tuple(
+        Group(each.name, each.key, tuple(role for role in Role if role.value in each.roles))
+        for each in applications
+    )
+    return Config(name, registries, groups, rules)
+
+
+def check_name(name: str) -> str:
+    try:
+        return str(msgspec.convert(name, PlainName))
+    except msgspec.ValidationError:
+        raise BadInput("a name is up to 30 small letters, digits and hyphens") from None
+
+
+def check_roles(name: str, roles: Sequence[str], host: str) -> None:
+    if not set(roles) <= set(ROLES):
+        raise BadInput(f"a role is one of: {', '.join(ROLES)}")
+    if (who := set(roles) & IDENTITY_SIDE) and (what := set(roles) - IDENTITY_SIDE):
+        raise BadInput(
+            f"{name} would be on both sides: its {min(who)} is on the side that sees who asks, "
+            f"and its {min(what)} on the side that handles questions. Give one to another group"
+        )
+    if not sites.check_host(host) and any(sites.PORTS[role] for role in roles):
+        raise BadInput("say with --host at what name or address others can reach this machine")
+
+
+def check_machines(applications: Sequence[Application], rules: Rules) -> None:
+    owners: dict[str, str] = {}
+    for group in (each for each in applications if each.host):
+        # Whoever controls a machine is in effect every group that runs on it.
+        if (owner := owners.setdefault(group.host.lower(), group.name)) != group.name:
+            raise BadInput(f"{owner} and {group.name} share the machine {group.host}")
+    for group in applications:
+        urls = (group.url(role) for role in group.roles if "http" in sites.PORTS[role])
+        if not all(may_serve_at(rules, url) for url in urls):
+            raise BadInput(f"{group.name} would serve plain HTTP; it must apply with --tls")
+
+
+def check_enough(applications: Sequence[Application]) -> None:
+    if (count := len(running(applications, "ledger"))) != REPLICA_COUNT:
+        raise BadInput(f"exactly {REPLICA_COUNT} groups must run a ledger, and {count} do")
+    if len(running(applications, "registry")) % 2:
+        raise BadInput("with an odd number of registries, one of them could fork the roster")
+    for role, fewest in _FEWEST.items():
+        if (count := len(running(applications, role))) < fewest:
+            raise BadInput(f"at least {fewest} must run the role {role}, and {count} do")
+
+
+def _spoken(hashed: bytes) -> str:
+    return hashed[: _FINGERPRINT_DIGITS // 2].hex(" ", 2)

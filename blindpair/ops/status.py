@@ -1,0 +1,295 @@
+"""Whether a federation, a group's machine or a volunteer is working, by whose folder is given.
+
+Every service is probed, since the roster keeps one that has stopped for a minute. Whatever cannot
+be checked counts as a problem, so an empty list of problems means that all was seen to work.
+"""
+
+import asyncio
+import contextlib
+import shutil
+import string
+import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from html import escape
+from pathlib import Path
+
+import msgspec
+
+from blindpair.base.codec import Count, Decoder
+from blindpair.base.errors import BadInput, BlindpairError, Unavailable
+from blindpair.base.signing import Signer
+from blindpair.client.mirror import Mirror
+from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.audit import COMMITTEE_SIZE
+from blindpair.ledger.replica.settings import REPLICA_COUNT
+from blindpair.ledger.reports import COVER_DREW_AT, HourlyReport, read_reports
+from blindpair.ledger.store import Store, StoreSettings
+from blindpair.net.calls import Caller
+from blindpair.net.links import Links
+from blindpair.net.metrics import STEP
+from blindpair.ops import accounts, founding, group, office, page, roles, volunteering
+from blindpair.protocol.assignment import judges_needed
+from blindpair.protocol.config import Config, Registry, Role
+from blindpair.protocol.launching import PROOF_PATH
+from blindpair.protocol.privacy_pass import DIRECTORY_PATH
+from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, Machine, Removal, Roster
+from blindpair.protocol.rotation import due_key_epoch
+
+_TOLERABLE = {"refused": 0.01, "failed": 0.001}  # shares of the questions asked
+_LARGE_LEDGER_BYTES = 10**9  # about three million tokens. At 4 GiB it would refuse every write
+_COVER_SILENCE_QUESTIONS = 48  # three draws of one cover node
+_LEAST_COVER_SILENCE_S = 60
+_PROBE_TIMEOUT_S = 5.0
+_PROBE_PATHS = {Role.RELAY: CERTIFICATE_PATH, Role.ISSUER: DIRECTORY_PATH, Role.MIRROR: PROOF_PATH}
+
+_decode_time: Decoder[int] = Decoder(Count)
+
+
+class Status(msgspec.Struct):
+    """`blindpair status --json` prints these fields, so scripts depend on their names."""
+
+    name: str
+    at_s: int = msgspec.field(default_factory=lambda: int(time.time()))
+    problems: dict[str, str] = {}  # by the check that failed, such as "relay" or "cover"
+    notes: list[str] = []
+    figures: dict[str, float | None] = {}  # None where too little is known
+
+    def as_text(self) -> str:
+        figures = (f"  {name:32}{value}" for name, value in self._shown().items())
+        heading = f"{self.name}, at {self._time()}"
+        return "\n".join([heading, *self._headlines(), *self.notes, "", *figures])
+
+    def as_html(self) -> str:
+        """One file, with no script and nothing fetched, that may be published."""
+        figures = (f"<div><dt>{n}</dt><dd>{value}</dd></div>" for n, value in self._shown().items())
+        return string.Template(page.template("status.html")).substitute(
+            name=escape(self.name),
+            time=self._time(),
+            verdict="bad" if self.problems else "good",
+            headlines="".join(f"<li>{escape(line)}</li>" for line in self._headlines()),
+            notes="".join(f"<p>{escape(note)}</p>" for note in self.notes),
+            figures="".join(figures),
+        )
+
+    def _headlines(self) -> list[str]:
+        return list(self.problems.values()) or ["Everything is working."]
+
+    def _shown(self) -> dict[str, str]:
+        figures = self.figures.items()
+        return {n.replace("_", " "): "unknown" if v is None else f"{v:,}" for n, v in figures}
+
+    def _time(self) -> str:
+        return time.strftime("%H:%M UTC on %Y-%m-%d", time.gmtime(self.at_s))
+
+
+async def examine(folder: Path) -> Status:
+    if (folder / office.RECORD_FILE).exists():
+        status = await _of_federation(office.Office(folder))
+    elif (folder / group.RECORD_FILE).exists():
+        status = await _of_group(group.GroupFolder(folder))
+    elif (folder / volunteering.QUOTA_FILE).exists():
+        status = _of_volunteer(folder)
+    else:
+        raise BadInput(f"{folder} is not the folder of an office, a group or a volunteer")
+    if roles.is_disk_full(folder):
+        status.problems["disk"] = roles.DISK_FULL.capitalize() + "."
+    return status
+
+
+def _of_volunteer(folder: Path) -> Status:
+    status, usage = Status("This volunteer"), volunteering.read_usage(folder)
+    if not roles.is_running(folder):
+        status.problems["volunteer"] = f"It is not running. Run `blindpair join --dir {folder}`."
+    elif usage.is_well:
+        status.notes.append(usage.headline)
+    else:
+        status.problems["volunteer"] = usage.headline or "It is starting."
+    status.figures["gb_this_month"] = round(usage.month_bytes / 1e9, 3)
+    status.figures |= {"hosted": usage.hosted, "dealt": usage.dealt}
+    return status
+
+
+async def _of_group(ours: group.GroupFolder) -> Status:
+    name, config = ours.application.name, ours.config()
+    status = Status(f"The machine of {name}", notes=["The office's status covers the federation."])
+    roster = await _roster(status, config, founding.urls_of(ours.bundle().applications, "relay"))
+    config = roster.config if roster else config
+    missing = await _missing(config, roster, only=name)
+    if "ledger" in (duties := ours.duties(config)) and not await ledger_bytes(own_replica(ours)):
+        missing["ledger"] = [name]
+    for role in duties:
+        if not roles.is_running(ours.path / role):
+            status.problems[role] = f"The {role} is not running. The service's log says why."
+        elif missing.get(role):
+            status.problems[role] = f"The {role} runs, but is not in service."
+    if not config.group(name):
+        status.problems["group"] = "The configuration in force does not include this group."
+    status.figures["free_disk_mb"] = shutil.disk_usage(ours.path).free // 10**6
+    return status
+
+
+async def _of_federation(ours: office.Office) -> Status:
+    status = Status(ours.config.name)
+    roster = await _roster(status, ours.config, ours.record.mirrors)
+    config = roster.config if roster else ours.config
+    stores = [Store(StoreSettings((each,), str(ours.path))) for each in ours.record.replicas]
+    assess_ledger(status, await asyncio.gather(*map(ledger_bytes, stores)))
+    for role, groups in (await _missing(config, roster)).items():
+        status.problems[role] = f"No {role} answers at: {', '.join(groups)}."
+    if "mirror" in status.problems:
+        status.notes.append("A mirror may be removed for changing the page. Do not give it out.")
+    if roster:
+        assess_roster(status, roster)
+    if status.figures["ledger_replicas"]:
+        await _read_ledger(status, ours, config)
+    return status
+
+
+async def _read_ledger(status: Status, ours: office.Office, config: Config) -> None:
+    try:
+        async with ours.store() as store:
+            assess_answers(status, await read_reports(store, status.at_s))
+            status.figures["evictions"] = len(await accounts.verdicts(store, config))
+            drawn, credit = (
+                await store.get(COVER_DREW_AT),
+                await Accounts(store).balance(COVER_ACCOUNT),
+            )
+        nodes = len(founding.running(ours.applications(), "cover"))
+        assess_cover(status, config, nodes, credit, _decode_time(drawn.value) if drawn else 0)
+    except BlindpairError:
+        status.problems["ledger"] = "The ledger stopped answering."
+
+
+def assess_ledger(status: Status, sizes: Sequence[int]) -> None:
+    up = sum(map(bool, sizes))
+    status.figures |= {"ledger_replicas": up, "ledger_mb": max(sizes) // 10**6}
+    if up < REPLICA_COUNT - 1:
+        status.problems["ledger"] = "The ledger is down, so new questions are refused."
+    elif up < REPLICA_COUNT:
+        status.problems["ledger"] = "A ledger replica is missing. One more restart would stop it."
+    if max(sizes) >= _LARGE_LEDGER_BYTES:
+        status.problems["ledger_size"] = (
+            f"The ledger holds {max(sizes) / 1e9:.1f} GB, and stops at 4. "
+            "Lower the rule token_key_s, so that it forgets old tokens sooner."
+        )
+
+
+def assess_roster(status: Status, roster: Roster) -> None:
+    volunteers, pairs = roster.serving(Role.VOLUNTEER), roster.working_pairs()
+    operators, publication = {each.operator for each in volunteers}, roster.listing.publication
+    if len(operators) < COMMITTEE_SIZE or not pairs or roster.is_thin:
+        status.problems["volunteers"] = (
+            f"Too few volunteers: nobody can ask until {roster.config.rules.min_operators} people "
+            "take part, and two of their machines can be reached."
+        )
+    if due_key_epoch(roster) is not None:
+        status.problems["token_key"] = (
+            "A new token key is due. Most issuers must be up to elect it."
+        )
+    judges = {judge.group for judge in roster.serving(Role.JUDGE)}
+    if len(judges) < (needed := judges_needed(roster)):
+        status.notes.append(
+            f"Too few groups run a judge ({len(judges)} of the {needed} needed): if one more is "
+            "lost, a cheater may not be evicted within 30 s."
+        )
+    status.figures |= {
+        "volunteers": len(volunteers),
+        "operators": len(operators),
+        "suspended": [*roster.removals.values()].count(Removal.SUSPENDED),
+        "pairs": len(pairs),
+        "pairs_in_reserve": len(roster.reserve_pairs()),
+        "seats": roster.seats_at(pairs),
+        "next_token_key": publication.token_key_floor + len(publication.token_keys),
+    }
+
+
+def assess_cover(status: Status, config: Config, nodes: int, credit: int, drew_at_s: int) -> None:
+    rules, status.figures["cover_credit"] = config.rules, credit
+    if not rules.cover_floor:
+        status.notes.append("The rules ask for no cover, so a question may set off alone.")
+        return
+    limit_s = _COVER_SILENCE_QUESTIONS * max(1, nodes) * rules.batch_s / rules.cover_floor
+    if not credit:
+        status.problems["cover"] = f"There is no cover: grant credit to {COVER_ACCOUNT}."
+    elif status.at_s - drew_at_s > max(limit_s, _LEAST_COVER_SILENCE_S):
+        status.problems["cover"] = "There is no cover: no cover node has drawn tokens lately."
+
+
+def assess_answers(status: Status, reports: Sequence[HourlyReport]) -> None:
+    """Gateways count in tens, and cannot tell cover from people's questions."""
+    totals = {
+        kind: sum(getattr(each, kind) for each in reports) for kind in ("answered", *_TOLERABLE)
+    }
+    status.figures |= {f"{kind}_last_hour": n if reports else None for kind, n in totals.items()}
+    for kind, share in _TOLERABLE.items():
+        if totals[kind] > share * sum(totals.values()):
+            status.problems[kind] = f"Over {share:.1%} of the last hour's questions were {kind}."
+    within = sum((Counter(each.answered_within_s) for each in reports), Counter[int]())
+    for name, share in (("median_answer_s", 0.5), ("p99_answer_s", 0.99)):
+        # A quantile is known only if the slower answers are enough to outweigh the rounding.
+        is_known = (1 - share) * totals["answered"] >= STEP * len(reports)
+        enough = (limit_s for limit_s in within if within[limit_s] >= share * totals["answered"])
+        status.figures[name] = min(enough, default=None) if is_known else None
+
+
+def own_replica(ours: group.GroupFolder) -> Store:
+    address = founding.addresses_at(ours.record.listen, "ledger")["client"]
+    return Store(StoreSettings((address,), str(ours.path / "ledger")))
+
+
+async def ledger_bytes(replica: Store) -> int:
+    """0 for a replica that is down, or that runs but is cut off from the others."""
+    async with replica:
+        with contextlib.suppress(Unavailable):
+            await replica.revision()
+            return await replica.size_bytes()
+    return 0
+
+
+async def _roster(status: Status, config: Config, relays: Sequence[str]) -> Roster | None:
+    async with Caller() as caller:
+        with contextlib.suppress(Unavailable):
+            return await Mirror(config, relays, caller).refresh()
+    status.problems["roster"] = "No relay has a current roster, so nobody can ask."
+    return None
+
+
+async def _missing(config: Config, roster: Roster | None, only: str = "") -> dict[str, list[str]]:
+    """For each role, the groups that should run it and have no machine in service that answers."""
+    duties = [duty for duty in _duties(config, roster) if only in ("", duty[1])]
+    probes = (asyncio.gather(*map(_answers, machines)) for _, _, machines in duties)
+    missing: dict[str, list[str]] = {}
+    for (role, name, _), answers in zip(duties, await asyncio.gather(*probes), strict=True):
+        if not any(answers):
+            missing.setdefault(role, []).append(name)
+    return missing
+
+
+def _duties(
+    config: Config, roster: Roster | None
+) -> Iterator[tuple[str, str, Sequence[Machine | Registry]]]:
+    for registry in config.registries:
+        yield "registry", registry.operator, [registry]
+    if roster is None:
+        return
+    for each in config.groups:
+        for role in each.roles:
+            yield (
+                role.value,
+                each.name,
+                [m for m in roster.serving(role) if m.operator == each.name],
+            )
+
+
+async def _answers(machine: Machine | Registry) -> bool:
+    with contextlib.suppress(BlindpairError):
+        if isinstance(machine, Machine) and machine.role in _PROBE_PATHS:
+            async with Caller() as caller:
+                url = machine.url + _PROBE_PATHS[machine.role]
+                await caller.get(url, timeout_s=_PROBE_TIMEOUT_S, max_bytes=MAX_ROSTER_BYTES)
+        else:
+            links = Links(Signer.generate())
+            (await links.dial(machine.address, machine.key, _PROBE_TIMEOUT_S)).close()
+        return True
+    return False

@@ -1,0 +1,148 @@
+"""One service for all of a group's roles: `blindpair run`.
+
+Each role is a child process. It runs while the configuration in force gives it to the group, and is
+started again if it exits, or if its settings or certificates change. The supervisor never reads the
+group's signing key, so the service can be denied that file.
+"""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import sys
+import time
+from pathlib import Path
+
+from prometheus_client import Gauge
+
+from blindpair.base.errors import Unavailable
+from blindpair.client.mirror import Mirror
+from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.replica import tether
+from blindpair.net.calls import Caller
+from blindpair.net.logs import Event, log
+from blindpair.net.member import background
+from blindpair.net.metrics import serve_metrics
+from blindpair.ops import founding, status
+from blindpair.ops.group import GroupFolder
+from blindpair.ops.sites import PORTS, SETTINGS_FILE
+from blindpair.protocol.roster import Roster
+from blindpair.protocol.rotation import due_key_epoch
+
+_LOOK_EVERY_S = 1.0
+_ROSTER_EVERY_S = 3.0
+_LONGEST_PAUSE_S = 10.0  # before a role that keeps exiting is started again
+_DRAIN_S = 95.0  # a role may finish the answers in hand, which have 90 s
+
+_ROLE_UP = Gauge("blindpair_role_up", "Whether a role's process runs", ["role"])
+_ROLE_EXITS = Gauge("blindpair_role_exits", "How often it has exited unasked", ["role"])
+_DISK_FREE = Gauge("blindpair_disk_free_bytes", "On the disk of the group's folder")
+_ROSTER_EXPIRY = Gauge("blindpair_roster_expiry_seconds", "Unix time; 0 without a roster")
+_KEY_DUE = Gauge("blindpair_token_key_due", "Whether the issuers owe a new token key")
+_LEDGER = Gauge("blindpair_ledger_bytes", "This replica's size; 0 while it cannot commit", ["role"])
+
+
+class RoleStarted(Event):
+    role: str
+    pid: int
+
+
+class RoleExited(Event):
+    role: str
+    code: int  # negative for a signal
+
+
+class Supervisor:
+    def __init__(self, path: Path) -> None:
+        self._group = GroupFolder(path)
+        self._config = self._group.config()
+
+    async def run(self) -> None:
+        """Until cancelled, and then until every role has drained."""
+        async with serve_metrics(self._group.metrics_listen("supervisor")), Caller() as caller:
+            urls = founding.urls_of(self._group.bundle().applications, "relay")
+            mirror = Mirror(self._config, urls, caller)
+            async with background(*map(self._keep, founding.ROLES), self._compact(mirror)):
+                await self._follow(mirror)
+
+    async def _follow(self, mirror: Mirror) -> None:
+        while True:
+            self._group = GroupFolder(self._group.path)
+            _DISK_FREE.set(shutil.disk_usage(self._group.path).free)
+            with contextlib.suppress(Unavailable):
+                self._take(await mirror.refresh())
+            if "ledger" in self._group.duties(self._config):
+                _LEDGER.labels("ledger").set(
+                    await status.ledger_bytes(status.own_replica(self._group))
+                )
+            await asyncio.sleep(_ROSTER_EVERY_S)
+
+    def _take(self, roster: Roster) -> None:
+        self._config = roster.config
+        _ROSTER_EXPIRY.set(roster.listing.expires_at_s)
+        _KEY_DUE.set(due_key_epoch(roster) is not None)
+
+    async def _compact(self, mirror: Mirror) -> None:
+        """Tell the ledger which token keys the registries have retired. It then folds their
+        records into totals. Only a replica's group does so: it could write any key already."""
+        raised = 0
+        while True:
+            await asyncio.sleep(_ROSTER_EVERY_S)
+            with contextlib.suppress(Unavailable):
+                publication, rules = mirror.roster.listing.publication, self._config.rules
+                floor = max(publication.token_key_floor, rules.token_key_floor)
+                if floor > raised and "ledger" in self._group.duties(self._config):
+                    await asyncio.sleep(rules.deadline_s)  # for answers that those keys paid for
+                    async with status.own_replica(self._group) as store:
+                        await Accounts(store).raise_floor(floor)
+                    raised = floor
+
+    async def _keep(self, role: str) -> None:
+        pause_s = _LOOK_EVERY_S
+        while True:
+            started_at_s = time.monotonic()
+            if inputs := self._inputs(role):
+                await self._run(role, inputs)
+            else:
+                _ROLE_UP.remove(role)
+            is_failing = inputs and time.monotonic() - started_at_s < _LONGEST_PAUSE_S
+            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S) if is_failing else _LOOK_EVERY_S
+            await asyncio.sleep(pause_s)
+
+    async def _run(self, role: str, inputs: list[bytes]) -> None:
+        # The tether kills the role if we are killed. Its own session keeps a terminal's Ctrl-C
+        # from reaching it as well as ours, since a second signal would cut its drain short.
+        tethered = (sys.executable, "-I", "-S", tether.__file__, str(os.getpid()))
+        command = (sys.executable, "-m", "blindpair", role, self._group.path / role / SETTINGS_FILE)
+        child = await asyncio.create_subprocess_exec(*tethered, *command, start_new_session=True)
+        log(RoleStarted(role, child.pid))
+        _ROLE_UP.labels(role).set(1)
+        try:
+            while self._inputs(role) == inputs:
+                if await _has_exited(child, _LOOK_EVERY_S):
+                    _ROLE_EXITS.labels(role).inc()
+                    return
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                child.terminate()
+                if not await _has_exited(child, _DRAIN_S):
+                    child.kill()
+            log(RoleExited(role, await child.wait()))
+            _ROLE_UP.labels(role).set(0)
+
+    def _inputs(self, role: str) -> list[bytes]:
+        """What the role reads only as it starts. Empty if it should not run."""
+        if role not in self._group.duties(self._config):
+            return []
+        folder, tls = self._group.path / role, self._group.record.tls
+        files = [folder / SETTINGS_FILE, Credentials(folder).certificate]
+        if tls and "http" in PORTS[role]:
+            files.append(Path(tls))
+        return [file.read_bytes() for file in files if file.exists()]
+
+
+async def _has_exited(child: asyncio.subprocess.Process, within_s: float) -> bool:
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(child.wait(), within_s)
+    return child.returncode is not None

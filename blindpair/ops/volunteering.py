@@ -1,0 +1,282 @@
+"""A volunteer's one command: from an invitation to a node that works within its owner's limits.
+
+The node is started and drained here, by the hours and the monthly data cap. What it is doing goes
+to the screen in everyday words, and to a file that `blindpair status` reads.
+"""
+
+import asyncio
+import contextlib
+import math
+import socket
+import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec.structs import replace
+from rich.console import Console
+from rich.live import Live
+
+from blindpair.base.codec import Decoder, Message, encode
+from blindpair.base.errors import BadInput, Unavailable
+from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
+from blindpair.net.links import split_address, traffic
+from blindpair.net.member import State, background
+from blindpair.ops import roles, sites
+from blindpair.ops.sites import CONFIG_FILE, CREDENTIAL_FILE, SETTINGS_FILE
+from blindpair.protocol.assignment import open_count
+from blindpair.protocol.config import Config, Role, decode_config, model_to_run
+from blindpair.protocol.enrolment import Credential
+from blindpair.protocol.roster import Roster
+from blindpair.volunteer.node import Node, Settings
+
+QUOTA_FILE = "quota.toml"
+_USAGE_FILE = "usage.json"
+_LOG_FILE = "node.log"
+_USUAL_PORT = 7440
+_LOOK_EVERY_S = 0.5
+_PATIENCE_S = 10.0  # twice as long as a registry's probe may take
+_SAVE_STEP_BYTES = 50_000  # so that an idle machine does not write twice a second
+# Measured, with the model `tiny`. Each byte of an answer leaves one volunteer and reaches another.
+_IDLE_GB_A_MONTH = 28
+_ANSWER_GB = 2 * 0.0224
+_MONTH_S = 30 * 86400
+
+_TROUBLES = {
+    State.EVICTED: "Evicted: two judges found that a machine of yours signed wrong work, which "
+    "faulty memory can also cause. Your group can ask for the evidence, and for reinstatement.",
+    State.SUSPENDED: "Resting for up to an hour, because work kept stalling here. "
+    "Check the connection, or lend less.",
+    State.GONE: "The federation lost touch with this machine, and will take it back shortly.",
+}
+
+Hours = Annotated[str, msgspec.Meta(pattern=r"\A([01]?[0-9]|2[0-3])-([01]?[0-9]|2[0-4])\Z")]
+
+
+class InvitationFile(Message):
+    config: Config
+    credential: Credential
+
+
+class Usage(msgspec.Struct, frozen=True):
+    """By the machine's own count. The ledger's is the one that is paid."""
+
+    headline: str = ""
+    is_well: bool = False  # serving, or paused as its owner asked
+    month: str = ""
+    month_bytes: int = 0  # sent and received
+    hosted: int = 0
+    dealt: int = 0
+
+    def __str__(self) -> str:
+        work = f"Hosted {self.hosted}, dealt for {self.dealt}."
+        data = f"Data this month: {self.month_bytes / 1e9:.2f} GB."
+        return f"{data} {work} Credits earned: {self.hosted + self.dealt}."
+
+
+class Quota(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    monthly_gb: Annotated[float, msgspec.Meta(ge=0)] = 0.0  # 0 for no cap
+    hours: Hours = "0-24"  # by the local clock; "22-7" runs through midnight
+
+    def pause(self, usage: Usage, hour: int) -> str:
+        """Why the machine may not work now, or nothing if it may."""
+        if self.monthly_gb and usage.month_bytes >= self.monthly_gb * 1e9:
+            return f"Paused until next month: this month's {self.monthly_gb:g} GB are used."
+        start, end = map(int, self.hours.split("-"))
+        if (hour - start) % 24 >= ((end - start) % 24 or 24):
+            return f"Paused until {start}:00, since you lend it from {start}:00 to {end}:00."
+        return ""
+
+
+_decode_invitation: Decoder[InvitationFile] = Decoder(InvitationFile, BadInput)
+
+
+def read_invitation(path: Path) -> InvitationFile:
+    return sites.read_message(path, _decode_invitation, "an invitation")
+
+
+def read_usage(folder: Path) -> Usage:
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        return msgspec.json.decode((folder / _USAGE_FILE).read_bytes(), type=Usage)
+    return Usage()
+
+
+def set_up(
+    folder: Path, invitation: Path | None, address: str, port: int, limits: Mapping[str, object]
+) -> None:
+    """`limits` are fields of `Settings` and `Quota`. What is not given stays as it was."""
+    if invitation:
+        given = read_invitation(invitation)
+        model_to_run(given.config.rules, folder)
+        write_atomically(Folder(folder).path / CONFIG_FILE, encode(given.config))
+        write_atomically(folder / CREDENTIAL_FILE, encode(given.credential))
+    if not (folder / CREDENTIAL_FILE).exists():
+        raise BadInput("the first time, name the invitation that your group gave you")
+    changes = {"dir": ".", "config": CONFIG_FILE, "credential": CREDENTIAL_FILE, **limits}
+    if address or port or not (folder / SETTINGS_FILE).exists():
+        host = sites.check_host(address) or _own_address(folder)
+        bound = sites.loopback_or(host, sites.EVERYWHERE)
+        changes["listen"] = sites.with_port(bound, port or _USUAL_PORT)
+        changes["address"] = sites.with_port(host, port or _USUAL_PORT)
+    settings = sites.changed_settings(folder / SETTINGS_FILE, Settings, changes)
+    settings.capacity()
+    quota = sites.changed_settings(folder / QUOTA_FILE, Quota, changes)
+    sites.write_settings(folder / SETTINGS_FILE, settings)
+    sites.write_settings(folder / QUOTA_FILE, quota)
+
+
+def volunteer(folder: Path) -> None:
+    """Until Ctrl-C. The node's log goes to its folder, to leave the screen for people."""
+    settings = roles.enter_settings(folder / SETTINGS_FILE, Settings)
+    roles.claim(Path())
+    console = Console(highlight=False, markup=False, soft_wrap=True)
+    with (
+        Path(_LOG_FILE).open("w", buffering=1) as log,
+        contextlib.redirect_stderr(log),
+        Live(console=console, auto_refresh=False, transient=True, redirect_stderr=False) as live,
+    ):
+        lender = _Lender(settings, sites.read_settings(Path(QUOTA_FILE), Quota), live)
+        roles.run_until_signalled("volunteer", lender.run())
+
+
+def monthly_gb(roster: Roster) -> float:
+    """What an average volunteer moves if nobody asks: its idle links, and its share of cover."""
+    rules = roster.config.rules
+    questions = rules.cover_floor * open_count(roster) * _MONTH_S / rules.batch_s
+    return _IDLE_GB_A_MONTH + questions * _ANSWER_GB / max(1, len(roster.serving(Role.VOLUNTEER)))
+
+
+def _own_address(folder: Path) -> str:
+    """The one from which we would call a registry. Behind NAT it is private, and probes fail."""
+    for registry in decode_config(read_file(folder / CONFIG_FILE)).registries:
+        with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
+            probe.connect(split_address(registry.address))  # which sends nothing
+            return str(probe.getsockname()[0])
+    raise Unavailable("there is no route to the federation; is this machine online?")
+
+
+class _Lender:
+    def __init__(self, settings: Settings, quota: Quota, live: Live) -> None:
+        self._settings, self._quota, self._live = settings, quota, live
+        self._usage = replace(read_usage(Path()), headline="")
+        self._counted_bytes = 0
+
+    async def run(self) -> None:
+        self._live.console.print(_introduction(Node(self._settings), self._settings, self._quota))
+        try:
+            while True:
+                if reason := self._pause():
+                    self._show(replace(self._usage, headline=reason, is_well=True))
+                    await asyncio.sleep(_LOOK_EVERY_S)
+                else:
+                    await self._work(Node(self._settings))
+        finally:
+            self._count_bytes(at_least=0)
+            self._live.console.print(f"Stopped. {self._usage}")
+
+    async def _work(self, node: Node) -> None:
+        """Until it is time to pause. The timeout then cancels the node once, so it drains."""
+        earlier = self._usage
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as shift:
+                    async with background(self._watch(node, earlier, shift)):
+                        await node.run()
+        finally:
+            self._show(_with_work(self._usage, earlier, node))
+
+    async def _watch(self, node: Node, earlier: Usage, shift: asyncio.Timeout) -> None:
+        started_at_s, has_told_cost = time.monotonic(), False
+        while True:
+            if self._pause() and shift.when() is None:
+                shift.reschedule(0)
+            headline, is_well = _headline(node, time.monotonic() - started_at_s)
+            usage = replace(
+                _with_work(self._usage, earlier, node), headline=headline, is_well=is_well
+            )
+            self._show(usage, f"Working on {node.core.open_requests} now. ")
+            if node.member.state is State.SERVING and not has_told_cost:
+                self._live.console.print(_cost(node.member.follower.roster))
+                has_told_cost = True
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    def _pause(self) -> str:
+        if self._usage.month != (month := time.strftime("%Y-%m")):
+            self._show(replace(self._usage, month=month, month_bytes=0))
+        self._count_bytes(at_least=_SAVE_STEP_BYTES)
+        return self._quota.pause(self._usage, time.localtime().tm_hour)
+
+    def _count_bytes(self, at_least: int) -> None:
+        if (moved := traffic.total_bytes - self._counted_bytes) >= at_least:
+            self._counted_bytes += moved
+            self._show(replace(self._usage, month_bytes=self._usage.month_bytes + moved))
+
+    def _show(self, usage: Usage, activity: str = "") -> None:
+        if usage.headline != self._usage.headline:
+            self._live.console.print(usage.headline)
+        if usage != self._usage:
+            write_if_room(Path(_USAGE_FILE), msgspec.json.encode(usage), durable=False)
+        self._usage = usage
+        self._live.update(f"{activity}{usage}", refresh=True)
+
+
+def _with_work(usage: Usage, earlier: Usage, node: Node) -> Usage:
+    finished = node.core.finished
+    hosted = sum(count for seat, count in finished.items() if seat.is_host)
+    dealt = sum(finished.values()) - hosted
+    return replace(usage, hosted=earlier.hosted + hosted, dealt=earlier.dealt + dealt)
+
+
+def _introduction(node: Node, settings: Settings, quota: Quota) -> str:
+    machine, capacity = node.member.enrolment.machine, settings.capacity()
+    cap = f"{quota.monthly_gb:g} GB a month" if quota.monthly_gb else "none (see --monthly-gb)"
+    return (
+        f"Joining {node.member.config.name!r} as {machine.operator}, "
+        f"with machine {machine.key.hex()[:8]}.\n"
+        "It will work on scrambled numbers. It never sees a question, an answer or who asked.\n"
+        f"Limits: {min(settings.cores, 1):g} core, {settings.memory_mb} MB of memory, "
+        f"{settings.download_mbit_s:g} Mbit/s down and {settings.upload_mbit_s:g} up.\n"
+        f"That is room to host {capacity.hosting} at once, and to deal for {capacity.dealing}.\n"
+        f"Hours: {quota.hours}. Data cap: {cap}.\n"
+        "Ctrl-C finishes the work in hand, then stops."
+    )
+
+
+def _cost(roster: Roster) -> str:
+    count = len(roster.serving(Role.VOLUNTEER))
+    return (
+        f"Data: with {count} volunteers, expect about {monthly_gb(roster):,.0f} GB a month, and "
+        f"{1000 * _ANSWER_GB / count:.2g} GB more for each 1,000 questions that people ask. "
+        "A model larger than `tiny` costs more."
+    )
+
+
+def _headline(node: Node, running_s: float) -> tuple[str, bool]:
+    """What the machine is doing, and whether that is as it should be."""
+    member, follower = node.member, node.member.follower
+    is_linked = follower.registries_linked >= member.config.majority
+    if follower.draining:
+        return "Finishing the work in hand, for up to 90 s. Ctrl-C stops it sooner.", True
+    if roles.is_disk_full(Path()):
+        return roles.DISK_FULL.capitalize() + ".", False
+    if follower.objection and not is_linked:
+        return f"The federation refused this machine: {follower.objection}.", False
+    if running_s < _PATIENCE_S and not (is_linked and node.was_reached):
+        return "Checking whether others can reach this machine...", False
+    if not is_linked:
+        return "Cannot reach the federation's registries. Still trying.", False
+    if member.state is State.SERVING:
+        return f"Serving. {_duty(node)}", True
+    waiting = f"Work starts within {math.ceil(member.config.rules.epoch_s / 60)} min. {_duty(node)}"
+    return _TROUBLES.get(member.state, waiting), False
+
+
+def _duty(node: Node) -> str:
+    address = node.member.enrolment.machine.address
+    if node.was_reached:
+        return f"Others can reach {address}, so this machine will host and deal."
+    return (
+        f"Others cannot reach {address or 'it'}, as is usual at home, so this machine will "
+        "only deal. That helps too. To host as well, forward the port and give --address."
+    )

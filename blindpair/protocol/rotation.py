@@ -1,0 +1,87 @@
+"""How the token key changes: the issuers vote for the next one, and the registries publish it.
+
+The schedule follows from the signed roster and the rules alone. Whoever could bring a rotation
+forward could sort askers by when they drew their tokens, and could expire those tokens early.
+"""
+
+import contextlib
+from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
+from blindpair.base.errors import BlindpairError
+from blindpair.base.signing import Signer, is_signed
+from blindpair.protocol.config import Role
+from blindpair.protocol.privacy_pass import TokenKey
+from blindpair.protocol.roster import Publication, Roster
+
+BALLOTS = "token-keys/"  # in the ledger, followed by the issuer's key
+
+
+class Ballot(Message):
+    """An issuer votes only for a key whose private half it holds, and shares what it holds."""
+
+    key_epoch: Count
+    vote: bytes  # a public key; empty while no rotation is due
+    sealed: dict[Bytes32, tuple[bytes, ...]]  # for each other issuer, private keys sealed to it
+
+
+_decode_signed: Decoder[tuple[bytes, Ballot, bytes]] = Decoder(tuple[Bytes32, Ballot, Bytes64])
+
+
+def sign_ballot(issuer: Signer, ballot: Ballot) -> bytes:
+    return encode((issuer.public, ballot, issuer.sign("token key ballot", encode(ballot))))
+
+
+def open_ballots(roster: Roster, entries: Iterable[bytes]) -> dict[bytes, Ballot]:
+    """By issuer. An entry that no issuer on the roster has signed is left out."""
+    issuers, ballots = {machine.key for machine in roster.listed(Role.ISSUER)}, {}
+    for entry in entries:
+        with contextlib.suppress(BlindpairError):
+            key, ballot, signature = _decode_signed(entry)
+            if key in issuers and is_signed(key, signature, "token key ballot", encode(ballot)):
+                ballots[key] = ballot
+    return ballots
+
+
+def due_key_epoch(roster: Roster) -> int | None:
+    """The number of the next key, if it is time for one."""
+    publication, rules = roster.listing.publication, roster.config.rules
+    following = publication.token_key_floor + len(publication.token_keys)
+    age_s = roster.listing.starts_at_s - publication.token_key_since_s
+    if publication.token_keys and following > rules.token_key_floor and age_s < rules.token_key_s:
+        return None
+    return max(following, rules.token_key_floor)
+
+
+def rotated(roster: Roster, ballots: dict[bytes, Ballot]) -> Publication:
+    """The next epoch's token keys. The present key stays good for one more period."""
+    present, key_epoch = roster.listing.publication, due_key_epoch(roster)
+    if key_epoch is None or not (elected := _elected(roster, ballots, key_epoch)):
+        return present
+    kept = present.token_keys[-1:] if key_epoch > roster.config.rules.token_key_floor else ()
+    return replace(
+        present,
+        token_keys=(*kept, elected),
+        token_key_floor=key_epoch - len(kept),
+        token_key_since_s=roster.listing.starts_at_s,
+    )
+
+
+def _elected(roster: Roster, ballots: dict[bytes, Ballot], key_epoch: int) -> bytes | None:
+    """The majority is of the configuration's issuers. Were it of those that are up, one could
+    flood the others, and then elect a key that it alone holds."""
+    voters: dict[bytes, set[str]] = defaultdict(set)
+    for issuer, ballot in ballots.items():
+        if (
+            ballot.key_epoch == key_epoch
+            and ballot.vote not in roster.listing.publication.token_keys
+        ):
+            voters[ballot.vote].add(roster[issuer].operator)
+    electorate = sum(Role.ISSUER in group.roles for group in roster.config.groups)
+    for vote in sorted(vote for vote, groups in voters.items() if 2 * len(groups) > electorate):
+        with contextlib.suppress(BlindpairError):
+            return TokenKey(vote).encoded
+    return None

@@ -1,0 +1,179 @@
+"""Founds a whole federation in one place, as a local network or a fleet needs.
+
+This office holds every group's key, the first token key and the members' codes. A real one never
+does: see `blindpair.ops.office`.
+"""
+
+import functools
+import shutil
+import time
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BadInput
+from blindpair.base.signing import Signer
+from blindpair.client import settings as client
+from blindpair.issuer import folder as issuer_folder
+from blindpair.issuer.members import new_code
+from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.credentials import Authority
+from blindpair.ledger.founding import found_ledger
+from blindpair.ledger.replica.settings import REPLICA_COUNT
+from blindpair.net.folder import Folder, add_page, read_file, write_atomically
+from blindpair.ops import page, sites
+from blindpair.ops.office import Office, Record, open_office
+from blindpair.ops.sites import (
+    CONFIG_FILE,
+    SETTINGS_FILE,
+    Site,
+    write_settings,
+)
+from blindpair.protocol.config import Config, Group, Registry, Role, Rules
+from blindpair.protocol.enrolment import Credential, invite
+from blindpair.protocol.privacy_pass import IssuerKey
+from blindpair.protocol.roster import Publication
+
+_SECRETS_FILE = "secrets.json"
+
+
+class _Secrets(msgspec.Struct):
+    code_by_group: dict[str, str]
+    cover_code: str
+    token_key: bytes
+
+
+class LocalOffice(Office):
+    def __init__(self, path: Path) -> None:
+        super().__init__(path)
+        secrets = msgspec.json.decode(read_file(path / _SECRETS_FILE), type=_Secrets)
+        self.code_by_group = secrets.code_by_group  # one member's code for each
+        self.cover_code, self._token_key = secrets.cover_code, secrets.token_key
+
+    @functools.cached_property
+    def token_key(self) -> IssuerKey:
+        return IssuerKey(self._token_key)
+
+    async def grant_opening_credit(self, tokens_per_group: int) -> None:
+        """Once the ledger is up. Repeating it changes nothing."""
+        async with self.store() as store:
+            for group in (*self.code_by_group, COVER_ACCOUNT):
+                await Accounts(store).grant(group, tokens_per_group, b"opening credit")
+
+    def invite(self, operator: str, machine_limit: int) -> Credential:
+        group = operator.partition("/")[0]
+        if group not in self.code_by_group:
+            raise BadInput(f"{group} is not a group of this federation")
+        credential = invite(_group_signer(self.path, group), operator, machine_limit)
+        write_atomically(self._credential_file(operator), encode(credential))
+        return credential
+
+    def equip(self, site: Site) -> None:
+        """Fill the folder of any machine but a ledger replica. Its operator must be invited."""
+        folder = Folder(site.folder).path
+        shutil.copy(self.path / CONFIG_FILE, folder)
+        if site.role == "cover":
+            settings = sites.cover_settings(site, self.record.mirrors, self.cover_code)
+            write_settings(folder / SETTINGS_FILE, settings)
+            return
+        if site.role == "registry":
+            shutil.copy(self.path / sites.PUBLICATION_FILE, folder)
+        else:
+            shutil.copy(self._credential_file(site.operator), folder / sites.CREDENTIAL_FILE)
+        if site.role in sites.LEDGER_CLIENTS:
+            Authority(self.path).admit_client(folder, site.role)
+        if site.role in sites.PAGE_HOLDERS:
+            add_page(folder, page.render(self.config, self.record.mirrors))
+        if site.role == "issuer":
+            self._equip_issuer(folder)
+        write_settings(folder / SETTINGS_FILE, sites.node_settings(site, self.record.replicas))
+
+    def equip_client(self, path: Path, group: str, wallet: Path) -> None:
+        settings = client.Settings(
+            config=str(shutil.copy(self.path / CONFIG_FILE, Folder(wallet).path)),
+            mirrors=self.record.mirrors,
+            code=self.code_by_group[group],
+            dir=str(wallet),
+        )
+        write_settings(path, settings)
+
+    def _equip_issuer(self, folder: Path) -> None:
+        issuer_folder.add_key(folder, self.token_key)
+        group_by_code = {code: group for group, code in self.code_by_group.items()}
+        issuer_folder.add_members(folder, group_by_code | {self.cover_code: COVER_ACCOUNT})
+
+    def _credential_file(self, operator: str) -> Path:
+        return Folder(self.path / "operators").path / operator.replace("/", "@")
+
+
+def found(
+    folder: Path, name: str, groups: Sequence[str], machines: Sequence[Site], rules: Rules
+) -> LocalOffice:
+    """Make every key, the configuration, and each machine's folder. Nothing needs to be running."""
+    replicas = [site for site in machines if site.role == "ledger"]
+    if len(replicas) != REPLICA_COUNT:
+        raise BadInput(f"a federation needs {REPLICA_COUNT} ledger replicas")
+    record = Record(
+        [site.ports["client"].address for site in replicas],
+        [sites.url_of(site) for site in machines if site.role == "relay"],
+        [sites.url_of(site) for site in machines if site.role == "mirror"],
+    )
+    config = _config(Folder(folder).path, name, groups, machines, rules)
+    page_hash, key = open_office(folder, config, record).page_hash(), IssuerKey.generate()
+    secrets = _Secrets({group: new_code() for group in groups}, new_code(), key.pem())
+    publication = Publication((key.public.encoded,), page_hash, token_key_since_s=int(time.time()))
+    write_atomically(folder / _SECRETS_FILE, msgspec.json.encode(secrets))
+    write_atomically(folder / sites.PUBLICATION_FILE, encode(publication))
+    write_atomically(folder / page.LAUNCHER_FILE, page.render_launcher(config, record.page_mirrors))
+    office = LocalOffice(folder)
+    _found_ledger(folder, replicas)
+    _admit(office, [site for site in machines if site.role != "ledger"])
+    return office
+
+
+def _config(
+    folder: Path, name: str, groups: Sequence[str], machines: Sequence[Site], rules: Rules
+) -> Config:
+    registries = tuple(
+        Registry(Folder(site.folder).signer().public, site.ports["links"].address, site.operator)
+        for site in machines
+        if site.role == "registry"
+    )
+    members = tuple(
+        Group(group, _group_signer(folder, group).public, _roles_of(group, machines))
+        for group in groups
+    )
+    return Config(name, registries, members, rules)
+
+
+def _roles_of(group: str, machines: Sequence[Site]) -> tuple[Role, ...]:
+    running = {site.role for site in machines if site.operator == group}
+    return tuple(role for role in Role if role.value in running)
+
+
+def _group_signer(folder: Path, group: str) -> Signer:
+    return Signer(Folder(folder / "groups").secret(group))
+
+
+def _found_ledger(folder: Path, replicas: Sequence[Site]) -> None:
+    here = []
+    advertised = [
+        sites.replica_addresses({name: port.address for name, port in site.ports.items()})
+        for site in replicas
+    ]
+    for site in replicas:
+        settings = sites.replica_settings(site, advertised)
+        write_settings(Folder(site.folder).path / SETTINGS_FILE, settings)
+        here.append(msgspec.structs.replace(settings, folder=str(site.folder)))
+    found_ledger(folder, here)
+
+
+def _admit(office: LocalOffice, machines: Sequence[Site]) -> None:
+    for operator, count in Counter(site.operator for site in machines).items():
+        is_group = operator in office.code_by_group
+        office.invite(operator, max(count, sites.GROUP_MACHINE_LIMIT) if is_group else count)
+    for site in machines:
+        office.equip(site)
