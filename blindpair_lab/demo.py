@@ -149,9 +149,8 @@ def _ledger_lines(audit: Audit, names: dict[bytes, str]) -> Iterator[str]:
     for draw in audit.draws:
         yield f"{draw.group} drew {draw.count} token"
     for token, meter in audit.meters.items():
-        state = "closed" if meter.is_closed else "open"
-        yield f"token {_glimpse(token.digest)} is charged, and {state}"
-    yield "paid: " + ", ".join(names[key] for key in audit.payouts.elements())
+        yield f"token {_glimpse(token.digest)} is charged, for {meter.debited} output tokens"
+    yield "paid: " + ", ".join(names[key] for key in audit.payouts)
 
 
 def _glimpse(data: bytes) -> str:

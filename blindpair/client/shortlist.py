@@ -68,6 +68,9 @@ class Shortlist:
     def _draw(self, counted: list[Choice], avoided: Set[str], now_s: float) -> Choice | None:
         place = len(self._named)
         tried = {member for choice in counted for member in choice.committee.members}
+        if all(tried.intersection(pair) for pair in self.roster.working_pairs()):
+            # The network is so small that no pair is new. Take one that has at least not hosted.
+            tried = {host for choice in counted for host in choice.committee.hosts}
         seed = self._secret + place.to_bytes(4, "little")
         try:
             committee = draw_committee(self.roster, seed, tried, avoided)

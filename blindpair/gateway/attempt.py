@@ -1,6 +1,7 @@
 """An attempt: one committee's work on one sealed question. It is all that a gateway remembers."""
 
 import enum
+import math
 
 from blindpair.base.codec import Decoder
 from blindpair.base.errors import PeerFault
@@ -12,12 +13,6 @@ from blindpair.mpc.job import Side
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, hidden_tokens
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Stream, Submit
-
-SETTLE_AFTER_S = 9.0
-"""From an ended attempt's last debit until its meter is closed, or given back what was not sent.
-
-A client has that long to dispute a finished attempt's last tag, and to submit another attempt.
-"""
 
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
@@ -174,6 +169,7 @@ class Attempt:
         self.seats = dict(zip(terms.committee.members, Seat, strict=True))
         self.is_retry = submit.is_retry
         self.queued_at_s = now_s
+        self.gathered_at_s = math.inf  # its first boundary, which does not date its client's poll
         self.deadline_s = now_s + submit.left_s
         self.state = State.QUEUED
         self.ending: Ending | None = None
@@ -185,8 +181,10 @@ class Attempt:
         self.allowed = 0
         self.sent = 0
         self.limit = self.length
-        self.settles_in_s = SETTLE_AFTER_S
-        self.has_successor = False  # which needs the meter open, and what is left of the balance
+        self.short_for_s = 0.0  # the balance has not covered it, while others' debits are recalled
+        self.debited_for_s = 0.0  # it has been ended, with all its output debited
+        self.is_settling = False
+        self.is_forgotten = False
 
         self.pace = Pace(now_s)
         self.is_slow = False

@@ -10,18 +10,22 @@ the ledger may or may not have saved needs no care: the next one says the same a
 
 import math
 from collections import Counter
-from collections.abc import Iterator
 from dataclasses import dataclass
 from random import Random
 
 from blindpair.gateway.attempt import Attempt, State
 from blindpair.ledger import meter
-from blindpair.ledger.meter import Close, Debit, Meter, Stop, Write
-from blindpair.ledger.records import TokenId
+from blindpair.ledger.meter import Debit, Meter, Settle, Write
 from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
 
 _NO_LEDGER_AFTER_S = 3.0
+_RECALL_WITHIN_S = (
+    20.0  # A gateway that has the ledger needs three batches. A dead one never answers.
+)
+_OBJECTIONS_WITHIN_S = (
+    9.0  # of the last debit, for a client that finds a wrong tag in the last output
+)
 _OWN_PAUSE_S = 1.0
 _POLL_JITTER_S = 0.05
 _FEWEST_PLACES = 4  # for restarts, at each volunteer
@@ -33,6 +37,7 @@ class Save:
     """Take these writes to the ledger, and then call `Core.saved`."""
 
     writes: list[Write]
+    recalls: list[tuple[bytes, int]]  # see `metering.Recall`
 
 
 class Queue:
@@ -77,6 +82,7 @@ class Queue:
         self._gathered_at_s = now_s
         self._random.shuffle(self._arrivals)
         for attempt, is_restart in self._arrivals:
+            attempt.gathered_at_s = now_s
             (self._held_back if is_restart else self._ready).append(attempt)
             if not was_frozen:
                 self.longest_wait_s = max(self.longest_wait_s, now_s - attempt.queued_at_s)
@@ -117,9 +123,8 @@ class Accounts:
     def __init__(self, random: Random, batch_s: float) -> None:
         self._random = random
         self._batch_s = batch_s
-        self.open: dict[Attempt, int] = {}  # oldest first, with the most that may be debited
-        self.leaves: dict[TokenId, Write] = {}  # until the ledger has answered them
-        self._under_way: list[tuple[Attempt | None, Write]] | None = None
+        self.open: dict[Attempt, None] = {}  # oldest first
+        self._under_way: list[tuple[Attempt, Write]] | None = None
         # Counted in batches, so that a pause of our own is not taken for an outage.
         self._unanswered_s = -batch_s
 
@@ -134,64 +139,71 @@ class Accounts:
     def tick(self) -> None:
         self._unanswered_s += self._batch_s
 
-    def track(self, attempt: Attempt) -> None:
-        self.open.setdefault(attempt, attempt.allowed)
+    def settle(self, attempt: Attempt, most: int) -> None:
+        """It will never send more than `most`. If it is yet to be counted, it is open already."""
+        attempt.limit = min(attempt.limit, most)
+        attempt.is_settling = True
+        if attempt.ordinal:
+            self.open[attempt] = None
 
     def next_batch(self) -> Save:
         """An empty batch leaves too: it shows whether the ledger is there."""
-        due = [*((None, leave) for leave in self.leaves.values()), *self._due()]
-        # One token's writes must keep their order: an attempt's stop, then its successor's debit.
+        due = [(attempt, write) for attempt in self.open if (write := _next_write(attempt))]
+        # An attempt is settled before its successor is counted, which may need what it gives back.
         ranks = {write.token: self._random.random() for _, write in due}
-        self._under_way = sorted(due, key=lambda each: ranks[each[1].token])
-        return Save([write for _, write in self._under_way])
+        self._under_way = sorted(due, key=lambda each: (ranks[each[1].token], each[0].name.number))
+        recalls = [(each.token.handle, each.name.number) for each, _ in due if each.short_for_s]
+        self._retire_the_ended()
+        return Save([write for _, write in self._under_way], recalls)
 
     def saved(
         self, results: list[Meter | meter.Refusal] | None
     ) -> list[tuple[Attempt, meter.Refusal | None]]:
-        """The attempts that were debited, refused or left. `None` if the ledger did not answer."""
+        """The attempts that were debited or refused. `None` if the ledger did not answer."""
         batch, self._under_way = self._under_way, None
         if results is None or batch is None:
             return []
         self._unanswered_s = -self._batch_s
-        debited: list[tuple[Attempt, meter.Refusal | None]] = []
+        decided: list[tuple[Attempt, meter.Refusal | None]] = []
         for (attempt, write), result in zip(batch, results, strict=True):
-            if attempt is None:
-                if self.leaves[write.token] is write:
-                    del self.leaves[write.token]
-                continue
-            if isinstance(result, Meter):
-                attempt.allowed, attempt.ordinal = result.allowed, result.attempts
-            if isinstance(result, Meter) and result.left_by and not attempt.has_successor:
-                debited.append((attempt, meter.Refusal.SUPERSEDED))
-            elif isinstance(write, Debit):
-                debited.append((attempt, None if isinstance(result, Meter) else result))
-            if not (isinstance(write, Debit) and isinstance(result, Meter)):
-                del self.open[attempt]
-        return debited
-
-    def _due(self) -> Iterator[tuple[Attempt, Write]]:
-        for attempt, debited in list(self.open.items()):
-            total = meter.next_total(attempt.allowed, attempt.output.count, attempt.limit)
-            if not attempt.ordinal:
-                total = max(total, debited)  # Only an answer to this tells if it was charged.
-            is_whole = attempt.output.count == attempt.limit == attempt.length
-            if total > attempt.allowed:
-                self.open[attempt] = max(debited, total)
-                debit = Debit(attempt.token, attempt.name, attempt.length, total, attempt.is_retry)
-                yield attempt, debit
-            elif attempt.state is not State.ENDED:
-                continue
-            elif attempt.settles_in_s > 0 and not attempt.has_successor:
-                attempt.settles_in_s -= self._batch_s
-            elif is_whole and not attempt.has_successor:
-                # However it ended: all its output was produced, debited, and open to its client.
-                attempt.output.drop_evidence()
-                yield attempt, Close(attempt.token, attempt.name)
-            elif is_whole or debited > min(attempt.limit, attempt.output.count):
-                attempt.limit = min(attempt.limit, attempt.output.count)
-                yield attempt, Stop(attempt.token, attempt.name, attempt.limit, is_whole)
+            if isinstance(write, Settle):
+                if write == _next_write(attempt):  # or else it has been forgotten meanwhile
+                    del self.open[attempt]
+            elif isinstance(result, Meter):
+                attempt.allowed = result.entries[-1].debited
+                attempt.ordinal = len(result.entries)
+                attempt.short_for_s = 0.0
+                decided.append((attempt, None))
+            elif result is meter.Refusal.SHORT and _may_wait_for_recall(attempt):
+                attempt.short_for_s += self._batch_s
             else:
                 del self.open[attempt]
+                decided.append((attempt, result))
+        return decided
+
+    def _retire_the_ended(self) -> None:
+        """They need no write until a later attempt comes, or until they are forgotten."""
+        for attempt in [it for it in self.open if it.state is State.ENDED and not _next_write(it)]:
+            attempt.debited_for_s += self._batch_s
+            if attempt.debited_for_s > _OBJECTIONS_WITHIN_S:
+                del self.open[attempt]
+                if not attempt.tokens_left:
+                    attempt.output.drop_evidence()
+
+
+def _next_write(attempt: Attempt) -> Write | None:
+    total = meter.next_total(attempt.allowed, attempt.output.count, attempt.limit)
+    # The first debit is repeated whatever has happened, since only an answer tells if it charged.
+    if total > attempt.allowed or not attempt.ordinal:
+        return Debit(attempt.token, attempt.name, attempt.length, total, attempt.is_retry)
+    if attempt.is_settling:
+        closes = attempt.is_forgotten and attempt.limit == attempt.length
+        return Settle(attempt.token, attempt.name, attempt.limit, closes)
+    return None
+
+
+def _may_wait_for_recall(attempt: Attempt) -> bool:
+    return attempt.state is State.COUNTING and attempt.short_for_s < _RECALL_WITHIN_S
 
 
 def _awaits_output(attempt: Attempt) -> bool:

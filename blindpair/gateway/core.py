@@ -7,13 +7,14 @@ client is still there: it runs the committee that the client named, and meters t
 """
 
 from collections import Counter, OrderedDict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from random import Random
 
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.gateway import disputes, health
 from blindpair.gateway.admission import Admission
-from blindpair.gateway.attempt import SETTLE_AFTER_S, Attempt, Conflict, Ending, State
+from blindpair.gateway.attempt import Attempt, Conflict, Ending, State
 from blindpair.gateway.batch import Accounts, Queue, Save
 from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.health import Health, Volunteer
@@ -43,11 +44,13 @@ from blindpair.protocol.roster import Removal
 
 MAX_IN_FLIGHT = 20_000
 MAX_REFUSALS = 100_000
-KEPT_AFTER_DEADLINE_S = 30.0  # for hosts' last words, which may convict a liar that has quit
+# For a client's second try, and for hosts' last words, which may convict a liar that has quit.
+KEPT_AFTER_DEADLINE_S = 30.0
 
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
 _REASONS = {
     meter.Refusal.SPENT: Reason.TOKEN_SPENT,
+    meter.Refusal.SHORT: Reason.TOKEN_SPENT,
     meter.Refusal.SUPERSEDED: Reason.STALE,
     meter.Refusal.EXPIRED: Reason.TOKEN_EXPIRED,
 }
@@ -87,7 +90,7 @@ class Core:
         self.accounts = Accounts(random, self._rules.batch_s)
         self.attempts: OrderedDict[bytes, Attempt] = OrderedDict()  # by manifest, oldest first
         self.in_flight: dict[Attempt, None] = {}  # those that have not ended
-        # By holder: the attempt that waits for a batch, and the last that left in one.
+        # By token's handle: the attempt that waits for a batch, and the last that left in one.
         self._queued: dict[bytes, Attempt] = {}
         self._newest: dict[bytes, Attempt] = {}
         self._refusals: OrderedDict[bytes, Refusal] = OrderedDict()  # by manifest
@@ -136,7 +139,6 @@ class Core:
         elif prosecution := disputes.of_canary(attempt, objection):
             self._deferred.append(prosecution)
         self._deferred += self._withdraw(attempt, Ending.OBJECTED)
-        attempt.settles_in_s = SETTLE_AFTER_S
 
     def _ask(self, ask: Ask, current: Attempt | None, now_s: float) -> Offer | Refusal:
         """`current` is the attempt that the client is reading, if we know it."""
@@ -224,12 +226,7 @@ class Core:
         token = self._verify(holder, submit)
         if isinstance(token, Reason):
             return self._refusal(token)
-        if submit.number > 1:
-            # However long this one must wait, no gateway may use up the meter meanwhile.
-            own = self._newest[holder].name if holder in self._newest else None
-            length = submit.question.manifest.terms.job.answer_length
-            self.accounts.leaves[token] = meter.Leave(token, own, submit.number, length)
-        members = self._vet_question(holder, submit, now_s)
+        members = self._vet_question(token, submit, now_s)
         if isinstance(members, Refusal):
             self._remember(manifest, members)
             return members
@@ -255,10 +252,10 @@ class Core:
             return Reason.TOKEN_FORGED if ring.find(submit.token.key_id) else Reason.TOKEN_EXPIRED
 
     def _vet_question(
-        self, holder: bytes, submit: Submit, now_s: float
+        self, token: TokenId, submit: Submit, now_s: float
     ) -> list[Volunteer] | Refusal:
         # The ledger would refuse this too, but only after the later attempt had been given up.
-        latest = self._queued.get(holder) or self._newest.get(holder)
+        latest = self._queued.get(token.handle) or self._newest.get(token.handle)
         if latest and submit.number <= latest.name.number:
             return self._refusal(Reason.STALE)
         terms = submit.question.manifest.terms
@@ -276,12 +273,12 @@ class Core:
             self._refusals.popitem(last=False)
 
     def _enqueue(self, attempt: Attempt) -> None:
-        if waiting := self._queued.get(attempt.holder):
+        if waiting := self._queued.get(attempt.token.handle):
             self._refuse(waiting, Reason.STALE)
-        self._queued[attempt.holder] = self.attempts[attempt.manifest] = attempt
+        self._queued[attempt.token.handle] = self.attempts[attempt.manifest] = attempt
         self.in_flight[attempt] = None
         self.admission.count_start()
-        earlier = self._newest.get(attempt.holder)
+        earlier = self._newest.get(attempt.token.handle)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
         is_own_doing = earlier is not None and _was_left_by_choice(earlier)
         self.queue.add(attempt, is_restart=attempt.is_retry and not is_own_doing)
@@ -360,17 +357,19 @@ class Core:
 
     def _write_batch(self) -> None:
         for attempt in self.queue.release(len(self.health.volunteers)):
-            if earlier := self._newest.get(attempt.holder):
+            if earlier := self._newest.get(attempt.token.handle):
                 self._effects += self._withdraw(earlier, Ending.REPLACED)
-            self._newest[attempt.holder] = self._queued.pop(attempt.holder)
+            self._newest[attempt.token.handle] = self._queued.pop(attempt.token.handle)
             attempt.state = State.COUNTING
-            self.accounts.track(attempt)
+            self.accounts.open[attempt] = None
         self._effects.append(self.accounts.next_batch())
 
     def saved(self, results: list[meter.Meter | meter.Refusal] | None, now_s: float) -> None:
         """The ledger's answer to a `Save`, or `None`. Those that it counted start together."""
         for attempt, refusal in self.accounts.saved(results):
-            if refusal and not attempt.ordinal:
+            if refusal is meter.Refusal.SHORT and attempt.state is State.ENDED:
+                self._refuse(attempt, Reason.STALE)  # It could not wait for the recall.
+            elif refusal and not attempt.ordinal:
                 self._refuse(attempt, _REASONS[refusal])
             elif refusal:
                 self._effects += self._withdraw(attempt, Ending.REPLACED)
@@ -378,6 +377,13 @@ class Core:
                 attempt.state = State.RUNNING
                 for member, seat in attempt.seats.items():
                     self._effects.append(Send(member, Run(attempt.question.part(seat))))
+
+    def recall(self, recalls: Iterable[tuple[bytes, int]]) -> None:
+        """These tokens' clients have made later attempts, which need what ours never sent."""
+        for handle, number in recalls:
+            attempt = self._newest.get(handle)
+            if attempt and attempt.name.number < number and not attempt.is_settling:
+                self._effects += self._withdraw(attempt, Ending.REPLACED)
 
     def _dismiss_cheaters(self, now_s: float) -> None:
         """Each may have an accomplice in a committee, so its work moves as if it had crashed."""
@@ -393,8 +399,6 @@ class Core:
             self._fail(attempt, Ending.LATE, now_s)
         elif attempt.state is State.QUEUED and self.accounts.lacks_ledger:
             self._refuse(attempt, Reason.STALE)
-        elif attempt.state is State.QUEUED and (earlier := self._newest.get(attempt.holder)):
-            earlier.settles_in_s = SETTLE_AFTER_S  # Its client has stopped fetching it.
         elif attempt.state is State.RUNNING:
             # A stalled attempt is not given up until there is a better committee. If all have
             # stalled, the machines are short of time, and to start again would only add to that.
@@ -404,19 +408,22 @@ class Core:
                 self.health.note_failure(attempt.committee.hosts, health.STALL, now_s)
 
     def _forget(self, now_s: float) -> None:
+        """Only now is a meter closed: until its time is up, a client may yet ask elsewhere."""
         self.health.forget(now_s)
         oldest_s = now_s - self._rules.deadline_s - KEPT_AFTER_DEADLINE_S
-        while self.attempts and next(iter(self.attempts.values())).queued_at_s < oldest_s:
+        while self.attempts and next(iter(self.attempts.values())).gathered_at_s < oldest_s:
             _, attempt = self.attempts.popitem(last=False)
-            if self._newest.get(attempt.holder) is attempt:
-                del self._newest[attempt.holder]
+            attempt.is_forgotten = True
+            self.accounts.settle(attempt, attempt.output.count)
+            if self._newest.get(attempt.token.handle) is attempt:
+                del self._newest[attempt.token.handle]
 
     # Endings
 
     def _refuse(self, attempt: Attempt, reason: Reason) -> None:
         """Only for an attempt that the ledger certainly has not counted."""
         if attempt.state is State.QUEUED:
-            del self._queued[attempt.holder], self.attempts[attempt.manifest]
+            del self._queued[attempt.token.handle], self.attempts[attempt.manifest]
         self._end(attempt, Ending.REFUSED)
         self._remember(attempt.manifest, self._refusal(reason))
 
@@ -431,11 +438,9 @@ class Core:
     def _withdraw(self, attempt: Attempt, ending: Ending) -> list[Effect]:
         """Its client wants no more of it, so what has not been sent goes back to the balance."""
         cancellations = self._end(attempt, ending)
-        attempt.limit = attempt.sent
-        attempt.has_successor |= ending is Ending.REPLACED
         if attempt.ending is not Ending.OBJECTED:
             attempt.ending = ending
-        self.accounts.track(attempt)
+        self.accounts.settle(attempt, attempt.sent)
         return cancellations
 
     def _end(self, attempt: Attempt, ending: Ending) -> list[Effect]:

@@ -21,7 +21,7 @@ from blindpair.gateway.metrics import CoreCollector, LastHour
 from blindpair.gateway.server import Server
 from blindpair.gateway.workers import Post
 from blindpair.ledger import reports
-from blindpair.ledger.metering import write_batch
+from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
 from blindpair.net.folder import Folder
@@ -192,8 +192,12 @@ class Gateway:
     async def _save(self, save: Save) -> None:
         results = None
         with contextlib.suppress(BlindpairError):
-            results = await write_batch(self._store, save.writes)
+            key = self._member.signer.public
+            results = await write_batch(self._store, save.writes, key, save.recalls)
         self.core.saved(results, time.monotonic())
+        self._carry_out()
+        with contextlib.suppress(BlindpairError):
+            self.core.recall(await read_recalls(self._store))
         self._carry_out()
 
     async def _prosecute(self, case: Prosecute) -> None:

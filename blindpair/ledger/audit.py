@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from blindpair.ledger import records
-from blindpair.ledger.meter import SPARE_TOKENS, Meter, decode_meter
+from blindpair.ledger.meter import Meter, decode_meter, payouts
 from blindpair.ledger.records import Group, TokenId, Totals, Transfer
 from blindpair.ledger.store import Store
 
@@ -32,9 +32,9 @@ class Audit:
         return self.folded.charged + len(self.meters)
 
     @property
-    def open(self) -> int:
-        """Tokens that are charged, and may still yield. Their committees are yet to be paid."""
-        return sum(not meter.is_closed for meter in self.meters.values())
+    def debited(self) -> int:
+        """Output tokens, for each of which a committee has been paid."""
+        return self.folded.debited + sum(meter.debited for meter in self.meters.values())
 
     @property
     def unspent(self) -> int:
@@ -43,12 +43,8 @@ class Audit:
 
     @property
     def payouts(self) -> Counter[bytes]:
-        """Shares earned by each machine's key: one for each closed record that names it."""
-        payouts = Counter(self.folded_payouts)
-        for meter in self.meters.values():
-            if meter.is_closed:
-                payouts.update(meter.attempt.committee)
-        return payouts
+        """Shares earned by each machine's key."""
+        return Counter(self.folded_payouts) + payouts(self.meters.values())
 
     def violations(self) -> list[str]:
         return [complaint for holds, complaint in self._rules() if not holds]
@@ -61,13 +57,9 @@ class Audit:
         yield granted == sum(group.granted for group in groups), "grants do not match balances"
         yield drawn == self.drawn, "draws do not match balances"
         yield self.unspent >= 0, "more tokens are charged than were drawn"
-        shares = COMMITTEE_SIZE * (self.charged - self.open)
-        yield self.payouts.total() == shares, "payouts do not match charges"
-        yield all(map(_is_within_length, self.meters.values())), "a token has more than it bought"
-
-
-def _is_within_length(meter: Meter) -> bool:
-    return meter.allowed + meter.balance <= meter.length + SPARE_TOKENS
+        yield self.payouts.total() == COMMITTEE_SIZE * self.debited, "payouts do not match debits"
+        balances = (meter.balance for meter in self.meters.values())
+        yield min(balances, default=0) >= 0, "a token has more than it bought"
 
 
 async def take_audit(store: Store) -> Audit:

@@ -4,7 +4,6 @@ No copy can know which tokens were spent after it was taken. So a restored ledge
 at all from before: its floor is above every key that there has been.
 """
 
-from collections import Counter
 from collections.abc import Mapping
 
 from blindpair.base.codec import encode
@@ -21,13 +20,10 @@ async def copy_accounts(store: Store) -> dict[str, bytes]:
     """As they would be with every epoch folded."""
     values = {key: entry.value for key, entry in (await store.list(records.ROOT)).items()}
     audit, kept = read_audit(0, values), (records.GROUPS, records.GRANTS)
-    payouts = Counter(audit.folded_payouts)
-    for meter in audit.meters.values():
-        payouts.update(meter.attempt.committee)
     return {
         **{key: value for key, value in values.items() if key.startswith(kept)},
-        **{records.payout_key(key): encode(shares) for key, shares in payouts.items()},
-        records.TOTALS: encode(Totals(0, audit.drawn, audit.charged)),
+        **{records.payout_key(key): encode(shares) for key, shares in audit.payouts.items()},
+        records.TOTALS: encode(Totals(0, audit.drawn, audit.charged, audit.debited)),
     }
 
 
@@ -37,7 +33,7 @@ async def restore(store: Store, values: Mapping[str, bytes], floor: int) -> None
         raise BadInput("this ledger is in use, so nothing may be restored into it")
     totals = records.decode_totals(values[records.TOTALS])
     last = {
-        records.TOTALS: encode(Totals(floor, totals.drawn, totals.charged)),
+        records.TOTALS: encode(Totals(floor, totals.drawn, totals.charged, totals.debited)),
         records.FLOOR: encode(floor),
     }
     rest = [(key, value) for key, value in values.items() if key not in last]

@@ -1,14 +1,13 @@
 """Bounded growth: the records of retired epochs are added into totals, and deleted."""
 
-from collections import Counter
 from functools import partial
 
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.ledger import records
+from blindpair.ledger import meter, records
 from blindpair.ledger.meter import decode_meter
-from blindpair.ledger.records import Committee, Totals
+from blindpair.ledger.records import Totals
 from blindpair.ledger.store import Change, Entry, Store, Transaction
 
 # Deleting many keys at once stalls every other write.
@@ -48,16 +47,19 @@ async def _is_retired(epoch: int, transaction: Transaction) -> bool:
 async def _fold(transaction: Transaction, entries: Slice) -> Change:
     transaction.expect.update((key, entry.version) for key, entry in entries.items())
     transaction.write.update(dict.fromkeys(entries))
-    committees = _committees_to_pay(entries)
-    payouts = Counter(
-        records.payout_key(machine) for committee in committees for machine in committee
-    )
+    meters = [
+        decode_meter(it.value) for key, it in entries.items() if key.startswith(records.TOKENS)
+    ]
+    payouts = {records.payout_key(key): shares for key, shares in meter.payouts(meters).items()}
     stored_totals, *earlier = await transaction.read(records.TOTALS, *payouts)
     for (key, shares), stored in zip(payouts.items(), earlier, strict=True):
         transaction.write[key] = encode(records.number(stored) + shares)
     totals = _totals(stored_totals)
     totals = replace(
-        totals, drawn=totals.drawn + _drawn(entries), charged=totals.charged + len(committees)
+        totals,
+        drawn=totals.drawn + _drawn(entries),
+        charged=totals.charged + len(meters),
+        debited=totals.debited + sum(each.debited for each in meters),
     )
     transaction.write[records.TOTALS] = encode(totals)
     return transaction.change()
@@ -67,12 +69,6 @@ async def _finish(epoch: int, transaction: Transaction) -> None:
     totals = _totals(*await transaction.read(records.TOTALS))
     if totals.folded_below == epoch and await _is_retired(epoch, transaction):
         transaction.write[records.TOTALS] = encode(replace(totals, folded_below=epoch + 1))
-
-
-def _committees_to_pay(entries: Slice) -> list[Committee]:
-    """Below the floor no gateway can write, so a record that was left open is closed here."""
-    meters = (entry for key, entry in entries.items() if key.startswith(records.TOKENS))
-    return [decode_meter(entry.value).attempt.committee for entry in meters]
 
 
 def _drawn(entries: Slice) -> int:

@@ -1,11 +1,13 @@
-"""Takes a gateway's batch of writes to the tokens' meters."""
+"""Takes a gateway's batch of writes to the tokens' meters, and carries recalls between gateways."""
 
 import asyncio
+import contextlib
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
 
-from blindpair.base.codec import encode
+from blindpair.base.codec import Count, Decoder, encode
+from blindpair.base.errors import PeerFault
 from blindpair.ledger import meter, records
 from blindpair.ledger.meter import Meter, Refusal, Write
 from blindpair.ledger.records import TokenId
@@ -14,10 +16,20 @@ from blindpair.ledger.store import Store, Transaction
 # So many tokens share one compare-and-set. If another gateway changes any of them, all start over.
 _SLICE_TOKENS = 128
 
+Recall = tuple[bytes, Count]
+"""A token's handle, and the number of an attempt that its balance does not cover.
+
+Whichever gateway has an earlier attempt is to settle it. It cannot tell by itself that its client
+has gone, since nothing that it writes may follow that client's polls.
+"""
+
+_decode_recalls: Decoder[list[Recall]] = Decoder(list[Recall])
 _Results = dict[TokenId, list[Meter | Refusal]]
 
 
-async def write_batch(store: Store, writes: Sequence[Write]) -> list[Meter | Refusal]:
+async def write_batch(
+    store: Store, writes: Sequence[Write], gateway: bytes = b"", recalls: Sequence[Recall] = ()
+) -> list[Meter | Refusal]:
     """For each write, the record as a majority has saved it just after, or the refusal.
 
     Call it on every batch boundary, one call at a time. One token's writes apply in the order
@@ -32,19 +44,28 @@ async def write_batch(store: Store, writes: Sequence[Write]) -> list[Meter | Ref
         {token: by_token[token] for token in tokens[start : start + _SLICE_TOKENS]}
         for start in range(0, max(1, len(tokens)), _SLICE_TOKENS)
     ]
-    bodies = (partial(_write, each, is_first=each is slices[0]) for each in slices)
+    # Any client can count the ledger's revisions. So even an empty batch makes one, or an issuer
+    # would see when a quiet network has a question.
+    notice = {records.BATCHES + gateway.hex(): encode(sorted(recalls))}
+    bodies = (partial(_write, each, notice if each is slices[0] else {}) for each in slices)
     found = await asyncio.gather(*map(store.transact, bodies))
     results = {token: iter(each) for part in found for token, each in part.items()}
     return [next(results[write.token]) for write in writes]
 
 
+async def read_recalls(store: Store) -> list[Recall]:
+    """Those of every gateway's latest batch."""
+    recalls = []
+    for entry in (await store.list(records.BATCHES)).values():
+        with contextlib.suppress(PeerFault):  # One gateway's nonsense must not hide the others'.
+            recalls += _decode_recalls(entry.value)
+    return recalls
+
+
 async def _write(
-    writes: dict[TokenId, list[Write]], transaction: Transaction, *, is_first: bool
+    writes: dict[TokenId, list[Write]], notice: dict[str, bytes], transaction: Transaction
 ) -> _Results:
-    if is_first:
-        # Any client can count the ledger's revisions. So even an empty batch makes one, or an
-        # issuer would see when a quiet network has a question.
-        transaction.write[records.BATCH] = b""
+    transaction.write.update(notice)
     keys = list(map(records.token_key, writes))
     stored_floor, *values = await transaction.read(records.FLOOR, *keys)
     floor = records.number(stored_floor)

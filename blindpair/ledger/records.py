@@ -10,7 +10,7 @@ Committee = tuple[Bytes32, Bytes32, Bytes32, Bytes32]  # the public keys of thos
 ROOT = "accounts/"
 FLOOR = ROOT + "floor"
 TOTALS = ROOT + "totals"
-BATCH = ROOT + "batch"  # rewritten by every batch of every gateway, and never read
+BATCHES = ROOT + "batch/"  # each gateway's recalls, which every batch of its own rewrites
 GROUPS = ROOT + "group/"
 GRANTS = ROOT + "grant/"
 DRAWS = ROOT + "draw/"
@@ -29,6 +29,11 @@ class TokenExpired(BadInput):
 class TokenId(NamedTuple):
     epoch: int  # the number of the issuing key
     digest: bytes
+
+    @property
+    def handle(self) -> bytes:
+        """Enough for a gateway to know a token that it was shown, but not to find its record."""
+        return self.digest[:16]
 
     def path(self) -> str:
         return f"{self.epoch}/{self.digest.hex()}"
@@ -61,6 +66,7 @@ class Totals(Message):
     folded_below: int = 0
     drawn: int = 0
     charged: int = 0
+    debited: int = 0  # output tokens
 
 
 decode_group: Decoder[Group] = Decoder(Group)

@@ -25,7 +25,11 @@ EVERYTHING = Rights(scan=("",), write=("",))
 
 BY_ROLE = {
     # It cannot scan the tokens, so it reads the records only of those that it was shown.
-    "gateway": Rights(get=(records.FLOOR,), write=(records.TOKENS, records.BATCH, reports.PREFIX)),
+    "gateway": Rights(
+        get=(records.FLOOR,),
+        scan=(records.BATCHES,),
+        write=(records.TOKENS, records.BATCHES, reports.PREFIX),
+    ),
     "issuer": Rights(
         get=(records.FLOOR,),
         scan=(codes.ROOT, BALLOTS),

@@ -5,7 +5,6 @@ Two gateways race for every token, and closed tokens are offered again all the w
 
 import asyncio
 import contextlib
-import itertools
 import math
 import os
 import random
@@ -21,7 +20,7 @@ from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.ledger import meter
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import Audit, take_audit
-from blindpair.ledger.meter import Attempt, Close, Debit, Meter, Refusal, Stop, Write
+from blindpair.ledger.meter import Attempt, Debit, Entry, Meter, Refusal, Settle, Write
 from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import Committee, TokenId
 from blindpair.ledger.store import Store, StoreSettings
@@ -61,6 +60,7 @@ class History:
     offered: set[TokenId] = field(default_factory=set)
     yielded: Counter[TokenId] = field(default_factory=Counter)
     closed: dict[TokenId, Committee] = field(default_factory=dict)
+    earned: Counter[bytes] = field(default_factory=Counter)  # by machine
     sold_twice: set[TokenId] = field(default_factory=set)
     surprises: set[str] = field(default_factory=set)
     respends_refused: int = 0
@@ -145,24 +145,34 @@ class Load:
     async def _answer(self, gateway: _Gateway, token: TokenId, number: int) -> None:
         attempt, sent = self._attempt(number), 0
         wanted = 2 * LENGTH if random.random() < _GREEDY_SHARE else LENGTH
+        is_stopped = random.random() < _STOPPED_SHARE
         while (up_to := meter.next_total(sent, sent, wanted)) > sent:
             result = await gateway.write(Debit(token, attempt, LENGTH, up_to))
             if isinstance(result, Refusal):
+                self._yield(token, attempt, sent)
                 return
-            if sent == 0 and random.random() < _STOPPED_SHARE:
-                self.history.yielded[token] += result.allowed // 2
-                await gateway.write(Stop(token, attempt, result.allowed // 2))
-                await self._answer(gateway, token, number + 2)
-                return
-            self.history.yielded[token] += result.allowed - sent
-            sent = result.allowed
-            if sent < up_to:
+            sent = result.entries[-1].debited
+            if sent < up_to or is_stopped:
                 break
-        if isinstance(await gateway.write(Close(token, attempt)), Meter):
+        most = sent // 2 if is_stopped else sent
+        result = await gateway.write(Settle(token, attempt, most, closes=not is_stopped))
+        if isinstance(result, Refusal):
+            raise BlindpairError("a record that was debited has gone")
+        # If the rival has closed the record meanwhile, nothing went back.
+        is_settled = Entry(attempt, most, is_settled=True) in result.entries
+        self._yield(token, attempt, most if is_settled else sent)
+        if is_stopped:
+            await self._answer(gateway, token, number + 2)
+        elif result.is_closed and result.entries[-1].attempt == attempt:
             if token in self.history.closed:
                 self.history.sold_twice.add(token)
             self.history.closed[token] = attempt.committee
             self._recent.append(token)
+
+    def _yield(self, token: TokenId, attempt: Attempt, count: int) -> None:
+        if count:
+            self.history.yielded[token] += count
+            self.history.earned.update(dict.fromkeys(attempt.committee, count))
 
     async def _respend(self) -> None:
         """The newest closings are the ones that a bad recovery would forget."""
@@ -198,12 +208,14 @@ async def run_load(
 
 def check(history: History, audit: Audit) -> Findings:
     meters = {token: each for token, each in audit.meters.items() if token in history.offered}
-    closed = {token: each.attempt.committee for token, each in meters.items() if each.is_closed}
+    closed = {
+        token: it.entries[-1].attempt.committee for token, it in meters.items() if it.is_closed
+    }
     lost = {token for token, paid in history.closed.items() if closed.get(token) != paid}
     for token, yielded in history.yielded.items():
         if token not in meters or meters[token].balance > _MOST_TOKENS - yielded:
             lost.add(token)
-    paid = Counter(itertools.chain(*history.closed.values()))
+    paid = history.earned
     payouts = audit.payouts
     drawn = {name: group.drawn for name, group in audit.groups.items()}
     complaints = {

@@ -40,6 +40,7 @@ _LAST_POLLS_S = 2.0
 _AMPLE_S = 75.0  # the deadline, less a gateway's last polls and the error of a short measurement
 _SETTLE_S = checker.DEADLINE_S + 20
 _FORGOTTEN_S = checker.DEADLINE_S + 35
+_LAST_WRITES_S = 10.0
 _OUTWAITS_MEMORY_ONE_IN = 10
 
 
@@ -102,6 +103,7 @@ class Scenario:
         if self._schedule.seed % _OUTWAITS_MEMORY_ONE_IN == 0:
             await _until(lambda: not any(memories(world)), _FORGOTTEN_S)
             self._leaks += memories(world)
+            await asyncio.sleep(_LAST_WRITES_S)
         self._ended_at_s = world.now_s
         self._read_books()
 
@@ -249,7 +251,9 @@ class Scenario:
             yield from ((p.at, f"{name} has {p.index + len(p.text)} tokens") for p in record.pieces)
             yield from ((each.sent_at, f"{name} replays") for each in record.replays)
             meter = self._books[-1].meters.get(record.token or "")
-            charge = f"{meter.balance} left, closed: {meter.is_closed}" if meter else "not charged"
+            charge = (
+                f"{meter.debited} debited, closed: {meter.is_closed}" if meter else "not charged"
+            )
             ending = f"{record.outcome} ({record.error}); in the end, {charge}"
             yield record.ended_at or self._ended_at_s, f"{name} ends: {ending}"
 

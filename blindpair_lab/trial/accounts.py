@@ -7,15 +7,13 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from blindpair_lab.trial.history import Attempt, Books, History, Meter, Record
+from blindpair_lab.trial.history import Books, History, Meter, Record, attempt_of
 from blindpair_lab.trial.violations import Findings, Kind
 from blindpair_lab.workloads.workload import Ask
 
 SPARE_TOKENS = 128
 COMMITTEE_SIZE = 4
-PAID_WITHIN_S = 10.0
-_LOSES_MEMORY = ("kill", "leave", "restart", "wipe", "rewind")
-_DELAYS = ("pause", "cut", "starve")
+CLOSED_WITHIN_S = 125.0  # of the counting of its last attempt
 
 
 def check_token(history: History, record: Record) -> Findings:
@@ -36,7 +34,10 @@ def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
         if meter and meter.length > _padded(ask.max_tokens):
             yield Kind.OVERSPEND, f"was sold a length of {meter.length} for {ask.max_tokens}"
             return
-        debited = meter.length + SPARE_TOKENS - meter.balance if meter else 0
+        debited = meter.debited if meter else 0
+        if meter and debited > meter.length + SPARE_TOKENS:
+            yield Kind.OVERSPEND, f"was debited {debited} for a length of {meter.length}"
+            return
         if got > debited and sum(len(p.text) for p in pieces if p.at < books.from_at) > debited:
             yield Kind.OVERSPEND if meter else Kind.LOST_CHARGE, "got output that was not debited"
             return
@@ -59,21 +60,36 @@ def _check_changes(record: Record, readings: list[Books]) -> Findings:
         if after is None:
             yield Kind.LOST_CHARGE, "had a charge, which then vanished"
         elif before.is_closed:
-            yield Kind.WRONG_PAYOUT, "had paid its committee, and then its record changed"
+            yield Kind.WRONG_PAYOUT, "was closed, and then its record changed"
         elif _is_refilled(before, after):
             yield Kind.DOUBLE_CHARGE, "was charged, and later charged again"
+        elif _has_paid_in_vain(before, after):
+            yield Kind.WRONG_PAYOUT, "changed the pay of an attempt that was settled or replaced"
 
 
 def _is_refilled(before: Meter, after: Meter) -> bool:
-    """An attempt that fails gives back what it was allowed and did not send, but no more."""
-    has_grown = after.balance + after.allowed > before.balance + before.allowed
-    return has_grown or after.length != before.length or after.attempts < before.attempts
+    """Entries are only added, and only by being settled does one give anything back."""
+    if after.length != before.length or len(after.entries) < len(before.entries):
+        return True
+    return any(
+        (old.number, old.committee) != (new.number, new.committee)
+        or (new.debited < old.debited and not new.is_settled)
+        for old, new in zip(before.entries, after.entries, strict=False)
+    )
+
+
+def _has_paid_in_vain(before: Meter, after: Meter) -> bool:
+    return any(
+        new != old if old.is_settled else new.debited > old.debited and old != before.entries[-1]
+        for old, new in zip(before.entries, after.entries, strict=False)
+    )
 
 
 def _check_payees(record: Record, readings: list[Books]) -> Findings:
-    meters = (books.meters.get(record.token or "") for books in readings)
+    meters = {books.meters.get(record.token or "") for books in readings}
     shown = {frozenset(attempt.committee) for attempt in record.every_attempt}
-    for committee in {frozenset(meter.committee) for meter in meters if meter}:
+    entries = (entry for meter in meters if meter for entry in meter.entries)
+    for committee in {frozenset(entry.committee) for entry in entries}:
         if len(committee) != COMMITTEE_SIZE:
             yield Kind.WRONG_PAYOUT, "names other than four machines to be paid"
         elif committee not in shown:
@@ -87,56 +103,53 @@ def _check_settlement(history: History, record: Record) -> Findings:
             yield Kind.UNFAIR_CHARGE, f"was {record.outcome}, yet charged"
     elif meter is None and (record.accepted_at is not None or record.pieces):
         yield Kind.LOST_CHARGE, "was accepted, but not charged"
-    elif meter and is_unpaid(history, record) and not _lost_its_gateway(history, record, meter):
-        yield Kind.WRONG_PAYOUT, "was answered, but its committee was never paid"
+    elif is_unpaid(history, record):
+        yield Kind.WRONG_PAYOUT, "got output for which the committee that made it is not paid"
+    elif meter and _is_left_open(history, record, meter):
+        yield Kind.LEAK, "was answered, but its record was never closed"
 
 
 def is_unpaid(history: History, record: Record) -> bool:
-    """Whether a committee finished, and its record is still open.
+    """Whether any output that it got lies outside what is debited for its attempts.
 
-    An answer may be whole although its committee failed in the padding, and an asker who spends
-    its token again displaces the committee that answered it.
+    Nothing excuses that: not a lost gateway, a later attempt, or another question on the token.
     """
     meter = history.books[-1].meters.get(record.token or "") if history.books else None
-    if record.outcome != "finished" or meter is None or meter.is_closed:
+    if meter is None:
         return False
-    if any(count.asking is not record for count in history.counts[record.ask]):
+    for asking in record.askings:
+        paid = {
+            index
+            for entry in meter.entries
+            if (attempt := attempt_of(entry, asking))
+            for index in range(attempt.start, attempt.start + entry.debited)
+        }
+        if not paid.issuperset(range(sum(len(piece.text) for piece in asking.pieces))):
+            return True
+    return False
+
+
+def _is_left_open(history: History, record: Record, meter: Meter) -> bool:
+    """A fault of its gateway or of the ledger may put that off, and so may another question.
+
+    An answer can be whole although its committee failed in the padding. Its record stays open.
+    """
+    counts, newest = history.counts[record.ask], meter.entries[-1]
+    attempt = attempt_of(newest, record)
+    if (
+        meter.is_closed
+        or record.replays
+        or record.outcome != "finished"
+        or not (attempt and counts)
+    ):
         return False
-    return _named(record, meter).start + meter.allowed >= meter.length
-
-
-def _named(record: Record, meter: Meter) -> Attempt:
-    """The last that a gateway accepted. A client numbers its attempts from 1, refused ones too."""
-    return record.attempts[: meter.number][-1]
-
-
-def _lost_its_gateway(history: History, record: Record, meter: Meter) -> bool:
-    """Only a stop before the payment was due leaves it to the retirement of the token key."""
-    last = _named(record, meter)
-    due_at = _payment_due_at(history, record, meter)
-    return any(
-        blow.fault.do in _LOSES_MEMORY and last.gateway in blow.keys
+    is_disturbed = history.ledger_outages or any(
+        blow.fault.role in ("ledger", "ledger-leader") or attempt.gateway in blow.keys
         for blow in history.blows
-        if last.at <= blow.at <= due_at
     )
-
-
-def _payment_due_at(history: History, record: Record, meter: Meter) -> float:
-    """10 s after the padding, which nobody reads. An outage in that time starts both again."""
-    last, ended_at = _named(record, meter), record.ended_at or history.ended_at
-    pace_s = max(0, ended_at - last.at) / max(1, len(record.text) - last.start)
-    takes_s = pace_s * max(0, meter.length - len(record.text)) + PAID_WITHIN_S
-    outages = [
-        (blow.at, blow.at + (blow.fault.for_s or 0))
-        for blow in history.blows
-        if blow.fault.role in ("ledger", "ledger-leader")
-        or (blow.fault.do in _DELAYS and blow.keys & {last.gateway, *last.committee})
-    ]
-    due_at = ended_at + takes_s
-    for from_at, until_at in sorted([*outages, *history.ledger_outages]):
-        if from_at <= due_at:
-            due_at = max(due_at, until_at + takes_s)
-    return due_at
+    is_due = history.books[-1].from_at > counts[-1].until_at + CLOSED_WITHIN_S
+    is_whole = not newest.is_settled or attempt.start + newest.debited >= meter.length
+    return is_due and is_whole and not is_disturbed
 
 
 def check_ledger(history: History) -> Findings:
@@ -160,6 +173,6 @@ def _check_totals(books: Books, cover: frozenset[str], tokens: set[str], askers:
         yield Kind.CREDIT_NOT_CONSERVED, f"sold {books.drawn_for_cover} for {len(cover)} of cover"
     if strangers := books.meters.keys() - tokens:
         yield Kind.DOUBLE_CHARGE, f"has {len(strangers)} more charges than its askers account for"
-    closed = sum(meter.is_closed for meter in books.meters.values())
-    if books.payouts != COMMITTEE_SIZE * closed:
-        yield Kind.WRONG_PAYOUT, f"paid {books.payouts} shares for {closed} closed records"
+    debited = sum(meter.debited for meter in books.meters.values())
+    if books.payouts != COMMITTEE_SIZE * debited:
+        yield Kind.WRONG_PAYOUT, f"paid {books.payouts} shares for {debited} output tokens"

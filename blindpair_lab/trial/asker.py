@@ -17,6 +17,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.launching import PROOF_PATH
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
+from blindpair_lab.trial.accounts import CLOSED_WITHIN_S
 from blindpair_lab.trial.checker import DEADLINE_S
 from blindpair_lab.trial.history import Attempt, Outcome, Piece, Record, Replay
 from blindpair_lab.trial.people import Person
@@ -24,7 +25,6 @@ from blindpair_lab.workloads.workload import Ask
 
 DRAW_AHEAD_S = 3.0
 _GIVE_UP_S = 2 * DEADLINE_S
-_CLOSED_AFTER_S = 16.0  # an answer's end, by which a trial has seen its record closed
 _PROOF_BYTES = 1 << 20
 _OTHER_PROMPT = "?"  # short, so that any length fits beside it
 _REPLAY_LENGTHS = (100, 16)  # after the whole length, to spend what a token has to spare
@@ -93,7 +93,8 @@ class Asker:
             await self._ask_and_record(client)
         if self._ask.replay and self.record.accepted_at is not None:
             # Half spend all that they can at once. The others leave a balance, to be closed.
-            await asyncio.sleep(_CLOSED_AFTER_S if self._ask.seed % 2 else 0)
+            if self._ask.seed % 2:
+                await self._sleep_until(self.record.attempts[-1].at + CLOSED_WITHIN_S + 2)
             for length in (self._ask.max_tokens, *_REPLAY_LENGTHS):
                 await self._replay(new_client(), length)
 

@@ -75,16 +75,25 @@ class Record(msgspec.Struct):
         return max((piece.index + len(piece.text) for piece in self.pieces), default=0)
 
 
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An attempt that the ledger has counted. Its committee is paid for what is debited."""
+
+    number: int
+    committee: tuple[str, ...]
+    debited: int
+    is_settled: bool = False
+
+
 class Meter(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A credit token's record in the ledger. Its amounts are of output tokens."""
 
     length: int
-    balance: int
-    allowed: int  # debited for the newest attempt
-    attempts: int
-    number: int  # of the newest attempt
-    committee: tuple[str, ...]  # the newest attempt's, which is paid when the record is closed
-    is_closed: bool
+    entries: tuple[Entry, ...]  # oldest first
+    is_closed: bool = False
+
+    @property
+    def debited(self) -> int:
+        return sum(entry.debited for entry in self.entries)
 
 
 @dataclass(frozen=True)
@@ -162,7 +171,7 @@ class History:
     references: list[str | None]  # for each ask, as far as its `reach`; None if it is invalid
     records: list[Record]
     books: list[Books]  # in order of time
-    is_settled: bool  # whether the last books were read after every record had had time to close
+    is_settled: bool  # whether the last books were read after every debit had had time to be saved
     volunteers: list[Conduct]
     ended_at: float
     blows: list[Blow] = field(default_factory=list)
@@ -203,18 +212,23 @@ class History:
         return [each for key in volunteer.keys for each in self._attempts_by_key.get(key, ())]
 
 
+def attempt_of(entry: Entry, asking: Record | Replay) -> Attempt | None:
+    """A client numbers its attempts from 1, refused ones too."""
+    numbered = asking.attempts[entry.number - 1 : entry.number]
+    return next((each for each in numbered if tuple(each.committee) == entry.committee), None)
+
+
 def _counts_of(record: Record, readings: list[Books]) -> Iterator[Count]:
-    """Each question numbers its own attempts from 1. If two fit, the later sealed is meant."""
+    """Each question numbers its own attempts. If two fit, the later sealed is meant."""
     known, from_at = 0, -math.inf
     for books in readings:
         meter = books.meters.get(record.token or "")
-        if meter and meter.attempts > known:
-            known = meter.attempts
+        for entry in meter.entries[known:] if meter else ():
+            known += 1
             fitting = [
                 (attempt, asking)
                 for asking in record.askings
-                for attempt in asking.attempts[meter.number - 1 : meter.number]
-                if tuple(attempt.committee) == meter.committee and attempt.at <= books.until_at
+                if (attempt := attempt_of(entry, asking)) and attempt.at <= books.until_at
             ]
             if fitting:
                 attempt, asking = max(fitting, key=lambda each: each[0].at)

@@ -9,18 +9,19 @@ from collections.abc import Iterator, Mapping
 from typing import Any
 
 from blindpair.base.errors import Unavailable
+from blindpair.ledger import meter
 from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.store import Store
 from blindpair_lab.linking.passages import Passage, read_passages
 from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes
-from blindpair_lab.trial.history import Attempt, Books, Conduct, Corruption, Meter, Removal
+from blindpair_lab.trial.history import Attempt, Books, Conduct, Corruption, Entry, Meter, Removal
 
 _LOOK_EVERY_S = 2.0
 _TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since that costs the ledger.
 _SETTLE_EVERY_S = 0.5
-_QUIET_S = 15.0  # longer than a gateway waits before it closes a finished answer's record
+_LAST_DEBIT_S = 4.0  # by then a question that was queued as its asker gave up has been charged
 
 
 class Witness:
@@ -48,17 +49,14 @@ class Witness:
         self.batch_wait_max_s = max([self.batch_wait_max_s, *(wait_s or 0 for wait_s in waits_s)])
 
     async def settle(self, within_s: float) -> bool:
-        """Wait until every record is closed, or none changes any more. False without a ledger."""
-        deadline_at, changed_at, last = self._now() + within_s, self._now(), None
-        while self._now() <= deadline_at:
-            books = await self._read_books()
-            if books is None or books != last:
-                changed_at, last = self._now(), books
-            is_quiet = self._now() - changed_at > _QUIET_S
-            if books and (is_quiet or all(meter.is_closed for meter in books.meters.values())):
-                return True
-            await asyncio.sleep(max(_SETTLE_EVERY_S, _reading_s(books)))
-        return await self._read_books() is not None
+        """Read the books once the last question has had its batch. False without a ledger."""
+        deadline_at = self._now() + within_s
+        await asyncio.sleep(min(within_s, _LAST_DEBIT_S))
+        while await self._read_books() is None:
+            if self._now() > deadline_at:
+                return False
+            await asyncio.sleep(_SETTLE_EVERY_S)
+        return True
 
     async def _read_books(self) -> Books | None:
         async with self._reading:
@@ -166,14 +164,15 @@ def add_reading(readings: list[Books], books: Books) -> Books:
     return books
 
 
+def _entry(entry: meter.Entry) -> Entry:
+    committee = tuple(key.hex() for key in entry.attempt.committee)
+    return Entry(entry.attempt.number, committee, entry.debited, entry.is_settled)
+
+
 def books_of(audit: Audit, from_at: float, until_at: float) -> Books:
     meters = {
-        token.digest.hex(): Meter(
-            *(meter.length, meter.balance, meter.allowed, meter.attempts, meter.attempt.number),
-            tuple(key.hex() for key in meter.attempt.committee),
-            meter.is_closed,
-        )
-        for token, meter in audit.meters.items()
+        token.digest.hex(): Meter(each.length, tuple(map(_entry, each.entries)), each.is_closed)
+        for token, each in audit.meters.items()
     }
     for_cover = audit.groups[COVER_ACCOUNT].drawn
     drawn, payouts = audit.drawn - for_cover, audit.payouts.total()

@@ -54,7 +54,7 @@ def test_at_three_times_capacity_the_excess_is_refused_and_the_rest_is_answered(
         assert isinstance(person.request.error, Refused)
         assert person.request.error.retry_after_s > 0
         assert Accepted() not in person.events
-    assert len(world.ledger.meters) == len(world.ledger.payouts) == answered
+    assert len(world.ledger.meters) == len(world.close()) == answered
 
 
 def test_what_cannot_finish_is_refused_with_what_would_fit_and_that_does_fit() -> None:
@@ -292,7 +292,7 @@ def test_a_stale_nonce_costs_no_attempt() -> None:
     world.finish()
     assert Reason.STALE in map(reason, person.replies)
     assert person.is_answered
-    assert [each.attempts for each in world.ledger.meters.values()] == [1]
+    assert [len(each.entries) for each in world.ledger.meters.values()] == [1]
 
 
 def test_a_past_epoch_serves_until_the_directory_forgets_it() -> None:

@@ -70,7 +70,7 @@ def test_writes_follow_the_committee_however_a_relay_delays_the_polls(
         world.set_pace(pace_s)
         person = world.ask()
         world.run_until(lambda: world.core.in_flight)
-        for step in range(200):
+        for step in range(500):  # until the attempt has been forgotten
             if loses_a_host and step == 12:
                 for volunteer in world.volunteers.values():
                     world.kill(volunteer)
@@ -101,7 +101,7 @@ def test_a_committee_never_learns_that_its_client_hung_up() -> None:
     world = Rehearsal()
     midway(world).is_present = False
     world.finish()
-    assert len(world.ledger.payouts) == 1
+    assert len(world.close()) == 1
     assert all(isinstance(send.message, Run) for _, send in world.sent)
 
 

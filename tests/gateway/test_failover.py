@@ -37,7 +37,7 @@ def test_a_lost_member_costs_seconds(
     world.finish()
     assert person.is_answered
     assert person.took_s <= undisturbed_s() + limit_s
-    assert world.ledger.payouts == [person.attempts[1].committee.members]
+    assert world.close() == [person.attempts[1].committee.members]
 
 
 def test_a_committee_that_is_cut_off_whole_is_replaced_though_nobody_reports_it() -> None:
@@ -143,7 +143,7 @@ def test_an_ask_whose_pairs_are_all_gone_goes_on_in_the_next_epoch(hears_of_it: 
     world.finish()
     assert person.is_answered == hears_of_it
     assert person.took_s < world.rules.deadline_s
-    assert world.ledger.payouts == ([person.attempts[-1].committee.members] if hears_of_it else [])
+    assert world.close() == ([person.attempts[-1].committee.members] if hears_of_it else [])
 
 
 def test_without_the_rosters_word_a_question_goes_round_three_committees() -> None:

@@ -1,8 +1,17 @@
-"""A gateway that its client has left must not use up the meter."""
+"""A gateway that its client has left must not use up the meter, nor cost a committee its pay."""
 
 import pytest
 
-from tests.support.rehearsal import Rehearsal, midway
+from blindpair.client.events import Failed
+from blindpair.client.session import Route
+from blindpair.ledger.meter import payouts
+from tests.support.rehearsal import Person, Rehearsal, midway
+
+
+def pay_of(world: Rehearsal, person: Person) -> set[int]:
+    """What each member of its first committee has earned."""
+    shares = payouts(world.ledger.meters.values())
+    return {shares[key] for key in person.attempts[0].committee.members}
 
 
 @pytest.mark.parametrize("busy_s", [6, 10, 25])
@@ -41,7 +50,64 @@ def test_nor_does_one_whose_client_never_heard_that_it_was_accepted(tokens: int)
     world.unreachable.add(world.core_of(person))
     world.finish()
     assert person.is_answered
-    assert world.ledger.payouts == [person.attempts[-1].committee.members]
+    assert world.close() == [person.attempts[-1].committee.members]
+
+
+@pytest.mark.parametrize("away_s", [10, 20, 60])
+@pytest.mark.parametrize("pace_s", [0.005, 0.03])
+def test_a_client_that_reached_no_gateway_for_a_while_continues_at_another(
+    pace_s: float, away_s: float
+) -> None:
+    world = Rehearsal(gateways=2)
+    world.set_pace(pace_s)
+    person = midway(world)
+    world.unreachable.add(world.core_of(person))
+    person.is_cut_off = True
+    world.run(away_s)
+    person.is_cut_off = False
+    world.finish()
+    assert person.is_answered
+    assert len(world.close()) == 1
+    assert pay_of(world, person) == {300}
+
+
+def test_so_does_a_second_try_that_follows_the_deadline() -> None:
+    world = Rehearsal(gateways=2)
+    person = midway(world)
+    world.unreachable.add(world.core_of(person))
+    person.is_cut_off = True
+    world.run(100)
+    assert isinstance(person.request.error, Failed)
+    person.is_cut_off = False
+    person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered
+
+
+@pytest.mark.parametrize("gateway", range(2))
+@pytest.mark.parametrize("tokens", [16, 100, 300])
+def test_another_attempt_takes_no_pay_from_a_committee_whose_output_was_fetched(
+    gateway: int, tokens: int
+) -> None:
+    world = Rehearsal(volunteers=24, gateways=2)
+    person = world.ask()
+    world.run_until(lambda: person.is_answered)
+    paid = set(person.attempts[0].committee.members)
+    others = iter(world.draw_committee, None)
+    accomplices = next(each for each in others if paid.isdisjoint(each.members))
+    again = world.ask(tokens, person.request.credit, committee=accomplices)
+    again.session.route = Route(again.session.route.relay, world.gateways[gateway])
+    world.close()
+    assert again.is_answered == (tokens <= 128)
+    assert pay_of(world, person) == {300}
+
+
+def test_a_committee_has_been_paid_even_if_its_gateway_dies_at_once() -> None:
+    world = Rehearsal()
+    person = world.ask()
+    world.run_until(lambda: person.is_answered)
+    world.down.add(world.core)
+    assert pay_of(world, person) == {300}
 
 
 def test_a_client_is_told_if_the_gateway_died_before_it_could_give_anything_back() -> None:
@@ -49,7 +115,8 @@ def test_a_client_is_told_if_the_gateway_died_before_it_could_give_anything_back
     world.set_pace(0.005)
     person = midway(world)
     world.unreachable.add(left := world.core_of(person))
-    world.run_until(lambda: any(meter.left_by for meter in world.ledger.meters.values()))
+    world.run_until(lambda: any(world.ledger.recalls.values()))
     world.down.add(left)
     world.finish()
     assert person.request.needs_credit
+    assert person.took_s < 40

@@ -43,7 +43,7 @@ def test_a_gateway_that_restarts_is_asked_again(after_s: float) -> None:
     world.cores[world.gateways[0].key] = world.new_core()
     world.finish()
     assert person.is_answered
-    assert len(world.ledger.meters) == len(world.ledger.payouts) == 1
+    assert len(world.ledger.meters) == len(world.close()) == 1
 
 
 @pytest.mark.parametrize("relay", range(2))
@@ -65,7 +65,7 @@ def test_a_client_that_had_lost_every_relay_keeps_its_attempt() -> None:
     world.down = set()
     world.finish()
     assert person.is_answered
-    assert len(person.attempts) == len(world.ledger.payouts) == 1
+    assert len(person.attempts) == len(world.close()) == 1
 
 
 @pytest.mark.parametrize("phase_s", [0, 0.25, 0.5, 0.75, 1, 1.25])
@@ -87,7 +87,7 @@ def test_a_gateway_that_was_left_stops_its_committee_and_drains_no_more_balance(
     world.finish()
     assert person.is_answered
     assert left.totals.endings == {Ending.REPLACED: 1}
-    assert len(world.ledger.payouts) == 1
+    assert len(world.close()) == 1
 
 
 def test_clients_leave_a_gateway_that_alone_lacks_the_ledger() -> None:

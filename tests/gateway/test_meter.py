@@ -34,8 +34,8 @@ def test_an_answer_is_charged_once_and_pays_its_committee() -> None:
     [(token, meter)] = world.ledger.meters.items()
     assert person.is_answered
     assert token.digest == person.request.credit.token.id
-    assert (meter.length, meter.balance, meter.attempts) == (300, SPARE_TOKENS, 1)
-    assert world.ledger.payouts == [person.attempts[0].committee.members]
+    assert (meter.length, meter.balance, len(meter.entries)) == (300, SPARE_TOKENS, 1)
+    assert world.close() == [person.attempts[0].committee.members]
 
 
 def test_no_output_leaves_before_its_debit_is_saved() -> None:
@@ -45,7 +45,7 @@ def test_no_output_leaves_before_its_debit_is_saved() -> None:
     world.run(15)
     fetchable(world, person, seen)
     [meter] = world.ledger.meters.values()
-    assert len(seen) == meter.allowed < 300
+    assert len(seen) == meter.debited < 300
     assert not world.work[world.core]  # The committee has worked on, to the end.
 
 
@@ -74,9 +74,9 @@ def test_a_token_yields_its_length_and_the_spare_however_often_it_is_used(
         for person in world.people:
             fetchable(world, person, seen)
     [meter] = world.ledger.meters.values()
-    assert meter.attempts > 1
+    assert len(meter.entries) > 1
     assert 50 < len(seen) <= meter.length + SPARE_TOKENS
-    assert len(world.ledger.payouts) <= 1
+    assert len(seen) <= meter.debited
 
 
 def replace_gateway(person: Person, world: Rehearsal, dice: Random) -> Route:
@@ -89,14 +89,14 @@ def test_one_token_used_many_times_at_once_buys_one_answer(gateways: int) -> Non
     for _ in range(4):
         person = world.ask(credit=credit)
         person.session.route = replace_gateway(person, world, world.random)
-    world.finish()
+    world.close()
     again = world.ask(16, credit=credit)
     world.finish()
     assert sum(person.is_answered for person in world.people) <= 1
     assert sum(len(person.text) for person in world.people) <= 300 + SPARE_TOKENS
     assert any(person.is_answered for person in world.people)
     assert isinstance(again.request.error, BadToken)
-    assert len(world.ledger.meters) == len(world.ledger.payouts) == 1
+    assert len(world.ledger.meters) == len(world.close()) == 1
 
 
 @pytest.mark.parametrize("tokens", [16, 300])
@@ -112,7 +112,7 @@ def test_a_client_that_never_heard_of_its_finished_attempt_can_submit_another(to
     person.is_cut_off, person.session.route = False, route
     world.finish()
     assert person.is_answered
-    assert world.ledger.payouts == [person.attempts[-1].committee.members]
+    assert world.close() == [person.attempts[-1].committee.members]
 
 
 def test_a_mismatch_that_no_retry_follows_does_not_keep_a_committee_from_its_pay() -> None:
@@ -122,7 +122,7 @@ def test_a_mismatch_that_no_retry_follows_does_not_keep_a_committee_from_its_pay
     mismatch = TagMismatch(person.attempts[0].manifest, Side.A, 0, b"", bytes(64))
     world.core.poll(person.holder, Poll(objection=mismatch), world.now_s)
     world.finish()
-    assert world.ledger.payouts == [person.attempts[0].committee.members]
+    assert world.close() == [person.attempts[0].committee.members]
 
 
 def test_replayed_polls_change_nothing() -> None:
@@ -135,7 +135,7 @@ def test_replayed_polls_change_nothing() -> None:
             world.say(poll)
     assert person.is_answered
     [meter] = world.ledger.meters.values()
-    assert len(person.attempts) == meter.attempts == 2
+    assert len(person.attempts) == len(meter.entries) == 2
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -169,7 +169,7 @@ def test_when_every_committee_quits_the_failure_is_explicit_and_the_balance_is_w
     [meter] = world.ledger.meters.values()
     assert isinstance(person.request.error, Failed)
     assert person.took_s < world.rules.deadline_s
-    assert meter.attempts <= MAX_ATTEMPTS
+    assert len(meter.entries) <= MAX_ATTEMPTS
     assert (meter.balance, meter.is_closed) == (300 + SPARE_TOKENS, False)
 
 
@@ -181,14 +181,14 @@ def test_a_failed_answer_is_continued_on_the_same_token() -> None:
     world.finish()
     assert isinstance(person.request.error, Failed)
     assert person.took_s < world.rules.deadline_s
-    assert not world.ledger.payouts
+    assert not world.close()
     for volunteer in world.volunteers.values():
         volunteer.is_awake = True
     world.run(200)
     person.request.resume(person.request.credit, world.now_s)
     world.finish()
     assert person.is_answered
-    assert len(world.ledger.meters) == len(world.ledger.payouts) == 1
+    assert len(world.ledger.meters) == len(world.close()) == 1
 
 
 def test_lost_hosts_cost_none_of_the_balance() -> None:
@@ -202,7 +202,7 @@ def test_lost_hosts_cost_none_of_the_balance() -> None:
     world.finish()
     [meter] = world.ledger.meters.values()
     assert person.is_answered
-    assert (meter.attempts, meter.balance) == (6, SPARE_TOKENS)
+    assert (len(meter.entries), meter.balance) == (6, SPARE_TOKENS)
 
 
 def test_a_client_that_was_only_cut_off_still_gets_what_it_paid_for() -> None:
@@ -210,7 +210,7 @@ def test_a_client_that_was_only_cut_off_still_gets_what_it_paid_for() -> None:
     person = midway(world)
     person.is_cut_off = True
     world.run(60)
-    assert world.ledger.payouts
+    assert [meter.debited for meter in world.ledger.meters.values()] == [300]
     person.is_cut_off = False
     world.finish()
     assert person.is_answered
@@ -244,7 +244,7 @@ def test_a_ledger_without_a_majority_for_15_s_fails_nothing_that_had_20_s_to_spa
     world.ledger.is_up = True
     world.finish()
     assert person.is_answered
-    assert len(world.ledger.payouts) == 1
+    assert len(world.close()) == 1
 
 
 @pytest.mark.parametrize("for_s", [3, 100])
@@ -257,8 +257,8 @@ def test_a_question_whose_debit_went_unanswered_is_never_called_free(for_s: floa
     assert Accepted() not in person.events
     assert not world.sent
     world.ledger.loses_replies = False
-    world.finish()
+    world.close()
     [meter] = world.ledger.meters.values()
-    assert meter.attempts == 1
+    assert len(meter.entries) == 1
     assert not person.is_refused
     assert person.is_answered or meter.balance == 300 + SPARE_TOKENS

@@ -200,7 +200,7 @@ async def test_a_reader_that_stops_holds_up_nothing(network: LocalNetwork) -> No
     async with network.client() as client:
         pieces = client.ask(PROMPT, seed=3, max_tokens=100)
         first = await anext(pieces)
-        await network.audit(lambda audit: audit.charged > before.charged and not audit.open)
+        await network.audit(lambda audit: audit.debited >= before.debited + 100)
         assert first.text + (await anext(pieces)).text == expected(3, 100)
 
 
@@ -229,5 +229,5 @@ async def test_the_requests_seed_never_picks_the_masks(network: LocalNetwork) ->
         for _ in range(2):
             async with network.client() as client:
                 assert (await ask(client, 1, 2)).text == expected(1, 2)
-    masters = [call.args[-1] for call in askers.call_args_list]
+    masters = [call.args[5] for call in askers.call_args_list]
     assert len(set(masters)) == len(masters) >= 2

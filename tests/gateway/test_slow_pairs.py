@@ -25,7 +25,7 @@ def busy_world(pace_s: float = _USUAL_S, people: int = 12, **rules: Any) -> Rehe
 
 
 def moves(world: Rehearsal) -> int:
-    return sum(meter.attempts - 1 for meter in world.ledger.meters.values())
+    return sum(len(meter.entries) - 1 for meter in world.ledger.meters.values())
 
 
 @pytest.mark.parametrize(("after_s", "pace_s"), [(0, _SLOW_S), (18, 0.28)])
@@ -36,7 +36,7 @@ def test_an_answer_that_falls_behind_is_moved_in_time(after_s: float, pace_s: fl
     world.finish()
     assert all(person.is_answered and person.took_s <= 60 for person in world.people)
     assert moves(world) == 1
-    assert len(world.ledger.payouts) == len(world.people)
+    assert len(world.close()) == len(world.people)
 
 
 def test_an_answer_that_slows_too_late_for_the_aim_is_still_saved_time() -> None:

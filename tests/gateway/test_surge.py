@@ -51,7 +51,7 @@ def test_a_dead_gateways_answers_finish_on_volunteers_that_cannot_start_them_all
     late = world.ask(16)
     world.finish()
     assert all(person.is_answered for person in people)
-    attempts = {token.digest: meter.attempts for token, meter in world.ledger.meters.items()}
+    attempts = {token.digest: len(meter.entries) for token, meter in world.ledger.meters.items()}
     assert {attempts[person.request.credit.token.id] for person in people} == {2}
     assert set(survivor.totals.endings) == {Ending.FINISHED}
     assert survivor.queue.longest_wait_s <= 2
@@ -112,7 +112,7 @@ def test_when_most_pairs_are_too_slow_their_work_is_not_all_moved_to_the_rest() 
     fast = world.roster.pairs[:2]
     moved = [p for p in people if any(each.committee.hosts in fast for each in p.attempts[1:])]
     assert 0 < len(moved) < 20
-    assert sum(meter.attempts - 1 for meter in world.ledger.meters.values()) < len(people)
+    assert sum(len(meter.entries) - 1 for meter in world.ledger.meters.values()) < len(people)
 
 
 class SharedProcessor(Rehearsal):
@@ -169,7 +169,7 @@ def test_when_most_pairs_fall_silent_their_work_does_not_all_start_again_on_the_
     newcomer = world.ask()
     world.run(12)
     assert newcomer.is_refused
-    assert sum(meter.attempts - 1 for meter in world.ledger.meters.values()) < len(held_up) / 4
+    assert sum(len(meter.entries) - 1 for meter in world.ledger.meters.values()) < len(held_up) / 4
 
 
 def one_a_second(world: Rehearsal, count: int) -> list[Person]:
@@ -268,4 +268,4 @@ def test_an_attempt_that_is_set_aside_is_not_let_in_again_just_to_be_set_aside()
     people = [world.ask(tokens) for tokens in (350, 350, 400, 500)]
     world.finish()
     assert all(Accepted() in person.events for person in people)
-    assert max(meter.attempts for meter in world.ledger.meters.values()) <= 3
+    assert max(len(meter.entries) for meter in world.ledger.meters.values()) <= 3

@@ -13,6 +13,7 @@ from blindpair_lab.trial.history import (
     Books,
     Conduct,
     Corruption,
+    Entry,
     History,
     Meter,
     Piece,
@@ -27,10 +28,11 @@ from blindpair_lab.workloads.workload import Action, Ask, Fault, Target
 COMMITTEE = ["a", "b", "c", "d"]
 CHEATER = Conduct("cheater", frozenset({"x"}), [Corruption(5.0, "m0")], evicted_at=9.0)
 HONEST = Conduct("honest", frozenset({"a"}), [], evicted_at=None)
-PAID = Meter(
-    16, balance=128, allowed=16, attempts=2, number=2, committee=tuple(COMMITTEE), is_closed=True
-)
-BOOKS = Books(from_at=30.0, until_at=31.0, drawn=4, meters={"t0": PAID, "t3": PAID}, payouts=8)
+FIRST = Entry(1, (*"xbcd",), debited=2, is_settled=True)
+SECOND = Entry(2, (*COMMITTEE,), debited=14)
+PAID = Meter(16, (FIRST, SECOND), is_closed=True)
+HUNG_UP = Meter(16, (Entry(1, (*COMMITTEE,), debited=16),), is_closed=True)
+BOOKS = Books(from_at=30.0, until_at=31.0, drawn=4, meters={"t0": PAID, "t3": HUNG_UP}, payouts=128)
 
 
 def clean() -> History:
@@ -39,12 +41,13 @@ def clean() -> History:
         Attempt(1.0, "m0", ["x", "b", "c", "d"]),
         Attempt(6.0, "m1", COMMITTEE, "g1", start=2),
     ]
+    alone = Attempt(6.0, "m1", COMMITTEE, "g1")
     pieces = [Piece(3.0, 0, "ab"), Piece(7.0, 2, "cd"), Piece(8.0, 4, "ef")]
     records = [
         Record(0, 0.0, 1.0, 8.0, "finished", None, pieces, token="t0", attempts=attempts),
         Record(1, 1.0, None, 1.1, "refused", 5.0, token="t1"),
         Record(2, 2.0, None, 2.0, "invalid", token="t2"),
-        Record(3, 3.0, 4.0, 7.0, "hung_up", None, pieces[:1], token="t3", attempts=attempts[1:]),
+        Record(3, 3.0, 4.0, 7.0, "hung_up", None, pieces[:1], token="t3", attempts=[alone]),
     ]
     asks, references = [Ask("?", 6, 0, 0)] * 4, ["abcdef", "abcdef", None, "abcdef"]
     return History(asks, references, records, [BOOKS], True, [CHEATER, HONEST], ended_at=60.0)
@@ -71,21 +74,26 @@ def books(*all_books: Books) -> Plant:
 
 
 def reading(at: float = 30.0, **meters: Meter) -> Books:
-    payouts = 4 * sum(meter.is_closed for meter in meters.values())
+    payouts = 4 * sum(meter.debited for meter in meters.values())
     return replace(BOOKS, from_at=at, until_at=at + 1, meters=meters, payouts=payouts)
 
 
 def first_token(at: float = 30.0, **fields: object) -> Books:
     """The books, with these changes to the record of the first ask's token."""
-    return reading(at, t0=msgspec.structs.replace(PAID, **fields), t3=PAID)
+    return reading(at, t0=msgspec.structs.replace(PAID, **fields), t3=HUNG_UP)
+
+
+def second_entry(at: float = 30.0, is_closed: bool = True, **fields: object) -> Books:
+    entries = (FIRST, msgspec.structs.replace(SECOND, **fields))
+    return first_token(at, entries=entries, is_closed=is_closed)
 
 
 def replayed(tokens: int, at: float = 10.0) -> Plant:
     """The first ask got 6 of its padded 16. Its token buys more, all of it debited."""
     replay = Replay(at, [Attempt(at, "m9", COMMITTEE)], [Piece(at + 1, 0, "?" * tokens)])
     spend = record(0, replays=[replay], replay_tokens=tokens)
-    balance = min(0, 138 - tokens)  # as a ledger that had gone wrong might show
-    return lambda history: books(first_token(balance=balance))(spend(history))
+    entries = (FIRST, msgspec.structs.replace(SECOND, debited=4), Entry(1, (*COMMITTEE,), tokens))
+    return lambda history: books(first_token(entries=entries))(spend(history))
 
 
 def shown_to(*committees: str) -> Plant:
@@ -121,42 +129,67 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
     "more than the length and the spare": (replayed(139), Kind.OVERSPEND),
     "output from a closed token": (replayed(1, at=31.1), Kind.OVERSPEND),
     "output before its debit": (
-        books(first_token(7.5, balance=141, allowed=3, is_closed=False), BOOKS),
+        books(second_entry(7.5, debited=1, is_closed=False), BOOKS),
         Kind.OVERSPEND,
     ),
     "output before any charge": (books(reading(3.1), BOOKS), Kind.LOST_CHARGE),
     "a longer answer sold than was asked for": (
-        books(first_token(length=32, balance=144)),
+        books(first_token(length=32)),
         Kind.OVERSPEND,
     ),
     "a balance refilled": (
-        books(first_token(9, balance=127, is_closed=False), BOOKS),
+        books(second_entry(9, debited=15, is_closed=False), BOOKS),
         Kind.DOUBLE_CHARGE,
     ),
     "a record made again": (
-        books(first_token(9, attempts=3, is_closed=False), BOOKS),
+        books(first_token(9, entries=(FIRST, SECOND, FIRST), is_closed=False), BOOKS),
         Kind.DOUBLE_CHARGE,
     ),
-    "a second committee paid": (
-        books(first_token(20, committee=(*"xbcd",)), BOOKS),
+    "more debited than was bought": (books(second_entry(debited=143)), Kind.OVERSPEND),
+    "a change once closed": (books(second_entry(20, debited=13), BOOKS), Kind.WRONG_PAYOUT),
+    "more pay once settled": (
+        books(second_entry(20, debited=13, is_settled=True, is_closed=False), BOOKS),
         Kind.WRONG_PAYOUT,
     ),
-    "a charge lost and made again": (books(BOOKS, reading(t3=PAID), BOOKS), Kind.LOST_CHARGE),
-    "an extra charge": (books(reading(t0=PAID, t3=PAID, t9=PAID)), Kind.DOUBLE_CHARGE),
-    "a charge that vanished": (books(BOOKS, reading(t3=PAID)), Kind.LOST_CHARGE),
-    "a free answer": (books(reading(t3=PAID)), Kind.LOST_CHARGE),
+    "more pay once replaced": (
+        books(
+            first_token(20, entries=(Entry(1, FIRST.committee, 1), SECOND), is_closed=False), BOOKS
+        ),
+        Kind.WRONG_PAYOUT,
+    ),
+    "a charge lost and made again": (books(BOOKS, reading(t3=HUNG_UP), BOOKS), Kind.LOST_CHARGE),
+    "an extra charge": (books(reading(t0=PAID, t3=HUNG_UP, t9=PAID)), Kind.DOUBLE_CHARGE),
+    "a charge that vanished": (books(BOOKS, reading(t3=HUNG_UP)), Kind.LOST_CHARGE),
+    "a free answer": (books(reading(t3=HUNG_UP)), Kind.LOST_CHARGE),
     "a free hang-up": (books(reading(t0=PAID)), Kind.LOST_CHARGE),
     "a free acceptance": (record(1, outcome="failed", accepted_at=1.05), Kind.LOST_CHARGE),
     "a charged refusal": (
-        lambda history: books(reading(t0=PAID, t1=PAID, t3=PAID))(
+        lambda history: books(reading(t0=PAID, t1=HUNG_UP, t3=HUNG_UP))(
             record(1, attempts=[Attempt(1.0, "m8", COMMITTEE)])(history)
         ),
         Kind.UNFAIR_CHARGE,
     ),
-    "strangers paid": (books(first_token(committee=(*"pqrs",))), Kind.WRONG_PAYOUT),
-    "a machine paid twice": (books(first_token(committee=(*"aabc",))), Kind.WRONG_PAYOUT),
-    "a committee never paid": (books(first_token(is_closed=False)), Kind.WRONG_PAYOUT),
-    "a payout too many": (books(replace(BOOKS, payouts=9)), Kind.WRONG_PAYOUT),
+    "strangers paid": (
+        books(first_token(entries=(FIRST, SECOND, Entry(3, (*"pqrs",), 1)))),
+        Kind.WRONG_PAYOUT,
+    ),
+    "a machine paid twice": (
+        books(first_token(entries=(FIRST, SECOND, Entry(3, (*"aabc",), 1)))),
+        Kind.WRONG_PAYOUT,
+    ),
+    "a replaced committee not paid": (
+        books(first_token(entries=(Entry(1, FIRST.committee, 0), SECOND))),
+        Kind.WRONG_PAYOUT,
+    ),
+    "a finished committee's pay given to another": (
+        books(first_token(entries=(Entry(1, FIRST.committee, 3), Entry(2, SECOND.committee, 3)))),
+        Kind.WRONG_PAYOUT,
+    ),
+    "a record never closed": (
+        books(first_token(9, is_closed=False), first_token(136, is_closed=False)),
+        Kind.LEAK,
+    ),
+    "a payout too many": (books(replace(BOOKS, payouts=129)), Kind.WRONG_PAYOUT),
     "a draw lost": (books(replace(BOOKS, drawn=3)), Kind.CREDIT_NOT_CONSERVED),
     "a draw doubled": (books(replace(BOOKS, drawn=5)), Kind.CREDIT_NOT_CONSERVED),
     "books that disagree": (books(replace(BOOKS, complaints=["?"])), Kind.CREDIT_NOT_CONSERVED),
@@ -210,49 +243,24 @@ def test_only_the_roster_earns_a_question_a_fourth_committee(
     assert (check(history) == []) == is_confirmed
 
 
-@pytest.mark.parametrize(
-    ("at", "do", "gateway", "is_excused"),
-    [
-        (9, "kill", "g1", True),
-        (22.9, "kill", "g1", True),  # 8 s, 5 of padding, and 10
-        (23.1, "kill", "g1", False),
-        (5, "restart", "g1", False),
-        (9, "kill", "g0", False),
-        (9, "cut", "g1", False),
-    ],
-)
-def test_a_committee_may_wait_for_its_pay_only_if_its_own_gateway_stopped(
-    at: float, do: Action, gateway: str, is_excused: bool
+@pytest.mark.parametrize(("gateway", "is_excused"), [("g1", True), ("g0", False)])
+def test_a_fault_of_its_own_gateway_may_keep_a_record_open_but_no_committee_from_its_pay(
+    gateway: str, is_excused: bool
 ) -> None:
-    history = replace(clean(), blows=[blow(at, do, "gateway", gateway)])
-    assert (check(books(first_token(is_closed=False))(history)) == []) == is_excused
+    history = replace(clean(), blows=[blow(9, "kill", "gateway", gateway)])
+    never_closed, _ = PLANTS["a record never closed"]
+    never_paid, _ = PLANTS["a replaced committee not paid"]
+    assert (check(never_closed(history)) == []) == is_excused
+    assert check(never_paid(history))
 
 
-@pytest.mark.parametrize(("from_at", "is_excused"), [(22, True), (23.1, False), (20.9, False)])
-def test_pay_is_put_off_only_by_an_outage_before_it_was_due(
-    from_at: float, is_excused: bool
+@pytest.mark.parametrize(("debited", "is_whole"), [(13, False), (14, True)])
+def test_a_record_stays_open_if_its_committee_failed_in_the_padding(
+    debited: int, is_whole: bool
 ) -> None:
-    unpaid = books(first_token(is_closed=False))(clean())
-    stop, cut = blow(40, "kill", "gateway", "g1"), blow(from_at, "cut", "gateway", "g1")
-    without_ledger = replace(unpaid, blows=[stop], ledger_outages=[(from_at, from_at + 4)])
-    assert (check(without_ledger) == []) == is_excused
-    assert (check(replace(unpaid, blows=[cut, stop])) == []) == is_excused
-
-
-@pytest.mark.parametrize(("number", "is_replaced"), [(1, True), (2, False)])
-def test_pay_is_lost_only_to_a_question_that_the_ledger_counted(
-    number: int, is_replaced: bool
-) -> None:
-    history = record(0, replays=[Replay(9, [Attempt(9, "m9", COMMITTEE)])])(clean())
-    assert (check(books(first_token(number=number, is_closed=False))(history)) == []) == is_replaced
-
-
-def test_a_committee_that_failed_in_the_padding_is_owed_nothing() -> None:
     """It took over after 2 of 16 tokens."""
-    assert check(books(first_token(allowed=13, is_closed=False))(clean())) == []
-    assert check(books(first_token(allowed=14, is_closed=False))(clean()))
-    refused_later = shown_to("efgh")(clean())
-    assert check(books(first_token(allowed=13, is_closed=False))(refused_later)) == []
+    readings = [second_entry(at, False, debited=debited, is_settled=True) for at in (9, 136)]
+    assert bool(check(books(*readings)(clean()))) == is_whole
 
 
 def test_an_ask_without_a_record_was_dropped() -> None:
@@ -344,8 +352,8 @@ def test_or_behind_another_question_that_took_its_token_within_3_s(
         history.records[0].replays = [Replay(sealed_at, [Attempt(sealed_at, "m9", rival)])]
     else:
         history.records[0].attempts[1] = Attempt(sealed_at, "m9", rival)
-    first = first_token(counted_at or 9, attempts=1, number=1, committee=(*"xbcd",))
-    second = first_token(number=1 if is_another_question else 2, committee=(*rival,))
+    first = first_token(counted_at or 9, entries=(FIRST,))
+    second = second_entry(number=1 if is_another_question else 2, committee=(*rival,))
     readings = [replace(first, until_at=1.2), replace(second, until_at=counted_at or 0)]
     kinds = {each.kind for each in check(books(*readings[: 2 if counted_at else 1])(history))}
     assert (Kind.LATE_EXCLUSION not in kinds) == is_undetected
@@ -387,7 +395,7 @@ def test_or_if_the_ledger_counted_it_though_it_yielded_nothing() -> None:
         Attempt(7, "m2", committee, "g0"),
         Attempt(40, "m3", committee, "g1"),
     ]
-    counted = msgspec.structs.replace(PAID, number=3, committee=(*committee,))
+    counted = Meter(16, (*HUNG_UP.entries, Entry(3, (*committee,), 0)))
     history = books(reading(41, t0=PAID, t3=counted))(history)
     assert [each.kind for each in check(history)] == [Kind.LATE_EXCLUSION]
 

@@ -23,7 +23,7 @@ async def test_the_answer_equals_the_reference_and_is_paid_for(network: LocalNet
     assert most_hosts >= 2
     after = await network.audit()
     assert after.charged == before.charged + 1
-    assert list((after.payouts - before.payouts).values()) == [1, 1, 1, 1]
+    assert list((after.payouts - before.payouts).values()) == [300] * 4
     assert not after.violations()
 
 

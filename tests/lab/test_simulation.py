@@ -15,6 +15,7 @@ from tests.support.network import blindpair
 WORKERS = 2
 SKETCHED = [seed for seed in range(1, 300) if seed % REAL_ENGINE_ONE_IN]
 REAL = range(0, 900, REAL_ENGINE_ONE_IN)
+OUTWAITED = [seed for seed in SKETCHED if seed % 10 == 0]  # these run until all is forgotten
 
 
 @pytest.mark.timeout(3600)
@@ -46,10 +47,11 @@ def test_a_seed_replays_exactly_whatever_ran_beside_it() -> None:
         (bugs.a_closed_token_can_be_used_again, Kind.OVERSPEND, SKETCHED),
         (bugs.a_retry_refills_the_balance, Kind.OVERSPEND, SKETCHED),
         (bugs.a_retry_is_charged_afresh, Kind.DOUBLE_CHARGE, SKETCHED),
-        (bugs.a_stop_gives_back_what_was_sent, Kind.OVERSPEND, SKETCHED),
+        (bugs.a_gateway_gives_back_what_it_has_sent, Kind.OVERSPEND, SKETCHED),
         (bugs.output_leaves_before_its_debit, Kind.OVERSPEND, SKETCHED),
         (bugs.an_unanswered_debit_is_taken_as_saved, Kind.LOST_CHARGE, SKETCHED),
-        (bugs.a_committee_is_never_paid, Kind.WRONG_PAYOUT, SKETCHED),
+        (bugs.a_committee_that_was_replaced_is_not_paid, Kind.WRONG_PAYOUT, OUTWAITED),
+        (bugs.a_meter_is_never_closed, Kind.LEAK, OUTWAITED),
         (bugs.an_attempt_is_refused_after_its_debit_has_left, Kind.UNFAIR_CHARGE, SKETCHED),
         (
             bugs.a_client_shows_its_question_to_a_fourth_committee,

@@ -20,8 +20,17 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.credentials import REPLICA_NAME, Authority, Credentials
 from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.meter import MAX_ATTEMPTS, Attempt, Close, Debit, Meter, Refusal, Stop, Write
-from blindpair.ledger.metering import write_batch
+from blindpair.ledger.meter import (
+    MAX_ATTEMPTS,
+    Attempt,
+    Debit,
+    Entry,
+    Meter,
+    Refusal,
+    Settle,
+    Write,
+)
+from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.records import Committee, NoCredit, TokenExpired, TokenId
 from blindpair.ledger.store import ABSENT, Change, Store, Transaction
 from blindpair.net.links import split_address
@@ -44,14 +53,18 @@ def new_attempt(number: int = 1, committee: Committee = COMMITTEE) -> Attempt:
     return Attempt(number, os.urandom(8), committee)
 
 
+def close(debit: Debit) -> Settle:
+    return Settle(debit.token, debit.attempt, debit.up_to, closes=True)
+
+
 def whole_answer(token: TokenId) -> list[Write]:
-    attempt = new_attempt()
-    return [Debit(token, attempt, 300, 300), Close(token, attempt)]
+    debit = Debit(token, new_attempt(), 300, 300)
+    return [debit, close(debit)]
 
 
 async def allowed(store: Store, *writes: Write) -> list[int | Refusal]:
     results = await write_batch(store, writes)
-    return [each.allowed if isinstance(each, Meter) else each for each in results]
+    return [each.entries[-1].debited if isinstance(each, Meter) else each for each in results]
 
 
 def new_token(epoch: int = 0) -> TokenId:
@@ -177,12 +190,13 @@ async def test_a_token_offered_to_two_gateways_is_sold_once(
         outcomes = await asyncio.gather(allowed(store, *batches[0]), allowed(other, *batches[1]))
     assert all(set(pair) == {64, Refusal.SUPERSEDED} for pair in zip(*outcomes, strict=True))
     for batch in batches * 2:
-        await write_batch(store, [Close(debit.token, debit.attempt) for debit in batch])
+        await write_batch(store, list(map(close, batch)))
     again = [Debit(token, new_attempt(2), 300, 64) for token in tokens]
     assert set(await allowed(store, *again)) == {Refusal.SPENT}
     audit = await audit_when(store, lambda _: True)
-    assert (audit.charged, audit.open, audit.unspent) == (1000, 0, 4000)
-    assert audit.payouts == dict.fromkeys(COMMITTEE, 1000)
+    assert (audit.charged, audit.unspent) == (1000, 4000)
+    assert all(meter.is_closed for meter in audit.meters.values())
+    assert audit.payouts == dict.fromkeys(COMMITTEE, 64 * 1000)
 
 
 async def test_the_rest_of_a_balance_continues_at_another_gateway(store: Store) -> None:
@@ -190,16 +204,24 @@ async def test_the_rest_of_a_balance_continues_at_another_gateway(store: Store) 
     last = new_attempt(3, OTHER_COMMITTEE)
     assert await allowed(store, Debit(token, lost, 300, 1, is_retry=True)) == [Refusal.SUPERSEDED]
     assert await allowed(store, Debit(token, lost, 300, 200)) == [200]
-    assert await allowed(store, Debit(token, new_attempt(9), 229, 1)) == [Refusal.SPENT]
+    assert await allowed(store, Debit(token, new_attempt(9), 229, 1)) == [Refusal.SHORT]
+    assert await allowed(store, Debit(token, new_attempt(9), 429, 1)) == [Refusal.SPENT]
     assert await allowed(store, Debit(token, stopped, 100, 64)) == [64]
-    retry = Stop(token, stopped, 28), Debit(token, last, 72, 1000, is_retry=True)
+    retry = Settle(token, stopped, 28), Debit(token, last, 72, 1000, is_retry=True)
     assert await allowed(store, *retry) == [28, 200]
-    late = Debit(token, lost, 300, 264), Stop(token, lost, 0), Close(token, lost)
-    assert not {*await allowed(store, *late)} - {Refusal.SUPERSEDED}
+    assert await allowed(store, Debit(token, lost, 300, 264)) == [Refusal.SUPERSEDED]
+    [late] = await write_batch(store, [Settle(token, lost, 200, closes=True)])
+    assert isinstance(late, Meter)
+    assert not late.is_closed
     assert await allowed(store, Debit(token, new_attempt(4), 300, 1)) == [Refusal.SPENT]
-    assert not (await take_audit(store)).payouts
-    await write_batch(store, [Close(token, last)])
-    assert (await take_audit(store)).payouts == dict.fromkeys(OTHER_COMMITTEE, 1)
+    assert (await take_audit(store)).payouts == Counter(COMMITTEE * 228 + OTHER_COMMITTEE * 200)
+
+
+async def test_each_gateway_hears_the_latest_recalls_of_all(store: Store) -> None:
+    await store.commit(Change({}, {records.BATCHES + "garbled": b"?"}))
+    for gateway, recalls in [(b"a", [(b"old", 2)]), (b"a", [(b"new", 3)]), (b"b", [(b"other", 2)])]:
+        await write_batch(store, [], gateway, recalls)
+    assert sorted(await read_recalls(store)) == [(b"new", 3), (b"other", 2)]
 
 
 async def test_attempts_are_counted_even_if_they_yield_nothing(store: Store) -> None:
@@ -225,7 +247,7 @@ async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
     with pytest.raises(Unavailable):
         await write_batch(store, [debit])
     monkeypatch.undo()
-    saved = Meter(300, 364, 1, debit.attempt, 64)
+    saved = Meter(300, (Entry(debit.attempt, 64),))
     assert (await take_audit(store)).meters == {debit.token: saved}
     assert await write_batch(store, [debit]) == [saved]
 
@@ -264,13 +286,13 @@ async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store) -
     rival = asyncio.gather(fold_retired_epoch(store), fold_retired_epoch(store))
     audit = await audit_when(store, lambda each: each.folded.folded_below == 1)
     await rival
-    late = [*whole_answer(spent[0]), Close(left_open.token, left_open.attempt)]
+    late = [*whole_answer(spent[0]), close(left_open)]
     assert await allowed(store, *late) == [Refusal.EXPIRED] * 3
     with pytest.raises(TokenExpired):
         await Accounts(store).draw("opening", 1, b"late", 0)
     assert (list(audit.meters), audit.draws) == ([current], [])
-    assert (audit.drawn, audit.charged, audit.open) == (5000, 253, 0)
-    assert audit.payouts == Counter(COMMITTEE * 252 + OTHER_COMMITTEE)
+    assert (audit.drawn, audit.charged) == (5000, 253)
+    assert audit.payouts == Counter(COMMITTEE * 252 * 300 + OTHER_COMMITTEE * 9)
 
 
 @pytest.mark.parametrize(
@@ -281,7 +303,7 @@ async def test_a_retired_epoch_folds_into_totals_and_stays_spent(store: Store) -
         ({"groups": {"opening": records.Group(1, 2)}}, "overdrawn"),
         ({"folded": records.Totals(charged=5001)}, "more tokens"),
         ({"folded_payouts": {COMMITTEE[0]: 1}}, "payouts do not match"),
-        ({"meters": {new_token(): Meter(8, 136, 1, new_attempt(), 1)}}, "more than it bought"),
+        ({"meters": {new_token(): Meter(8, (Entry(new_attempt(), 137),))}}, "more than it bought"),
     ],
 )
 async def test_the_audit_catches(store: Store, planted: dict[str, Any], complaint: str) -> None:

@@ -9,14 +9,15 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.ledger.audit import Audit
-from blindpair.ledger.meter import Attempt, Meter
+from blindpair.ledger.meter import Attempt, Entry, Meter
 from blindpair.ledger.records import Committee, Group, TokenId, Totals, Transfer
 from blindpair_lab.bench.ledger_load import History, check
 from tests.support.ledger_faults import FAULTS, endure
 
 COMMITTEE: Committee = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
 TOKEN = TokenId(0, bytes(32))
-CLOSED = Meter(300, 128, 1, Attempt(1, b"", COMMITTEE), 300, is_closed=True)
+ATTEMPT = Attempt(1, b"", COMMITTEE)
+CLOSED = Meter(300, (Entry(ATTEMPT, 300),), is_closed=True)
 
 
 async def test_no_fault_loses_or_doubles_a_charge(tmp_path: Path) -> None:
@@ -30,7 +31,11 @@ async def test_no_fault_loses_or_doubles_a_charge(tmp_path: Path) -> None:
     [
         ({}, {"meters": {}}, "charge was lost"),
         ({}, {"meters": {TOKEN: replace(CLOSED, is_closed=False)}}, "charge was lost"),
-        ({}, {"meters": {TOKEN: replace(CLOSED, allowed=299, balance=129)}}, "charge was lost"),
+        (
+            {},
+            {"meters": {TOKEN: replace(CLOSED, entries=(Entry(ATTEMPT, 299),))}},
+            "charge was lost",
+        ),
         ({"yielded": Counter({TOKEN: 429})}, {}, "yielded too much"),
         ({"sold_twice": {TOKEN}}, {}, "sold twice"),
         ({"surprises": {"a grant vanished"}}, {}, "a grant vanished"),
@@ -41,6 +46,7 @@ async def test_no_fault_loses_or_doubles_a_charge(tmp_path: Path) -> None:
 )
 def test_the_check_catches(told: dict[str, Any], saved: dict[str, Any], complaint: str) -> None:
     history = History(Counter(group=1), {TOKEN}, Counter({TOKEN: 300}), {TOKEN: COMMITTEE})
+    history.earned.update(dict.fromkeys(COMMITTEE, 300))
     one = [Transfer("group", 1)]
     audit = Audit(1, 0, {"group": Group(1, 1)}, one, one, {TOKEN: CLOSED}, Totals(), {})
     assert check(history, audit).violations == []

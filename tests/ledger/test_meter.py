@@ -25,8 +25,7 @@ class Gateway(NamedTuple):
     allowed: int = 0
     sent: int = 0
     is_started: bool = False  # its committee was put to work
-    is_over: bool = False  # it has begun to stop or to close, and sends nothing more
-    has_paid: bool = False
+    is_over: bool = False  # it has begun to settle, and sends nothing more
 
 
 class Flight(NamedTuple):
@@ -56,9 +55,11 @@ class Toy:
         exec(source.replace(*edit), vars(self.rules))
         vars(self.rules).update(SPARE_TOKENS=SPARE, MAX_ATTEMPTS=MOST_ATTEMPTS)
         self._flaw = flaw
-        nonces = [b"" if flaw == "no nonce" else bytes([index]) for index in range(len(NUMBERS))]
+        # Without a nonce, two gateways can be given the very same attempt.
+        names = [0 if flaw == "no nonce" else index for index in range(len(NUMBERS))]
         self._attempts = [
-            self.rules.Attempt(*each, ()) for each in zip(NUMBERS, nonces, strict=True)
+            self.rules.Attempt(number, bytes([name]), (name,))
+            for number, name in zip(NUMBERS, names, strict=True)
         ]
 
     def explore(self) -> set[State]:
@@ -96,14 +97,11 @@ class Toy:
     def _writes(self, state: State, index: int) -> Iterator[State]:
         gateway, attempt = state.gateways[index], self._attempts[index]
         over = state.having(index, gateway._replace(is_over=True, allowed=0))
-        choices = [(over, self.rules.Stop(TOKEN, attempt, gateway.sent))]
-        if self._flaw == "sends after stopping":
+        choices = [(over, self.rules.Settle(TOKEN, attempt, gateway.sent))]
+        if self._flaw == "sends after settling":
             choices.append((state, choices[0][1]))
         if gateway.is_started:
-            choices.append((over, self.rules.Close(TOKEN, attempt)))
-            choices.append((over, self.rules.Stop(TOKEN, attempt, gateway.sent, is_whole=True)))
-        if index == len(NUMBERS) - 1:
-            choices.append((state, self.rules.Leave(TOKEN, attempt, attempt.number, SPARE + 1)))
+            choices.append((over, self.rules.Settle(TOKEN, attempt, gateway.sent, closes=True)))
         if not gateway.is_over:
             rest = 1 if state.record else LENGTH
             choices.append((state, self.rules.Debit(TOKEN, attempt, rest, gateway.allowed + 2)))
@@ -111,10 +109,7 @@ class Toy:
             result = self.rules.apply(state.record, write)
             if isinstance(result, self.rules.Refusal):
                 continue
-            if isinstance(write, self.rules.Leave):
-                # No gateway acts on its reply. Saved at once, it makes every other write fail.
-                yield state._replace(record=result, flights=frozenset())
-            elif result == state.record:
+            if result == state.record:
                 yield told(before, Flight(index, result))
             else:
                 yield before._replace(flights=state.flights | {Flight(index, result)})
@@ -124,10 +119,8 @@ def told(state: State, flight: Flight) -> State:
     if flight.sender is None:
         return state
     gateway = state.gateways[flight.sender]
-    if gateway.is_over:
-        gateway = gateway._replace(has_paid=flight.record.is_closed)
-    else:
-        gateway = gateway._replace(allowed=flight.record.allowed, is_started=True)
+    if not gateway.is_over:
+        gateway = gateway._replace(allowed=flight.record.entries[-1].debited, is_started=True)
     return state.having(flight.sender, gateway)
 
 
@@ -135,32 +128,37 @@ def check(before: State, after: State) -> None:
     gateways, was, now = after.gateways, before.record, after.record
     assert sum(each.sent for each in gateways) <= LENGTH + SPARE, "yielded too much"
     assert sum(each.is_started for each in gateways) <= MOST_ATTEMPTS, "too many attempts"
-    assert sum(each.has_paid for each in gateways) <= 1, "paid twice"
     assert now or not any(each.is_started for each in gateways), "not charged"
+    if now:
+        paid = {entry.attempt.committee: entry.debited for entry in now.entries}
+        assert sum(paid.values()) <= LENGTH + SPARE, "paid too much"
+        assert all(paid.get((at,), 0) >= it.sent for at, it in enumerate(gateways)), "unpaid"
     if was and was != now:
         assert not was.is_closed, "changed after closing"
-        assert now.attempt.number >= was.attempt.number, "an older attempt displaced a newer"
+        numbers = [entry.attempt.number for entry in now.entries]
+        assert numbers == sorted(set(numbers)), "an older attempt displaced a newer"
 
 
-def test_no_order_of_events_overspends_or_pays_twice() -> None:
+def test_no_order_of_events_overspends_or_leaves_output_unpaid() -> None:
     states = Toy().explore()
     totals = {tuple(sorted(each.sent for each in state.gateways)[-2:]) for state in states}
     assert {(0, LENGTH + SPARE), (SPARE, LENGTH)} <= totals, "the balance is there to be used"
-    assert any(each.has_paid for state in states for each in state.gateways)
+    assert any(state.record and state.record.is_closed for state in states)
 
 
 @pytest.mark.parametrize(
     ("edit", "complaint"),
     [
-        (("meter.allowed + meter.balance))", "99))"), "yielded too much"),
-        (("attempt=write.attempt, allowed=0", "attempt=write.attempt"), "yielded too much"),
-        (("min(meter.allowed, write.sent)", "0"), "yielded too much"),
-        (("meter.attempts + 1", "meter.attempts"), "too many attempts"),
-        (("if meter.is_closed:", "if False:"), "changed after closing"),
-        (("write.attempt.number <= meter.attempt.number", "False"), "displaced"),
-        (("    if not isinstance(write, Debit):\n        return Refusal.SUPERSEDED",
-          "    if not isinstance(write, Debit):\n        return meter or Refusal.SUPERSEDED"),
-         "yielded too much|paid twice"),
+        (("newest.debited + meter.balance))", "99))"), "paid too much"),
+        (("        earlier.append(newest)\n", ""), "unpaid|too many attempts"),
+        (("min(entry.debited, settle.most)", "0"), "unpaid"),
+        (("if entry.attempt == settle.attempt", "if True"), "unpaid"),
+        (("len(meter.entries) >= MAX_ATTEMPTS", "False"), "too many attempts"),
+        (("Refusal.SPENT if meter.is_closed else ", ""), "changed after closing"),
+        (("meter if meter.is_closed else ", ""), "changed after closing"),
+        (("debit.attempt.number > newest.attempt.number", "debit.attempt != newest.attempt"),
+         "displaced"),
+        (("newest.attempt != debit.attempt or ", ""), "unpaid|too many attempts"),
     ],
 )  # fmt: skip
 def test_a_bug_planted_in_the_rules_is_caught(edit: tuple[str, str], complaint: str) -> None:
@@ -169,7 +167,7 @@ def test_a_bug_planted_in_the_rules_is_caught(edit: tuple[str, str], complaint: 
 
 
 @pytest.mark.parametrize(
-    "flaw", ["no compare", "no nonce", "silence is success", "sends after stopping"]
+    "flaw", ["no compare", "no nonce", "silence is success", "sends after settling"]
 )
 def test_a_bug_planted_in_a_gateway_is_caught(flaw: str) -> None:
     with pytest.raises(AssertionError):

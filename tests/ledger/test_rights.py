@@ -95,7 +95,7 @@ async def test_no_client_finds_a_token_that_it_was_not_shown(
     ("key", "writer"),
     [
         (RECORD, "gateway"),
-        ("accounts/batch", "gateway"),
+        ("accounts/batch/ab", "gateway"),
         ("status/gateway/ab", "gateway"),
         ("accounts/group/alder", "issuer"),
         ("accounts/draw/0/ab", "issuer"),

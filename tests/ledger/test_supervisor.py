@@ -13,7 +13,7 @@ from blindpair.ledger import node
 from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import write_off
-from blindpair.ledger.meter import Attempt, Close, Debit, Refusal
+from blindpair.ledger.meter import Attempt, Debit, Refusal, Settle
 from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import Committee, TokenId
 from blindpair.ledger.replica.wal import read_log
@@ -35,7 +35,7 @@ async def charge(rig: Rig) -> None:
     """As a new gateway each time, so that a second success is a second charge."""
     async with Store(rig.ledger.settings) as store:
         attempt = Attempt(1, os.urandom(8), COMMITTEE)
-        debit, close = Debit(TOKEN, attempt, 300, 300), Close(TOKEN, attempt)
+        debit, close = Debit(TOKEN, attempt, 300, 300), Settle(TOKEN, attempt, 300, closes=True)
         debited, _ = await write_batch(store, (debit, close))
     if debited is Refusal.SPENT:
         raise TokenSpent

@@ -128,7 +128,6 @@ def _ask(apart: Apart, member: Path | None = None) -> TokenId:
     wait_until(is_answered)
     after = _audit(apart)
     assert after.charged == before.charged + 1
-    wait_until(lambda: not _audit(apart).open)
     (spent,) = after.meters.keys() - before.meters.keys()
     return spent
 

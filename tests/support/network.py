@@ -75,7 +75,7 @@ class LocalNetwork:
             finally:
                 client.hang_up()
 
-    async def audit(self, until: Callable[[Audit], bool] = lambda audit: not audit.open) -> Audit:
+    async def audit(self, until: Callable[[Audit], bool] = lambda _: True) -> Audit:
         async with asyncio.timeout(PATIENCE_S), Office(self.layout.office).store() as store:
             while not until(audit := await take_audit(store)):  # noqa: ASYNC110
                 await asyncio.sleep(0.2)

@@ -44,8 +44,9 @@ def a_retry_refills_the_balance(_: object) -> None:
     apply = meter.apply
 
     def refill(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
-        if record and record.attempt != write.attempt:
-            record = replace(record, balance=record.length + meter.SPARE_TOKENS)
+        if record and record.entries[-1].attempt.number < write.attempt.number:
+            entries = (replace(each, debited=0, is_settled=True) for each in record.entries)
+            record = replace(record, entries=tuple(entries))
         return apply(record, write)
 
     substitute(meter, apply=refill)
@@ -55,15 +56,19 @@ def a_retry_is_charged_afresh(_: object) -> None:
     apply = meter.apply
 
     def forget(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
-        if isinstance(write, meter.Debit) and record and record.attempt != write.attempt:
+        if (
+            isinstance(write, meter.Debit)
+            and record
+            and record.entries[-1].attempt != write.attempt
+        ):
             return apply(None, write._replace(is_retry=False))
         return apply(record, write)
 
     substitute(meter, apply=forget)
 
 
-def a_stop_gives_back_what_was_sent(_: object) -> None:
-    substitute(batch, Stop=lambda token, attempt, *_: meter.Stop(token, attempt, 0))
+def a_gateway_gives_back_what_it_has_sent(_: object) -> None:
+    _alter_settlements(most=0)
 
 
 def output_leaves_before_its_debit(_: object) -> None:
@@ -85,8 +90,34 @@ def an_unanswered_debit_is_taken_as_saved(_: object) -> None:
     substitute(batch.Accounts, saved=assume)
 
 
-def a_committee_is_never_paid(_: object) -> None:
-    substitute(batch, Close=lambda token, attempt: meter.Stop(token, attempt, 2**16))
+def a_committee_that_was_replaced_is_not_paid(_: object) -> None:
+    """The last committee gets its share, so the token's total stays as it should be."""
+    apply = meter.apply
+
+    def pay_the_last(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
+        result = apply(record, write)
+        if not (isinstance(result, Meter) and result.is_closed):
+            return result
+        *earlier, last = result.entries
+        unpaid = (replace(each, debited=0) for each in earlier)
+        return replace(result, entries=(*unpaid, replace(last, debited=result.debited)))
+
+    substitute(meter, apply=pay_the_last)
+
+
+def a_meter_is_never_closed(_: object) -> None:
+    _alter_settlements(closes=False)
+
+
+def _alter_settlements(**changes: Any) -> None:
+    apply = meter.apply
+
+    def alter(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
+        return apply(
+            record, write._replace(**changes) if isinstance(write, meter.Settle) else write
+        )
+
+    substitute(meter, apply=alter)
 
 
 def an_attempt_is_refused_after_its_debit_has_left(_: object) -> None:

@@ -9,6 +9,7 @@ import os
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from itertools import chain
 from random import Random
 from typing import Any
 
@@ -22,6 +23,7 @@ from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core, Send
 from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.messages import verified
+from blindpair.ledger import records
 from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import polls
 from blindpair.protocol.assignment import Committee, draw_committee
@@ -194,6 +196,14 @@ class Rehearsal:
             lambda: not any(core.in_flight or core.accounts.open for core in self._live())
         )
 
+    def close(self) -> list[records.Committee]:
+        """Wait until the gateways have forgotten everything. Returns `ledger.closed`."""
+        self.finish()
+        self.run_until(
+            lambda: not any(each.attempts or each.accounts.open for each in self._live())
+        )
+        return self.ledger.closed
+
     def _enrol(self, gateways: int) -> None:
         add = self.federation.add
         for index, each in enumerate(self.volunteers.values()):
@@ -283,11 +293,17 @@ class Rehearsal:
                     self.sent.append((self.now_s, effect))
                     self._deliver(core, effect.message)
                 elif isinstance(effect, Save):
-                    is_cut = core in self.without_ledger
-                    results = None if is_cut else self.ledger.save(effect.writes, self.now_s)
-                    core.saved(results, self.now_s)
+                    self._save(core, effect)
                 else:
                     self.prosecutions.append(effect)
+
+    def _save(self, core: Core, save: Save) -> None:
+        is_cut = core in self.without_ledger
+        results = None if is_cut else self.ledger.save(save.writes, self.now_s)
+        core.saved(results, self.now_s)
+        if results is not None:
+            self.ledger.recalls[core] = save.recalls
+            core.recall(chain(*self.ledger.recalls.values()))
 
     def _deliver(self, core: Core, message: FromGateway) -> None:
         if isinstance(message, Cancel):

@@ -141,10 +141,13 @@ class Ledger:
     loses_replies: bool = False  # It saves each batch, but the gateway does not hear so.
     meters: dict[TokenId, Meter] = field(default_factory=dict)
     batches: list[tuple[float, list[Write]]] = field(default_factory=list)
+    recalls: dict[object, list[tuple[bytes, int]]] = field(default_factory=dict)  # by gateway
 
     @property
-    def payouts(self) -> list[Committee]:
-        return [each.attempt.committee for each in self.meters.values() if each.is_closed]
+    def closed(self) -> list[Committee]:
+        """Of each closed record, the committee that finished its answer."""
+        meters = self.meters.values()
+        return [each.entries[-1].attempt.committee for each in meters if each.is_closed]
 
     def save(self, writes: list[Write], now_s: float) -> list[Meter | Refusal] | None:
         self.batches.append((now_s, writes))

@@ -118,7 +118,7 @@ def balances(folder: Folder) -> None:
 
 @app.command()
 def payouts(folder: Folder) -> None:
-    """List the credits that volunteers have earned: one for each answer they worked on."""
+    """List the shares that volunteers have earned: one for each output token they worked on."""
     from blindpair.ledger.audit import take_audit
 
     audit = _in_ledger(folder, lambda treasurer: take_audit(treasurer.store))

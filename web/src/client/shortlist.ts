@@ -58,7 +58,11 @@ export class Shortlist {
 
   #draw(counted: readonly Choice[], avoided: ReadonlySet<string>, nowS: number): Choice | null {
     const place = this.#named.length;
-    const tried = new Set(counted.flatMap(({ members }) => members.map(({ key }) => key)));
+    let tried = new Set(counted.flatMap(({ members }) => members.map(({ key }) => key)));
+    if (this.roster.workingPairs().every((pair) => pair.some(({ key }) => tried.has(key)))) {
+      // The network is so small that no pair is new. Take one that has at least not hosted.
+      tried = new Set(counted.flatMap(({ committee }) => committee.hosts));
+    }
     const seed = concat(this.#secret, littleEndian(place, 4));
     const drawn = drawCommittee(this.roster, seed, tried, avoided);
     if (!drawn) return null;
