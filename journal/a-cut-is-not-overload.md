@@ -40,3 +40,12 @@ takes the median, up to 120. That is right both for real machines and for the te
 
 We also tried believing, at an idle gateway, that less load means a faster pace. It admitted 300 tokens to pairs that had just been seen to take
 0.5 s a token, and `test_pace_is_learnt_from_answers_and_forgotten_again` rightly failed.
+
+## A margin on queueing
+
+With half the processor taken from three virtual machines, 0 of 158, 36 of 142 and 13 of 128 of the asks accepted from 15 s later failed (3e1622d). The
+records showed the gateway admitting up to the very pace at which 300 tokens end at the deadline. Load is uneven by chance, so half the pairs were then slower than
+that. The test's model had hidden this: with a quarter of the processor left it failed none, but 2, 10 and 2 with three other random seeds.
+
+A newcomer is now admitted only if it would still finish with half as much queueing again. Round trips get no margin, because they hold steady and homes have
+no time to spare. All four seeds then fail none, and the model accepts 5% fewer.

@@ -18,6 +18,8 @@ _RETRY_S = 0.02  # kept for one retry, for each output token: a retry reads all 
 # A long answer is often hit twice. Usual ones cannot be given this much, or homes could serve none.
 _USUAL_TOKENS = 300
 _FURTHER_RETRY_S = 0.04  # for each output token beyond those
+# Round trips hold steady, but queueing differs from pair to pair, and from minute to minute.
+_QUEUEING_MARGIN = 0.5
 _LATE_SHARE = 0.1  # of running answers, for which the limit does not fall
 _BATCHES_TO_SET_ASIDE = 3  # over the limit, so that one pause costs nobody an attempt
 _RISE_PER_BATCH = 1.05
@@ -31,7 +33,8 @@ _ATTEMPTS_FOR_FAULTS = 3  # of a token's attempts, which no move may use
 
 class Admission:
     def __init__(self, rules: Rules) -> None:
-        self.paces = Paces()
+        self.rules = rules  # The core replaces them when an amendment does.
+        self.paces = Paces(rules.exchanges_per_token)
         self.load = 0  # the attempts in flight
         self.limit = math.inf
         # Once attempts have been set aside, only so many newcomers may come in a batch. Otherwise a
@@ -41,7 +44,6 @@ class Admission:
         # So many attempts do not slow each other: one for each pair, and one that changes pairs.
         self._unhindered = 1
         self._budget = _FIRST_BUDGET
-        self._aim_before_s = max(0.0, rules.deadline_s - rules.aim_s)
 
     # The limit
 
@@ -51,7 +53,7 @@ class Admission:
 
     def longest_answer(self, left_s: float, load: int = 0) -> float:
         """How many tokens a newcomer could get beside `load` attempts, with room for one retry."""
-        prompt_s, token_s = self.paces.expected(load)
+        prompt_s, token_s = self.paces.expected(load, _QUEUEING_MARGIN if load else 0.0)
         return _tokens_within(left_s - prompt_s, token_s)
 
     def admits_retry(self, hosts: Hosts, tokens: int, left_s: float) -> bool:
@@ -65,6 +67,7 @@ class Admission:
         running = [each for each in attempts if each.state is State.RUNNING]
         self.load = len(attempts)
         self._unhindered = len(pairs) + 1
+        self.paces.exchanges_per_token = self.rules.exchanges_per_token
         self.paces.update(running, pairs, self.load, now_s)
         self._rise *= _RISE_PER_BATCH
         bearable = self.paces.load_for(_needed_pace_s(running, now_s))
@@ -133,7 +136,8 @@ class Admission:
     def _gains(self, own_s: float, other_s: float, tokens: int, left_s: float) -> bool:
         """The rule: leave a pair that would miss the aim, if that saves time."""
         staying_s = tokens * own_s
-        misses_aim = staying_s + _FETCH_S > left_s - self._aim_before_s
+        aim_before_s = max(0.0, self.rules.deadline_s - self.rules.aim_s)
+        misses_aim = staying_s + _FETCH_S > left_s - aim_before_s
         return misses_aim and START_S + tokens * other_s < (1 - _LEAST_SAVING) * staying_s
 
 

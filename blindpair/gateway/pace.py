@@ -13,7 +13,6 @@ from typing import NamedTuple
 
 from blindpair.gateway.attempt import Attempt
 from blindpair.gateway.health import Hosts, Pair, Volunteer
-from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 
 START_S = 4.0
 """What an attempt takes besides its output, with room to spare: polls, a batch and the prompt."""
@@ -42,7 +41,8 @@ class Paces:
     proportion to the load. That is too gloomy, since a batch shares its overhead.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, exchanges_per_token: int) -> None:
+        self.exchanges_per_token = exchanges_per_token  # of the model that is served
         self.usual_s = 0.0
         self.is_guessed = True
         self.is_silent = False  # Most pairs have stopped, so `usual_s` is only for how long.
@@ -61,13 +61,15 @@ class Paces:
         growth = (pace_s - self.usual_s) / self._queueing_s if self._queueing_s else math.inf
         return self._measured_load * (1 + growth)
 
-    def expected(self, load: int) -> tuple[float, float]:
+    def expected(self, load: int, margin: float = 0.0) -> tuple[float, float]:
         """One more attempt's seconds for its prompt, and for each token.
 
         That less load has made the pairs faster is believed only once it has been measured.
+        `margin` is the share by which the queueing may turn out longer than that.
         """
         token_s = max(self.usual_s, self.at_load(load + 1))
-        return self._prompt_tokens * (token_s - self.usual_s + self._queueing_s), token_s
+        queueing_s = token_s - self.usual_s + self._queueing_s
+        return self._prompt_tokens * queueing_s, token_s + margin * queueing_s
 
     def lead_of(self, hosts: Hosts) -> float:
         """How many times faster than the median a pair is proving itself now, and at least 1."""
@@ -76,7 +78,8 @@ class Paces:
 
     def of_pair(self, hosts: Hosts, members: Sequence[Volunteer]) -> float:
         """As measured, if it is among the slowest. Otherwise, what its round trip suggests."""
-        return self._measurements[hosts].token_s if hosts in self._slowest else _guess_s(members)
+        is_known = hosts in self._slowest
+        return self._measurements[hosts].token_s if is_known else self._guess_s(members)
 
     def update(self, running: list[Attempt], pairs: list[Pair], load: int, now_s: float) -> None:
         by_pair: defaultdict[Hosts, list[Attempt]] = defaultdict(list)
@@ -92,7 +95,7 @@ class Paces:
         quorum = max(min(_QUORUM, len(pairs)), len(pairs) // 3, 1)
         recent = [each for each in self._measurements.values() if now_s - each.at_s < _RECENT_S]
         latest = nlargest(max(quorum, len(by_pair)), recent, key=lambda each: each.at_s)
-        guess = _Measurement(median_low(list(map(_guess_s, pairs)) or [0.0]), 0, 0)
+        guess = _Measurement(median_low(list(map(self._guess_s, pairs)) or [0.0]), 0, 0)
         usual = median_low(latest + [guess] * (quorum - len(latest)))
 
         # Pairs that have all but stopped complete no measurement, and would seem as fast as ever.
@@ -120,8 +123,7 @@ class Paces:
                 known[hosts] = known[hosts]._replace(at_s=now_s)
         self._measurements = known
 
-
-def _guess_s(members: Sequence[Volunteer]) -> float:
-    """By the hosts' lower claim, so that one cannot have questions turned away as too long."""
-    round_trip_s = min(host.heartbeat.round_trip_ms for host in members[:2]) / 1000
-    return EXCHANGES_PER_TOKEN * round_trip_s / 2 + _COMPUTING_S
+    def _guess_s(self, members: Sequence[Volunteer]) -> float:
+        """By the hosts' lower claim, so that one cannot have questions turned away as too long."""
+        round_trip_s = min(host.heartbeat.round_trip_ms for host in members[:2]) / 1000
+        return self.exchanges_per_token * round_trip_s / 2 + _COMPUTING_S

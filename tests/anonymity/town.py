@@ -139,7 +139,7 @@ class Town:
         self._cores = {key: world.new_core() for key in world.cores}
         for core in self._cores.values():
             core.admission = _Lenient(self._rules)
-            core.admission.paces = _Level()
+            core.admission.paces = _Level(self._rules.exchanges_per_token)
             if not scenario.shuffled:
                 core.queue._random = core.accounts._random = _InOrder()
         self._committees = Committees(world.volunteers, self._cores, self._random, self._jitter_s)
