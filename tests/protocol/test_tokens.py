@@ -1,26 +1,31 @@
 import contextlib
+import hashlib
 import json
 import os
 from pathlib import Path
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric import rsa
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput, ClientFault, PeerFault
 from blindpair.base.signing import Signer
-from blindpair.protocol import blind_rsa
-from blindpair.protocol.privacy_pass import Credit, Draw, IssuerKey, TokenKey, draw_id
+from blindpair.protocol import blind_rsa, privacy_pass
+from blindpair.protocol.privacy_pass import Credit, Draw, IssuerKey, Token, TokenKey, draw_id
 from tests.support.tokens import mint
 
 KEY = IssuerKey.generate()
 OTHER_KEY = IssuerKey.generate()
-VECTOR = json.loads(Path(__file__).with_name("rfc9578_vector.json").read_text())
 
 
-def published(name: str) -> bytes:
-    return bytes.fromhex(VECTOR[name])
+def published(file: str) -> list[object]:
+    found = json.loads(Path(__file__).with_name(file).read_text())
+    return [
+        pytest.param({k: bytes.fromhex(v) for k, v in (found["shared"] | each).items()}, id=name)
+        for name, each in found["vectors"].items()
+    ]
 
 
 def new_draw(count: int) -> Draw:
@@ -31,14 +36,40 @@ def sign(draw: Draw) -> bytes:
     return b"".join(map(KEY.sign, KEY.public.blinded_messages(draw.requests())))
 
 
-def test_blinding_and_finalizing_match_the_published_vector() -> None:
-    key = TokenKey(published("pkS"))
-    message, signature = published("token")[:98], published("token")[98:]
-    factor = int.from_bytes(published("blind"))
-    blinded = key.rsa.blind(message, published("salt"), factor)
-    assert key.id == message[-32:]
-    assert key.request_header() + blinded == published("token_request")
-    assert key.rsa.finalize(message, published("token_response"), factor) == signature
+@pytest.mark.parametrize("vector", published("rfc9578_vectors.json"))
+def test_both_ends_match_the_vectors_of_privacy_pass(
+    vector: dict[str, bytes], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    challenge_digest = hashlib.sha256(vector["token_challenge"]).digest()
+    monkeypatch.setattr(privacy_pass, "_CHALLENGE_DIGEST", challenge_digest)
+    issuer, key = IssuerKey(vector["skS"]), TokenKey(vector["pkS"])
+    assert issuer.public.encoded == key.encoded
+    message, factor = key.signed_part(vector["nonce"]), int.from_bytes(vector["blind"])
+    request = key.request_header() + key.rsa.blind(message, vector["salt"], factor)
+    assert request == vector["token_request"]
+    assert issuer.sign(*key.blinded_messages(request)) == vector["token_response"]
+    signature = key.rsa.finalize(message, vector["token_response"], factor)
+    assert message + signature == vector["token"]
+    assert key.issued(Token(key.id, vector["nonce"], signature))
+
+
+@pytest.mark.parametrize("vector", published("rfc9474_vectors.json"))
+def test_both_ends_match_the_vectors_of_blind_rsa(
+    vector: dict[str, bytes], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(blind_rsa, "MODULUS_BYTES", 512)  # The RFC's key is twice as long as ours.
+    p, q = int.from_bytes(vector["p"]), int.from_bytes(vector["q"])
+    d = pow(blind_rsa.EXPONENT, -1, (p - 1) * (q - 1))
+    public = rsa.RSAPublicNumbers(blind_rsa.EXPONENT, p * q)
+    numbers = rsa.RSAPrivateNumbers(p, q, d, d % (p - 1), d % (q - 1), pow(q, -1, p), public)
+    key = blind_rsa.PrivateKey(numbers.private_key(unsafe_skip_rsa_key_validation=True))
+    message, factor = (
+        vector["msg_prefix"] + vector["msg"],
+        pow(int.from_bytes(vector["inv"]), -1, p * q),
+    )
+    assert key.public.blind(message, vector["salt"], factor) == vector["blinded_msg"]
+    assert key.sign(vector["blinded_msg"]) == vector["blind_sig"]
+    assert key.public.finalize(message, vector["blind_sig"], factor) == vector["sig"]
 
 
 def test_a_batch_yields_distinct_tokens_of_which_the_issuer_saw_nothing() -> None:
