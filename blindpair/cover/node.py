@@ -23,8 +23,7 @@ from blindpair.client.client import Client, Listener
 from blindpair.client.mirror import Mirror
 from blindpair.client.poller import Poller
 from blindpair.client.wallet import Wallet
-from blindpair.cover.allowance import Allowance
-from blindpair.cover.pacing import Pacer, next_window_s, quotas
+from blindpair.cover.pacing import Allowance, Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer, Lengths
 from blindpair.model import catalogue, tokenizer
 from blindpair.net.calls import Caller
@@ -57,6 +56,10 @@ class Settings(client.Settings, kw_only=True):
     try_again_share: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.5
     metrics_listen: str = ""
 
+    def __post_init__(self) -> None:
+        if any(min(each) <= 0 or sum(each) > tokenizer.CONTEXT_TOKENS for each in self.lengths):
+            raise BadInput("`lengths` holds a question that the model could not answer")
+
 
 class Hindered(Event):
     """The node cannot get a roster or tokens, and so sends no cover. Empty once it can again."""
@@ -79,15 +82,15 @@ class Node:
         self._config = decode_config(read_file(settings.config))
         self._rules, self._random = self._config.rules, random.SystemRandom()
         model = catalogue.find(self._rules.model_digest, Path(settings.dir))
-        self._composer = Composer(model, _lengths(settings), _texts(settings), self._random)
+        written = read_file(settings.texts).decode(errors="replace") if settings.texts else ""
+        texts = [line for line in written.splitlines() if line.strip()]
+        self._composer = Composer(model, settings.lengths, texts, self._random)
         self._caller = Caller()
-        self._wallet = make_wallet(
-            settings.code, self._caller, Path(settings.dir) / client.WALLET_FILE, _BATCH
-        )
+        wallet_file = Path(settings.dir) / client.WALLET_FILE
+        self._wallet = make_wallet(settings.code, self._caller, wallet_file, _BATCH)
         # As real clients' rosters are: fetched just now, or by a page that has been open a while.
-        self._fresh, self._aged = (
-            Mirror(self._config, settings.mirrors, self._caller) for _ in range(2)
-        )
+        self._fresh = Mirror(self._config, settings.mirrors, self._caller)
+        self._aged = Mirror(self._config, settings.mirrors, self._caller)
         share = math.ceil(self._rules.cover_floor / settings.nodes)
         self._stock: asyncio.Queue[Query] = asyncio.Queue(1 + _STOCK_PER_SHARE * share)
         self._allowance = Allowance()
@@ -239,19 +242,6 @@ class Node:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-
-
-def _lengths(settings: Settings) -> tuple[Lengths, ...]:
-    if not all(
-        min(each) > 0 and sum(each) <= tokenizer.CONTEXT_TOKENS for each in settings.lengths
-    ):
-        raise BadInput("`lengths` holds a question that the model could not answer")
-    return settings.lengths
-
-
-def _texts(settings: Settings) -> list[str]:
-    text = read_file(settings.texts).decode(errors="replace") if settings.texts else ""
-    return [line for line in text.splitlines() if line.strip()]
 
 
 async def run(settings: Settings) -> None:

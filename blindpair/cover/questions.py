@@ -1,11 +1,13 @@
 """Making up questions. Every committee sees their lengths, and colluders can read their words."""
 
 import dataclasses
+import re
+import tomllib
 from collections.abc import Sequence
+from pathlib import Path
 from random import Random
 
 from blindpair.client.attempt import Query
-from blindpair.cover import phrases
 from blindpair.model import reference
 from blindpair.model.model import Model
 from blindpair.model.tokenizer import CONTEXT_TOKENS, PAD_MULTIPLE
@@ -19,6 +21,9 @@ _ODD_PROMPT_SHARE = 0.3
 _COOLED_SHARE = 0.5
 _PAGES_TEMPERATURE = 2 / 3  # its only choice other than 1
 _DRAFTS = 32
+_PHRASES = tomllib.loads(Path(__file__).with_name("phrases.toml").read_text())
+_CHOICE = re.compile(r"\{([^{}]*)\}")
+_SENTENCE_END = re.compile(r"(?<=[.?!])\s+")
 
 
 class Composer:
@@ -68,9 +73,9 @@ class Composer:
 
     def _draft(self, size_bytes: int) -> str:
         """As many whole sentences as fit, with the last kept."""
-        *story, last = self._sentences()
+        *earlier, last = self._sentences()
         kept, room = [], size_bytes - len(last.encode())
-        for sentence in story:
+        for sentence in earlier:
             if (size := len(sentence.encode()) + 1) <= room:
                 kept.append(sentence)
                 room -= size
@@ -84,6 +89,16 @@ class Composer:
         return whole + "." * (size_bytes - len(whole.encode()))
 
     def _sentences(self) -> list[str]:
+        """About as many as the longest prompt holds. The last is the question."""
+        random, common = self._random, _PHRASES["circumstances"]
         if self._texts:
-            return phrases.split(self._random.choice(self._texts))
-        return phrases.story(self._random)
+            return _SENTENCE_END.split(random.choice(self._texts).strip())
+        topic = _PHRASES[random.choice(["housing", "abuse"])]
+        body = [*random.sample(topic, 6), *random.sample(common, 4)]
+        body += [each for each in (*topic, *common) if each not in body]
+        patterns = [
+            random.choice(_PHRASES["openings"]),
+            *body,
+            random.choice(_PHRASES["questions"]),
+        ]
+        return [_CHOICE.sub(lambda found: random.choice(found[1].split("|")), p) for p in patterns]

@@ -1,6 +1,7 @@
 """Replays one view of a disputed request, and convicts only on a signed deviation.
 
-which cases it hears   standing.py; in what order: docket.py, waiting.py
-a dispute              node.py gathers the `exhibits`, and rulings.py decides
-a spoilt canary        inquest.py hears it, and canary.py decides
+standing.py   which cases it hears
+waiting.py    in what order
+rulings.py    who lied, if anyone
+node.py       the process: it gathers the exhibits, and has a colleague second each verdict
 """

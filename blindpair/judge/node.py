@@ -2,42 +2,43 @@
 
 import asyncio
 import contextlib
+import tempfile
 from asyncio.staggered import staggered_race
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
 from functools import partial
 from pathlib import Path
+from typing import IO
 from weakref import WeakValueDictionary
 
 from prometheus_client import Counter
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Unavailable
-from blindpair.judge.exhibits import Exhibits
-from blindpair.judge.inquest import Inquest
-from blindpair.judge.standing import Case, Heard, admit
-from blindpair.judge.waiting import Turns, Witnesses, limited_to
+from blindpair.base.hashing import digest
+from blindpair.judge.rulings import rule_on_canary, rule_on_dealers, rule_on_host
+from blindpair.judge.standing import Case, Heard, admit, admit_canary
+from blindpair.judge.waiting import DisputeQueue, Witnesses, limited_to
+from blindpair.model.model import Model
+from blindpair.mpc.replay import chunks_needed
 from blindpair.net.folder import write_if_room
 from blindpair.net.judges import JudgeCall, keeping_alive
 from blindpair.net.links import Link
 from blindpair.net.logs import Event, Key, log
 from blindpair.net.member import MemberSettings, background, belong, make_member
-from blindpair.protocol import evidence
+from blindpair.protocol import evidence, notices
 from blindpair.protocol.assignment import View, panel
+from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES
 from blindpair.protocol.config import Role, model_to_run
 from blindpair.protocol.evidence import Canary, Charge, HostCharge, Referral, Witness
-from blindpair.protocol.notices import (
-    Attestation,
-    Conviction,
-    Verdict,
-    check_notice,
-    convict,
-    siblings,
-)
+from blindpair.protocol.notices import Attestation, Conviction, Verdict
+from blindpair.protocol.roster import Machine
 
 _OPENING_S = 10.0
+_DEPOSITIONS_S = 10.0
 _REFER_AGAIN_S = 1.0
+_SEED_BYTES = 64
 _GATHERING_S = 30.0  # the whole preprocessing of a usual answer, at 10 Mbit/s
 
 _RULINGS = Counter("judge_rulings", "Views replayed, by whether they convicted.", ["guilty"])
@@ -58,6 +59,63 @@ class Cleared(Event):
     bringer: Key
 
 
+class Colluded(Event):
+    """It spoilt a canary."""
+
+    machine: Key
+
+
+class FalseAlarm(Event):
+    """A canary was answered rightly after all."""
+
+
+class Exhibits:
+    """One view of a request, as it comes in over links, and as it is passed to a seconder.
+
+    The preprocessing, which is large and is noise, waits in `spool`. The rest stays in memory.
+    """
+
+    def __init__(self, model: Model, charge: Charge, spool: IO[bytes]) -> None:
+        self._model, self._charge, self._spool = model, charge, spool
+        self._chunk_count = 0
+        if isinstance(charge, HostCharge):
+            self._chunk_count = chunks_needed(model, charge.manifest.terms.job, charge.signed)
+        self._transcript: evidence.ViewedMessages | None = None
+        self._seed = b""
+        self._chunk_sizes: list[int] = []
+
+    async def gather(self, accuser: Link, witness: Link) -> None:
+        """A dealer that brings a charge, or a judge that refers one, is its own witness."""
+        for link in {accuser, witness}:
+            await link.send(encode(evidence.Proceed(self._chunk_count)))
+        if isinstance(self._charge, HostCharge):
+            data = await accuser.receive(max_bytes=evidence.MAX_VIEWED_BYTES)
+            self._transcript = evidence.decode_viewed_messages(data)
+        self._seed = evidence.decode_seed(await witness.receive(max_bytes=_SEED_BYTES)).seed
+        for _ in range(self._chunk_count):
+            chunk = await witness.receive(max_bytes=MAX_CHUNK_BYTES)
+            self._chunk_sizes.append(self._spool.write(chunk))
+
+    def rule(self) -> bytes | None:
+        """The culprit's key. This takes up to some seconds, and touches no link."""
+        if not isinstance(self._charge, HostCharge):
+            return rule_on_dealers(self._model, self._charge, self._seed)
+        assert self._transcript
+        chunks = self._preprocessing()
+        return rule_on_host(self._model, self._charge, self._transcript, self._seed, chunks)
+
+    def frames(self) -> Iterator[bytes]:
+        """As `gather` reads them."""
+        if self._transcript:
+            yield encode(self._transcript)
+        yield encode(evidence.Seed(self._seed))
+        yield from self._preprocessing()
+
+    def _preprocessing(self) -> Iterator[bytes]:
+        self._spool.seek(0)
+        return map(self._spool.read, self._chunk_sizes)
+
+
 class Node:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
@@ -66,11 +124,11 @@ class Node:
         self._model = model_to_run(rules, Path(settings.dir))
         self._follower = self.member.follower
         self._heard, self._witnesses = Heard(), Witnesses()
-        # Separate dockets, or two busy judges would each wait for the other to second a verdict.
-        self._charges, self._referrals = Turns(), Turns()
+        # Separate queues, or two busy judges would each wait for the other to second a verdict.
+        self._charges, self._referrals = DisputeQueue(), DisputeQueue()
+        self._canaries = DisputeQueue()
         self._referring = WeakValueDictionary[bytes, asyncio.Lock]()  # by manifest
         self._replayer = ThreadPoolExecutor(max_workers=1)
-        self._inquest = Inquest(self.member, self._model, self._replayer)
 
     async def run(self) -> None:
         try:
@@ -88,7 +146,7 @@ class Node:
             await link.receive(_OPENING_S, evidence.MAX_OPENING_BYTES)
         )
         if isinstance(opening, Canary):
-            await self._inquest.hear(opening, bringer, link)
+            await self._check_canary(opening, bringer, link)
         elif isinstance(opening, Witness):
             async with keeping_alive(link):
                 await self._witnesses.wait(opening.manifest, link)
@@ -114,45 +172,28 @@ class Node:
     def _witness_for(self, case: Case, accuser: Link) -> AbstractAsyncContextManager[Link]:
         if case.is_referred or not isinstance(case.charge, HostCharge):
             return contextlib.nullcontext(accuser)
-        committee, side = case.charge.manifest.terms.committee, case.charge.signed.statement.side
-        return self._witnesses.call(case.manifest_id, committee.dealers[side.other])
+        manifest, side = case.charge.manifest, case.charge.signed.statement.side
+        return self._witnesses.call(manifest.id(), manifest.terms.committee.dealers[side.other])
 
     async def _take_turn(self, case: Case, accuser: Link, witness: Link) -> Verdict | None:
-        turns = self._referrals if case.is_referred else self._charges
-        async with turns.take(case.roster[case.bringer].operator) as turn:
+        queue = self._referrals if case.is_referred else self._charges
+        async with queue.take_turn(case.roster[case.bringer].operator) as turn:
             if not case.is_referred and self._is_settled(case):
                 turn.was_upheld = True
                 return None
-            self._claim_hearing(case)
-            exhibits = Exhibits(self._model, case.charge, self.member.folder.path)
-            with contextlib.closing(exhibits), self._adjournable(case):
+            hearing = self._heard.hearing(case, min(self._follower.directory.rosters))
+            with hearing, tempfile.TemporaryFile(dir=self.member.folder.path) as spool:
+                exhibits = Exhibits(self._model, case.charge, spool)
                 conviction = await self._hear(case, exhibits, accuser, witness)
                 if conviction is None:
                     return None
                 turn.was_upheld = True
                 return await self._conclude(case, conviction, exhibits, accuser)
 
-    @contextlib.contextmanager
-    def _adjournable(self, case: Case) -> Iterator[None]:
-        try:
-            yield
-        except Unavailable:
-            self._heard.adjourn(case)
-            raise
-
     def _is_settled(self, case: Case) -> bool:
         """A cheater that spoils a whole batch is tried once."""
-        committee, view = case.charge.manifest.terms.committee, case.charge.view
-        return (
-            view is not View.DEALERS and committee.hosts[view] in self._follower.directory.verdicts
-        )
-
-    def _claim_hearing(self, case: Case) -> None:
-        oldest_epoch = min(self._follower.directory.rosters)
-        if case.roster.epoch < oldest_epoch:
-            raise Unavailable("the request is too old to judge")
-        self._heard.forget_before(oldest_epoch)
-        self._heard.claim(case)
+        hosts, view = case.charge.manifest.terms.committee.hosts, case.charge.view
+        return view is not View.DEALERS and hosts[view] in self._follower.directory.verdicts
 
     async def _hear(
         self, case: Case, exhibits: Exhibits, accuser: Link, witness: Link
@@ -166,9 +207,9 @@ class Node:
             return None
         log(Convicted(culprit, case.charge.view))
         # A machine that was away for a moment misses a whole epoch, so one roster is too few.
-        known = siblings(case.roster[culprit], self._follower.directory.rosters.values())
+        known = notices.siblings(case.roster[culprit], self._follower.directory.rosters.values())
         spared = case.spared if case.is_referred else known
-        return convict(case.roster, culprit, evidence.charge_digest(case.charge), spared)
+        return notices.convict(case.roster, culprit, evidence.charge_digest(case.charge), spared)
 
     async def _conclude(
         self, case: Case, conviction: Conviction, exhibits: Exhibits, bringer: Link
@@ -177,7 +218,7 @@ class Node:
         if case.is_referred:
             first = await bringer.call(ours, evidence.decode_seconding, evidence.ABSENT_S)
             verdict = Verdict(conviction, (first, ours))
-            check_notice(self.member.config, verdict)
+            notices.check_notice(self.member.config, verdict)
             return verdict
         return await self._keep_referring(case, conviction, exhibits, ours)
 
@@ -190,11 +231,11 @@ class Node:
         async def ask(seconder: bytes) -> Verdict:
             seconding = await _refer(JudgeCall(self.member, seconder), referral, exhibits, ours)
             verdict = Verdict(conviction, (ours, seconding))
-            check_notice(self.member.config, verdict)
+            notices.check_notice(self.member.config, verdict)
             return verdict
 
         # One at a time, or the second would be turned away, and show the view to a spare too.
-        turn = self._referring.setdefault(case.manifest_id, asyncio.Lock())
+        turn = self._referring.setdefault(case.charge.manifest.id(), asyncio.Lock())
         async with limited_to(evidence.EVIDENCE_S), turn:
             while conviction.key not in self._follower.directory.verdicts:
                 # A colleague that fails, lies or stalls is passed over, so it can shield nobody.
@@ -218,6 +259,33 @@ class Node:
         path = self.member.folder.path / "verdicts" / verdict.conviction.key.hex()
         write_if_room(path, encode((verdict, charge)))
         await self._follower.insist(verdict)
+
+    async def _check_canary(self, canary: Canary, gateway: Machine, link: Link) -> None:
+        """Each of its judges does so alone, and the gateway puts their signatures together."""
+        roster = await self._follower.roster_of(canary.manifest.terms.epoch)
+        admit_canary(canary, roster, gateway, self.member.signer.public)
+        async with self._canaries.take_turn(gateway.operator) as turn:
+            await link.send(encode(evidence.Proceed(0)))
+            depositions = await link.receive(_DEPOSITIONS_S, evidence.MAX_DEPOSITIONS_BYTES)
+            rule = partial(self._rule_on_canary, canary, depositions)
+            culprits = await asyncio.get_running_loop().run_in_executor(self._replayer, rule)
+            turn.was_upheld = bool(culprits)
+        grounds = digest("canary's evidence", canary.manifest.id(), depositions)
+        convictions = [notices.convict(roster, culprit, grounds) for culprit in culprits]
+        await link.send(encode([(each, self.member.attest(each)) for each in convictions]))
+
+    def _rule_on_canary(self, canary: Canary, encoded: bytes) -> list[bytes]:
+        """The case is kept as it came, with the question still sealed to this judge."""
+        secrets = evidence.open_canary(canary, self.member.sealing_secret)
+        depositions = evidence.decode_depositions(encoded)
+        culprits = rule_on_canary(self._model, canary.manifest, secrets, depositions)
+        for culprit in culprits:
+            log(Colluded(culprit))
+            path = self.member.folder.path / "canaries" / culprit.hex()
+            write_if_room(path, encode((canary, depositions)))
+        if not culprits:
+            log(FalseAlarm())
+        return culprits
 
 
 async def _refer(

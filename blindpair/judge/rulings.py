@@ -5,22 +5,28 @@ that a client, a partner or a dealer makes up can convict an honest machine.
 """
 
 from collections.abc import Iterable
+from itertools import tee
 
 from blindpair.base.errors import PeerFault
+from blindpair.model import reference
 from blindpair.model.model import Model
+from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment
-from blindpair.mpc.dealer import dealt_wrongly
+from blindpair.mpc.dealer import SignedDigest, dealt_wrongly, due_digests
+from blindpair.mpc.job import Side
 from blindpair.mpc.replay import Evidence, SignedOutput, deviated
-from blindpair.mpc.transcript import Transcript
+from blindpair.mpc.rerun import Due, rerun
+from blindpair.mpc.transcript import Transcript, first_astray
+from blindpair.protocol import envelopes, evidence
 from blindpair.protocol.dispatch import Tokens
-from blindpair.protocol.envelopes import ReplyKey, TokensDiffer, open_tokens, reply_key
-from blindpair.protocol.evidence import DealerCharge, HostCharge, ViewedMessages
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, reply_key, seal_tokens
+from blindpair.protocol.evidence import DealerCharge, Deposition, HostCharge, Secrets
 
 
 def rule_on_host(
     model: Model,
     charge: HostCharge,
-    transcript: ViewedMessages,
+    transcript: evidence.ViewedMessages,
     seed: bytes,
     preprocessing: Iterable[bytes],
 ) -> bytes | None:
@@ -31,20 +37,15 @@ def rule_on_host(
     if not manifest.commits_to_input(transcript.input_key, transcript.masked_input):
         raise PeerFault("the input is not the manifest's")
     terms, accused = manifest.terms, manifest.terms.committee.hosts[side]
-    view = Assignment(
-        manifest.id(),
-        terms.job,
-        seed,
-        transcript.masked_input,
-        transcript.input_key,
-        terms.committee.dealers,
-    )
+    masked_input, input_key = transcript.masked_input, transcript.input_key
+    dealers = terms.committee.dealers
+    view = Assignment(manifest.id(), terms.job, seed, masked_input, input_key, dealers)
     try:
-        released = _released(charge.tokens, reply_key(view.manifest, seed, transcript.input_key))
-    except TokensDiffer:
+        released = _released(charge.tokens, reply_key(view.manifest, seed, input_key))
+    except envelopes.TokensDiffer:
         return accused  # it signed a tag that its own key does not give
-    evidence = Evidence(charge.signed, transcript.received)
-    return accused if deviated(model, view, preprocessing, evidence, accused, released) else None
+    shown = Evidence(charge.signed, transcript.received)
+    return accused if deviated(model, view, preprocessing, shown, accused, released) else None
 
 
 def rule_on_dealers(model: Model, charge: DealerCharge, master: bytes) -> bytes | None:
@@ -58,11 +59,83 @@ def rule_on_dealers(model: Model, charge: DealerCharge, master: bytes) -> bytes 
     return None
 
 
-def _released(tokens: Tokens | None, key: ReplyKey) -> dict[int, SignedOutput]:
+def _released(tokens: Tokens | None, key: envelopes.ReplyKey) -> dict[int, SignedOutput]:
     if tokens is None:
         return {}
-    masked = open_tokens((key, key), tokens.index, tokens.sealed, tokens.sealed)
+    masked = envelopes.open_tokens((key, key), tokens.index, tokens.sealed, tokens.sealed)
     round_hashes = (
         tokens.round_hashes() if isinstance(tokens.transcript, Transcript) else [None] * len(masked)
     )
     return dict(enumerate(map(SignedOutput, masked, round_hashes), tokens.index))
+
+
+def rule_on_canary(
+    model: Model, manifest: Manifest, secrets: Secrets, depositions: tuple[Deposition, Deposition]
+) -> list[bytes]:
+    """The keys of those who spoilt a canary, each judged on nothing but what it signed itself.
+
+    A host is guilty if, by its own transcript, it was the first to send something that an honest
+    run would not have. After its partner or the preprocessing went astray, nothing that it did can
+    be held against it. Raises `PeerFault` unless the depositions are the hosts' own.
+    """
+    terms, name = manifest.terms, manifest.id()
+    testimonies = [_Testimony(manifest, secrets, side, depositions[side]) for side in Side]
+    # The plain model is far cheaper than a rerun, so that a false alarm costs little.
+    prompt, draws = seeds.unmask_input(secrets.masked_input, secrets.master, terms.job)
+    answer = reference.continuation(model, prompt, draws)
+    masked = seeds.mask_output(model.alphabet, answer, secrets.master, terms.job)
+    if all(testimony.agrees_with(masked) for testimony in testimonies):
+        return []
+    digests = list(due_digests(model, terms.job, secrets.master, name))
+    run = rerun(model, terms.job, name, secrets.master, secrets.masked_input, secrets.input_key)
+    culprits = []
+    for testimony, due in zip(testimonies, tee(run), strict=True):
+        wrong_chunk = testimony.first_wrong_chunk(digests)
+        if wrong_chunk is not None:
+            culprits.append(testimony.dealer)
+        if testimony.strays_from(due, len(digests) if wrong_chunk is None else wrong_chunk):
+            culprits.append(testimony.host)
+    return culprits
+
+
+class _Testimony:
+    """One host's deposition, verified."""
+
+    def __init__(
+        self, manifest: Manifest, secrets: Secrets, side: Side, deposition: Deposition
+    ) -> None:
+        committee, self._side, self._name = manifest.terms.committee, side, manifest.id()
+        self.host, self.dealer = committee.hosts[side], committee.dealers[side]
+        self._key = reply_key(self._name, seeds.host_seed(secrets.master, side), secrets.input_key)
+        self._sealed = b""
+        self._round_hashes: list[bytes] = []
+        self._signed_digests: list[SignedDigest] = []
+        for tokens in deposition:
+            is_next = tokens.index * SEALED_TOKEN_BYTES == len(self._sealed)
+            if not (is_next and tokens.manifest == self._name and tokens.is_from(self.host)):
+                raise PeerFault("this is not what the host released, in order")
+            self._sealed += tokens.sealed
+            self._round_hashes += tokens.round_hashes()
+            self._signed_digests += tokens.whole_transcript().signed_digests
+
+    def agrees_with(self, masked_answer: bytes) -> bool:
+        return seal_tokens(self._key, 0, masked_answer).startswith(self._sealed)
+
+    def first_wrong_chunk(self, digests: list[bytes]) -> int | None:
+        """Among those that the dealer signed. One that the host made up excuses nothing."""
+        for each in sorted(self._signed_digests, key=lambda each: each.index):
+            is_wrong = each.index >= len(digests) or each.digest != digests[each.index]
+            if is_wrong and each.manifest == self._name and each.is_from(self.dealer):
+                return each.index
+        return None
+
+    def strays_from(self, run: Iterable[Due], sound_chunks: int) -> bool:
+        for index, (round_hashes, due) in enumerate(zip(self._round_hashes, run, strict=False)):
+            if due.chunk >= sound_chunks:
+                break
+            if astray := first_astray(due.round_hashes, round_hashes):
+                return self._side in astray
+            sealed = seal_tokens(self._key, index, bytes([due.masked]))
+            if not self._sealed.startswith(sealed, index * SEALED_TOKEN_BYTES):
+                return True
+        return False

@@ -1,8 +1,10 @@
 """Which charges a judge will hear. All of this is decided before any secret arrives."""
 
+import contextlib
+from collections.abc import Iterator
 from dataclasses import dataclass
 
-from blindpair.base.errors import PeerFault
+from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.mpc.job import check_job
 from blindpair.protocol.assignment import HEARERS, check_committee, panel
 from blindpair.protocol.config import Role
@@ -14,7 +16,6 @@ from blindpair.protocol.roster import Machine, Roster
 @dataclass(frozen=True, repr=False)
 class Case:
     charge: Charge
-    manifest_id: bytes
     roster: Roster
     bringer: bytes
     is_referred: bool
@@ -34,8 +35,8 @@ def admit(opening: Charge | Referral, roster: Roster, bringer: bytes, judge: byt
         raise PeerFault("the manifest does not let this machine bring this charge here")
     charge.check()
     if isinstance(opening, Referral):
-        return Case(charge, charge.manifest.id(), roster, bringer, True, opening.spared)
-    return Case(charge, charge.manifest.id(), roster, bringer, False)
+        return Case(charge, roster, bringer, True, opening.spared)
+    return Case(charge, roster, bringer, False)
 
 
 def admit_canary(canary: Canary, roster: Roster, bringer: Machine, judge: bytes) -> None:
@@ -57,18 +58,21 @@ class Heard:
     """Who has had a hearing on which attempt. A replay is dear, so nobody gets two."""
 
     def __init__(self) -> None:
-        self._by_epoch: dict[int, set[tuple[bytes, bytes]]] = {}
+        self._epochs: dict[tuple[bytes, bytes], int] = {}  # by manifest and bringer
 
-    def claim(self, case: Case) -> None:
-        heard = self._by_epoch.setdefault(case.roster.epoch, set())
-        if (case.manifest_id, case.bringer) in heard:
+    @contextlib.contextmanager
+    def hearing(self, case: Case, oldest_epoch: int) -> Iterator[None]:
+        """No case is heard without its epoch's roster, so older hearings can be forgotten."""
+        if case.roster.epoch < oldest_epoch:
+            raise Unavailable("the request is too old to judge")
+        self._epochs = {name: at for name, at in self._epochs.items() if at >= oldest_epoch}
+        if (name := (case.charge.manifest.id(), case.bringer)) in self._epochs:
             raise PeerFault("this charge has been heard")
-        heard.add((case.manifest_id, case.bringer))
-
-    def adjourn(self, case: Case) -> None:
-        """The hearing broke off before any verdict or acquittal, so it may be held again."""
-        self._by_epoch.get(case.roster.epoch, set()).discard((case.manifest_id, case.bringer))
-
-    def forget_before(self, epoch: int) -> None:
-        """No case is admitted without its epoch's roster, so these can never come again."""
-        self._by_epoch = {kept: heard for kept, heard in self._by_epoch.items() if kept >= epoch}
+        self._epochs[name] = case.roster.epoch
+        try:
+            yield
+        except (
+            Unavailable
+        ):  # It broke off before any verdict or acquittal, so it may be held again.
+            self._epochs.pop(name, None)
+            raise

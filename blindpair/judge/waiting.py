@@ -1,46 +1,77 @@
-"""Where links wait: charges for their turn, and witnesses for their charge."""
+"""Where a judge's callers wait: charges for their turn, and witnesses for their charge."""
 
 import asyncio
 import contextlib
-from collections import Counter
+from collections import deque
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 from blindpair.base.errors import Unavailable
-from blindpair.judge.docket import Docket
 from blindpair.net.links import Link
 from blindpair.protocol.evidence import EVIDENCE_S
 
+HEARINGS_AT_ONCE = 3
+WAITING_PER_OPERATOR = 4
 MEETING_S = 5.0
 """An accuser and its witness set out within moments of each other."""
 
+_FAILURES_KEPT = 1024
 _WITNESSES_PER_DEALER = 16
 
 
 @dataclass(eq=False)
 class Turn:
+    operator: str  # of whoever brings the case
     has_come: asyncio.Event = field(default_factory=asyncio.Event)
     was_upheld: bool = False
 
 
-class Turns:
+class DisputeQueue:
+    """Judging costs far more than accusing, so it is rationed by operator.
+
+    Nobody is ever barred, since a lying client or partner can make an honest host's charge fail.
+    But those whose charges have lately come to nothing wait behind those whose charges have not.
+    """
+
     def __init__(self) -> None:
-        self._docket: Docket[Turn] = Docket()
+        self._waiting: list[Turn] = []  # oldest first
+        self._hearing: dict[str, Turn] = {}  # an operator has one hearing at a time
+        self._failures: deque[str] = deque(maxlen=_FAILURES_KEPT)
 
     @contextlib.asynccontextmanager
-    async def take(self, operator: str) -> AsyncIterator[Turn]:
-        turn = Turn()
-        self._docket.file(turn, operator)
+    async def take_turn(self, operator: str) -> AsyncIterator[Turn]:
+        """Set `was_upheld` before the block ends, or the hearing counts against the operator."""
+        turn = self.join(operator)
         try:
-            self._call()
-            await within(EVIDENCE_S, turn.has_come)
+            async with limited_to(EVIDENCE_S):
+                await turn.has_come.wait()
             yield turn
         finally:
-            self._docket.close(turn, was_upheld=turn.was_upheld)
-            self._call()
+            self.leave(turn)
 
-    def _call(self) -> None:
-        while turn := self._docket.call():
+    def join(self, operator: str) -> Turn:
+        if sum(each.operator == operator for each in self._waiting) >= WAITING_PER_OPERATOR:
+            raise Unavailable("this operator has enough cases waiting")
+        self._waiting.append(turn := Turn(operator))
+        self._call_next()
+        return turn
+
+    def leave(self, turn: Turn) -> None:
+        if not turn.has_come.is_set():
+            self._waiting.remove(turn)
+            return
+        del self._hearing[turn.operator]
+        if not turn.was_upheld:
+            self._failures.append(turn.operator)
+        self._call_next()
+
+    def _call_next(self) -> None:
+        """One is enough, since one case has come or one hearing has ended."""
+        free = [turn for turn in self._waiting if turn.operator not in self._hearing]
+        if free and len(self._hearing) < HEARINGS_AT_ONCE:
+            turn = min(free, key=lambda each: self._failures.count(each.operator))
+            self._waiting.remove(turn)
+            self._hearing[turn.operator] = turn
             turn.has_come.set()
 
 
@@ -54,24 +85,23 @@ class _Seat:
 class Witnesses:
     def __init__(self) -> None:
         self._seats: dict[tuple[bytes, bytes], _Seat] = {}
-        self._counts: Counter[bytes] = Counter()
         self._arrival = asyncio.Condition()
 
     async def wait(self, manifest: bytes, link: Link) -> None:
         """Keep the witness's link open until a hearing is done with it."""
         name = (manifest, link.peer)
-        if name in self._seats or self._counts[link.peer] >= _WITNESSES_PER_DEALER:
+        of_this_dealer = sum(dealer == link.peer for _, dealer in self._seats)
+        if name in self._seats or of_this_dealer >= _WITNESSES_PER_DEALER:
             raise Unavailable("this dealer is waiting already")
         seat = self._seats[name] = _Seat(link)
-        self._counts[link.peer] += 1
         try:
             async with self._arrival:
                 self._arrival.notify_all()
-            await within(MEETING_S, seat.is_called)
+            async with limited_to(MEETING_S):
+                await seat.is_called.wait()
             await seat.is_dismissed.wait()
         finally:
             del self._seats[name]
-            self._counts -= Counter([link.peer])
 
     @contextlib.asynccontextmanager
     async def call(self, manifest: bytes, dealer: bytes) -> AsyncIterator[Link]:
@@ -92,8 +122,3 @@ async def limited_to(limit_s: float) -> AsyncIterator[None]:
             yield
     except TimeoutError:
         raise Unavailable("a party to the case took too long") from None
-
-
-async def within(limit_s: float, event: asyncio.Event) -> None:
-    async with limited_to(limit_s):
-        await event.wait()

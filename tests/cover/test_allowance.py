@@ -3,8 +3,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from blindpair.cover.allowance import SEATS_SHARE, Allowance
-from blindpair.cover.pacing import Pacer, Quota
+from blindpair.cover.pacing import SEATS_SHARE, Allowance, Pacer, Quota
 from blindpair.protocol.config import Role
 from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import Roster

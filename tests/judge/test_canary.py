@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
-from blindpair.judge.canary import rule_on_canary
+from blindpair.judge.rulings import rule_on_canary
 from blindpair.judge.standing import admit_canary
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import Transcript

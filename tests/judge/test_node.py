@@ -151,7 +151,7 @@ async def test_a_preprocessing_goes_to_one_seconder_though_both_dealers_bring_it
         live.ask(length=20)
         await eventually(lambda: live.judges[first].member.follower.directory.verdicts)
         await asyncio.sleep(2)
-        assert {key for key, node in live.judges.items() if node._heard._by_epoch} == {
+        assert {key for key, node in live.judges.items() if node._heard._epochs} == {
             first,
             second,
         }

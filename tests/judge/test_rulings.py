@@ -369,10 +369,10 @@ def test_no_judge_hears_a_charge_twice(disputed: Disputed) -> None:
     rig, asking, found = disputed
     committee, heard = asking.committee, Heard()
     case = admit(found[Side.A].charge, rig.roster, committee.hosts[1], committee.judges[0])
-    heard.claim(case)
-    heard.forget_before(rig.roster.epoch)
-    with pytest.raises(PeerFault, match="been heard"):
-        heard.claim(case)
+    with heard.hearing(case, rig.roster.epoch):
+        pass
+    with pytest.raises(PeerFault, match="been heard"), heard.hearing(case, rig.roster.epoch):
+        pass
 
 
 def test_a_judge_that_seconds_the_dealers_view_cannot_add_a_hosts_to_it() -> None:
