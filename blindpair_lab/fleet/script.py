@@ -72,6 +72,7 @@ class Script(msgspec.Struct):
     seats: int
     cover_floor: float
     stand_ins: int
+    batch_s: float
 
     @property
     def machines(self) -> list[str]:
@@ -102,7 +103,16 @@ def write_script(layout: Layout, fleet: Map, events: Workload) -> Script:
         raise BadInput("a trial needs some asks, and a machine with crowds to ask them")
     casting.add_spares()
     last_ask_at, floor = events.asks[-1][0], rules.cover_floor
-    script = Script(casting.parts, blows, crowds, last_ask_at, fleet.seats, floor, fleet.stand_ins)
+    script = Script(
+        casting.parts,
+        blows,
+        crowds,
+        last_ask_at,
+        fleet.seats,
+        floor,
+        fleet.stand_ins,
+        rules.batch_s,
+    )
 
     sites = [part.site(layout) for part in script.parts]
     found(layout.office, "fleet", GROUP_NAMES, sites, rules)

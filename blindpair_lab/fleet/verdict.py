@@ -52,7 +52,7 @@ def judge(
         violations.append(Violation(Kind.CRASH, "the ledger", "never came back"))
     summary = _summarise(script, history, violations, list(nodes.values()))
     passages = {name: each for of in nodes.values() for name, each in of.passages.items()}
-    if linking := link(passages, history.records):
+    if linking := link(passages, history.records, script.batch_s):
         report.add_linking(summary, linking)
     window = Window(min(_FILLS_IN_S, script.last_ask_at / 2), max(1.0, script.last_ask_at))
     metered = {machine: Metered(of.cores, of.looks) for machine, of in nodes.items()}

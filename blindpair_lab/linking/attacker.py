@@ -141,7 +141,7 @@ def _halves(view: View) -> list[tuple[Indices, Indices]]:
     positions = np.arange(len(view.visits))
     if len(positions) == 1:  # A lone asker has nobody else to learn from, and gives itself away.
         return [(positions, positions)]
-    _, turns = np.unique([batch_due(visit) for visit in view.visits], return_inverse=True)
+    _, turns = np.unique([batch_due(it, view.batch_s) for it in view.visits], return_inverse=True)
     is_odd = (turns if turns.any() else positions) % 2 == 1
     return [(positions[is_odd], positions[~is_odd]), (positions[~is_odd], positions[is_odd])]
 

@@ -73,7 +73,7 @@ def session_clues(view: View) -> tuple[Clue, Clue, Clue]:
 
     def polls_in_batch(visits: Indices, stints: Indices) -> Floats:
         at_s = started_s[stints] + visits * _APART_S
-        counts = np.searchsorted(passed_s, at_s) - np.searchsorted(passed_s, at_s - _RULES.batch_s)
+        counts = np.searchsorted(passed_s, at_s) - np.searchsorted(passed_s, at_s - view.batch_s)
         return counts.astype(np.float64)
 
     return (
@@ -89,9 +89,9 @@ def manner(visit: Visit) -> str:
     return f"{visit.kind} {is_on_boundary}"
 
 
-def batch_due(visit: Visit) -> float:
+def batch_due(visit: Visit, batch_s: float) -> float:
     """The number of the batch that its question catches, if it asks at once."""
-    return _second_at_s(visit) // _RULES.batch_s
+    return _second_at_s(visit) // batch_s
 
 
 def batches(times_s: Floats) -> Iterator[Indices]:
@@ -119,7 +119,7 @@ def _order(view: View, moment: Callable[[Stint], tuple[float, float]]) -> Clue:
     ready_s = _each(lambda v: _second_at_s(v) + lanes.get(v.gateway, 0), view.visits)
     in_turn_s = np.sort(ready_s)
     turns = np.searchsorted(in_turn_s, ready_s)
-    firsts, ends = (np.searchsorted(in_turn_s, times_s - by_s) for by_s in (_RULES.batch_s, 0))
+    firsts, ends = (np.searchsorted(in_turn_s, times_s - by_s) for by_s in (view.batch_s, 0))
     sizes = np.where(np.isnan(times_s), math.nan, np.maximum(1, ends - firsts))
     return lambda v, s: places[s] - (turns[v] - firsts[s] + 0.5) / sizes[s]
 

@@ -25,7 +25,9 @@ class _First:
     stint: Stint
 
 
-def link(passages: Mapping[str, list[Passage]], records: Iterable[Record]) -> Linking | None:
+def link(
+    passages: Mapping[str, list[Passage]], records: Iterable[Record], batch_s: float
+) -> Linking | None:
     """`passages` are by gateway. Those of no record are cover, and the attacker knows it."""
     asked = {each.manifest[:NAME_DIGITS] for record in records for each in record.attempts}
     firsts = _firsts(passages)
@@ -35,7 +37,7 @@ def link(passages: Mapping[str, list[Passage]], records: Iterable[Record]) -> Li
     if not own:
         return None
     by_gateway = ([f for f in firsts if f.stint.gateway == name.encode()] for name in passages)
-    views = [view for each in by_gateway for view in _views(each, asked)]
+    views = [view for each in by_gateway for view in _views(each, asked, batch_s)]
     hits = Hits()
     with ProcessPoolExecutor(min(cores(), len(views)), get_context("spawn")) as pool:
         for more in pool.map(attack, views):
@@ -59,7 +61,7 @@ def _firsts(passages: Mapping[str, list[Passage]]) -> list[_First]:
     return firsts
 
 
-def _views(firsts: list[_First], asked: set[str]) -> Iterator[View]:
+def _views(firsts: list[_First], asked: set[str], batch_s: float) -> Iterator[View]:
     """Of one gateway, in equal spells."""
     askers = [each for each in firsts if each.passage.manifest in asked]
     count = math.ceil(len(askers) / _ASKERS_AT_ONCE)
@@ -69,7 +71,9 @@ def _views(firsts: list[_First], asked: set[str]) -> Iterator[View]:
         until_s = spell[-1].passage.started_at_s + _REACH_S
         stints = [each.stint for each in firsts if from_s <= each.passage.started_at_s <= until_s]
         positions = {stint: position for position, stint in enumerate(stints)}
-        yield View([*map(_visit, spell)], stints, [positions[each.stint] for each in spell])
+        yield View(
+            [*map(_visit, spell)], stints, [positions[each.stint] for each in spell], batch_s
+        )
 
 
 def _visit(first: _First) -> Visit:

@@ -8,7 +8,8 @@ import time
 import msgspec
 
 from blindpair.gateway.attempt import Attempt, State
-from blindpair.gateway.core import Core
+from blindpair.gateway.core import Core, Effect, Send
+from blindpair.protocol.dispatch import Run
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.taps import after
 
@@ -40,27 +41,31 @@ def watch_gateway(notes: Notes) -> None:
     offset_s = time.time() - time.monotonic()
 
     def unix(at_s: float) -> float:
-        return round(at_s + offset_s, 3)
+        return round(at_s + offset_s, 6)
 
-    def started(core: Core, *_: object) -> None:
-        for attempt in core.in_flight:
-            if attempt.state is State.RUNNING and attempt not in running:
-                pair = b"".join(host[: NAME_DIGITS // 4] for host in attempt.committee.hosts)
-                names = (name.hex()[:NAME_DIGITS] for name in (attempt.manifest, attempt.holder))
-                manifest, holder = names
-                epoch = attempt.question.manifest.terms.epoch
-                # A gateway forgets an ask. It came a poll before the question did.
-                asked_s = attempt.queued_at_s - core._rules.poll_period_s
-                times_s = unix(asked_s), unix(attempt.queued_at_s), unix(time.monotonic())
-                size = len(attempt.question.sealed_input)
-                running[attempt] = Passage(manifest, holder, pair.hex(), epoch, *times_s, size)
+    def started(core: Core, effects: list[Effect]) -> None:
+        """In the order in which questions leave. The core's own tables are in order of arrival."""
+        for send in effects:
+            if isinstance(send, Send) and isinstance(send.message, Run):
+                attempt = core.attempts[send.message.part.manifest.id()]
+                if attempt.state is State.RUNNING and attempt not in running:
+                    running[attempt] = passage_of(attempt, core._rules.poll_period_s)
+
+    def passage_of(attempt: Attempt, poll_period_s: float) -> Passage:
+        pair = b"".join(host[: NAME_DIGITS // 4] for host in attempt.committee.hosts)
+        manifest, holder = (name.hex()[:NAME_DIGITS] for name in (attempt.manifest, attempt.holder))
+        epoch = attempt.question.manifest.terms.epoch
+        asked_s = attempt.queued_at_s - poll_period_s  # A gateway forgets an ask.
+        times_s = unix(asked_s), unix(attempt.queued_at_s), unix(time.monotonic())
+        size = len(attempt.question.sealed_input)
+        return Passage(manifest, holder, pair.hex(), epoch, *times_s, size)
 
     def ended(attempt: Attempt, *_: object) -> None:
         if passage := running.pop(attempt, None):
             passage.ended_at_s, passage.tokens = unix(time.monotonic()), attempt.output.count
             notes.append(_NOTE, msgspec.json.encode(passage).decode())
 
-    after(Core, "saved", started)
+    after(Core, "take_effects", started)
     after(Attempt, "end", ended)
 
 

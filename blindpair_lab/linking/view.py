@@ -6,6 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from blindpair.protocol.config import Rules
+
 Floats = NDArray[np.float64]
 Indices = NDArray[np.intp]
 
@@ -62,3 +64,4 @@ class View:
     visits: list[Visit]
     stints: list[Stint]
     truth: list[int]
+    batch_s: float = Rules("", bytes(32)).batch_s

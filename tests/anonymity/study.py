@@ -37,6 +37,7 @@ STUDIES = {  # with the number of runs
     "peak": (PEAK, 4),
     "peak-one-gateway": (replace(PEAK, gateways=1), 2),
     "peak-four-gateways": (replace(PEAK, gateways=4), 2),
+    "peak-four-gateways-longer-batch": (replace(PEAK, gateways=4, batch_s=1.75), 4),
     "peak-struck": (struck(PEAK), 2),
     "peak-unshuffled": (replace(PEAK, shuffled=False), 1),
     "peak-polled-writes": (replace(PEAK, steady_writes=False), 1),

@@ -183,7 +183,7 @@ class Town:
     def _view(self) -> View:
         firsts = self._committees.firsts
         positions = {holder: position for position, holder in enumerate(firsts)}
-        view = View([], list(firsts.values()), [])
+        view = View([], list(firsts.values()), [], self._rules.batch_s)
         for credit in self._credits:
             if stint := firsts.get(holder := credit.holder.public):
                 stint.writes = self._writes[credit.token.id]
