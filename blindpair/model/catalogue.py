@@ -1,8 +1,7 @@
 """Finds a model: one that ships with Blindpair, pinned by its hash, or one in a file."""
 
 import hashlib
-from functools import cache, lru_cache
-from importlib import resources
+from functools import lru_cache
 from pathlib import Path
 
 from blindpair.base.errors import BadInput, ModelFault
@@ -10,19 +9,22 @@ from blindpair.model.model import Model, parse, save
 
 SUFFIX = ".safetensors"
 
+_SHIPPED_FOLDER = Path(__file__).parent
 SHIPPED = {
     "tiny": "1ab43c3043fe175d7d68f7fd36697f6e4b048d552c4ef5ce7c35dd3b5adfd569",
     "small": "223f3cf335a4569d4a7d7ef73cef60fe69d9813168a28828e822200e44eea727",
+    # Trained, as a demonstration. docs/guides/models.md has the command that made it.
+    "dictionary": "d6d41f0651f48bad8d54c45c75ea81ee22063d5c271f32ff625911f1df289ac3",
 }
 
 # The engine records its scripts once for each object, so one file should give one object.
-_parse = lru_cache(maxsize=4)(parse)
+_parse = lru_cache(maxsize=16)(parse)
 
 
 def load(name: str) -> Model:
     """`name` is a shipped model's, or the path of a file."""
     if name in SHIPPED:
-        return _shipped(name)
+        return find(bytes.fromhex(SHIPPED[name]), _SHIPPED_FOLDER)
     if not Path(name).is_file():
         raise BadInput(f"there is no model {name}; choose {', '.join(SHIPPED)} or a file")
     try:
@@ -45,21 +47,10 @@ def keep(data: bytes, folder: Path) -> None:
 
 def find(digest: bytes, folder: Path) -> Model:
     """The model that a federation's configuration names: a shipped one, or one kept in `folder`."""
-    names = {pinned: name for name, pinned in SHIPPED.items()}
-    if digest.hex() in names:
-        return _shipped(names[digest.hex()])
-    if not (path := folder / (digest.hex() + SUFFIX)).is_file():
+    shipped = {pinned: _SHIPPED_FOLDER / (name + SUFFIX) for name, pinned in SHIPPED.items()}
+    path = shipped.get(digest.hex(), folder / (digest.hex() + SUFFIX))
+    if not path.is_file():
         raise ModelFault(f"the federation's model is not installed: put its file at {path}")
-    return _parse_exactly(path.read_bytes(), digest.hex())
-
-
-@cache
-def _shipped(name: str) -> Model:
-    data = (resources.files(__package__) / (name + SUFFIX)).read_bytes()
-    return _parse_exactly(data, SHIPPED[name])
-
-
-def _parse_exactly(data: bytes, digest: str) -> Model:
-    if hashlib.sha256(data).hexdigest() != digest:
-        raise ModelFault(f"a file is not the model {digest}: its hash differs")
+    if hashlib.sha256(data := path.read_bytes()).digest() != digest:
+        raise ModelFault(f"{path} is not the model that it should be: its hash differs")
     return _parse(data)

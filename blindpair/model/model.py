@@ -2,12 +2,14 @@
 
 The blocks have attention and MLP side by side, and `tanh` in place of normalisation (DyT).
 Everything is a sum, a product or a table lookup, and a lookup is the only place that rounds.
-`reference.py` says how the tables are used. Shapes are given beside each one.
+`reference.py` says how the tables are used. Each is annotated with its axes, which loading checks.
+An axis that is named after a wire is indexed by that wire's top.
 """
 
 import hashlib
 from dataclasses import dataclass, fields
 from functools import cached_property
+from typing import Annotated, Any, get_args, get_origin
 
 import msgspec
 import numpy as np
@@ -18,7 +20,6 @@ from blindpair.base.errors import ModelFault
 from blindpair.model.tokenizer import INPUT_TOKENS, Alphabet
 
 Integers = NDArray[np.int64]
-Terms = NDArray[np.int32]
 
 PIECE_BITS = 7
 """A draw's three little-endian bytes hold one piece each: a fraction's two halves, and a dither."""
@@ -63,7 +64,7 @@ class Layer:
     stream: Wire  # the layer's output
     sums: Wire  # of attention weights
     total: int  # what a head's weights add up to, once they are multiplied by the reciprocal
-    gain: Integers  # (window,), by slots - 1: makes the sum of so many weights fill its wire
+    gain: Annotated[Integers, "window"]  # by slots - 1: makes so many weights fill their wire
 
     @cached_property
     def reciprocal(self) -> Integers:
@@ -77,10 +78,10 @@ class Layer:
 class FirstLayer(Layer):
     """Its input is one of 256 tokens, so all that depends on one token or two is a table."""
 
-    weight: Integers  # (heads, this token, the token seen): exp of the score
-    decay: Integers  # (heads, window): exp of the position bias
-    value: Integers  # (token, heads, width), with the output matrix folded in
-    base: Integers  # (token, width): the residual plus the MLP
+    weight: Annotated[Integers, "heads token token"]  # exp(score), by this token and the seen
+    decay: Annotated[Integers, "heads window"]  # exp of the position bias
+    value: Annotated[Integers, "token heads width"]  # with the output matrix folded in
+    base: Annotated[Integers, "token width"]  # the residual plus the MLP
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -90,34 +91,22 @@ class LaterLayer(Layer):
     source: Wire  # the layer before's `stream`
     score: Wire
     hidden: Wire  # GELU's input
-    query: Integers  # (source's top,): the DyT, which is also the query
-    normed: Integers  # (source's top,): the DyT again, finely, from which the terms are made
-    residual: Integers  # (source's top,)
-    key_matrix: Integers  # (width, heads * width), with the query matrix folded in
-    value_matrix: Integers  # (width, heads * width), with the output matrix folded in
-    up_matrix: Integers  # (width, neurons)
-    own_key: Integers  # (width, heads, width): makes a position's own key from its query
-    bias: Integers  # (heads, window)
-    weight: Integers  # (score's top,): exp, soft-capped so that softmax needs no maximum
-    gelu: Integers  # (hidden's top,)
-    down: Integers  # (neurons, width)
+    query: Annotated[Integers, "source"]  # the DyT, which is also the query
+    normed: Annotated[Integers, "source"]  # the DyT again, finely, from which the terms are made
+    residual: Annotated[Integers, "source"]
+    key_matrix: Annotated[Integers, "width heads*width"]  # with the query matrix folded in
+    value_matrix: Annotated[Integers, "width heads*width"]  # with the output matrix folded in
+    up_matrix: Annotated[Integers, "width neurons"]
+    own_key: Annotated[Integers, "width heads width"]  # makes a position's own key from its query
+    bias: Annotated[Integers, "heads window"]
+    weight: Annotated[Integers, "score"]  # exp, soft-capped so that softmax needs no maximum
+    gelu: Annotated[Integers, "hidden"]
+    down: Annotated[Integers, "neurons width"]
 
     @cached_property
-    def key(self) -> Terms:
-        """(width, source's top, heads * width)"""
-        return self._terms(self.key_matrix)
-
-    @cached_property
-    def value(self) -> Terms:
-        """(width, source's top, heads * width)"""
-        return self._terms(self.value_matrix)
-
-    @cached_property
-    def up(self) -> Terms:
-        """(width, source's top, neurons)"""
-        return self._terms(self.up_matrix)
-
-    def _terms(self, matrix: Integers) -> Terms:
+    def terms(self) -> NDArray[np.int32]:
+        """(width, source's top, outputs), whose outputs are keys, values and GELU's inputs."""
+        matrix = np.hstack([self.key_matrix, self.value_matrix, self.up_matrix])
         products = self.normed[:, None] * matrix[:, None, :]
         rounded: Integers = (products + 2 ** (TERM_BITS - 1)) >> TERM_BITS
         return rounded.astype(np.int32)
@@ -136,9 +125,9 @@ class Model:
     later: tuple[LaterLayer, ...]
     logit: Wire  # one step of its top is one octave of probability
     margin: tuple[int, ...]  # digits that cover the sum of all the alphabet's weights
-    final: Integers  # (last stream's top,): the final DyT
-    unembedding: Integers  # (width, alphabet)
-    exponential: Integers  # (logit's top,): a token's weight
+    final: Annotated[Integers, "last_stream"]  # the final DyT
+    unembedding: Annotated[Integers, "width alphabet"]
+    exponential: Annotated[Integers, "logit"]  # a token's weight
     # The logit that no temperature moves: the log of the weights' usual total, since the sampler
     # subtracts no maximum. Without one the model has no temperature, and pays for none.
     pivot: int | None
@@ -167,12 +156,16 @@ def _require(holds: bool | np.bool_, otherwise: str) -> None:
         raise ModelFault(otherwise)
 
 
+def _owners(model: Model) -> dict[str, Model | Layer]:
+    """By the prefix that their fields have in the file."""
+    return {"": model, **{f"{n}.": layer for n, layer in enumerate(model.layers)}}
+
+
 def _parts(model: Model) -> dict[str, object]:
     """Every field of the model and of its layers, under its name in the file."""
-    owners = {"": model} | {f"{n}.": layer for n, layer in enumerate(model.layers)}
     return {
         prefix + field.name: getattr(owner, field.name)
-        for prefix, owner in owners.items()
+        for prefix, owner in _owners(model).items()
         for field in fields(owner)
         if field.name not in ("first", "later")
     }
@@ -216,38 +209,25 @@ def _are_digits(digits: tuple[int, ...]) -> bool:
 
 
 def _check_shapes(model: Model) -> None:
-    width, heads = model.width, model.heads
-    _require(min(width, heads) >= 1, "the model needs a width and a head")
-    shapes: dict[str, tuple[int, ...]] = {
-        "final": (2 ** model.layers[-1].stream.top,),
-        "unembedding": (width, len(model.alphabet)),
-        "exponential": (2**model.logit.top,),
-        "0.gain": (model.first.window,),
-        "0.weight": (heads, INPUT_TOKENS, INPUT_TOKENS),
-        "0.decay": (heads, model.first.window),
-        "0.value": (INPUT_TOKENS, heads, width),
-        "0.base": (INPUT_TOKENS, width),
-    }
-    for n, layer in enumerate(model.later, 1):
-        neurons = layer.down.size // width
-        shapes |= {
-            f"{n}.gain": (layer.window,),
-            f"{n}.query": (2**layer.source.top,),
-            f"{n}.normed": (2**layer.source.top,),
-            f"{n}.residual": (2**layer.source.top,),
-            f"{n}.key_matrix": (width, heads * width),
-            f"{n}.value_matrix": (width, heads * width),
-            f"{n}.down": (neurons, width),
-            f"{n}.up_matrix": (width, neurons),
-            f"{n}.own_key": (width, heads, width),
-            f"{n}.bias": (heads, layer.window),
-            f"{n}.weight": (2**layer.score.top,),
-            f"{n}.gelu": (2**layer.hidden.top,),
-        }
-    for name, table in _parts(model).items():
-        if isinstance(table, np.ndarray):
-            wanted = shapes[name]
-            _require(table.shape == wanted, f"the table {name} is {table.shape}, not {wanted}")
+    _require(min(model.width, model.heads) >= 1, "the model needs a width and a head")
+    sizes = {"width": model.width, "heads": model.heads, "heads*width": model.heads * model.width}
+    sizes |= {"token": INPUT_TOKENS, "alphabet": len(model.alphabet)}
+    sizes["last_stream"] = 2 ** model.layers[-1].stream.top
+    for prefix, owner in _owners(model).items():
+        sizes |= {name: 2**x.top for name, x in vars(owner).items() if isinstance(x, Wire)}
+        if isinstance(owner, Layer):
+            sizes["window"] = owner.window
+        if isinstance(owner, LaterLayer):
+            sizes["neurons"] = owner.down.size // model.width
+        for field in fields(owner):
+            if axes := _axes(field.type):
+                shape, due = getattr(owner, field.name).shape, tuple(sizes[each] for each in axes)
+                _require(shape == due, f"the table {prefix}{field.name} is {shape}, not {due}")
+
+
+def _axes(kind: object) -> list[str]:
+    """A field that is no table has none."""
+    return get_args(kind)[1].split() if get_origin(kind) is Annotated else []
 
 
 def _check_sums(model: Model) -> None:
@@ -307,7 +287,7 @@ def parse(data: bytes) -> Model:
         _require(tensor.dtype.kind == "i", f"the table {name} does not hold signed integers")
         parts[name] = tensor.astype(np.int64)
 
-    def take(kind: type, prefix: str, **given: object) -> object:
+    def take(kind: type, prefix: str, **given: object) -> Any:
         for field in fields(kind):
             if field.name not in given:
                 name = prefix + field.name
@@ -316,17 +296,16 @@ def parse(data: bytes) -> Model:
         return kind(**given)
 
     first = take(FirstLayer, "0.")
-    later: list[object] = []
+    later: list[LaterLayer] = []
     while f"{len(later) + 1}.stride" in parts:
         later.append(take(LaterLayer, f"{len(later) + 1}."))
-    model = take(Model, "", first=first, later=tuple(later))
+    model: Model = take(Model, "", first=first, later=tuple(later))
     _require(not parts, f"the model file has unknown parts: {', '.join(parts)}")
-    assert isinstance(model, Model)
     return model
 
 
 def _convert(name: str, part: object, kind: object) -> object:
-    if kind is Integers:
+    if _axes(kind):
         _require(isinstance(part, np.ndarray), f"{name} must be a tensor")
         return part
     try:

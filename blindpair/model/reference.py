@@ -121,7 +121,7 @@ class Transformer:
         scores = (keys @ query).T + layer.bias[:, : len(seen)]  # (heads, slots)
         attended = _average(layer, layer.weight[_top(layer.score, scores)], self._values[n, seen])
 
-        hidden = layer.up[self._coordinates, top].sum(0)  # (neurons,)
+        hidden = layer.terms[self._coordinates, top, 2 * keys[0].size :].sum(0)  # (neurons,)
         mlp = layer.gelu[_top(layer.hidden, hidden)] @ layer.down  # (width,)
         stream: Integers = layer.residual[top] + attended + mlp
         return stream
@@ -130,8 +130,9 @@ class Transformer:
         layer = self._model.later[n]
         top = _top(layer.source, self._stream(n, position))
         self._tops[n, position] = top
-        self._keys[n, position].flat = layer.key[self._coordinates, top].sum(0)
-        self._values[n, position].flat = layer.value[self._coordinates, top].sum(0)
+        key, value = self._keys[n, position], self._values[n, position]  # (heads, width)
+        terms = layer.terms[self._coordinates, top, : 2 * key.size]
+        key[:], value[:] = terms.sum(0).reshape(2, *key.shape)
         self._is_known[n, position] = True
 
 

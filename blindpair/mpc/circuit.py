@@ -118,9 +118,7 @@ class Circuit:
         self._first_weight = _words(in_order.swapaxes(0, 1))
         self._first_value = _words(first.value[order])
         self._first_base = _words(first.base[order])
-        self._terms = [
-            _Terms(np.concatenate([layer.key, layer.value, layer.up], 2)) for layer in model.later
-        ]
+        self._terms = [_Terms(layer.terms) for layer in model.later]
 
     def run(self, party: Party, form: Form, row: Row) -> None:
         model = self.model

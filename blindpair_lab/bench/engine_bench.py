@@ -8,15 +8,18 @@ from itertools import chain
 
 import numpy as np
 
+from blindpair.gateway.pace import START_S
 from blindpair.model import reference, tokenizer
 from blindpair.model.model import Model
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.kernel.native.library import choose_path
 from blindpair.mpc.schedule import engine_for
+from blindpair.protocol.config import Rules
 from blindpair_lab.bench.committee import Committee
 
 PROMPT_BYTES = 600
 ANSWER_TOKENS = 300
+_DEADLINE_S = Rules("", bytes(32)).deadline_s
 _COOLING_BYTES = 2**23  # several times a core's own caches
 
 
@@ -25,8 +28,12 @@ def measure(
     batch: int,
     cold: bool = False,
     lengths: tuple[int, int] = (PROMPT_BYTES, ANSWER_TOKENS),
+    round_trip_ms: float = 20,
 ) -> dict[str, object]:
-    """`batch` new prompts at once. Each cost is for one answer, at the dearer of the two sides."""
+    """`batch` new prompts at once. Each cost is for one answer, at the dearer of the two sides.
+
+    The answer's seconds, and the longest that meets the deadline, are reckoned from those counts.
+    """
     prompt_bytes, answer_tokens = lengths
     rng = random.Random(os.urandom(16))
     asks = [
@@ -44,6 +51,10 @@ def measure(
     def core_s(role: str) -> float:
         return round(max(committee.core_ns[role, side] for side in Side) / 1e9 / batch, 4)
 
+    # A host computes for its whole batch, and then waits half a round trip for each exchange.
+    answer_s = core_s("host") * batch + committee.exchanges * round_trip_ms / 2000
+    fitting = int((_DEADLINE_S - START_S) / answer_s * answer_tokens)
+    spelt = sum(len(model.alphabet.spelling[ord(token)]) for token in "".join(expected))
     return {
         "model": model.name,
         "batch": batch,
@@ -58,6 +69,10 @@ def measure(
         ),
         "host_core_s": core_s("host"),
         "dealer_core_s": core_s("dealer"),
+        "round_trip_ms": round_trip_ms,
+        "answer_s": round(START_S + answer_s, 1),
+        "longest_answer_tokens": min(fitting, tokenizer.CONTEXT_TOKENS - 1),
+        "bytes_per_token": round(spelt / batch / answer_tokens, 2),
     }
 
 

@@ -24,14 +24,16 @@ def bench_engine(
         int | None, typer.Option(min=1, max=1024, help="Requests at once: 32 of tiny, or 1.")
     ] = None,
     cold: Annotated[bool, typer.Option(help="Sleep, and lose the caches, at each frame.")] = False,
+    round_trip_ms: Annotated[float, typer.Option(min=0, help="For reckoning the times.")] = 20,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
     """Run 600 + 300 tokens through two dealers and two hosts, and count the cost."""
     from blindpair.model import catalogue
     from blindpair_lab.bench.engine_bench import measure
 
-    report = measure(catalogue.load(model), batch or (32 if model == "tiny" else 1), cold)
-    lines = "\n".join(f"{name:20} {value}" for name, value in report.items())
+    batch = batch or (32 if model == "tiny" else 1)
+    report = measure(catalogue.load(model), batch, cold, round_trip_ms=round_trip_ms)
+    lines = "\n".join(f"{name:22} {value}" for name, value in report.items())
     typer.echo(json.dumps(report) if as_json else lines)
     if not report["exact"]:
         raise BlindpairError("a shared answer differed from the reference")

@@ -69,11 +69,11 @@ class Visit:
         await self.page.click("#enter")
         await expect(self.page.locator("#question")).to_be_focused()
 
-    async def ask(self, prompt: str, *options: str, length: int = 100) -> None:
+    async def ask(self, prompt: str, *options: str, length: int = 100, seed: int = SEED) -> None:
         await self.page.fill("#question", prompt)
         if not await self.page.is_visible("#seed"):
             await self.page.click("#options summary")
-        await self.page.fill("#seed", str(SEED))
+        await self.page.fill("#seed", str(seed))
         await self.page.select_option("#length", str(length))
         await self.page.uncheck("#take-time")
         for option in options:

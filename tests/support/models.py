@@ -1,9 +1,11 @@
 """Models of other shapes than the shipped ones, to hold the circuit to the reference."""
 
+import itertools
 import math
 from dataclasses import replace
 from functools import cache
 
+from blindpair.model import reference
 from blindpair.model.model import Model, Wire
 from blindpair.model.tokenizer import Alphabet
 from blindpair_lab.models import quantise
@@ -67,3 +69,16 @@ RECIPES = {
 @cache
 def model(name: str) -> Model:
     return quantise.quantise(RECIPES[name])
+
+
+DEFINITION = "a person who pays rent for a house or an apartment"
+
+
+def seed_that_ends(model: Model, places: range, temperature: float) -> int:
+    """The first whose answer to `DEFINITION` has its end token at one of `places`."""
+    for seed in itertools.count():
+        tokens = reference.generate(model, DEFINITION, seed, places.stop, temperature)
+        ends = (at for at, token in enumerate(tokens) if not model.alphabet.spelling[ord(token)])
+        if next(ends, None) in places:
+            return seed
+    raise AssertionError

@@ -10,7 +10,7 @@ from blindpair.base.errors import BadInput
 Prompt = Annotated[str, typer.Argument(help="The question, or - for standard input.")]
 Seed = Annotated[int, typer.Option(help="Picks the answer: a prompt and a seed always give one.")]
 MaxTokens = Annotated[int, typer.Option(help="The answer's length, in characters.")]
-ModelName = Annotated[str, typer.Option("--model", help="tiny, small, or a model's file.")]
+ModelName = Annotated[str, typer.Option("--model", help="tiny, small, dictionary, or a file.")]
 
 
 def read_prompt(argument: str) -> str:

@@ -1,0 +1,82 @@
+"""The trained model that ships: what it has learnt, and that shares compute it exactly."""
+
+from collections import Counter
+from pathlib import Path
+from random import Random
+
+import numpy as np
+import pytest
+from scipy.special import softmax
+
+from blindpair.base.errors import BadInput
+from blindpair.cover.questions import Composer
+from blindpair.model import catalogue, reference
+from blindpair_lab.bench.committee import Committee
+from blindpair_lab.models import corpus
+from tests.support.models import DEFINITION, seed_that_ends
+
+MODEL = catalogue.load("dictionary")
+HELD_OUT = Path(__file__).with_name("held-out.txt")
+"""The first paragraphs of WordNet that training left out. Its licence is beside the model."""
+
+
+def test_it_predicts_text_that_it_never_saw() -> None:
+    assert corpus.bits_per_character(MODEL, HELD_OUT.read_text().strip().split("\n\n")) <= 2.2
+
+
+@pytest.mark.parametrize("temperature", [1, 8 / 11, 8 / 15])
+def test_its_tokens_are_drawn_from_the_softmax_at_the_temperature(temperature: float) -> None:
+    tokens = MODEL.alphabet.encode(DEFINITION, 1)
+    logits = reference.Transformer(MODEL, tokens).logits(len(tokens) - 1)
+    draws = reference.draws(1, 20_000, temperature)
+    counts = Counter(reference.sample(MODEL, logits, draw) for draw in draws)
+    shares = np.array([counts[token] for token in MODEL.alphabet.tokens]) / len(draws)
+    nats = logits / 2**MODEL.logit.low * np.log(2)
+    distances = {t: abs(shares - softmax(nats / t)).sum() / 2 for t in 8 / np.arange(8, 16)}
+    assert min(distances, key=distances.__getitem__) == temperature
+    assert distances[temperature] < 0.03
+
+
+def test_a_temperature_that_is_not_on_offer_is_bad_input() -> None:
+    for model, temperature in ((catalogue.load("tiny"), 0.7), (MODEL, -1), (MODEL, float("nan"))):
+        with pytest.raises(BadInput, match="temperature"):
+            reference.answer(model, "Why?", 1, 1, temperature)
+
+
+def _on_shares(seed: int, temperature: float, given: int) -> tuple[str, list[int]]:
+    """An answer of 12 tokens, and the size of every frame and chunk that it took."""
+    due = "".join(reference.generate(MODEL, DEFINITION, seed, 12, temperature))
+    committee, sizes = Committee(MODEL, 1), []
+
+    def note(_: object, frame: bytes) -> bytes:
+        sizes.append(len(frame))
+        return frame
+
+    committee.on_frame = note
+    request = committee.ask(DEFINITION, seed, 12, due[:given], temperature=temperature)
+    committee.run()
+    assert request.answer() == due[given:]
+    return due, [*sizes, *committee.preprocessing_bytes]
+
+
+def test_shares_equal_the_reference_and_show_neither_the_end_nor_the_temperature() -> None:
+    ended, traffic = _on_shares(seed_that_ends(MODEL, range(6), 1), 1, given=3)
+    running, other_traffic = _on_shares(0, 0.6, given=3)
+    assert corpus.END[0] in map(ord, ended)
+    assert corpus.END[0] not in map(ord, running)
+    assert traffic == other_traffic
+
+
+def test_cover_asks_at_every_temperature() -> None:
+    composer = Composer(MODEL, [(60, 10)], [], Random(1))
+    temperatures = [composer.compose().temperature for _ in range(1000)]
+    assert len({reference.draws(0, 1, each)[0] for each in temperatures}) == 8
+
+
+def test_a_canary_expects_every_token_even_after_the_end() -> None:
+    composer = Composer(MODEL, [(60, 40)], [], Random(1))
+    canaries = (composer.compose_canary() for _ in range(200))
+    ended = next(each for each in canaries if corpus.END[0] in map(ord, each.expected[:-1]))
+    tokens = reference.generate(MODEL, ended.prompt, ended.seed, 40, ended.temperature)
+    assert ended.expected == "".join(tokens)
+    assert len(ended.expected) == 40
