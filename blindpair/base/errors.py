@@ -13,6 +13,10 @@ class BadInput(BlindpairError):
     """The person or program that called us asked for something invalid."""
 
 
+class Outdated(BlindpairError):
+    """The federation has moved to a protocol that this release does not speak."""
+
+
 class Refused(BlindpairError):
     """Not now, and free of charge."""
 

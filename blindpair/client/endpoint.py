@@ -115,7 +115,10 @@ class Endpoint:
 
 async def serve(settings: Settings, port: int, say_ready: Callable[[str], None]) -> None:
     config = decode_config(read_file(settings.config))
-    async with Caller() as caller, follow(config, settings.mirrors, caller) as mirror:
+    async with (
+        Caller() as caller,
+        follow(config, settings.mirrors, caller, settings.config) as mirror,
+    ):
         wallet = MemberWallet(settings, caller, lambda _: None, BATCH_MAX)
         await wallet.top_up(mirror.roster)
         async with (

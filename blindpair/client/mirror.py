@@ -5,9 +5,12 @@ import contextlib
 import random
 import time
 from collections.abc import AsyncIterator, Sequence
+from pathlib import Path
 
-from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError, Outdated, Unavailable
 from blindpair.net.calls import Caller
+from blindpair.net.folder import write_if_room
 from blindpair.net.member import background
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.roster import (
@@ -30,10 +33,18 @@ _MIRRORS_TRIED_MAX = 5
 
 
 class Mirror:
-    """`urls` are needed only for the first roster, which names the relays itself."""
+    """`urls` are needed only for the first roster, which names the relays itself.
 
-    def __init__(self, config: Config, urls: Sequence[str], caller: Caller) -> None:
+    `config` is the latest that we know of, and no roster of an earlier one is taken. `config_file`
+    keeps it for the next run.
+    """
+
+    def __init__(
+        self, config: Config, urls: Sequence[str], caller: Caller, config_file: str = ""
+    ) -> None:
         self.config, self._urls, self._caller = config, urls, caller
+        self._config_file = config_file
+        self._outdated: Outdated | None = None
         self._roster: Roster | None = None
         self._lock = asyncio.Lock()
         self._tried_at_s = -_LEAST_GAP_S
@@ -41,7 +52,8 @@ class Mirror:
     @property
     def roster(self) -> Roster:
         if self._roster is None:
-            raise Unavailable("no relay has a signed, current roster; check this machine's clock")
+            reason = "no relay has a signed, current roster; check this machine's clock"
+            raise self._outdated or Unavailable(reason)
         return self._roster
 
     async def refresh(self) -> Roster:
@@ -54,7 +66,11 @@ class Mirror:
 
     async def require_fresh(self) -> None:
         """A device that has slept may wake with a roster that has expired."""
-        if time.time() >= self.roster.listing.expires_at_s:
+        if (
+            self._outdated
+        ):  # Questions that are under way go on, in the protocol that they began in.
+            raise self._outdated
+        if time.time() >= min(self.roster.listing.expires_at_s, self.config.expires_at_s):
             (await self.refresh()).check_fresh(time.time())
 
     async def keep_fresh(self) -> None:
@@ -66,13 +82,17 @@ class Mirror:
 
     async def _fetch_from_any(self) -> None:
         relays = self._roster.serving(Role.RELAY) if self._roster else []
-        urls = {*self._urls, *(relay.url for relay in relays)}
+        urls = {*self._urls, *self.config.relays, *(relay.url for relay in relays)}
         for url in random.sample(list(urls), min(len(urls), _MIRRORS_TRIED_MAX)):
-            with contextlib.suppress(BlindpairError):
+            try:
                 if not await self._amend_from(url):
                     data = await self._get(url + MIRROR_PATH)
                     self._adopt(open_roster(self.config, data, time.time()))
                 return
+            except Outdated as outdated:
+                self._outdated = outdated
+            except BlindpairError:
+                continue
 
     async def _amend_from(self, url: str) -> bool:
         """Whether the mirror's epoch is ours. Then its certificate is all that we lack."""
@@ -90,7 +110,9 @@ class Mirror:
 
     def _adopt(self, roster: Roster) -> None:
         if self._roster is None or roster.epoch > self._roster.epoch:
-            self._roster = roster
+            if self._config_file and roster.config != self.config:
+                write_if_room(Path(self._config_file), encode(roster.config))
+            self._roster, self.config = roster, roster.config
         elif roster.epoch == self._roster.epoch:
             self._roster.amend(roster.signed.certificate)
         else:
@@ -98,9 +120,11 @@ class Mirror:
 
 
 @contextlib.asynccontextmanager
-async def follow(config: Config, urls: Sequence[str], caller: Caller) -> AsyncIterator[Mirror]:
+async def follow(
+    config: Config, urls: Sequence[str], caller: Caller, config_file: str = ""
+) -> AsyncIterator[Mirror]:
     """A mirror that has a roster, and keeps it fresh for as long as the block runs."""
-    mirror = Mirror(config, urls, caller)
+    mirror = Mirror(config, urls, caller, config_file)
     await mirror.refresh()
     async with background(mirror.keep_fresh()):
         yield mirror

@@ -73,7 +73,9 @@ async def _ask(settings: Settings, wish: Wish, release: Release, pipe: int | Non
 async def connect(settings: Settings, stack: contextlib.AsyncExitStack) -> Client:
     config = decode_config(read_file(settings.config))
     caller = await stack.enter_async_context(Caller())
-    mirror = await stack.enter_async_context(follow(config, settings.mirrors, caller))
+    mirror = await stack.enter_async_context(
+        follow(config, settings.mirrors, caller, settings.config)
+    )
     wallet = MemberWallet(settings, caller, _tell_of_wait)
     stack.push_async_callback(_restock, wallet, mirror)
     return await stack.enter_async_context(Client(mirror, wallet, caller))

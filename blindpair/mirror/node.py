@@ -3,17 +3,19 @@
 import asyncio
 import functools
 import gzip
+import hashlib
 import time
 from http import HTTPStatus
 
 import msgspec
 
-from blindpair.net.folder import Pages
 from blindpair.net.http import Reply, Request, Route, serve, server_tls
 from blindpair.net.links import split_address
 from blindpair.net.member import Member, MemberSettings, belong, make_member
 from blindpair.protocol import launching
-from blindpair.protocol.config import Role
+from blindpair.protocol.amendments import roots_of
+from blindpair.protocol.config import Config, Role
+from blindpair.protocol.roster import Roster
 
 # The rest of the page's policy is inside it, so that it holds under a launcher too.
 _PAGE_HEADERS = {
@@ -39,31 +41,43 @@ async def run(settings: Settings) -> None:
     routes = [Route("GET", "/", mirror.page), Route("GET", launching.PROOF_PATH, mirror.proof)]
     async with (
         serve(*split_address(settings.listen), routes, server_tls(settings.tls)),
-        belong(member, settings.metrics_listen),
+        belong(member, settings.metrics_listen, mirror.prepare),
     ):
         await asyncio.Event().wait()
 
 
 class _Mirror:
     def __init__(self, member: Member) -> None:
-        self._follower, self._majority = member.follower, member.config.majority
-        self._pages = Pages(member.folder.path)
-        self._roots = (launching.SignedRoot(launching.genesis(member.config), {}),)
+        self._member = member
+        self._pages: dict[bytes, bytes] = {}  # by SHA-256
+
+    async def prepare(self, config: Config) -> None:
+        page = await self._member.files.page(config, self._member.links)
+        self._pages[hashlib.sha256(page).digest()] = page
 
     async def page(self, request: Request) -> Reply:
-        """The newest roster's page. Until a majority's endorsements arrive, the one before it."""
-        endorsements, held = self._follower.endorsements.values(), self._pages.by_hash()
-        endorsed = launching.endorsed_pages(endorsements, self._majority, time.time())
-        for roster in reversed(self._follower.directory.rosters.values()):
-            page_hash = roster.listing.publication.page_hash
-            if page_hash in endorsed and page_hash in held:
-                return _reply_with(held[page_hash], request.accepts_gzip)
-        return _NO_PAGE
+        if not (roster := self._endorsed_roster()):
+            return _NO_PAGE
+        return _reply_with(self._pages[roster.listing.publication.page_hash], request.accepts_gzip)
 
     async def proof(self, _: Request) -> Reply:
-        endorsements = sum(self._follower.endorsements.values(), ())
-        proof = launching.Proof(self._roots, endorsements)
+        if not (roster := self._endorsed_roster()) or not roster.signed.chain:
+            return _NO_PAGE
+        proof = launching.Proof(roots_of(roster.signed.chain), self._endorsements())
         return Reply(msgspec.json.encode(proof), "application/json")
+
+    def _endorsed_roster(self) -> Roster | None:
+        """The newest. Until a majority's endorsements of its page arrive, the one before it."""
+        endorsements = self._endorsements()
+        for roster in reversed(self._member.follower.directory.rosters.values()):
+            page_hash = roster.listing.publication.page_hash
+            is_endorsed = launching.is_endorsed(roster.config, page_hash, endorsements, time.time())
+            if is_endorsed and page_hash in self._pages:
+                return roster
+        return None
+
+    def _endorsements(self) -> tuple[launching.Endorsement, ...]:
+        return sum(self._member.follower.endorsements.values(), ())
 
 
 @functools.lru_cache(maxsize=4)

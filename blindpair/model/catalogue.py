@@ -8,6 +8,7 @@ from blindpair.base.errors import BadInput, ModelFault
 from blindpair.model.model import Model, parse, save
 
 SUFFIX = ".safetensors"
+FILES = "files"  # in a node's folder, each named by its SHA-256
 
 _SHIPPED_FOLDER = Path(__file__).parent
 SHIPPED = {
@@ -40,15 +41,10 @@ def read(name: str) -> bytes:
     return save(load(name))
 
 
-def keep(data: bytes, folder: Path) -> None:
-    """Puts a model's file where `find` looks for it."""
-    (folder / (hashlib.sha256(data).hexdigest() + SUFFIX)).write_bytes(data)
-
-
 def find(digest: bytes, folder: Path) -> Model:
     """The model that a federation's configuration names: a shipped one, or one kept in `folder`."""
     shipped = {pinned: _SHIPPED_FOLDER / (name + SUFFIX) for name, pinned in SHIPPED.items()}
-    path = shipped.get(digest.hex(), folder / (digest.hex() + SUFFIX))
+    path = shipped.get(digest.hex(), folder / FILES / digest.hex())
     if not path.is_file():
         raise ModelFault(f"the federation's model is not installed: put its file at {path}")
     if hashlib.sha256(data := path.read_bytes()).digest() != digest:

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
+from blindpair.base.errors import BlindpairError, Outdated, PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.logs import Event, Key, log
@@ -83,9 +83,10 @@ class Follower:
     def __init__(self, config: Config, links: Links, enrolment: Enrolment) -> None:
         self.directory = Directory(config)
         self.draining = False  # set it, and the registries remove this machine
+        self.ready_version = config.version  # the latest that this machine is prepared for
         self.objection = ""  # a registry's reason, if the last to answer refused to enrol us
         self.endorsements: dict[bytes, tuple[Endorsement, ...]] = {}  # by registry, unchecked
-        self._config, self._links, self._enrolment = config, links, enrolment
+        self._links, self._enrolment = links, enrolment
         self._changed = asyncio.Event()
         self._sessions: dict[Registry, Session] = {}
 
@@ -100,9 +101,16 @@ class Follower:
         return len(self._sessions)
 
     async def run(self) -> None:
+        """Follows the registries in force, and those that an amendment is about to bring in."""
+        following: dict[Registry, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
-            for registry in self._config.registries:
-                tasks.create_task(self._follow_forever(registry))
+            while True:
+                wanted = {*self.directory.config.registries, *self.directory.latest.registries}
+                for registry in wanted - following.keys():
+                    following[registry] = tasks.create_task(self._follow_forever(registry))
+                for registry in following.keys() - wanted:
+                    following.pop(registry).cancel()
+                await self.changed()
 
     async def changed(self) -> None:
         """Wait for the next change to the directory."""
@@ -135,7 +143,7 @@ class Follower:
         """As `report`, for a notice that is in force only once a registry passes it on."""
         asked = [session.ask(heartbeat.Report(notice)) for session in self._sessions.values()]
         rulings = await asyncio.gather(*asked, return_exceptions=True)
-        if rulings.count(heartbeat.Ruling()) < self._config.majority:
+        if rulings.count(heartbeat.Ruling()) < self.directory.config.majority:
             raise Unavailable("too few registries took the report")
 
     async def insist(self, notice: Notice) -> None:
@@ -154,6 +162,8 @@ class Follower:
                 with await self._links.dial(registry.address, registry.key) as link:
                     await self._join(link)
                     await self._follow(registry, Session(link))
+            except Outdated:
+                raise
             except BlindpairError:
                 has_lasted = time.monotonic() - started_s > heartbeat.LINK_SILENCE_S
                 retry_s = FIRST_RETRY_S if has_lasted else min(1.5 * retry_s, LAST_RETRY_S)
@@ -186,12 +196,18 @@ class Follower:
 
     async def _heartbeat(self, session: Session) -> None:
         while True:
-            session.link.post(encode(heartbeat.Heartbeat(self.draining)))
-            await asyncio.sleep(self._config.rules.heartbeat_s)
+            session.link.post(encode(heartbeat.Heartbeat(self.draining, self.ready_version)))
+            await asyncio.sleep(self.directory.config.rules.heartbeat_s)
 
     async def _listen(self, session: Session) -> None:
         while update := await session.next_update():
-            self._take_notices(update.notices)
+            if update.chain:
+                self.directory.add_chain(update.chain)
+                self._announce()
+            for notice in update.notices:
+                # Around an amendment, an honest registry may know of other groups than we do.
+                with contextlib.suppress(PeerFault):
+                    self._take_notices((notice,))
             # Its own alone, or it could bury another registry's under false ones.
             if own := tuple(e for e in update.endorsements if e.key == session.link.peer.hex()):
                 self.endorsements[session.link.peer] = own

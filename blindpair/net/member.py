@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from enum import Enum
 from pathlib import Path
 from typing import Any
@@ -11,26 +11,30 @@ from typing import Any
 import msgspec
 from nacl.bindings import crypto_scalarmult_base
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.signing import Signer
+from blindpair.net.files import Files
 from blindpair.net.folder import Folder, read_file, write_if_room
 from blindpair.net.follower import Follower
 from blindpair.net.links import Links
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol import notices
-from blindpair.protocol.config import Config, Role, decode_config
+from blindpair.protocol.config import Config, Role, decode_config, require_protocol
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment, decode_credential, enrol
 from blindpair.protocol.roster import Machine
 
 STATUS_FILE = "status.json"
 
+Prepare = Callable[[Config], Awaitable[None]]
+
 
 class MemberSettings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     """Base of the settings of every role on the roster."""
 
     dir: str  # the node's folder
-    config: str  # a file
+    config: str  # a file, which the node replaces after each amendment
     credential: str  # a file: the operator's invitation and key
     listen: str = ""  # host:port to bind for links
     address: str = ""  # host:port that others dial to reach `listen`
@@ -57,17 +61,27 @@ class Status(msgspec.Struct, frozen=True):
     epoch: int = 0
     version: int = 0
     serving: int = 0  # machines in that roster
+    config_version: int = 0  # in force in that roster
 
 
 @dataclasses.dataclass(frozen=True, repr=False)
 class Member:
-    config: Config
+    config_file: Path
     folder: Folder
     signer: Signer
     sealing_secret: bytes  # X25519
     enrolment: Enrolment
     links: Links
     follower: Follower
+
+    @property
+    def config(self) -> Config:
+        """The one in force. An amendment may replace it at any time."""
+        return self.follower.directory.config
+
+    @property
+    def files(self) -> Files:
+        return Files(self.folder.path)
 
     @property
     def state(self) -> State:
@@ -77,9 +91,15 @@ class Member:
         return notices.attest(self.signer, self.enrolment, claim)
 
 
+def read_config(path: str | Path) -> Config:
+    config = decode_config(read_file(path))
+    require_protocol(config.rules.protocol_version, config.release)
+    return config
+
+
 def make_member(settings: MemberSettings, role: Role, **entry: Any) -> Member:
     """Load or make the keys. `entry` holds further fields of the `Machine`, such as `url`."""
-    config, folder = decode_config(read_file(settings.config)), Folder(settings.dir)
+    config, folder = read_config(settings.config), Folder(settings.dir)
     credential = decode_credential(read_file(settings.credential))
     signer, sealing_secret = folder.signer(), folder.secret("sealing")
     sealing_key = crypto_scalarmult_base(sealing_secret)
@@ -94,18 +114,21 @@ def make_member(settings: MemberSettings, role: Role, **entry: Any) -> Member:
         raise BadInput(str(fault)) from None
     links = Links(signer)
     follower = Follower(config, links, enrolment)
-    return Member(config, folder, signer, sealing_secret, enrolment, links, follower)
+    return Member(Path(settings.config), folder, signer, sealing_secret, enrolment, links, follower)
 
 
 @contextlib.asynccontextmanager
-async def belong(member: Member, metrics_listen: str = "") -> AsyncIterator[None]:
+async def belong(
+    member: Member, metrics_listen: str = "", prepare: Prepare | None = None
+) -> AsyncIterator[None]:
     """Stay enrolled for as long as the block runs, even while it drains after being cancelled.
 
     Start listening first: the registries probe the address as soon as they hear of it.
+    `prepare` loads what the role needs under a configuration. The registries wait for that.
     """
     async with (
         serve_metrics(metrics_listen),
-        background(member.follower.run(), _keep_status(member)),
+        background(member.follower.run(), _keep_status(member), _keep_prepared(member, prepare)),
     ):
         yield
 
@@ -120,7 +143,10 @@ async def background(*jobs: Coroutine[Any, Any, None]) -> AsyncIterator[None]:
             for task in tasks:
                 task.cancel()
     except ExceptionGroup as errors:
-        raise errors.exceptions[0] from None
+        error: Exception = errors
+        while isinstance(error, ExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None
 
 
 def status_of(directory: Directory, key: bytes, state: State) -> Status:
@@ -128,7 +154,7 @@ def status_of(directory: Directory, key: bytes, state: State) -> Status:
         return Status(key.hex(), State.WAITING)
     roster = directory.newest
     serving = len(roster.listing.machines) - len(roster.removals)
-    return Status(key.hex(), state, roster.epoch, roster.version, serving)
+    return Status(key.hex(), state, roster.epoch, roster.version, serving, roster.config.version)
 
 
 def write_status(folder: Folder, status: Status) -> None:
@@ -147,6 +173,26 @@ async def _keep_status(member: Member) -> None:
     while True:
         write_status(member.folder, status_of(directory, machine.key, member.state))
         await member.follower.changed()
+
+
+async def _keep_prepared(member: Member, prepare: Prepare | None) -> None:
+    """For the latest configuration, and for earlier ones whose questions may still be under way."""
+    follower, directory = member.follower, member.follower.directory
+    prepared: set[Config] = set()
+    follower.ready_version = 0
+
+    def unprepared() -> set[Config]:
+        return {directory.latest, *(each.config for each in directory.rosters.values())} - prepared
+
+    while True:
+        await follower.until(unprepared)
+        config = max(unprepared(), key=lambda each: each.version)
+        if config.version > read_config(member.config_file).version:
+            await asyncio.to_thread(write_if_room, member.config_file, encode(config))
+        if prepare:
+            await prepare(config)
+        prepared.add(config)
+        follower.ready_version = max(follower.ready_version, config.version)
 
 
 def _state(directory: Directory, machine: Machine) -> State:

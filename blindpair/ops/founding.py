@@ -19,7 +19,7 @@ from blindpair.ledger.replica.settings import REPLICA_COUNT, Addresses
 from blindpair.net.folder import read_file
 from blindpair.ops import sites
 from blindpair.protocol.assignment import FEWEST_JUDGES
-from blindpair.protocol.config import Address, Config, Group, Registry, Role, Rules
+from blindpair.protocol.config import Address, Config, Group, Registry, Replica, Role, Rules
 from blindpair.protocol.enrolment import may_serve_at
 from blindpair.protocol.roster import Publication
 
@@ -136,7 +136,13 @@ def config_of(name: str, applications: Sequence[Application], rules: Rules) -> C
         Group(each.name, each.key, tuple(role for role in Role if role.value in each.roles))
         for each in applications
     )
-    return Config(name, registries, groups, rules)
+    replicas = tuple(
+        Replica(group.name, each.client, each.supervisor, each.peers)
+        for group, each in zip(
+            running(applications, "ledger"), replicas_of(applications), strict=True
+        )
+    )
+    return Config(name, registries, groups, rules, replicas, tuple(urls_of(applications, "relay")))
 
 
 def check_name(name: str) -> str:

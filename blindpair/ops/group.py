@@ -5,7 +5,6 @@ Every private key in it was made here, except the token keys, which issuers shar
 
 import asyncio
 import contextlib
-import hashlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -18,10 +17,10 @@ from blindpair.base.signing import Signer
 from blindpair.issuer.members import code_hash
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import start_afresh
-from blindpair.net.folder import Folder, add_page, read_file, write_atomically
+from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.http import server_tls
 from blindpair.net.links import Links
-from blindpair.ops import founding, page, sites
+from blindpair.ops import amendments, founding, page, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle
 from blindpair.ops.sign_in import CARD_FILE, Card
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
@@ -78,8 +77,7 @@ class GroupFolder:
         bundle = founding.read_bundle(file)
         earlier = self.bundle() if (self.path / BUNDLE_FILE).exists() else None
         mirrors = founding.urls_of(bundle.applications, "relay")
-        html = page.render(bundle.config, mirrors)
-        self._check(bundle, earlier, html)
+        self._check(bundle, earlier)
         if helpline is not None:
             self.record.helpline = helpline
         # It is made here, because a launcher from the office could run any page.
@@ -94,7 +92,7 @@ class GroupFolder:
         write_atomically(self.path / CARD_FILE, encode(Card(bundle.config, tuple(mirrors))))
         write_atomically(self.path / page.LAUNCHER_FILE, launcher)
         for role in self.application.roles:
-            self._equip(role, bundle, html)
+            self._equip(role, bundle)
         return bundle
 
     def invite(self, person: str, machine_limit: int) -> bytes:
@@ -118,7 +116,7 @@ class GroupFolder:
     def _operator(self, person: str) -> str:
         return f"{self.application.name}/{founding.check_name(person)}"
 
-    def _check(self, bundle: Bundle, earlier: Bundle | None, html: bytes) -> None:
+    def _check(self, bundle: Bundle, earlier: Bundle | None) -> None:
         if earlier and (earlier.office_key, earlier.config) != (bundle.office_key, bundle.config):
             raise BadInput("that bundle is from another federation than this group joined")
         if earlier and bundle.serial < earlier.serial:
@@ -128,21 +126,23 @@ class GroupFolder:
             ours and ours.key != self.application.key
         ):
             raise BadInput("that bundle does not hold this group's application as it stands")
-        # The office is not trusted with the page, which could send a question anywhere.
-        if hashlib.sha256(html).digest() != bundle.publication.page_hash:
+        # The office is not trusted with the page, which could send a question anywhere. Any later
+        # page comes by an amendment, which the office cannot sign.
+        is_founding = not earlier and ours and not bundle.config.previous
+        if is_founding and amendments.genesis(bundle.config).page != bundle.config.page:
             raise BadInput(
                 "the office's web page is not the one in this release of Blindpair; "
                 "the office and every group must install the same release"
             )
 
-    def _equip(self, role: str, bundle: Bundle, html: bytes) -> None:
+    def _equip(self, role: str, bundle: Bundle) -> None:
         folder = Folder(self.path / role).path
-        write_atomically(folder / CONFIG_FILE, encode(bundle.config))
+        if not (folder / CONFIG_FILE).exists():  # The role follows amendments by itself.
+            write_atomically(folder / CONFIG_FILE, encode(bundle.config))
         if admission := bundle.certificates.get(f"{self.application.name}/{role}"):
             Credentials(folder).install(admission)
-        if role in sites.PAGE_HOLDERS:
-            add_page(folder, html)
         if role == "registry":
+            amendments.equip(folder)
             write_atomically(folder / sites.PUBLICATION_FILE, encode(bundle.publication))
         if (folder / SETTINGS_FILE).exists():  # Its owner may have edited it.
             return
@@ -215,8 +215,6 @@ def describe(bundle: Bundle) -> Iterator[str]:
     for name, value in msgspec.structs.asdict(rules).items():
         if value != getattr(usual, name) and name != "min_operators":
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
-    for key in bundle.publication.pardons:
-        yield f"  the operator of the evicted machine {key.hex()[:8]} is reinstated"
     if floor := bundle.publication.token_key_floor:
         yield f"  the ledger was restored, which voids every token key numbered below {floor}"
 

@@ -3,7 +3,6 @@
 It holds no token key and no key of any group, and no node reads its folder.
 """
 
-import hashlib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -17,7 +16,7 @@ from blindpair.ledger.credentials import Authority
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder, read_file, write_atomically
-from blindpair.ops import founding, page
+from blindpair.ops import amendments, founding
 from blindpair.ops.founding import BUNDLE_FILE, Application, Bundle
 from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol.config import Config, Rules, decode_config
@@ -81,10 +80,6 @@ class Office:
         before = self.bundle()
         self.issue(replace(before, publication=replace(before.publication, **changes)))
 
-    def page_hash(self) -> bytes:
-        """Of the page in this release of Blindpair."""
-        return hashlib.sha256(page.render(self.config, self.record.mirrors)).digest()
-
     def issue(self, draft: Bundle) -> None:
         """Write the next bundle. A certificate is kept, since a new one restarts its role."""
         authority, certificates = Authority(self.path), {}
@@ -119,7 +114,9 @@ def found(path: Path, name: str, applications: Sequence[Application], rules: Rul
         founding.urls_of(applications, "relay"),
         founding.urls_of(applications, "mirror"),
     )
-    office = open_office(path, founding.config_of(name, applications, rules), record)
-    key, publication = Folder(path).signer().public, Publication(page_hash=office.page_hash())
-    office.issue(Bundle(key, 0, office.config, tuple(applications), publication, {}))
+    office = open_office(
+        path, amendments.genesis(founding.config_of(name, applications, rules)), record
+    )
+    key = Folder(path).signer().public
+    office.issue(Bundle(key, 0, office.config, tuple(applications), Publication(), {}))
     return office

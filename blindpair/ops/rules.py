@@ -1,4 +1,4 @@
-"""A founder's changes to the rules. They can never be mended, so nonsense is refused here."""
+"""Changes to the rules. Every machine would obey them, so nonsense is refused here."""
 
 import math
 from collections.abc import Iterator, Mapping
@@ -9,7 +9,7 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.model import catalogue
 from blindpair.mpc.job import ENGINE_VERSION
-from blindpair.protocol.config import Rules, with_model
+from blindpair.protocol.config import PROTOCOLS, Rules, with_model
 from blindpair.protocol.heartbeat import LINK_SILENCE_S
 
 MIN_OPERATORS = 100
@@ -21,23 +21,39 @@ _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be posit
     "cover_floor": (0, 1000),
     "heartbeat_s": (0.1, LINK_SILENCE_S / 3),
     "operator_share": (0.001, 1),
+    "protocol_version": (min(PROTOCOLS), max(PROTOCOLS)),
     "engine_version": (ENGINE_VERSION, ENGINE_VERSION),
     "min_operators": (COMMITTEE_SIZE, 10_000),
     "plain_http": (0, 1),
     "has_temperature": (0, 1),
     "token_key_floor": (0, 2**32 - 2**16),
 }
+# Polls of two sizes would split the askers into two anonymity sets, so these need a new protocol.
+_FIXED_AT_FOUNDING = ("poll_request_bytes", "poll_response_bytes")
+_OF_THE_MODEL = ("has_temperature", "exchanges_per_token")
 _LARGEST = 10**9
 _HEARTBEATS_MISSED = 2
 _FEWEST_POLLS = 10
 
 
 def make_rules(model_name: str, changes: Mapping[str, str]) -> Rules:
-    model = catalogue.load(model_name)
-    usual = with_model(replace(_USUAL, min_operators=MIN_OPERATORS), model)
-    rules = replace(usual, **{name: _parse(name, text) for name, text in changes.items()})
-    if with_model(rules, model) != rules:
-        raise BadInput("a rule that describes the model can change only with the model")
+    return _changed(replace(_USUAL, min_operators=MIN_OPERATORS), {"model": model_name, **changes})
+
+
+def amend_rules(rules: Rules, changes: Mapping[str, str]) -> Rules:
+    if fixed := next((name for name in _FIXED_AT_FOUNDING if name in changes), None):
+        raise BadInput(f"the rule {fixed} is fixed at founding")
+    return _changed(rules, changes)
+
+
+def _changed(rules: Rules, changes: Mapping[str, str]) -> Rules:
+    for name, text in changes.items():
+        if name == "model":
+            rules = with_model(rules, catalogue.load(text))
+        elif name in _OF_THE_MODEL and _parse(name, text) != getattr(rules, name):
+            raise BadInput("a rule that describes the model can change only with the model")
+        else:
+            rules = replace(rules, **{name: _parse(name, text)})
     if conflict := next(_conflicts(rules), None):
         raise BadInput(f"the rules do not fit together: {conflict}")
     return rules

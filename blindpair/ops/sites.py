@@ -39,7 +39,6 @@ PORTS: Mapping[str, tuple[str, ...]] = {
 }
 LEDGER_CLIENTS = frozenset({"registry", "issuer", "gateway"})
 LEDGER_USERS = LEDGER_CLIENTS | {"ledger"}  # each has a key that the office certifies
-PAGE_HOLDERS = frozenset({"mirror", "registry"})  # one serves it, and the other compares
 
 
 @dataclass(frozen=True)

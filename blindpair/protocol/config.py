@@ -1,4 +1,7 @@
-"""The configuration: what a federation fixes at founding, and the root of all trust in it."""
+"""The configuration: what a federation's groups have agreed, and the root of all trust in it.
+
+Founding writes the first, called the genesis. `amendments.py` says how one follows another.
+"""
 
 from enum import Enum
 from pathlib import Path
@@ -7,12 +10,20 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
-from blindpair.base.errors import BadInput, ModelFault
+from blindpair.base.errors import BadInput, ModelFault, Outdated
 from blindpair.base.hashing import digest
 from blindpair.model import catalogue
 from blindpair.model.model import Model
 from blindpair.model.tokenizer import ASCII, Alphabet
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, exchanges_per_token
+
+PROTOCOLS: tuple[int, ...] = (3,)
+"""A release that brings a new protocol keeps the one before it, so that machines can be upgraded
+one at a time. An amendment then moves the federation to the new one."""
+
+EPOCHS_PER_CONFIG = 2**20
+"""Each configuration has epoch numbers of its own. So two sets of registries never sign the same
+epoch, and whoever refuses an earlier epoch thereby refuses an earlier configuration."""
 
 Name = Annotated[str, msgspec.Meta(pattern=r"\A[a-z0-9][a-z0-9./_-]{0,63}\Z")]
 Address = Annotated[str, msgspec.Meta(max_length=200)]  # "host:port" or a URL; empty for none
@@ -55,6 +66,7 @@ class Rules(Message):
     operator_share: float = 0.05
     region_floor: int = 40  # operators; in a smaller region, colluders would meet too often
 
+    protocol_version: int = max(PROTOCOLS)
     engine_version: int = ENGINE_VERSION
     min_operators: int = 4  # of hosts and dealers; with fewer, nobody is given a question
     plain_http: bool = False  # off loopback, where it shows members' codes to the network
@@ -122,16 +134,34 @@ class Registry(Message):
     operator: Name
 
 
+class Replica(Message):
+    """One of the ledger's three. Each address is "host:port"."""
+
+    operator: Name
+    client: Address
+    supervisor: Address
+    peers: tuple[Address, Address]
+
+
 class Config(Message, cache_hash=True):
     name: str
     registries: tuple[Registry, ...]
     groups: tuple[Group, ...]
     rules: Rules
+    replicas: tuple[Replica, ...] = ()  # a replacement takes the position of the one it replaces
+    relays: tuple[Address, ...] = ()  # URLs, from which the page fetches its first roster
+    page: bytes = b""  # SHA-256 of the web page's template
+    pardons: tuple[Bytes32, ...] = ()  # convicted keys whose operators may enrol new machines
+    previous: tuple[Bytes32, ...] = ()  # the hashes of all earlier roots, from the genesis
+    # Unix time. It limits how long stolen keys of former registries can keep a client in the past.
+    expires_at_s: Count = 2**32 - 1
+    release: Name = "0"  # that of whoever proposed it
 
     def __post_init__(self) -> None:
         _require_distinct([registry.key for registry in self.registries], "registry's key")
         _require_distinct([registry.operator for registry in self.registries], "registry's group")
         _require_distinct([group.name for group in self.groups], "group's name")
+        _require_distinct([group.key for group in self.groups], "group's key")
         if not self.registries:
             raise BadInput("a federation needs registries")
         for group in self.groups:
@@ -147,15 +177,36 @@ class Config(Message, cache_hash=True):
         """Two majorities of an even number share two registries, so one liar cannot fork them."""
         return len(self.registries) // 2 + 1
 
+    @property
+    def threshold(self) -> int:
+        """Of the groups, to amend. Two such sets share two groups, so one cannot fork the chain."""
+        return (len(self.groups) + 3) // 2
+
+    @property
+    def version(self) -> int:
+        return len(self.previous) + 1
+
+    @property
+    def epochs(self) -> range:
+        return range((self.version - 1) * EPOCHS_PER_CONFIG + 1, self.version * EPOCHS_PER_CONFIG)
+
     def digest(self) -> bytes:
-        """Names the federation in every signature, so that none counts in another."""
-        return digest("charter", encode(self))
+        """It is part of every roster's signature, so that none counts under another one."""
+        return digest("config", encode(self))
 
     def group(self, name: str) -> Group | None:
         return next((group for group in self.groups if group.name == name), None)
 
 
 decode_config: Decoder[Config] = Decoder(Config, BadInput)
+
+
+def require_protocol(version: int, release: str) -> None:
+    if version not in PROTOCOLS:
+        raise Outdated(
+            f"the federation uses protocol {version}, which this release does not speak; "
+            f"install blindpair {release}"
+        )
 
 
 def is_on_both_sides(roles: set[Role]) -> bool:

@@ -1,11 +1,13 @@
 """All that a machine knows of the federation: the last few rosters, and the notices in force."""
 
+import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
 from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.protocol.amendments import Chain, extend, open_chain
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.notices import (
@@ -34,7 +36,9 @@ class Directory:
     """Verifies all that it is given, and raises `PeerFault` for what does not hold."""
 
     def __init__(self, config: Config) -> None:
-        self.config = config
+        self.config = config  # in force: that of the newest roster, once there is one
+        self.latest = config  # the last that the groups have signed, which may not be in force yet
+        self.chain = None if config.previous else extend(None, config, {})  # that of `latest`
         self.rosters: dict[int, Roster] = {}  # by epoch, oldest first
         self.verdicts: dict[bytes, Verdict] = {}  # by the convict, oldest first; none lapses
         self.complaints: dict[tuple[int, bytes, bytes, bool], Complaint] = {}
@@ -54,9 +58,21 @@ class Directory:
         if known := self.rosters.get(signed.certificate.version.epoch):
             known.amend(signed.certificate)
             return
-        roster = Roster(self.config, signed)
+        roster = Roster(self.latest, signed)
+        if signed.chain:
+            self.add_chain(signed.chain)
         epochs = self.rosters | {roster.epoch: roster}
         self.rosters = {epoch: epochs[epoch] for epoch in sorted(epochs)[-MAX_EPOCHS:]}
+        if self.config != self.newest.config:
+            self.config = self.newest.config
+            self._review_verdicts()
+
+    def add_chain(self, chain: Chain) -> Config:
+        """Returns its configuration. Replaying an earlier one changes nothing."""
+        config = open_chain(self.latest, chain)
+        if config.version > self.latest.version or (config == self.latest and not self.chain):
+            self.latest, self.chain = config, chain
+        return config
 
     def add_notice(self, notice: Notice, now_s: float) -> bool:
         """Whether it was news."""
@@ -88,8 +104,10 @@ class Directory:
     def verdict_on(self, machine: Machine) -> Verdict | None:
         """The verdict that keeps it out, if any. A convicted key stays out under any operator."""
         for verdict in self._by_operator.get(machine.operator, ()):
-            pardons = self.newest.listing.publication.pardons if self.rosters else ()
-            if verdict.conviction.bars(machine) and verdict.conviction.key not in pardons:
+            if (
+                verdict.conviction.bars(machine)
+                and verdict.conviction.key not in self.config.pardons
+            ):
                 return verdict
         return self.verdicts.get(machine.key) if machine.role is Role.VOLUNTEER else None
 
@@ -128,6 +146,14 @@ class Directory:
             return False
         self._by_operator[conviction.operator].append(verdict)
         return True
+
+    def _review_verdicts(self) -> None:
+        """A group that has left takes its judges' word with it, as no newcomer could check it."""
+        earlier, self.verdicts = self.verdicts, {}
+        self._by_operator.clear()
+        for verdict in earlier.values():
+            with contextlib.suppress(PeerFault):
+                self._add_verdict(verdict)
 
     def _add_complaint(self, complaint: Complaint, now_s: float) -> bool:
         accusation = complaint.accusation

@@ -7,7 +7,8 @@ from typing import Annotated
 
 import msgspec
 
-from blindpair.base.codec import Count, Decoder, Message
+from blindpair.base.codec import Bytes32, Count, Decoder, Message
+from blindpair.protocol.amendments import Chain
 from blindpair.protocol.directory import MAX_EPOCHS
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
@@ -15,6 +16,7 @@ from blindpair.protocol.notices import Notice
 from blindpair.protocol.roster import Certificate, SignedRoster
 
 MAX_REQUEST_BYTES = 2**17
+MAX_FILE_BYTES = 2**26
 MAX_NOTICES_PER_REPLY = 64
 KEEPALIVE_S = 5.0  # updates come at least this often, if only empty ones
 LINK_SILENCE_S = 15.0
@@ -28,6 +30,13 @@ class Join(Message, tag="join"):
 
 class Heartbeat(Message, tag="heartbeat"):
     draining: bool
+    config_version: Count = 1  # the latest for which the machine has all that it needs
+
+
+class Download(Message, tag="download"):
+    """The only message on a link of its own. Answered by the file with this SHA-256, bare."""
+
+    digest: Bytes32
 
 
 class Fetch(Message, tag="fetch"):
@@ -57,9 +66,10 @@ class Update(Message, tag="update"):
     notices: Annotated[tuple[Notice, ...], msgspec.Meta(max_length=MAX_NOTICES_PER_REPLY)] = ()
     # Only to a mirror. They replace all that this registry sent before.
     endorsements: Annotated[tuple[Endorsement, ...], msgspec.Meta(max_length=MAX_EPOCHS)] = ()
+    chain: Chain | None = None  # the latest amendment, so that the machine can prepare for it
 
 
-Request = Join | Heartbeat | Fetch | Report
+Request = Join | Download | Heartbeat | Fetch | Report
 Reply = Ruling | Fetched | Update
 
 decode_request: Decoder[Request] = Decoder(Request)

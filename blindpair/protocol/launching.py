@@ -4,41 +4,31 @@ Saved launchers cannot be updated, so these formats may gain fields but must nev
 reason they are JSON, and say nothing of the configuration's or the roster's layout.
 """
 
-import hashlib
-from collections import Counter
 from collections.abc import Iterable
+from functools import lru_cache
 from typing import Annotated
+from urllib.parse import urlsplit
 
 import msgspec
 
-from blindpair.base.codec import Count
-from blindpair.base.signing import Signer
+from blindpair.base.codec import Count, Message, encode
+from blindpair.base.signing import Signer, is_signed
+from blindpair.protocol.amendments import SignedRoot, lineage
 from blindpair.protocol.config import Config
 
 PROOF_PATH = "/proof.json"
 PAGE_MAX_BYTES = 8 * 2**20
+_PURPOSE = "launcher endorsement"
+_LOOPBACK = "127.0.0.1"
 
 Hex = Annotated[str, msgspec.Meta(pattern=r"\A([0-9a-f]{2}){32,64}\Z")]
 
 
-class Quorum(msgspec.Struct, frozen=True):
-    keys: tuple[str, ...]
-    threshold: int
+class Federation(Message):
+    """All that the page knows before its first roster."""
 
-
-class Root(msgspec.Struct, frozen=True):
-    """Who may endorse a page, and who may change that. The first root is the genesis."""
-
-    previous: str | None  # the hash of the root that this one amends
-    config: str = msgspec.field(name="charter")  # its digest, which a launcher does not read
-    groups: Quorum  # they sign the next root
-    registries: Quorum  # they endorse pages
-    expires_at_s: int | None = None  # Unix time
-
-
-class SignedRoot(msgspec.Struct, frozen=True):
-    text: str  # a `Root` as JSON, so that a reader hashes exactly what was signed
-    signatures: dict[str, str]  # by key; the genesis needs none
+    config: bytes
+    root: bytes  # the hash of that configuration's root, from which the page follows the chain
 
 
 class Endorsement(msgspec.Struct, frozen=True):
@@ -57,35 +47,45 @@ class Proof(msgspec.Struct, frozen=True):
     endorsements: tuple[Endorsement, ...]
 
 
-def genesis(config: Config) -> str:
-    """The first root's text. It never expires, because nothing can yet issue its successor."""
-    groups = tuple(group.key.hex() for group in config.groups)
-    registries = tuple(registry.key.hex() for registry in config.registries)
-    root = Root(
-        previous=None,
-        config=config.digest().hex(),
-        groups=Quorum(groups, len(groups) // 2 + 1),
-        registries=Quorum(registries, config.majority),
-    )
-    return msgspec.json.encode(root).decode()
+def render_page(template: bytes, config: Config) -> bytes:
+    """Registries and mirrors each make the page for themselves, so it is the same everywhere."""
+    federation = Federation(encode(config), lineage(config)[-1])
+    reach = " ".join(sorted(set(map(_reach, config.relays))))
+    page = template.replace(b"{{federation}}", encode(federation).hex().encode())
+    return page.replace(b"{{reach}}", reach.encode())
 
 
-def root_hash(text: str) -> str:
-    return hashlib.sha256(text.encode()).hexdigest()
-
-
-def endorse(signer: Signer, root: str, page_hash: bytes, expires_at_s: int) -> Endorsement:
-    """It counts only under `root`, so a mirror gains nothing by hiding the latest amendment."""
-    statement = f"{root_hash(root)} {page_hash.hex()} {expires_at_s}"
-    signature = signer.sign("launcher endorsement", statement.encode())
+def endorse(signer: Signer, root_hash: bytes, page_hash: bytes, expires_at_s: int) -> Endorsement:
+    """It counts only under that root, so a mirror gains nothing by hiding the latest amendment."""
+    signature = signer.sign(_PURPOSE, _statement(root_hash, page_hash, expires_at_s))
     return Endorsement(signer.public.hex(), page_hash.hex(), expires_at_s, signature.hex())
 
 
-def endorsed_pages(
-    by_registry: Iterable[Iterable[Endorsement]], majority: int, now_s: float
-) -> list[bytes]:
-    """The hashes that a majority vouch for now. Signatures are left for the launcher to check."""
-    votes: Counter[str] = Counter()
-    for endorsements in by_registry:
-        votes.update({each.page for each in endorsements if now_s < each.expires_at_s})
-    return [bytes.fromhex(page) for page, count in votes.items() if count >= majority]
+def is_endorsed(
+    config: Config, page_hash: bytes, endorsements: Iterable[Endorsement], now_s: float
+) -> bool:
+    """Whether a launcher would run the page, given the chain of `config`."""
+    root_hash = lineage(config)[-1]
+    signers = {
+        bytes.fromhex(each.key)
+        for each in endorsements
+        if each.page == page_hash.hex() and now_s < each.expires_at_s and _holds(each, root_hash)
+    }
+    return sum(registry.key in signers for registry in config.registries) >= config.majority
+
+
+@lru_cache(maxsize=1024)
+def _holds(endorsement: Endorsement, root_hash: bytes) -> bool:
+    key, page_hash = bytes.fromhex(endorsement.key), bytes.fromhex(endorsement.page)
+    statement = _statement(root_hash, page_hash, endorsement.expires_at_s)
+    return is_signed(key, bytes.fromhex(endorsement.signature), _PURPOSE, statement)
+
+
+def _statement(root_hash: bytes, page_hash: bytes, expires_at_s: int) -> bytes:
+    return f"{root_hash.hex()} {page_hash.hex()} {expires_at_s}".encode()
+
+
+def _reach(relay: str) -> str:
+    """Where the page may connect. Relays come and go with the roster, so none can be named."""
+    url = urlsplit(relay)
+    return f"{url.scheme}://{_LOOPBACK}:*" if url.hostname == _LOOPBACK else f"{url.scheme}:"

@@ -21,7 +21,7 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol import bhttp, ohttp
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.bhttp import Fields
-from blindpair.protocol.config import Rules
+from blindpair.protocol.config import PROTOCOLS, Rules
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import Nonce, Question
 from blindpair.protocol.evidence import Expose
@@ -67,7 +67,7 @@ def coarse_size(count: int) -> int:
     return count >> dropped << dropped
 
 
-VERSION = 2
+VERSION = max(PROTOCOLS)
 POLL_PATH = f"/poll/{VERSION}"
 TOKENS_PER_REPLY = 96
 RUN_BYTES = 8
@@ -239,15 +239,17 @@ _decode_reply: Decoder[Reply] = Decoder(Reply)
 
 def pack_poll(rules: Rules, poll: SignedPoll | None) -> bytes:
     """The plaintext of an Oblivious HTTP request. `None` is a poll that only idles."""
-    request = bhttp.Request("POST", POLL_PATH, encode(poll) if poll else b"")
+    request = bhttp.Request(
+        "POST", f"/poll/{rules.protocol_version}", encode(poll) if poll else b""
+    )
     size = rules.poll_request_bytes - ohttp.REQUEST_OVERHEAD_BYTES
     return bhttp.pad(bhttp.encode_request(request), size)
 
 
 def unpack_poll(plaintext: bytes) -> SignedPoll | None:
     request = bhttp.decode_request(plaintext)
-    if (request.method, request.path) != ("POST", POLL_PATH):
-        raise ClientFault("the request is not a poll of this version")
+    if request.method != "POST" or request.path not in [f"/poll/{each}" for each in PROTOCOLS]:
+        raise ClientFault("the request is not a poll of a protocol that this release speaks")
     return _decode_signed_poll(request.content) if request.content else None
 
 

@@ -17,6 +17,7 @@ from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, enco
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
+from blindpair.protocol.amendments import Chain, open_chain
 from blindpair.protocol.config import Address, Config, Name, Role, is_on_both_sides
 
 MAX_ROSTER_BYTES = 4 * 2**20
@@ -50,7 +51,6 @@ class Publication(Message):
     token_keys: tuple[bytes, ...] = ()  # those that may be spent; the last is the one to draw
     page_hash: bytes = b""  # SHA-256 of the web page that the registries endorse
     token_key_floor: Count = 0  # the key epoch of the first of `token_keys`; earlier ones expired
-    pardons: tuple[Bytes32, ...] = ()  # convicted keys whose operators may enrol new machines
     token_key_since_s: Count = 0  # Unix time at which the last of `token_keys` was elected
 
 
@@ -101,6 +101,7 @@ class SignedRoster(Message):
 
     listing: bytes
     certificate: Certificate
+    chain: Chain | None = None  # of the configuration for this epoch, unless the reader's own
 
 
 _decode_listing: Decoder[Listing] = Decoder(Listing)
@@ -133,14 +134,19 @@ class Lottery:
 
 
 class Roster:
-    """A verified roster. Making one raises `PeerFault` unless it is signed and well formed."""
+    """A verified roster. Making one raises `PeerFault` unless it is signed and well formed.
 
-    def __init__(self, config: Config, signed: SignedRoster) -> None:
+    Its `config` is in force for its epoch: an amendment takes effect with a roster, and only so.
+    """
+
+    def __init__(self, known: Config, signed: SignedRoster) -> None:
+        self.config = config = open_chain(known, signed.chain) if signed.chain else known
         check_certificate(config, signed.certificate)
-        self.config = config
         self.listing = _decode_listing(signed.listing)
         check_listing(self.listing)
         self.epoch = self.listing.epoch
+        if self.epoch not in config.epochs:
+            raise PeerFault("the roster's epoch belongs to another configuration")
         self._listing_digest = listing_digest(signed.listing)
         self._by_key = {machine.key: machine for machine in self.listing.machines}
         self._by_role = {
@@ -171,7 +177,7 @@ class Roster:
         """Move to a later version of this epoch. An earlier one changes nothing."""
         if certificate.version.number > self.version:
             check_certificate(self.config, certificate)
-            self._adopt(SignedRoster(self.signed.listing, certificate))
+            self._adopt(SignedRoster(self.signed.listing, certificate, self.signed.chain))
 
     def machine(self, key: bytes) -> Machine | None:
         """The machine with this key, removed or not."""
@@ -220,7 +226,7 @@ class Roster:
         return sum(min(seats, most) for seats in claims)
 
     def check_fresh(self, now_s: float) -> None:
-        if now_s >= self.listing.expires_at_s:
+        if now_s >= min(self.listing.expires_at_s, self.config.expires_at_s):
             raise Unavailable("the roster has expired; check this machine's clock")
 
     def _adopt(self, signed: SignedRoster) -> None:
@@ -242,6 +248,8 @@ class Roster:
 def open_roster(config: Config, data: bytes, now_s: float) -> Roster:
     """What a client does with a download, which is `encode(roster.signed)`."""
     roster = Roster(config, decode_signed_roster(data))
+    if roster.config.version < config.version:
+        raise Unavailable("the roster is from before an amendment that we know of")
     roster.check_fresh(now_s)
     return roster
 

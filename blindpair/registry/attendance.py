@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee
-from blindpair.protocol.config import Role
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
@@ -35,13 +35,15 @@ class Presence:
     reachable: bool | None  # None until the first probe has ended
     draining: bool = False
     linked: bool = True
+    config_version: int = 1  # the latest that it is ready for
 
 
 class Attendance:
     """Its clock stops while this registry does, so that its own pause makes nobody look silent."""
 
     def __init__(self, directory: Directory, now_s: float) -> None:
-        self._directory, self._rules = directory, directory.config.rules
+        self._directory = directory
+        self._config, self._rules = directory.config, directory.config.rules
         self._presences: dict[bytes, Presence] = {}
         self._suspended: dict[bytes, float] = {}  # until when, whatever becomes of its accusers
         self._needed: set[bytes] = set()
@@ -52,6 +54,17 @@ class Attendance:
     @property
     def suspended(self) -> set[bytes]:
         return set(self._suspended)
+
+    def is_ready_for(self, config: Config) -> bool:
+        linked = (presence for presence in self._presences.values() if presence.linked)
+        return all(presence.config_version >= config.version for presence in linked)
+
+    def adopt(self, config: Config) -> None:
+        """Our votes are now for its epochs. The machines of a group that has left are forgotten."""
+        self._config, self._rules = config, config.rules
+        for key, presence in list(self._presences.items()):
+            if not self._is_admitted(presence):
+                del self._presences[key]
 
     def knows(self, roster: Roster) -> bool:
         return all(m.key in self._presences for role in Role for m in roster.serving(role))
@@ -75,7 +88,7 @@ class Attendance:
         machine = enrolment.machine
         if machine.key != peer:
             raise PeerFault("the enrolment is another machine's")
-        check_enrolment(self._directory.config, enrolment)
+        check_enrolment(self._directory.latest, enrolment)
         self._require_invited(machine)
         self._make_room(enrolment)
         earlier = self._presences.get(peer)
@@ -96,12 +109,13 @@ class Attendance:
                 presence = Presence(enrolment, heard_s=0.0, reachable=False, linked=False)
                 self._presences.setdefault(enrolment.machine.key, presence)
 
-    def hear(self, presence: Presence, draining: bool) -> None:
+    def hear(self, presence: Presence, draining: bool, config_version: int = 1) -> None:
         self._require_invited(presence.enrolment.machine)
         presence.heard_s, presence.draining = self._clock_s, draining
+        presence.config_version = config_version
 
     def roll(self) -> Roll:
-        fit, directory = self._fit(), self._directory
+        fit, directory = list(filter(self._is_admitted, self._fit())), self._directory
         return Roll(
             tuple(presence.enrolment for presence in fit),
             tuple(presence.enrolment.machine.key for presence in fit if presence.reachable),
@@ -119,7 +133,7 @@ class Attendance:
 
     def wants_new_epoch(self, roster: Roster | None, now_s: float) -> bool:
         """`now_s` is Unix time. An epoch is cut short only when it leaves out too much."""
-        if roster is None:
+        if roster is None or roster.config != self._config:
             return bool(self._fit())
         age_s, listed = now_s - roster.listing.starts_at_s, len(roster.listing.machines)
         if age_s >= self._rules.epoch_s:
@@ -166,13 +180,23 @@ class Attendance:
         } | {
             machine.operator for key in self._suspended if (machine := self._directory.machine(key))
         }
+        version = self._config.version  # a volunteer without its model would only decline work
         return [
             presence
             for key, presence in self._presences.items()
             if presence.reachable is not None
             and not self._removal(machine := presence.enrolment.machine)
             and (machine.operator not in watched or self._directory.machine(key))
+            and (machine.role is not Role.VOLUNTEER or presence.config_version >= version)
         ]
+
+    def _is_admitted(self, presence: Presence) -> bool:
+        """A machine may join under an amendment that is not yet in force."""
+        try:
+            check_enrolment(self._config, presence.enrolment)
+        except PeerFault:
+            return False
+        return True
 
     def _removal(self, machine: Machine) -> Removal | None:
         if self._directory.verdict_on(machine):

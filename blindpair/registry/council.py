@@ -71,7 +71,8 @@ class Council:
     def __init__(self, config: Config, signer: Signer, memory: Memory) -> None:
         self._config, self._signer = config, signer
         self.position = [registry.key for registry in config.registries].index(signer.public)
-        self.agenda = memory.agenda
+        is_ours = memory.agenda and memory.agenda.opening.epoch in config.epochs
+        self.agenda = memory.agenda if is_ours else None
         self.statement = Statement(vote=memory.vote)
         self.rolls: dict[bytes, Roll | None] = {}  # by digest; None for one that is no good
         self._statements: Sequence[Statement] = ()
@@ -87,7 +88,7 @@ class Council:
 
     @property
     def next_epoch(self) -> int:
-        return self.agenda.opening.epoch + 1 if self.agenda else 1
+        return self.agenda.opening.epoch + 1 if self.agenda else self._config.epochs.start
 
     def read(self, agenda: Agenda | None, statements: Sequence[Statement], now_s: float) -> None:
         """Take in the ledger's present state. `statements` are in the configuration's order."""

@@ -8,9 +8,11 @@ from collections.abc import Awaitable, Callable
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
+from blindpair.net.files import Files
 from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.member import background
 from blindpair.protocol import heartbeat, launching
+from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Notice, Revocation
@@ -21,6 +23,8 @@ PROBE_TIMEOUT_S = 5.0
 FIRST_REPROBE_S = 1.0
 LAST_REPROBE_S = 1200.0
 MAX_PROBES = 256
+MAX_DOWNLOADS = 16
+_CONFIGS_ENDORSED = 5
 # Volunteers need a new epoch at once, but removals can wait: they only show them their own state.
 UPDATES_PER_S = 500
 
@@ -52,6 +56,7 @@ class Feed:
         self._directory, self._machine, self._signer = directory, machine, signer
         self._versions: dict[int, int] = {}
         self._told: set[bytes] = set()
+        self._chain: Chain | None = None
 
     def take(self) -> heartbeat.Update | None:
         rosters = self._directory.rosters
@@ -62,20 +67,32 @@ class Feed:
         )
         self._versions = {epoch: roster.version for epoch, roster in rosters.items()}
         notices = self._take_notices()
-        if not certificates and not notices:
+        chain = None if self._chain is self._directory.chain else self._directory.chain
+        self._chain = self._directory.chain
+        if not (certificates or notices or chain):
             return None
         is_mirror = self._machine.role is Role.MIRROR
-        return heartbeat.Update(certificates, notices, self._endorsements() if is_mirror else ())
+        endorsements = self._endorsements() if is_mirror else ()
+        return heartbeat.Update(certificates, notices, endorsements, chain)
 
     def _endorsements(self) -> tuple[launching.Endorsement, ...]:
-        """Each page is endorsed for as long as the last roster that names it is good."""
-        root = launching.genesis(self._directory.config)
-        listings = (roster.listing for roster in self._directory.rosters.values())
-        expiries = {each.publication.page_hash: each.expires_at_s for each in listings}
+        """Each configuration's page is endorsed until the last roster under it expires.
+
+        It is endorsed under the other recent roots too, since a launcher fetches the page and the
+        proof apart, and an amendment may take effect between the two.
+        """
+        last = {roster.config: roster.listing for roster in self._directory.rosters.values()}
+        recent = list(last.items())[-_CONFIGS_ENDORSED:]
         return tuple(
-            launching.endorse(self._signer, root, page_hash, expires_at_s)
-            for page_hash, expires_at_s in expiries.items()
-            if page_hash
+            launching.endorse(
+                self._signer,
+                lineage(config)[-1],
+                paged.publication.page_hash,
+                min(rooted.expires_at_s, paged.expires_at_s),
+            )
+            for config, rooted in recent
+            for _, paged in recent
+            if paged.publication.page_hash
         )
 
     def _take_notices(self) -> tuple[Notice, ...]:
@@ -104,6 +121,7 @@ class Desk:
     def __init__(
         self,
         signer: Signer,
+        files: Files,
         links: Links,
         directory: Directory,
         attendance: Attendance,
@@ -111,7 +129,9 @@ class Desk:
         new_epochs: News,
         take_notice: Callable[[Notice, bytes], Awaitable[None]],
     ) -> None:
-        self._signer = signer
+        self._signer, self._files = signer, files
+        self._strangers_download = asyncio.Lock()
+        self._downloads = asyncio.Semaphore(MAX_DOWNLOADS)
         self._links, self._directory, self._attendance = links, directory, attendance
         self._news, self._new_epochs, self._take_notice = news, new_epochs, take_notice
         self._probes = asyncio.Semaphore(MAX_PROBES)
@@ -125,8 +145,18 @@ class Desk:
                 case heartbeat.Report(Revocation() as notice):  # a group need run no machine
                     await self._take_notice(notice, link.peer)
                     link.post(encode(heartbeat.Ruling()))
+                case heartbeat.Download(digest):
+                    await self._send_file(link, digest)
         except PeerFault as fault:
             link.post(encode(heartbeat.Ruling(str(fault))))
+
+    async def _send_file(self, link: Link, digest: bytes) -> None:
+        """Files are public. Strangers, such as cover nodes, take turns apart from members."""
+        registries = [registry.key for registry in self._directory.latest.registries]
+        is_known = link.peer in self._sessions or link.peer in registries
+        async with self._downloads if is_known else self._strangers_download:
+            content = await asyncio.to_thread(self._files.get, digest)
+            await link.send(content or b"")
 
     async def _attend(self, link: Link, presence: Presence) -> None:
         if earlier := self._sessions.get(link.peer):
@@ -147,8 +177,8 @@ class Desk:
         rate_limit = RateLimit()
         while True:
             match await _receive(link, rate_limit):
-                case heartbeat.Heartbeat(draining):
-                    self._attendance.hear(presence, draining)
+                case heartbeat.Heartbeat(draining, config_version):
+                    self._attendance.hear(presence, draining, config_version)
                 case heartbeat.Fetch(epoch) if epoch not in fetched:
                     fetched = (fetched | {epoch}) & self._directory.rosters.keys()
                     roster = self._directory.rosters.get(epoch)

@@ -3,8 +3,11 @@
 import asyncio
 import contextlib
 import copy
+import hashlib
 import os
 import time
+from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from prometheus_client import Gauge
@@ -12,15 +15,18 @@ from prometheus_client import Gauge
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger.store import Store, StoreSettings
-from blindpair.net.folder import Folder, read_file, write_atomically
+from blindpair.net.files import Files
+from blindpair.net.folder import Folder, add_page, read_file, write_atomically, write_if_room
 from blindpair.net.links import Links
 from blindpair.net.logs import Event, Key, log
-from blindpair.net.member import State, background, status_of, write_status
+from blindpair.net.member import State, background, read_config, status_of, write_status
 from blindpair.net.metrics import serve_metrics
-from blindpair.protocol.config import Config, Role, decode_config
+from blindpair.protocol.amendments import Chain
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.registry.agenda import agreed_publication
+from blindpair.registry.amendments import spread
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.board import Board, Table
@@ -90,6 +96,13 @@ class PublicationUnreadable(Event):
     pass
 
 
+class _Prepared(NamedTuple):
+    config: Config
+    chain: Chain
+    page_hash: bytes
+    due_s: float
+
+
 async def run(settings: Settings) -> None:
     async with Store(settings.store) as store:
         await Node(settings, store).run()
@@ -98,11 +111,15 @@ async def run(settings: Settings) -> None:
 class Node:
     def __init__(self, settings: Settings, store: Store) -> None:
         self._settings, self._folder = settings, Folder(settings.dir)
-        self._config = decode_config(read_file(settings.config))
+        self._store, self._signer = store, self._folder.signer()
+        self._links, self._files = Links(self._signer), Files(self._folder.path)
+        self._config = read_config(settings.config)
         self._publication = _decode_publication(read_file(settings.publication))
         self._council = _take_seat(self._config, self._folder)
         self._saved = self._council.memory
-        self._board = Board(store, self._council.position, len(self._config.registries))
+        self._board = Board(store, self._config, self._council.position)
+        self._present: _Prepared | None = None
+        self._next: _Prepared | None = None
         self._directory, self._news, self._new_epochs = Directory(self._config), News(), News()
         self._weighed_s = 0.0
         self._attendance = Attendance(self._directory, time.monotonic())
@@ -112,18 +129,46 @@ class Node:
         self._watcher = Watcher(self._folder.path, self._directory, settings.watch_proxy)
 
     async def run(self) -> None:
-        signer = self._folder.signer()
-        links = Links(signer)
+        links, directory = self._links, self._directory
         news = self._news, self._new_epochs
-        desk = Desk(signer, links, self._directory, self._attendance, *news, self._archive.take)
+        desk = Desk(
+            self._signer, self._files, links, directory, self._attendance, *news, self._archive.take
+        )
         self._write_status()
         async with (
             serve_metrics(self._settings.metrics_listen),
             links.serve(self._settings.listen, desk.handle),
             background(self._keep_time(), self._archive.run(), self._watcher.run()),
             background(self._tally.run()),
+            background(spread(self._folder.path, self._store, directory, self._news.announce)),
+            background(self._keep_prepared()),
         ):
             await self._sit()
+
+    async def _keep_prepared(self) -> None:
+        """Get the latest configuration's files, to pass them on and to endorse its page."""
+        while True:
+            config, chain = self._directory.latest, self._directory.chain
+            if chain and (not self._next or self._next.config != config):
+                await asyncio.to_thread(write_if_room, Path(self._settings.config), encode(config))
+                await self._files.model(config, self._links)
+                page_hash = b""
+                if config.page:
+                    add_page(self._folder.path, page := await self._files.page(config, self._links))
+                    page_hash = hashlib.sha256(page).digest()
+                patience_s = self._config.rules.epoch_s
+                self._next = _Prepared(config, chain, page_hash, time.monotonic() + patience_s)
+            await asyncio.sleep(TICK_S)
+
+    def _change_over(self) -> None:
+        """Once every machine is ready for the amendment, or has had an epoch's time for that."""
+        if (prepared := self._next) and prepared is not self._present:
+            is_due = self._present is None or time.monotonic() > prepared.due_s
+            if is_due or self._attendance.is_ready_for(prepared.config):
+                self._present, self._config = prepared, prepared.config
+                self._council = _take_seat(self._config, self._folder)
+                self._board = Board(self._store, self._config, self._council.position)
+                self._attendance.adopt(self._config)
 
     async def _keep_time(self) -> None:
         while True:
@@ -140,9 +185,10 @@ class Node:
         last, changed_s = None, 0.0
         await self._read_archive()
         while True:
+            self._change_over()
             with contextlib.suppress(Unavailable):
                 table = await self._board.read()
-                if await self._round(table) or table != last:
+                if not self._present or await self._round(table) or table != last:
                     last, changed_s = table, time.monotonic()
             is_busy = time.monotonic() - changed_s < BUSY_FOR_S
             await asyncio.sleep(BUSY_ROUND_S if is_busy else IDLE_ROUND_S)
@@ -186,7 +232,7 @@ class Node:
     def _may_call(self) -> bool:
         """Just after a restart, our roll would leave out machines that are on their way back."""
         if not self._directory.rosters:
-            return self._attendance.has_heard_all or not self._council.agenda
+            return self._attendance.has_heard_all or self._council.next_epoch == 1
         return self._attendance.has_heard_all or self._attendance.knows(self._directory.newest)
 
     def _wants_new_epoch(self) -> bool:
@@ -207,17 +253,23 @@ class Node:
         roll = self._attendance.roll()
         digest = roll_digest(encoded := encode(roll))
         await self._board.put_roll(digest, encoded, keep=self._council.own_rolls())
-        self._council.call(digest, self._next_publication(), os.urandom(32))
+        assert self._present
+        publication = self._next_publication()
+        if self._present.page_hash:
+            publication = msgspec.structs.replace(publication, page_hash=self._present.page_hash)
+        self._council.call(digest, publication, os.urandom(32))
 
     def _next_publication(self) -> Publication:
         """Token keys follow from the last epoch's. Our file says where they begin: at founding,
         and again, from a higher floor, after the ledger has been restored."""
         agenda, ours = self._council.agenda, self._publication
         last = agenda and agreed_publication(self._config, agenda.opening.calls)
+        if not last and self._directory.rosters:  # This is a configuration's first epoch.
+            last = self._directory.newest.listing.publication
         if not last or last.token_key_floor < ours.token_key_floor:
             return ours
         following = self._tally.following(last)
-        return msgspec.structs.replace(following, page_hash=ours.page_hash, pardons=ours.pardons)
+        return msgspec.structs.replace(following, page_hash=ours.page_hash)
 
     async def _save_memory(self) -> None:
         if (memory := self._council.memory) != self._saved:
@@ -233,10 +285,8 @@ class Node:
             return
         before = copy.copy(known)
         with contextlib.suppress(PeerFault):  # only a majority of liars can have signed such
-            is_first = not self._directory.rosters
-            self._directory.add_roster(signed)
-            if is_first:
-                self._shelf.restore()
+            assert self._present
+            self._directory.add_roster(msgspec.structs.replace(signed, chain=self._present.chain))
             self._news.announce()
             if not known:
                 self._new_epochs.announce()
@@ -248,7 +298,7 @@ class Node:
         if before is None:
             counts = map(len, (roster.listing.machines, roster.pairs, roster.dealers))
             log(NewEpoch(roster.epoch, *counts))
-            if last := self._directory.rosters.get(roster.epoch - 1):
+            if last := next(iter(list(self._directory.rosters.values())[-2:-1]), None):
                 for machine in last.serving(Role.VOLUNTEER):
                     if not roster.machine(machine.key):
                         log(Unlisted(roster.epoch, machine.key))
@@ -262,12 +312,14 @@ class Node:
             SERVING.labels(role.value).set(len(roster.serving(role)))
 
     def _write_status(self) -> None:
-        key = self._config.registries[self._council.position].key
-        write_status(self._folder, status_of(self._directory, key, State.SERVING))
+        write_status(self._folder, status_of(self._directory, self._signer.public, State.SERVING))
 
 
 def _take_seat(config: Config, folder: Folder) -> Council:
     signer, path = folder.signer(), folder.path / "memory"
     if signer.public not in [registry.key for registry in config.registries]:
-        raise BadInput(f"the key in {folder.path} is not a registry's: restore signing.key")
+        raise BadInput(
+            f"the key in {folder.path} is not a registry's; unless an amendment has replaced "
+            "this registry, restore signing.key"
+        )
     return Council(config, signer, decode_memory(path.read_bytes()) if path.exists() else Memory())

@@ -19,8 +19,8 @@ class Shelf:
         self._path, self._directory = Folder(folder.path / "rosters").path, directory
         self._epochs: list[int] = []
 
-    def restore(self) -> None:
-        """Call it once the newest is known, so that an old disk is never taken for the present."""
+    def _restore(self) -> None:
+        """Only once the newest is known, so that an old disk is never taken for the present."""
         for path in self._path.glob("*.roster"):
             with contextlib.suppress(PeerFault, OSError):
                 signed = decode_signed_roster(path.read_bytes())
@@ -30,6 +30,8 @@ class Shelf:
 
     async def keep(self) -> None:
         """Each is written as its epoch begins, and again with its removals when that has ended."""
+        if self._directory.rosters and not self._epochs:
+            self._restore()
         rosters = self._directory.rosters
         if list(rosters) != self._epochs:
             self._epochs = list(rosters)

@@ -23,6 +23,7 @@ from blindpair.issuer.folder import add_members
 from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.model import catalogue
 from blindpair.net.calls import Caller
+from blindpair.net.files import Files
 from blindpair.net.folder import write_atomically
 from blindpair.net.member import State, read_status
 from blindpair.ops.roles import allow_many_files
@@ -122,7 +123,7 @@ class Network:
 
     def _keep_kit(self, node: Node) -> None:
         if self.plan.model not in catalogue.SHIPPED:
-            catalogue.keep(catalogue.read(self.plan.model), node.site.folder)
+            Files(node.site.folder).add(catalogue.read(self.plan.model))
         disks.keep_kit(self.layout, node.name)
 
     async def add(self, role: str, operator: str) -> Node:

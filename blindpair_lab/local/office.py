@@ -23,8 +23,8 @@ from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.credentials import Authority
 from blindpair.ledger.founding import found_ledger
 from blindpair.ledger.replica.settings import REPLICA_COUNT
-from blindpair.net.folder import Folder, add_page, read_file, write_atomically
-from blindpair.ops import page, sites
+from blindpair.net.folder import Folder, read_file, write_atomically
+from blindpair.ops import amendments, page, sites
 from blindpair.ops.office import Office, Record, open_office
 from blindpair.ops.sites import (
     CONFIG_FILE,
@@ -85,8 +85,8 @@ class LocalOffice(Office):
             shutil.copy(self._credential_file(site.operator), folder / sites.CREDENTIAL_FILE)
         if site.role in sites.LEDGER_CLIENTS:
             Authority(self.path).admit_client(folder, site.role)
-        if site.role in sites.PAGE_HOLDERS:
-            add_page(folder, page.render(self.config, self.record.mirrors))
+        if site.role == "registry":
+            amendments.equip(folder)
         if site.role == "issuer":
             self._equip_issuer(folder)
         write_settings(folder / SETTINGS_FILE, sites.node_settings(site, self.record.replicas))
@@ -122,9 +122,11 @@ def found(
         [sites.url_of(site) for site in machines if site.role == "mirror"],
     )
     config = _config(Folder(folder).path, name, groups, machines, rules)
-    page_hash, key = open_office(folder, config, record).page_hash(), IssuerKey.generate()
+    config = amendments.genesis(msgspec.structs.replace(config, relays=tuple(record.mirrors)))
+    open_office(folder, config, record)
+    key = IssuerKey.generate()
     secrets = _Secrets({group: new_code() for group in groups}, new_code(), key.pem())
-    publication = Publication((key.public.encoded,), page_hash, token_key_since_s=int(time.time()))
+    publication = Publication((key.public.encoded,), token_key_since_s=int(time.time()))
     write_atomically(folder / _SECRETS_FILE, msgspec.json.encode(secrets))
     write_atomically(folder / sites.PUBLICATION_FILE, encode(publication))
     write_atomically(folder / page.LAUNCHER_FILE, page.render_launcher(config, record.page_mirrors))

@@ -74,7 +74,13 @@ def test_the_search_finds_the_decoders() -> None:
 
 
 # Chance seldom makes a lawful configuration. tests/ops/test_papers.py damages real ones instead.
-HOLDING_A_CONFIG = ("decode_config", "_decode_welcome", "_decode_invitation", "_decode_card")
+HOLDING_A_CONFIG = (
+    "decode_amendment",
+    "decode_config",
+    "_decode_welcome",
+    "_decode_invitation",
+    "_decode_card",
+)
 
 
 @pytest.mark.parametrize("name", DECODERS)

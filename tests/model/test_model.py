@@ -12,6 +12,7 @@ from blindpair.base.errors import BadInput, ModelFault
 from blindpair.base.hashing import digest
 from blindpair.model import catalogue, reference
 from blindpair.model.model import Wire, parse, save
+from blindpair.net.files import Files
 from blindpair_lab.models import quantise
 from tests.support import models
 
@@ -52,9 +53,9 @@ def test_a_federations_model_is_found_by_its_hash_alone(tmp_path: Path) -> None:
     assert catalogue.find(TINY.digest, tmp_path) is TINY
     with pytest.raises(ModelFault, match="not installed"):
         catalogue.find(other.digest, tmp_path)
-    catalogue.keep(save(other), tmp_path)
+    Files(tmp_path).add(save(other))
     assert catalogue.find(other.digest, tmp_path).name == "other"
-    [kept] = tmp_path.iterdir()
+    [kept] = (tmp_path / catalogue.FILES).iterdir()
     kept.write_bytes(FILE)
     with pytest.raises(ModelFault, match="its hash differs"):
         catalogue.find(other.digest, tmp_path)

@@ -288,14 +288,12 @@ def test_a_restored_ledger_honours_no_token_spent_since_the_backup(apart: Apart)
 def test_an_evicted_volunteer_is_told_and_can_be_reinstated(apart: Apart) -> None:
     apart.join("eve", "--address", apart.new_host())
     wait_until(lambda: "Serving." in apart.said("eve"))
-    machine = asyncio.run(_convict(apart, "eve")).hex()[:8]
+    machine = asyncio.run(_convict(apart, "eve")).hex()
     wait_until(lambda: "Evicted" in apart.said("eve"))
     apart.stop("eve")
     assert re.search(rf"{machine} +birch/eve +alder +cedar\n", apart.office("evictions"))
-    assert "birch/eve may join again" in apart.office("reinstate", machine)
-    for group in GROUPS:
-        assert f"{machine} is reinstated" in apart.accept(group)
-    wait_until(lambda: _publication(apart).pardons)
+    assert f"+ pardons: {machine}" in apart.amend(f"pardon={machine}")
+    wait_until(lambda: "yes" in apart.office("evictions"))
     shutil.rmtree(apart.root / "eve")
     apart.join("eve", "--address", apart.new_host())
     wait_until(lambda: "Serving." in apart.said("eve").rpartition("Stopped")[2])

@@ -130,19 +130,28 @@ def test_a_group_refuses_a_bundle_that_is_not_right(founded: Apart, tmp_path: Pa
         Office(founded.root / "office").bundle(),
         Folder(founded.root / "office").signer(),
     )
-    own_page, stranger = replace(good.publication, page_hash=bytes(32)), Signer.generate()
+    stranger = Signer.generate()
     moved = tuple(replace(each, host="elsewhere.example.org") for each in good.applications)
     for bundle, signer, complaint in (
         (good, stranger, "not properly signed"),
         (replace(good, office_key=stranger.public), stranger, "another federation"),
         (replace(good, config=replace(good.config, name="other")), office, "another federation"),
         (replace(good, serial=good.serial - 1), office, "a later bundle"),
-        (replace(good, publication=own_page), office, "web page"),
         (replace(good, applications=moved), office, "this group's application"),
     ):
         (path := tmp_path / "bundle").write_bytes(bundle.signed_by(signer))
         with pytest.raises(BadInput, match=complaint):
             founded.group("alder", "accept", path)
+
+
+def test_a_founding_group_refuses_a_page_of_the_offices_own(tmp_path: Path) -> None:
+    apart = applied(tmp_path)
+    apart.found()
+    good, office = Office(tmp_path / "office").bundle(), Folder(tmp_path / "office").signer()
+    own_page = replace(good, config=replace(good.config, page=bytes(32)))
+    (path := tmp_path / "bundle").write_bytes(own_page.signed_by(office))
+    with pytest.raises(BadInput, match="web page"):
+        apart.group("alder", "accept", path)
 
 
 def test_a_later_group_makes_the_same_exchange_and_disturbs_nobody(tmp_path: Path) -> None:

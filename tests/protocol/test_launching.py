@@ -6,14 +6,17 @@ import msgspec
 
 from blindpair.base.signing import Signer
 from blindpair.protocol import launching
+from blindpair.protocol.amendments import Quorum, Root, SignedRoot, root_hash
 
 
 def test_a_proof_is_written_as_the_first_launchers_read_it() -> None:
     signer = Signer(bytes(32))
-    quorum = launching.Quorum((signer.public.hex(),), 1)
-    root = msgspec.json.encode(launching.Root(None, "", quorum, quorum)).decode()
-    endorsement = launching.endorse(signer, root, bytes(32), 1_800_000_000)
-    proof = launching.Proof((launching.SignedRoot(root, {}),), (endorsement,))
+    quorum = Quorum((signer.public.hex(),), 1)
+    first = {"previous": None, "charter": "", "groups": quorum, "registries": quorum}
+    root = msgspec.json.encode(first | {"expires_at_s": None}).decode()
+    assert {"previous", "groups", "registries", "expires_at_s"} <= set(Root.__struct_fields__)
+    endorsement = launching.endorse(signer, root_hash(root), bytes(32), 1_800_000_000)
+    proof = launching.Proof((SignedRoot(root, {}),), (endorsement,))
     assert launching.PROOF_PATH == "/proof.json"
     assert (
         hashlib.sha256(msgspec.json.encode(proof)).hexdigest()[:32]

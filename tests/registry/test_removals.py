@@ -18,6 +18,7 @@ from blindpair.protocol.notices import (
 from blindpair.protocol.roster import Machine, Removal, Roster
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.rolls import Roll
+from tests.support.amending import amended, roster_under
 from tests.support.federation import JUDGES, Federation
 
 
@@ -153,8 +154,10 @@ def test_a_pardon_lets_the_operator_back_but_never_the_key() -> None:
     federation, convicted = court.federation, court.volunteers[0]
     court.directory.add_notice(court.verdict(0, *court.judges[:2]), 0)
     court.directory.add_notice(court.verdict(1, *court.judges[:2]), 0)
-    federation.publication = replace(federation.publication, pardons=(convicted.key,))
-    court.directory.add_roster(federation.sign(federation.listing(epoch=2)))
+    pardoning = amended(federation.config, federation.groups.values(), pardons=(convicted.key,))
+    court.directory.add_roster(
+        roster_under(*pardoning, federation.listing(), federation.registries)
+    )
     assert not court.directory.verdict_on(federation.add(Role.VOLUNTEER, "gate/v0"))
     assert court.directory.verdict_on(convicted)
     assert court.directory.verdict_on(federation.add(Role.VOLUNTEER, "gate/v1"))

@@ -79,6 +79,15 @@ class Apart:
     def office(self, *arguments: object) -> str:
         return command("office", *arguments, "--dir", self.root / "office")
 
+    def amend(self, *changes: str) -> str:
+        """Every group signs. Returns what the last was shown."""
+        file, alder = self.root / "amendment", self.root / "alder"
+        command("amendment", "propose", *changes, "--dir", alder, "--out", file)
+        for group in sorted(path.parent for path in self.root.glob("*/*.application")):
+            shown = command("amendment", "sign", file, "--dir", group, "--yes")
+        command("amendment", "publish", file, "--dir", alder)
+        return shown
+
     def nodes(self, *roles: str) -> list[str]:
         every = [(group, role) for group, runs in GROUPS.items() for role in runs.split(",")]
         return [f"{group}/{role}" for group, role in every if role in roles or not roles]

@@ -7,6 +7,7 @@ from typing import Any
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
+from blindpair.model.catalogue import SHIPPED
 from blindpair.protocol.assignment import AMPLE_JUDGES, FEWEST_JUDGES
 from blindpair.protocol.config import Config, Group, Registry, Role, Rules
 from blindpair.protocol.draw import draw
@@ -46,7 +47,9 @@ class Federation:
                 )
             ),
             tuple(Group(name, self.groups[name].public, roles) for name, roles in GROUPS.items()),
-            Rules(**{"model_name": "tiny", "model_digest": bytes(32), **rules}),
+            Rules(
+                **{"model_name": "tiny", "model_digest": bytes.fromhex(SHIPPED["tiny"]), **rules}
+            ),
         )
         self.publication = Publication()
         self.machines: list[Machine] = []

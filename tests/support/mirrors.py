@@ -12,7 +12,8 @@ import msgspec
 from blindpair.base.signing import Signer
 from blindpair.net.http import Reply, Request, Route, serve
 from blindpair.protocol import launching
-from blindpair.protocol.launching import Endorsement, Proof, SignedRoot
+from blindpair.protocol.amendments import Quorum, SignedRoot, root_hash
+from blindpair.protocol.launching import Endorsement, Proof
 
 
 @contextlib.asynccontextmanager
@@ -32,18 +33,21 @@ def endorsements(
     page: bytes, root: SignedRoot, registries: Iterable[Signer], life_s: int = 900
 ) -> tuple[Endorsement, ...]:
     page_hash, expires_at_s = hashlib.sha256(page).digest(), int(time.time()) + life_s
-    return tuple(launching.endorse(each, root.text, page_hash, expires_at_s) for each in registries)
+    return tuple(
+        launching.endorse(each, root_hash(root.text), page_hash, expires_at_s)
+        for each in registries
+    )
 
 
-def quorum(signers: Sequence[Signer]) -> launching.Quorum:
-    return launching.Quorum(tuple(each.public.hex() for each in signers), len(signers) // 2 + 1)
+def quorum(signers: Sequence[Signer]) -> Quorum:
+    return Quorum(tuple(each.public.hex() for each in signers), len(signers) // 2 + 1)
 
 
 def amend(root: SignedRoot, signers: Iterable[Signer], **changes: Any) -> SignedRoot:
     """The next root, as docs/protocol/federation.md has it. `changes` may add fields."""
-    fields = json.loads(root.text) | {"previous": launching.root_hash(root.text)} | changes
+    fields = json.loads(root.text) | {"previous": root_hash(root.text).hex()} | changes
     text = msgspec.json.encode(fields).decode()
-    signed = launching.root_hash(text).encode()
+    signed = root_hash(text).hex().encode()
     return SignedRoot(
         text, {each.public.hex(): each.sign("launcher root", signed).hex() for each in signers}
     )

@@ -8,8 +8,10 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.ops import page
+from blindpair.protocol.launching import render_page
 from tests.support.federation import Federation
 from tests.web import vectors
 
@@ -34,8 +36,13 @@ def test_the_page_builds_the_same_twice_and_in_any_folder(tmp_path: Path) -> Non
     shutil.rmtree(elsewhere)
 
 
+def rendered(relay: str) -> bytes:
+    config = replace(Federation().config, relays=(relay,))
+    return render_page(page.template(page.PAGE_FILE).encode(), config)
+
+
 def test_the_page_is_small() -> None:
-    assert len(gzip.compress(page.render(Federation().config, ["https://a.test"]))) <= 200_000
+    assert len(gzip.compress(rendered("https://a.test"))) <= 200_000
 
 
 @pytest.mark.parametrize(
@@ -43,7 +50,7 @@ def test_the_page_is_small() -> None:
     [("https://a.test", "https:"), ("http://127.0.0.1:80", "http://127.0.0.1:*")],
 )
 def test_the_policy_allows_only_the_page_itself_and_its_calls(mirror: str, reach: str) -> None:
-    html = page.render(Federation().config, [mirror]).decode()
+    html = rendered(mirror).decode()
     [policy] = re.findall(r'"Content-Security-Policy" content="(.*?)"', html)
     rules = dict(rule.split(" ", 1) for rule in policy.split("; "))
     assert rules["connect-src"] == reach

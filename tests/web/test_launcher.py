@@ -11,7 +11,8 @@ from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
 from blindpair.ops.page import render_launcher
 from blindpair.protocol import launching, ohttp
-from blindpair.protocol.launching import Proof, SignedRoot
+from blindpair.protocol.amendments import SignedRoot, root_of
+from blindpair.protocol.launching import Proof
 from blindpair_lab.local import control
 from tests.support import relays
 from tests.support.browser import PROMPT, SEED, expected
@@ -26,9 +27,9 @@ pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 FEDERATION = Federation(["", "", "", ""])
 REGISTRIES, GROUPS = FEDERATION.registries, list(FEDERATION.groups.values())
-MOST_GROUPS = GROUPS[: len(GROUPS) // 2 + 1]
+MOST_GROUPS = GROUPS[: FEDERATION.config.threshold]
 SUCCESSORS = [Signer.generate() for _ in range(4)]
-GENESIS = SignedRoot(launching.genesis(FEDERATION.config), {})
+GENESIS = SignedRoot(root_of(FEDERATION.config), {})
 PAGE = b"<body><script>document.body.dataset.state = 'ran'</script>"
 OTHER_PAGE = PAGE + b" "
 NOBODY = "http://127.0.0.1:1"

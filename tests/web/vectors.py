@@ -18,7 +18,6 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.model import tokenizer
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.job import Job
-from blindpair.ops.page import Federation
 from blindpair.protocol import (
     assignment,
     bhttp,
@@ -30,9 +29,12 @@ from blindpair.protocol import (
     privacy_pass,
     roster,
 )
+from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.dispatch import TagMismatch
+from blindpair.protocol.launching import Federation
 from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import Certificate, Listing, Removal, SignedRoster
+from tests.support.amending import chains
 from tests.support.models import PIECES
 from tests.support.puppets import OFFER
 from tests.web import scenes
@@ -41,7 +43,15 @@ from tests.web.world import EPHEMERAL_SEED, NOW_S, World, fixed_randomness
 Case = dict[str, Any]
 
 _MESSAGES: tuple[type[Message], ...] = (
-    *(config.Config, config.Rules, config.Group, config.Registry, Federation),
+    *(
+        config.Config,
+        config.Rules,
+        config.Group,
+        config.Registry,
+        config.Replica,
+        Chain,
+        Federation,
+    ),
     *(roster.Machine, roster.Publication, Listing, roster.RosterVersion, Certificate, SignedRoster),
     *(
         assignment.Committee,
@@ -179,6 +189,16 @@ def _rosters(world: World) -> Iterator[Case]:
     signed = {name: world.federation.sign(each) for name, each in _listings(world).items()}
     for name, each in (signed | _certificates(world)).items():
         yield {"name": name, "data": encode(each), **_outcome(epoch, encode(each))}
+
+
+def _chains(world: World) -> Iterator[Case]:
+    """The result is the configuration's version, or the kind of error."""
+    for name, signed in chains(world.federation, world.listing).items():
+        try:
+            result: object = roster.open_roster(world.config, encode(signed), NOW_S).config.version
+        except BlindpairError as error:
+            result = type(error).__name__
+        yield {"name": name, "data": encode(signed), "result": result}
 
 
 def _amendments(world: World) -> Iterator[Case]:
@@ -333,6 +353,7 @@ def _vectors(world: World) -> Case:
         "ephemeralSeed": EPHEMERAL_SEED,
         "nowS": NOW_S,
         "config": encode(world.config),
+        "root": lineage(world.config)[-1],
         "roster": encode(world.roster.signed),
         "query": query,
         "hashes": [*_hashes()],
@@ -343,6 +364,7 @@ def _vectors(world: World) -> Case:
         "spellings": [*_spellings()],
         "lengths": [*_lengths()],
         "rosters": [*_rosters(world)],
+        "chains": [*_chains(world)],
         "amendments": [*_amendments(world)],
         "committees": [*_committees(world)],
         "tokenKeys": [*_token_keys(world)],

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { concat, fromHex, item, toHex } from "../src/base/bytes.ts";
 import { decode, encode } from "../src/base/codec.ts";
+import { expected } from "../src/base/errors.ts";
 import { expand } from "../src/base/hashing.ts";
 import { isSigned } from "../src/base/signing.ts";
 import { Asker } from "../src/mpc/asker.ts";
@@ -79,11 +80,19 @@ each("lengths", vectors.lengths, ({ tokens }) => [roundDown(tokens), roundUp(tok
 
 each("rosters", vectors.rosters, ({ data }) => rosterOf(data).epoch);
 
+each("chains of amendments", vectors.chains, ({ data }) => {
+  try {
+    return rosterOf(data).config.previous.length + 1;
+  } catch (error) {
+    return expected(error).constructor.name;
+  }
+});
+
 each("amendments", vectors.amendments, ({ certificates }) => {
   const { listing } = decode(rosters.SignedRoster, fromHex(vectors.roster));
   const versions = certificates.map((hex) => {
     const certificate = decode(rosters.Certificate, fromHex(hex));
-    return new rosters.Roster(config, { listing, certificate });
+    return new rosters.Roster(config, { listing, certificate, chain: null });
   });
   item(versions, 0).amend(item(versions, 1).certificate);
   return item(versions, 0).serving("volunteer").length;

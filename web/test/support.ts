@@ -6,7 +6,7 @@ import { openConfig } from "../src/protocol/config.ts";
 import { openRoster } from "../src/protocol/roster.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
-export const config = openConfig(fromHex(vectors.config));
+export const config = openConfig(fromHex(vectors.config), vectors.root);
 
 export function rosterOf(hex = vectors.roster) {
   return openRoster(config, fromHex(hex), vectors.nowS);

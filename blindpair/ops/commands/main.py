@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused
-from blindpair.ops.commands import ask, group, machine, office
+from blindpair.ops.commands import amend, ask, group, machine, office
 
 EXIT_FAILED = 1
 EXIT_BAD_INPUT = 2
@@ -26,6 +26,7 @@ app.command()(ask.reference)
 app.command(rich_help_panel="A real federation")(machine.run)
 app.command(rich_help_panel="A real federation")(machine.write_off)
 app.add_typer(group.app, name="group", rich_help_panel="A real federation")
+app.add_typer(amend.app, name="amendment", rich_help_panel="A real federation")
 app.add_typer(office.app, name="office", rich_help_panel="A real federation")
 for _role, _help in machine.ROLES.items():
     app.command(_role, help=_help, rich_help_panel="Roles")(machine.role_command(_role))
@@ -37,10 +38,11 @@ for _extension in entry_points(group="blindpair.commands"):
 def _print_version(is_wanted: bool) -> None:
     if is_wanted:
         from blindpair.mpc.job import ENGINE_VERSION
-        from blindpair.protocol.polls import VERSION
+        from blindpair.protocol.config import PROTOCOLS
 
         release = version("blindpair")
-        typer.echo(f"blindpair {release} (protocol {VERSION}, engine {ENGINE_VERSION})")
+        protocols = " and ".join(map(str, PROTOCOLS))
+        typer.echo(f"blindpair {release} (protocol {protocols}, engine {ENGINE_VERSION})")
         raise typer.Exit
 
 

@@ -135,33 +135,11 @@ def evictions(folder: Folder) -> None:
     """List the evicted machines, and who keeps the evidence."""
     from blindpair.ops.evidence import judges_of
 
-    pardons, rows = asyncio.run(_office(folder).roster()).listing.publication.pardons, []
+    pardons, rows = asyncio.run(_office(folder).roster()).config.pardons, []
     for verdict in _verdicts(folder):
         key, operator = verdict.conviction.key, verdict.conviction.operator
-        rows.append((key.hex()[:8], operator, *judges_of(verdict), "yes" if key in pardons else ""))
+        rows.append((key.hex(), operator, *judges_of(verdict), "yes" if key in pardons else ""))
     _table(("machine", "operator", "evidence kept by", "seconded by", "reinstated"), rows)
-
-
-@app.command()
-def reinstate(
-    machine: Annotated[str, typer.Argument(help="As `office evictions` lists it.")], folder: Folder
-) -> None:
-    """Let an evicted machine's operator join again, if most registries' groups accept."""
-    office = _office(folder)
-    named = [v.conviction for v in _verdicts(folder) if v.conviction.key.hex()[:8] == machine[:8]]
-    if len(named) != 1:
-        raise BadInput("name one evicted machine, as `office evictions` lists it")
-    office.publish(pardons=tuple(sorted({*office.bundle().publication.pardons, named[0].key})))
-    typer.echo(f"{named[0].operator} may join again, in a new folder, after this:")
-    _ask_to_accept(office, "each group that runs a registry")
-
-
-@app.command()
-def new_page(folder: Folder) -> None:
-    """Publish this release's web page, and withdraw the old one. Launchers need no change."""
-    office = _office(folder)
-    office.publish(page_hash=office.page_hash())
-    _ask_to_accept(office, "the mirrors' groups, and then the registries'")
 
 
 @app.command()

@@ -11,6 +11,9 @@ export class Unavailable extends BlindpairError {}
 /** Another machine sent what no honest one would. */
 export class PeerFault extends BlindpairError {}
 
+/** The federation has moved to a protocol that this page does not speak. */
+export class Outdated extends BlindpairError {}
+
 /** Not now, and free of charge. */
 export class Refused extends BlindpairError {
   readonly retryAfterS: number;

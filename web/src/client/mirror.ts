@@ -1,7 +1,7 @@
 /** The roster, as the relays mirror it. */
 
 import { decode } from "../base/codec.ts";
-import { expected, Unavailable } from "../base/errors.ts";
+import { expected, Outdated, Unavailable } from "../base/errors.ts";
 import type { Config } from "../protocol/config.ts";
 import {
   CERTIFICATE_PATH,
@@ -27,7 +27,9 @@ const LIMITS = { timeoutS: FETCH_TIMEOUT_S, maxBytes: MAX_ROSTER_BYTES };
 /** `urls` are needed only for the first roster, which names the relays itself. */
 export class Mirror {
   readonly #urls: readonly string[];
-  readonly config: Config;
+  /** The latest that we know of. No roster of an earlier one is taken. */
+  config: Config;
+  #outdated: Outdated | null = null;
   #roster: Roster | null = null;
   #download: Promise<void> | null = null;
 
@@ -37,7 +39,8 @@ export class Mirror {
   }
 
   get roster(): Roster {
-    if (!this.#roster) throw new Unavailable("no relay has a signed, current roster");
+    if (!this.#roster)
+      throw this.#outdated ?? new Unavailable("no relay has a signed, current roster");
     return this.#roster;
   }
 
@@ -52,6 +55,7 @@ export class Mirror {
 
   /** A device that has slept may wake with a roster that has expired. */
   async requireFresh(): Promise<Roster> {
+    if (this.#outdated) throw this.#outdated;
     if (!this.#roster || wallNowS() >= this.#roster.listing.expiresAtS) {
       (await this.refresh()).checkFresh(wallNowS());
     }
@@ -73,7 +77,7 @@ export class Mirror {
         const data = await call(url + MIRROR_PATH, LIMITS);
         return this.#adopt(openRoster(this.config, data, wallNowS()));
       } catch (error) {
-        expected(error);
+        if (expected(error) instanceof Outdated) this.#outdated = error as Outdated;
       }
     }
   }
@@ -93,5 +97,6 @@ export class Mirror {
     if (!this.#roster || roster.epoch > this.#roster.epoch) this.#roster = roster;
     else if (roster.epoch === this.#roster.epoch) this.#roster.amend(roster.certificate);
     else throw new Unavailable("the mirror is behind");
+    this.config = this.#roster.config;
   }
 }

@@ -6,23 +6,11 @@
  */
 
 import { sha256 } from "@noble/hashes/sha2.js";
-import { type Bytes, fromHex, type Id, toHex, utf8 } from "../base/bytes.ts";
-import { isSigned } from "../base/signing.ts";
-
-interface Quorum {
-  keys: Id[];
-  threshold: number;
-}
-
-interface Root {
-  previous: Id | null;
-  groups: Quorum;
-  registries: Quorum;
-  expires_at_s: number | null;
-}
+import { type Bytes, type Id, toHex } from "../base/bytes.ts";
+import { holds, isMet, latestRoot, type SignedRoot } from "../protocol/roots.ts";
 
 interface Proof {
-  roots: { text: string; signatures: Record<Id, string> }[];
+  roots: SignedRoot[];
   endorsements: { key: Id; page: Id; expires_at_s: number; signature: string }[];
 }
 
@@ -56,37 +44,4 @@ function weigh(genesis: Id, proof: Proof, page: Id, nowS: number): Finding {
     isMet(root.registries, (key) => expiries(key).some((expiresAtS) => atS < expiresAtS));
   if (nowS < (root.expires_at_s ?? Infinity) && isEndorsedAt(nowS)) return "genuine";
   return isEndorsedAt(0) ? "expired" : "changed";
-}
-
-/** As in The Update Framework, each root needs a quorum of the groups before it and of its own. */
-function latestRoot(genesis: Id, [first, ...amendments]: Proof["roots"]) {
-  if (!first || hashOf(first.text) !== genesis) throw new Error("another federation's genesis");
-  let latest = { root: JSON.parse(first.text) as Root, hash: genesis };
-  for (const { text, signatures } of amendments) {
-    const [root, hash] = [JSON.parse(text) as Root, hashOf(text)];
-    const hasSigned = (key: Id) => holds(key, signatures[key], "launcher root", hash);
-    const isAgreed = isMet(latest.root.groups, hasSigned) && isMet(root.groups, hasSigned);
-    if (root.previous !== latest.hash || !isAgreed) throw new Error("a forged amendment");
-    latest = { root, hash };
-  }
-  return latest;
-}
-
-function isMet({ keys, threshold }: Quorum, hasSigned: (key: Id) => boolean): boolean {
-  let signed = 0;
-  for (const key of new Set(keys)) if (hasSigned(key) && ++signed >= threshold) return true;
-  return false;
-}
-
-/** A malformed signature only fails to count, so that one registry cannot spoil a proof. */
-function holds(key: Id, signature: string | undefined, purpose: string, text: string): boolean {
-  try {
-    return isSigned(key, fromHex(signature ?? ""), purpose, utf8(text));
-  } catch {
-    return false;
-  }
-}
-
-function hashOf(text: string): Id {
-  return toHex(sha256(utf8(text)));
 }

@@ -1,9 +1,9 @@
-/** What founding wrote into this copy of the page. */
+/** What the mirror wrote into this copy of the page. */
 
 import { fromHex } from "../base/bytes.ts";
-import { bytes, decode, list, message, text } from "../base/codec.ts";
+import { bytes, decode, id, message } from "../base/codec.ts";
 
-export const Federation = message({ config: bytes(), mirrors: list(text()) });
+export const Federation = message({ config: bytes(), root: id });
 
 export function readFederation() {
   const meta = document.querySelector<HTMLMetaElement>("meta[name=federation]");

@@ -17,7 +17,8 @@ const LEAST_CROWD = 2;
 const LOOK_EVERY_MS = 500;
 
 const federation = readFederation();
-const mirror = new Mirror(openConfig(federation.config), federation.mirrors);
+const config = openConfig(federation.config, federation.root);
+const mirror = new Mirror(config, config.relays);
 
 async function open(purse: Purse): Promise<void> {
   const visit = new Visit(mirror, new Wallet(purse), showCrowd);

@@ -1,4 +1,4 @@
-import { BlindpairError, Refused, Unavailable } from "../base/errors.ts";
+import { BlindpairError, Outdated, Refused, Unavailable } from "../base/errors.ts";
 import { Disagreed } from "../client/events.ts";
 import { OutOfCredit, UnknownCode } from "../client/wallet.ts";
 import { NoCrowd } from "./visit.ts";
@@ -10,6 +10,7 @@ const TROUBLES = [
   [NoCrowd, "noCrowd"],
   [Refused, "stillBusy"],
   [Unavailable, "unreachable"],
+  [Outdated, "outdated"],
   [Disagreed, "disagreed"],
 ] as const;
 

@@ -1,7 +1,8 @@
-/** The configuration: what a federation fixes at founding, and the root of all trust in it. */
+/** The configuration: what a federation's groups have agreed, and the root of all trust in it. */
 
-import type { Bytes } from "../base/bytes.ts";
+import { type Bytes, type Id, toHex } from "../base/bytes.ts";
 import {
+  bytes,
   count,
   decode,
   flag,
@@ -12,9 +13,16 @@ import {
   oneOf,
   real,
   text,
+  tuple,
 } from "../base/codec.ts";
+import { Outdated, PeerFault } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
 import { Alphabet } from "../mpc/tokenizer.ts";
+import { latestRoot, type SignedRoot } from "./roots.ts";
+
+export const PROTOCOLS: readonly number[] = [3];
+/** Each configuration has epoch numbers of its own, so a later epoch is never under an earlier one. */
+export const EPOCHS_PER_CONFIG = 2 ** 20;
 
 export const Name = text(/^[a-z0-9][a-z0-9./_-]{0,63}$/);
 export const Address = text(/^.{0,200}$/su);
@@ -40,6 +48,7 @@ export const Rules = message({
   maxPairs: count,
   operatorShare: real,
   regionFloor: count,
+  protocolVersion: count,
   engineVersion: count,
   minOperators: count,
   plainHttp: flag,
@@ -55,19 +64,54 @@ export type Rules = Of<typeof Rules>;
 
 export const Group = message({ name: Name, key: id, roles: list(Role) });
 export const Registry = message({ key: id, address: Address, operator: Name });
+export const Replica = message({
+  operator: Name,
+  client: Address,
+  supervisor: Address,
+  peers: tuple(Address, Address),
+});
 export const Config = message({
   name: text(),
   registries: list(Registry),
   groups: list(Group),
   rules: Rules,
+  replicas: list(Replica),
+  relays: list(Address),
+  page: bytes(),
+  pardons: list(id),
+  previous: list(id),
+  expiresAtS: count,
+  release: Name,
 });
 
-/** `digest` names the federation in every signature, so that none counts in another. */
-export type Config = Of<typeof Config> & { readonly digest: Bytes };
+/** A configuration, and as JSON the signed roots that lead to it from the genesis. */
+export const Chain = message({ config: bytes(), roots: bytes() });
 
-/** `encoded` is part of the page, and so as trusted as the code. */
-export function openConfig(encoded: Bytes): Config {
-  return { ...decode(Config, encoded), digest: digest("charter", encoded) };
+/** `digest` is part of every roster's signature. `root` is the hash that an amendment must name. */
+export type Config = Of<typeof Config> & { readonly digest: Bytes; readonly root: Id };
+
+/** Both arguments must be trusted already: they are part of the page, or have been verified. */
+export function openConfig(encoded: Bytes, root: Id): Config {
+  return { ...decode(Config, encoded), digest: digest("config", encoded), root };
+}
+
+/** The chain's configuration, if that is `known` or follows from it by signed amendments. */
+export function openChain(known: Config, chain: Of<typeof Chain>): Config {
+  const { root, hash } = follow(known, chain.roots);
+  if (root.config !== toHex(digest("config", chain.config))) {
+    throw new PeerFault("the groups signed another configuration");
+  }
+  if (!PROTOCOLS.includes(root.protocol)) throw new Outdated("this page is too old");
+  return openConfig(chain.config, hash);
+}
+
+function follow(known: Config, encoded: Bytes) {
+  try {
+    const roots: SignedRoot[] = JSON.parse(new TextDecoder().decode(encoded));
+    return latestRoot(known.root, roots.slice(known.previous.length));
+  } catch {
+    throw new PeerFault("the configuration does not follow from the one that we know");
+  }
 }
 
 export function isOnIdentitySide(role: Role): boolean {

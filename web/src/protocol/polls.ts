@@ -8,14 +8,13 @@ import { PeerFault } from "../base/errors.ts";
 import type { Signer } from "../base/signing.ts";
 import { decodeResponse, encodePost } from "./bhttp.ts";
 import { Committee } from "./committees.ts";
-import type { Rules } from "./config.ts";
+import { PROTOCOLS, type Rules } from "./config.ts";
 import { REQUEST_OVERHEAD_BYTES } from "./ohttp.ts";
 import { Nonces, Question } from "./question.ts";
 import { type Certificate, Couples, REMOVALS, type Roster, Signatures } from "./roster.ts";
 import { Token } from "./tokens.ts";
 
-export const VERSION = 2;
-const POLL_PATH = `/poll/${VERSION}`;
+export const VERSION = Math.max(...PROTOCOLS);
 
 /** Send this attempt's output from `index` on. Indices count from the attempt's start. */
 export const Fetch = message({ manifest: id, index: count });
@@ -160,7 +159,11 @@ export function certificateOf(packed: Of<typeof PackedRemovals>, roster: Roster)
 /** The plaintext of an Oblivious HTTP request. `null` is a poll that only idles. */
 export function packPoll(rules: Rules, poll: SignedPoll | null): Bytes {
   const content = poll ? wire.encode(SignedPoll, poll) : new Uint8Array();
-  return encodePost(POLL_PATH, content, rules.pollRequestBytes - REQUEST_OVERHEAD_BYTES);
+  return encodePost(
+    `/poll/${rules.protocolVersion}`,
+    content,
+    rules.pollRequestBytes - REQUEST_OVERHEAD_BYTES,
+  );
 }
 
 export function unpackReply(plaintext: Bytes): Heard {

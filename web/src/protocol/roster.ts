@@ -7,7 +7,16 @@ import { bytes, bytes32, bytes64, count, id, list, message, tuple } from "../bas
 import { PeerFault, Unavailable } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
 import { isSigned } from "../base/signing.ts";
-import { Address, type Config, isOnIdentitySide, Name, Role } from "./config.ts";
+import {
+  Address,
+  Chain,
+  type Config,
+  EPOCHS_PER_CONFIG,
+  isOnIdentitySide,
+  Name,
+  openChain,
+  Role,
+} from "./config.ts";
 
 export const MAX_ROSTER_BYTES = 4 * 2 ** 20;
 export const MIRROR_PATH = "/roster";
@@ -30,7 +39,6 @@ export const Publication = message({
   tokenKeys: list(bytes()),
   pageHash: bytes(),
   tokenKeyFloor: count,
-  pardons: list(bytes32),
   tokenKeySinceS: count,
 });
 export type Publication = Of<typeof Publication>;
@@ -63,7 +71,11 @@ export const RosterVersion = message({
 export const Certificate = message({ version: RosterVersion, signatures: Signatures });
 export type Certificate = Of<typeof Certificate>;
 
-export const SignedRoster = message({ listing: bytes(), certificate: Certificate });
+export const SignedRoster = message({
+  listing: bytes(),
+  certificate: Certificate,
+  chain: wire.optional(Chain),
+});
 
 const MOST_MEDIANS = 4;
 // With fewer groups than this, keeping each group's machines apart would leave many idle.
@@ -129,10 +141,14 @@ export class Roster {
   #removed: ReadonlySet<Id> = new Set();
   #separated: ReadonlySet<string> = new Set(); // each couple's two keys, end to end, both ways
 
-  constructor(config: Config, signed: Of<typeof SignedRoster>) {
+  constructor(known: Config, signed: Of<typeof SignedRoster>) {
+    const config = signed.chain ? openChain(known, signed.chain) : known;
     checkCertificate(config, signed.certificate);
     const listing = wire.decode(Listing, signed.listing);
     checkListing(listing);
+    if (Math.floor(listing.epoch / EPOCHS_PER_CONFIG) !== config.previous.length) {
+      throw new PeerFault("the roster's epoch belongs to another configuration");
+    }
     const at = (position: number) => item(listing.machines, position);
     this.config = config;
     this.listing = listing;
@@ -162,7 +178,7 @@ export class Roster {
   }
 
   copy(): Roster {
-    const signed = { listing: this.#encodedListing, certificate: this.#certificate };
+    const signed = { listing: this.#encodedListing, certificate: this.#certificate, chain: null };
     return new Roster(this.config, signed);
   }
 
@@ -204,7 +220,7 @@ export class Roster {
   }
 
   checkFresh(nowS: number): void {
-    if (nowS >= this.listing.expiresAtS)
+    if (nowS >= Math.min(this.listing.expiresAtS, this.config.expiresAtS))
       throw new Unavailable("the roster has expired; check this machine's clock");
   }
 

@@ -80,6 +80,7 @@ export const en = {
   failed: "Sorry, the answer could not be finished. Try again to carry on from where it stopped.",
   noSecondOpinion:
     "Sorry, two teams could not both finish the answer. Too few volunteers may be free, so you could try without a second opinion.",
+  outdated: "This page is out of date. Please open it again.",
   disagreed:
     "The two teams disagreed, so we stopped the answer. Please try again, and tell your group.",
   unsupported:

@@ -83,6 +83,7 @@ export const es: Phrases = {
     "Lo sentimos, no se pudo terminar la respuesta. Inténtalo de nuevo para seguir donde se quedó.",
   noSecondOpinion:
     "Lo sentimos, no hubo dos equipos que terminaran la respuesta. Quizá haya pocos voluntarios libres: puedes probar sin segunda opinión.",
+  outdated: "Esta página está desactualizada. Vuelve a abrirla, por favor.",
   disagreed:
     "Los dos equipos no coincidieron, así que detuvimos la respuesta. Inténtalo de nuevo y avisa a tu grupo.",
   unsupported:

@@ -1,0 +1,56 @@
+"""The files that a configuration names by their SHA-256: its model, and its page's template."""
+
+import asyncio
+import contextlib
+import hashlib
+import random
+from pathlib import Path
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError
+from blindpair.model import catalogue
+from blindpair.model.model import Model
+from blindpair.net.folder import Folder, write_atomically
+from blindpair.net.links import Links
+from blindpair.protocol import heartbeat, launching
+from blindpair.protocol.config import Config, model_to_run
+
+_RETRY_S = 0.5
+
+
+class Files:
+    """A node's own, each under its hash. Another process may add one while the node runs."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = Folder(folder / catalogue.FILES).path
+
+    def add(self, content: bytes) -> None:
+        write_atomically(self._folder / hashlib.sha256(content).hexdigest(), content)
+
+    def get(self, digest: bytes) -> bytes | None:
+        """A file's name is not believed, so a damaged one is fetched again."""
+        path = self._folder / digest.hex()
+        content = path.read_bytes() if path.exists() else b""
+        return content if hashlib.sha256(content).digest() == digest else None
+
+    async def model(self, config: Config, links: Links) -> Model:
+        if (digest := config.rules.model_digest).hex() not in catalogue.SHIPPED.values():
+            await self._fetch(digest, config, links)
+        return model_to_run(config.rules, self._folder.parent)
+
+    async def page(self, config: Config, links: Links) -> bytes:
+        return launching.render_page(await self._fetch(config.page, config, links), config)
+
+    async def _fetch(self, digest: bytes, config: Config, links: Links) -> bytes:
+        """Asks the registries until one has it. Any will do, since the hash proves the file."""
+        while (content := self.get(digest)) is None:
+            registry = random.choice(config.registries)
+            with contextlib.suppress(BlindpairError):
+                with await links.dial(registry.address, registry.key) as link:
+                    link.post(encode(heartbeat.Download(digest)))
+                    content = await link.receive(max_bytes=heartbeat.MAX_FILE_BYTES)
+                if hashlib.sha256(content).digest() == digest:
+                    await asyncio.to_thread(self.add, content)
+                    continue
+            await asyncio.sleep(_RETRY_S)
+        return content

@@ -1,0 +1,151 @@
+"""What people do to amend a federation: one group proposes, enough of them sign, and one publishes.
+
+An amendment is a file with no secret in it, and it needs no trusted courier.
+"""
+
+import hashlib
+import re
+import time
+from collections.abc import Iterator, Sequence
+from importlib.metadata import version
+from pathlib import Path
+
+from msgspec.structs import asdict, replace
+
+from blindpair.base.codec import Decoder, Message, encode
+from blindpair.base.errors import BadInput, PeerFault
+from blindpair.model import catalogue
+from blindpair.net.files import Files
+from blindpair.net.folder import Folder, read_file, write_atomically
+from blindpair.net.member import read_config
+from blindpair.ops import page
+from blindpair.ops.rules import amend_rules
+from blindpair.protocol import amendments
+from blindpair.protocol.amendments import Chain
+from blindpair.protocol.config import Config
+from blindpair.registry.amendments import CHAIN_FILE
+
+LIFETIME_S = 2 * 365 * 24 * 3600  # Any amendment, even an empty one, starts this afresh.
+
+
+class Amendment(Message):
+    earlier: Chain
+    config: Config
+    files: tuple[bytes, ...]  # a new model, or a new page's template
+    signatures: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
+
+
+decode_amendment: Decoder[Amendment] = Decoder(Amendment, BadInput)
+
+
+def genesis(config: Config) -> Config:
+    """The first configuration, with this release's page."""
+    return _dated(replace(config, page=hashlib.sha256(_own_page()).digest()))
+
+
+def equip(registry: Path, *files: bytes) -> None:
+    """At founding, gives a registry the page, and a model if the release does not ship that."""
+    for content in (_own_page(), *files):
+        Files(registry).add(content)
+
+
+def propose(known: Config, earlier: Chain, changes: Sequence[str]) -> Amendment:
+    """Each change is "NAME=VALUE", as `blindpair amendment propose --help` lists them."""
+    present = _open(known, earlier)
+    config, files, rules = replace(present, previous=amendments.lineage(present)), [], {}
+    for name, _, value in (change.partition("=") for change in changes):
+        if name == "page":
+            files.append(_own_page() if value == "release" else read_file(value))
+            config = replace(config, page=hashlib.sha256(files[-1]).digest())
+        elif name == "pardon":
+            if not re.fullmatch("[0-9a-f]{64}", value):
+                raise BadInput("name the evicted machine by its whole key, in hexadecimal")
+            config = replace(config, pardons=(*config.pardons, bytes.fromhex(value)))
+        else:
+            rules[name] = value
+    if "model" in rules:
+        files.append(catalogue.read(rules["model"]))
+    config = replace(config, rules=amend_rules(config.rules, rules))
+    return Amendment(earlier, _dated(config), tuple(files))
+
+
+def describe(known: Config, amendment: Amendment) -> Iterator[str]:
+    """Every difference, worked out from the very bytes that a group would sign."""
+    present, config = _open(known, amendment.earlier), amendment.config
+    if config.previous != amendments.lineage(present) or config.version < known.version:
+        raise BadInput("that amendment does not follow the latest configuration")
+    yield f"Version {config.version} of {config.name!r}: {amendments.lineage(config)[-1].hex()}"
+    before, after = (asdict(each) | asdict(each.rules) for each in (present, config))
+    for name, new in after.items():
+        if name in ("rules", "previous") or (old := before[name]) == new:
+            continue
+        if isinstance(new, tuple):
+            yield from (f"- {name}: {_shown(each)}" for each in old if each not in new)
+            yield from (f"+ {name}: {_shown(each)}" for each in new if each not in old)
+            if [each for each in old if each in new] != [each for each in new if each in old]:
+                yield f"  {name}: their order changes"
+        else:
+            yield f"  {name}: {_shown(old)} -> {_shown(new)}"
+    if config.page != present.page:
+        is_ours = config.page == hashlib.sha256(_own_page()).digest()
+        yield f"The page is {'' if is_ours else 'NOT '}the one in your release of Blindpair."
+    yield f"It needs {present.threshold} of the present groups, and {config.threshold} of the new."
+
+
+def sign_once(amendment: Amendment, group: Path) -> Amendment:
+    """A group that signed two amendments of one version could help to fork the federation."""
+    config = amendment.config
+    record = Folder(group / "signed").path / str(config.version)
+    if record.exists() and record.read_bytes() != config.digest():
+        raise BadInput(
+            f"this group has signed another version {config.version}; delete {record} only if "
+            "that one can never get enough signatures"
+        )
+    write_atomically(record, config.digest())
+    signature = amendments.sign(Folder(group).signer(), config)
+    return replace(amendment, signatures=amendment.signatures | signature)
+
+
+def publish(copies: Sequence[Amendment], registry: Path) -> Config:
+    """Hands it to one registry, which tells the others. Groups may have signed separate copies."""
+    first, known = copies[0], read_config(registry / "config")
+    signatures: dict[str, str] = {}
+    for copy in (copy for copy in copies if copy.config == first.config):
+        signatures |= copy.signatures
+    chain = amendments.extend(first.earlier, first.config, signatures)
+    config = _open(known, chain)
+    if config.version <= known.version:
+        raise BadInput(f"the federation already has version {known.version} of its configuration")
+    for content in first.files:
+        Files(registry).add(content)
+    # An amendment cannot be taken back, and without its files it could never take effect.
+    rules = config.rules
+    is_shipped = rules.model_digest.hex() in catalogue.SHIPPED.values()
+    if not all(
+        map(Files(registry).get, [config.page] if is_shipped else [config.page, rules.model_digest])
+    ):
+        raise BadInput("the amendment lacks the file of its page or its model")
+    write_atomically(registry / CHAIN_FILE, encode(chain))
+    return config
+
+
+def _open(known: Config, chain: Chain) -> Config:
+    try:
+        return amendments.open_chain(known, chain)
+    except PeerFault as fault:
+        raise BadInput(str(fault)) from None
+
+
+def _shown(value: object) -> str:
+    if isinstance(value, Message | tuple):
+        parts = asdict(value).values() if isinstance(value, Message) else value
+        return " ".join(map(_shown, parts))
+    return value.hex() if isinstance(value, bytes) else ascii(getattr(value, "value", value))
+
+
+def _dated(config: Config) -> Config:
+    return replace(config, expires_at_s=int(time.time()) + LIFETIME_S, release=version("blindpair"))
+
+
+def _own_page() -> bytes:
+    return page.template(page.PAGE_FILE).encode()

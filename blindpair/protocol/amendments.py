@@ -1,0 +1,148 @@
+"""How a configuration changes: by amendments that the groups sign, chained from the genesis.
+
+This is The Update Framework's root rotation. Each configuration has a small *root*, which names
+it, the root before it, and who may sign. A root counts once a threshold of the groups in the root
+before it, and a threshold of its own, have signed it.
+
+Saved launchers and old releases read these roots too, and neither can read a later release's
+configuration. So a root is JSON, and it may gain fields but must never otherwise change.
+"""
+
+import hashlib
+from collections.abc import Mapping
+from functools import lru_cache
+from itertools import pairwise
+
+import msgspec
+
+from blindpair.base.codec import Decoder, Message, encode
+from blindpair.base.errors import PeerFault
+from blindpair.base.hashing import digest
+from blindpair.base.signing import Signer, is_signed
+from blindpair.protocol.config import Config, require_protocol
+
+_PURPOSE = "launcher root"
+
+
+class Quorum(msgspec.Struct, frozen=True):
+    keys: tuple[str, ...]
+    threshold: int
+
+
+class Root(msgspec.Struct, frozen=True):
+    previous: str | None  # the hash of the root that this one amends
+    config: str  # its digest
+    groups: Quorum  # they sign the next root
+    registries: Quorum  # they endorse pages
+    expires_at_s: int  # Unix time
+    protocol: int
+    release: str  # one that speaks that protocol, for whoever must be told what to install
+
+
+class SignedRoot(msgspec.Struct, frozen=True):
+    text: str  # a `Root` as JSON, so that a reader hashes exactly what was signed
+    signatures: dict[str, str]  # by key, in hexadecimal; the genesis needs none
+
+
+class Chain(Message):
+    """One configuration, with the proof that it descends from the genesis.
+
+    Both parts stay encoded, so a release that is too old can still check who signed them.
+    """
+
+    config: bytes
+    roots: bytes  # a JSON list of `SignedRoot`, from the genesis to this configuration's own
+
+
+decode_chain: Decoder[Chain] = Decoder(Chain)
+_decode_config: Decoder[Config] = Decoder(Config)
+
+
+@lru_cache(maxsize=16)
+def root_of(config: Config) -> str:
+    """The text of its root."""
+    root = Root(
+        previous=config.previous[-1].hex() if config.previous else None,
+        config=config.digest().hex(),
+        groups=Quorum(tuple(group.key.hex() for group in config.groups), config.threshold),
+        registries=Quorum(tuple(each.key.hex() for each in config.registries), config.majority),
+        expires_at_s=config.expires_at_s,
+        protocol=config.rules.protocol_version,
+        release=config.release,
+    )
+    return msgspec.json.encode(root).decode()
+
+
+def root_hash(text: str) -> bytes:
+    return hashlib.sha256(text.encode()).digest()
+
+
+def lineage(config: Config) -> tuple[bytes, ...]:
+    """The hashes of its roots, from the genesis to its own."""
+    return (*config.previous, root_hash(root_of(config)))
+
+
+def roots_of(chain: Chain) -> tuple[SignedRoot, ...]:
+    try:
+        return msgspec.json.decode(chain.roots, type=tuple[SignedRoot, ...])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise PeerFault("the chain of amendments is malformed") from None
+
+
+def extend(earlier: Chain | None, config: Config, signatures: Mapping[str, str]) -> Chain:
+    """The chain of the configuration that follows `earlier`, or else of the genesis."""
+    roots = (*(roots_of(earlier) if earlier else ()), SignedRoot(root_of(config), dict(signatures)))
+    return Chain(encode(config), msgspec.json.encode(roots))
+
+
+def sign(group: Signer, config: Config) -> dict[str, str]:
+    signature = group.sign(_PURPOSE, lineage(config)[-1].hex().encode())
+    return {group.public.hex(): signature.hex()}
+
+
+@lru_cache(maxsize=16)  # Every roster carries its chain, and every registry announces it.
+def open_chain(known: Config, chain: Chain) -> Config:
+    """The chain's configuration, which is `known`, one of its ancestors, or a descendant.
+
+    Raises `PeerFault` for any other, and `Outdated` if this release cannot read a genuine one.
+    """
+    signed = roots_of(chain)
+    hashes = tuple(root_hash(each.text) for each in signed)
+    if not hashes or any(one != other for one, other in zip(hashes, lineage(known), strict=False)):
+        raise PeerFault("the configuration is of another federation, or of a fork of this one")
+    # Links that we already know are checked too, since we may pass them on.
+    for earlier, later in pairwise(signed):
+        _check_link(earlier, later)
+    last = _read(signed[-1])
+    if last.config != digest("config", chain.config).hex():
+        raise PeerFault("the groups signed another configuration")
+    require_protocol(last.protocol, last.release)
+    config = _decode_config(chain.config)
+    if lineage(config) != hashes:
+        raise PeerFault("the configuration does not agree with its root")
+    return config
+
+
+def _check_link(earlier: SignedRoot, later: SignedRoot) -> None:
+    if _read(later).previous != root_hash(earlier.text).hex():
+        raise PeerFault("an amendment does not follow the configuration before it")
+    for quorum in (_read(earlier).groups, _read(later).groups):
+        count = sum(_has_signed(key, later) for key in set(quorum.keys))
+        if count < quorum.threshold:
+            raise PeerFault(f"{quorum.threshold} groups must sign an amendment, and {count} have")
+
+
+def _has_signed(key: str, root: SignedRoot) -> bool:
+    statement = root_hash(root.text).hex().encode()
+    try:
+        signature = bytes.fromhex(root.signatures.get(key, ""))
+        return is_signed(bytes.fromhex(key), signature, _PURPOSE, statement)
+    except ValueError:
+        return False
+
+
+def _read(signed: SignedRoot) -> Root:
+    try:
+        return msgspec.json.decode(signed.text, type=Root)
+    except (msgspec.DecodeError, RecursionError):
+        raise PeerFault("a root is malformed") from None
