@@ -125,7 +125,7 @@ class Attempt:
         self.sent: list[bytes] = []  # by step: what a judge needs to replay the partner
         self.signed_digests: list[SignedDigest] = []  # that have not yet gone into the transcript
         self.is_over = False
-        self._engine = engine
+        self.engine = engine
         self._expander = HostExpander(engine.pcg, side, assignment.seed, self.manifest)
         self._inputs = inputs_by_position(
             assignment.job,
@@ -173,7 +173,7 @@ class Attempt:
     def _given(self, step: Step, dpf_keys: memoryview) -> Rows:
         """Made for a whole chunk at once, since between two steps the caches go cold."""
         random = RANDOM[self.side]
-        pad_words = self._engine.host_script(self.side, step.form).words[random]
+        pad_words = self.engine.host_script(self.side, step.form).words[random]
         return {
             Region.INPUT: self._inputs[step.positions],
             Region.MEMORY: self._memory,
@@ -200,7 +200,7 @@ class Attempt:
 
     def _expand(self, dealt: Dealt) -> Rows:
         step = dealt.step
-        words = self._engine.host_script(self.side, step.form).words
+        words = self.engine.host_script(self.side, step.form).words
         rows = dict(dealt.given)
         nodes = self._expander.expand(dealt.pcg_corrections, step.blocks)
         for region, block in ((Region.ROOT_NODES, 0), (Region.TABLE_NODES, step.root_blocks)):
@@ -213,7 +213,7 @@ class Attempt:
         return self.waiting.popleft(), prepared
 
     def end_step(self, dealt: Dealt, openings: Sequence[slice], results: Rows) -> Outcome:
-        number, engine = len(self.sent), self._engine
+        number, engine = len(self.sent), self.engine
         sent, received = results[Region.SENT], results[Region.RECEIVED]
         self.sent.append(sent.tobytes())
         latest = dealt.chunk_digest, self.sent[-1], received.tobytes()
@@ -248,10 +248,11 @@ class _Member(NamedTuple):
 
 
 class Cohort:
-    """The next step of several attempts, all of one form, as one run of its script."""
+    """The next step of several attempts, all of one model and form, as one run of its script."""
 
-    def __init__(self, engine: Engine, side: Side, form: Form, attempts: Sequence[Attempt]) -> None:
-        self._script = engine.host_script(side, form)
+    def __init__(self, attempts: Sequence[Attempt]) -> None:
+        first, engine = attempts[0], attempts[0].engine
+        self._script = engine.host_script(first.side, first.waiting[0].step.form)
         self.members: list[_Member] = []
         given, end = [], 0
         for attempt in attempts:

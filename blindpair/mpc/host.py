@@ -12,7 +12,7 @@ heard of it, but nothing more is sent or signed for it.
 import enum
 import hmac
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -29,7 +29,7 @@ from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Dropped, Event
 from blindpair.mpc.job import Side
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES
 from blindpair.mpc.replay import Record
-from blindpair.mpc.schedule import engine_for
+from blindpair.mpc.schedule import Engine, engine_for
 from blindpair.mpc.transcript import Transcript
 
 _IDLES_A_PASS = 8  # fewer than a token has exchanges
@@ -61,12 +61,11 @@ _NOTE_BYTES = (COIN_BYTES, SUMS_BYTES, 32, 64)
 class Host:
     """After `PartnerFault` a host is useless, and so are all its requests."""
 
-    def __init__(
-        self, model: Model, side: Side, signer: Signer, partner_key: bytes, seats: int
-    ) -> None:
+    def __init__(self, side: Side, signer: Signer, partner_key: bytes, seats: int) -> None:
         if not 0 < seats <= MAX_SEATS:
             raise ValueError(f"a host has 1 to {MAX_SEATS} seats")
-        self._engine, self._side, self._seats = engine_for(model), side, seats
+        self._engine_for: Callable[[Model], Engine] = engine_for
+        self._side, self._seats = side, seats
         self._signer, self._partner_key = signer, partner_key
         self._agreement = Agreement()
         self._attempts: dict[bytes, Attempt] = {}
@@ -87,13 +86,13 @@ class Host:
     def __len__(self) -> int:
         return len(self._attempts)
 
-    def admit(self, assignment: Assignment) -> Record:
+    def admit(self, model: Model, assignment: Assignment) -> Record:
         """The shell must keep within `seats`, and must never admit one manifest twice."""
         if assignment.manifest in self._attempts:
             raise ClientFault("this question is already running")
         if len(self) == self._seats:
             raise ValueError("every seat is taken")
-        attempt = Attempt(self._engine, self._side, assignment)
+        attempt = Attempt(self._engine_for(model), self._side, assignment)
         self._attempts[attempt.manifest] = attempt
         self._records[attempt.manifest] = Record(attempt.sent)
         return self._records[attempt.manifest]
@@ -177,10 +176,10 @@ class Host:
         ready = [
             attempt for _, attempt in sorted(self._attempts.items()) if self._is_ready(attempt)
         ]
-        by_form: defaultdict[Form, list[Attempt]] = defaultdict(list)
+        alike: defaultdict[tuple[bytes, Form], list[Attempt]] = defaultdict(list)
         for attempt in ready:
-            by_form[attempt.waiting[0].step.form].append(attempt)
-        self._running = [Cohort(self._engine, self._side, *alike) for alike in by_form.items()]
+            alike[attempt.engine.model.digest, attempt.waiting[0].step.form].append(attempt)
+        self._running = list(map(Cohort, alike.values()))
         self._unprepared = ready
         return [attempt.manifest for attempt in ready]
 

@@ -139,7 +139,7 @@ def _run_step(engine: Engine, attempt: Attempt, received: bytes) -> Outcome:
     if len(received) != 8 * step.rows * script.words[Region.RECEIVED]:
         raise BadEvidence("a step's transcript has the wrong length")
     theirs = np.frombuffer(received, np.uint64).reshape(step.rows, -1)
-    cohort = Cohort(engine, attempt.side, step.form, [attempt])
+    cohort = Cohort([attempt])
     for opening in script.openings:
         outcomes = cohort.advance(theirs[:, opening])
     return outcomes[0]

@@ -9,7 +9,7 @@ from blindpair.model.tokenizer import PAD_MULTIPLE
 from blindpair.mpc.attempt import Assignment, Attempt, Cohort, Outcome
 from blindpair.mpc.dealer import deal
 from blindpair.mpc.job import Job, Side, masked_input_bytes
-from blindpair.mpc.schedule import Engine, engine_for
+from blindpair.mpc.schedule import engine_for
 from blindpair.mpc.seeds import host_seed
 
 
@@ -32,7 +32,7 @@ def rerun(
         for attempt in hosts:
             attempt.add_dealt(preprocessing)
         while hosts[Side.A].waiting:
-            if (outcome := _run_step(engine, hosts)).token:
+            if (outcome := _run_step(hosts)).token:
                 yield Due(outcome.token[1], outcome.round_hashes, chunk)
 
 
@@ -43,11 +43,8 @@ def warm_up(model: Model) -> None:
     list(rerun(model, job, blank, blank, bytes(masked_input_bytes(job)), blank))
 
 
-def _run_step(engine: Engine, hosts: list[Attempt]) -> Outcome:
-    of_a, of_b = (
-        Cohort(engine, side, attempt.waiting[0].step.form, [attempt])
-        for side, attempt in zip(Side, hosts, strict=True)
-    )
+def _run_step(hosts: list[Attempt]) -> Outcome:
+    of_a, of_b = (Cohort([attempt]) for attempt in hosts)
     while True:
         from_a, from_b = of_a.outgoing, of_b.outgoing
         of_b.advance(from_a)

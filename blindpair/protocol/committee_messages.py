@@ -5,8 +5,6 @@ from blindpair.mpc.dealer import Chunk, SignedDigest
 
 MAX_CHUNK_BYTES = 8 * 2**20  # a chunk holds at least one row, and a row of `small` is over 6 MB
 
-PING_INTERVAL_S = 0.5
-DEALER_PING_INTERVAL_S = 1.0  # a host has one partner, but a dealer for each request
 SILENCE_S = 3.0
 """A peer that says nothing for this long is taken for frozen or cut off."""
 

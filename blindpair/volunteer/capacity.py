@@ -2,13 +2,13 @@
 
 import math
 from collections import Counter, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from blindpair.base.errors import BadInput
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, NONCE_LIFE_S, AdvertisedCapacity
-from blindpair.protocol.envelopes import NONCE_BYTES
-from blindpair.volunteer.channels import PARTNERS, TICK_S, Channel, Context, Peer, Request
+from blindpair.protocol.envelopes import NONCE_BYTES, Seat
+from blindpair.volunteer.channels import TICK_S, Channel, Context, Peer, Request
 
 USUAL_ANSWER_TOKENS = 300
 
@@ -59,6 +59,13 @@ MAX_USES = 2**16
 
 
 class Nonces:
+    """Why no envelope runs twice.
+
+    A manifest must carry a nonce that this process drew lately, and each nonce remembers the
+    manifests that used it. A restart forgets both together, so this needs neither a disk, which
+    could be rewound, nor a clock that agrees with anyone's.
+    """
+
     def __init__(self, random_bytes: Callable[[int], bytes]) -> None:
         self._random_bytes = random_bytes
         self._live: deque[tuple[bytes, set[bytes]]] = deque(maxlen=2)
@@ -89,38 +96,18 @@ PROMISE_S = 4.0
 """From a gateway's offer to a client until the envelope arrives: a few polls and a batch."""
 
 
-class Seats:
-    """The seats of one kind, or the tokens of the answers in them.
+class Advertiser:
+    """Shares our room among the gateways, ahead of any arrival.
 
-    A gateway is offered those it uses, and an equal part of the free ones. So adverts follow the
-    load within a tick or two, and are computed from nothing but what the ticks have shown.
+    A gateway is offered what it uses, and an equal part of what is free. Both are counted from the
+    open `requests` each time, so there is no tally that could lose a seat.
     """
 
-    def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
-        self._used: Counter[bytes] = Counter()
-
-    @property
-    def is_full(self) -> bool:
-        return self._used.total() >= seats_for(self._capacity)
-
-    def take(self, gateway: bytes, count: int = 1) -> None:
-        self._used[gateway] += count
-
-    def free(self, gateway: bytes, count: int = 1) -> None:
-        self._used -= Counter({gateway: count})
-
-    def advertise(self, gateway: bytes, gateway_count: int) -> int:
-        # Rounded up, so that the last free seat is not stranded; negative while overdrawn.
-        share = math.ceil((self._capacity - self._used.total()) / gateway_count)
-        return max(0, self._used[gateway] + share)
-
-
-class Advertiser:
-    def __init__(self, context: Context, capacity: Capacity, nonces: Nonces) -> None:
-        self._context, self._nonces = context, nonces
-        self._hosting, self._dealing = Seats(capacity.hosting), Seats(capacity.dealing)
-        self._tokens = Seats(capacity.tokens) if capacity.tokens else None
+    def __init__(
+        self, context: Context, capacity: Capacity, nonces: Nonces, requests: Iterable[Request]
+    ) -> None:
+        self._clock, self._watch = context.clock, context.watch
+        self._capacity, self._nonces, self._requests = capacity, nonces, requests
         self._sent: dict[Channel, tuple[AdvertisedCapacity, float]] = {}
         self._closes_at_s = math.inf
         # No room is kept for these gateways. The spare seats cover what they are offered.
@@ -128,24 +115,16 @@ class Advertiser:
 
     @property
     def is_closed(self) -> bool:
-        return self._context.clock.now_s() >= self._closes_at_s
+        return self._clock.now_s() >= self._closes_at_s
 
     def withdraw(self) -> None:
         """Advertise nothing more. What the gateways have already promised is still taken."""
-        self._closes_at_s = self._context.clock.now_s() + PROMISE_S
+        self._closes_at_s = self._clock.now_s() + PROMISE_S
 
-    def has_room_for(self, request: Request) -> bool:
-        return not (self.is_closed or self._seats(request).is_full)
-
-    def take(self, request: Request) -> None:
-        self._seats(request).take(request.gateway.key)
-        if self._tokens and request.seat.is_host:
-            self._tokens.take(request.gateway.key, request.manifest.terms.job.answer_length)
-
-    def free(self, request: Request) -> None:
-        self._seats(request).free(request.gateway.key)
-        if self._tokens and request.seat.is_host:
-            self._tokens.free(request.gateway.key, request.manifest.terms.job.answer_length)
+    def has_room_for(self, seat: Seat) -> bool:
+        capacity = self._capacity.hosting if seat.is_host else self._capacity.dealing
+        taken = sum(request.seat.is_host == seat.is_host for request in self._requests)
+        return taken < seats_for(capacity) and not self.is_closed
 
     def forget(self, gateway: Channel) -> None:
         self._sent.pop(gateway, None)
@@ -153,28 +132,35 @@ class Advertiser:
     def is_due(self, gateway: Channel) -> bool:
         """At whichever tick comes nearest to the interval."""
         _, sent_at_s = self._sent.get(gateway, (None, -math.inf))
-        return self._context.clock.real_s() - sent_at_s > ADVERTISE_EVERY_S - TICK_S / 2
+        return self._clock.real_s() - sent_at_s > ADVERTISE_EVERY_S - TICK_S / 2
 
     def renew(self, gateway: Channel) -> list[AdvertisedCapacity]:
         """The advert to send now, if it has changed or is due."""
-        linked = {each.key for each in self._context.watch.channels(Peer.GATEWAY)}
-        advert = self._advertise(gateway.key, len({gateway.key, *linked - self.standing_by}))
+        advert = self._advertise(gateway)
         if not self.is_due(gateway) and advert == self._sent[gateway][0]:
             return []
-        self._sent[gateway] = advert, self._context.clock.real_s()
+        self._sent[gateway] = advert, self._clock.real_s()
         return [advert]
 
-    def _advertise(self, gateway: bytes, gateway_count: int) -> AdvertisedCapacity:
+    def _advertise(self, gateway: Channel) -> AdvertisedCapacity:
         if self._closes_at_s < math.inf:
             return AdvertisedCapacity(self._nonces.current, 0, 0, is_leaving=True)
-        watch = self._context.watch
+        linked = {each.key for each in self._watch.channels(Peer.GATEWAY)}
+        sharers = len({gateway.key, *linked - self.standing_by})
+        hosted, dealt, tokens = Counter[Channel](), Counter[Channel](), Counter[Channel]()
+        for request in self._requests:
+            (hosted if request.seat.is_host else dealt)[request.gateway] += 1
+            if request.seat.is_host:
+                tokens[request.gateway] += request.terms.job.answer_length
+
+        def offer(capacity: int, used: Counter[Channel]) -> int:
+            # Rounded up, so that the last free seat is not stranded; negative while overdrawn.
+            return max(0, used[gateway] + math.ceil((capacity - used.total()) / sharers))
+
         return AdvertisedCapacity(
             self._nonces.current,
-            self._hosting.advertise(gateway, gateway_count),
-            self._dealing.advertise(gateway, gateway_count),
-            max(map(watch.round_trip_ms, watch.channels(*PARTNERS)), default=0),
-            tokens=self._tokens.advertise(gateway, gateway_count) if self._tokens else None,
+            offer(self._capacity.hosting, hosted),
+            offer(self._capacity.dealing, dealt),
+            self._watch.round_trip_ms(),
+            tokens=offer(self._capacity.tokens, tokens) if self._capacity.tokens else None,
         )
-
-    def _seats(self, request: Request) -> Seats:
-        return self._hosting if request.seat.is_host else self._dealing

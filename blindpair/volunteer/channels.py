@@ -13,15 +13,10 @@ from blindpair.model.model import Model
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import Host
 from blindpair.mpc.job import Job, Side
-from blindpair.protocol.committee_messages import (
-    DEALER_PING_INTERVAL_S,
-    PING_INTERVAL_S,
-    SILENCE_S,
-    Ping,
-    Pong,
-)
+from blindpair.protocol.committee_messages import SILENCE_S, Ping, Pong
+from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Outcome
-from blindpair.protocol.envelopes import Manifest, Seat
+from blindpair.protocol.envelopes import Manifest, Seat, Terms
 from blindpair.protocol.evidence import DealerCharge, HostCharge, Witness
 from blindpair.protocol.notices import Complaint, ConflictNotice
 
@@ -96,6 +91,8 @@ class Outbox(Protocol):
         """Tell the registries."""
 
 
+PING_INTERVAL_S = 0.5
+DEALER_PING_INTERVAL_S = 1.0  # a host has one partner, but a dealer for each request
 _ROUND_TRIPS_KEPT = 32
 _WRAP_MS = 2**32
 
@@ -108,6 +105,8 @@ class _Liveness:
 
 
 class Watch:
+    """Which links are up, which have fallen silent, and how far away their peers are."""
+
     def __init__(self, clock: Clock, outbox: Outbox) -> None:
         self._clock, self._outbox = clock, outbox
         self._liveness: dict[Channel, _Liveness] = {}
@@ -133,34 +132,29 @@ class Watch:
             liveness.round_trips_ms.append((self._now_ms() - message.sent_at_ms) % _WRAP_MS)
 
     def spare_ping(self, channel: Channel) -> None:
-        """Put off the next ping: preprocessing, or a request for it, has just shown that we are
-        alive.
-        """
+        """Put off the next ping, since a chunk or a request for one has shown that we live."""
         if liveness := self._liveness.get(channel):
             liveness.pinged_at_s = self._clock.real_s()
 
-    def round_trip_ms(self, channel: Channel) -> int:
-        """The least of the last few, since the rest is queueing. 0 if there is none yet."""
-        liveness = self._liveness.get(channel)
-        return min(liveness.round_trips_ms, default=0) if liveness else 0
+    def round_trip_ms(self) -> int:
+        """To our furthest partner. Each link's least counts, since the rest is queueing."""
+        links = (self._liveness[partner] for partner in self.channels(*PARTNERS))
+        return max((min(link.round_trips_ms, default=0) for link in links), default=0)
 
     def tick(self) -> list[Channel]:
         """Ping the committee members, and return those that have been silent too long."""
-        now_s, real_s = self._clock.now_s(), self._clock.real_s()
-        committee = {
-            c: liveness for c, liveness in self._liveness.items() if c.peer is not Peer.GATEWAY
-        }
-        for channel, liveness in committee.items():
+        now_s, real_s, silent = self._clock.now_s(), self._clock.real_s(), []
+        for channel, liveness in self._liveness.items():
+            if channel.peer is Peer.GATEWAY:
+                continue
             interval_s = PING_INTERVAL_S if channel.peer in PARTNERS else DEALER_PING_INTERVAL_S
             if real_s - liveness.pinged_at_s > interval_s - TICK_S / 2:
                 liveness.pinged_at_s = real_s
                 # Only a partner answers. To a dealer, the time would show how late this tick ran.
                 self._outbox.send(channel, Ping(self._now_ms() if channel.peer in PARTNERS else 0))
-        return [
-            channel
-            for channel, liveness in committee.items()
-            if now_s - liveness.heard_at_s > SILENCE_S
-        ]
+            if now_s - liveness.heard_at_s > SILENCE_S:
+                silent.append(channel)
+        return silent
 
     def _now_ms(self) -> int:
         return int(1000 * self._clock.now_s()) % _WRAP_MS
@@ -173,7 +167,7 @@ call."""
 
 @dataclass(frozen=True)
 class Engine:
-    make_host: Callable[[Model, Side, Signer, bytes, int], Host] = Host
+    make_host: Callable[[Side, Signer, bytes, int], Host] = Host
     make_dealer: Callable[[Model, Job, bytes, bytes, Signer], Dealer] = Dealer
 
 
@@ -183,9 +177,14 @@ class Request:
 
     id: bytes
     manifest: Manifest
+    model: Model
     seat: Seat
     gateway: Channel
     started_at_s: float
+
+    @property
+    def terms(self) -> Terms:
+        return self.manifest.terms
 
     @property
     def host_seat(self) -> Seat:
@@ -201,7 +200,7 @@ class Request:
 
     def channel(self, seat: Seat) -> Channel:
         """The link from our seat to another."""
-        key = self.manifest.terms.committee.members[seat]
+        key = self.terms.committee.members[seat]
         if not self.seat.is_host:
             return Channel(Peer.FED_HOST, key)
         peers = {Seat.HOST_A: Peer.HOST_A, Seat.HOST_B: Peer.HOST_B}
@@ -215,8 +214,10 @@ class End(Protocol):
 
 @dataclass(frozen=True, repr=False)
 class Context:
-    model: Model
+    """What the core hands to each of its parts."""
+
     signer: Signer
+    directory: Directory
     engine: Engine
     clock: Clock
     outbox: Outbox

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 
 from blindpair.base.errors import ClientFault, PeerFault
@@ -11,12 +11,19 @@ from blindpair.model.model import Model
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.protocol import committee_messages, dispatch
 from blindpair.protocol.assignment import check_committee, places_in_line
+from blindpair.protocol.committee_messages import (
+    Contradiction,
+    Frame,
+    Preprocessing,
+    Ready,
+    Stop,
+    Want,
+)
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import MAX_BUNDLED, Bundle, Ended, FromVolunteer, Outcome
 from blindpair.protocol.enrolment import Enrolment
-from blindpair.protocol.envelopes import Seat, Terms, open_as_dealer, open_as_host
-from blindpair.protocol.roster import Roster
+from blindpair.protocol.envelopes import Part, Seat, Terms, open_as_dealer, open_as_host
 from blindpair.volunteer.capacity import Advertiser, Capacity, Nonces, seats_for
 from blindpair.volunteer.channels import (
     Channel,
@@ -30,37 +37,7 @@ from blindpair.volunteer.channels import (
 )
 from blindpair.volunteer.dealer import Dealing
 from blindpair.volunteer.disputes import Complaints, Disputes
-from blindpair.volunteer.host import Hosting, NoSeat
-
-
-def is_lawful(directory: Directory, terms: Terms) -> bool:
-    """Whether that epoch's draw could have given this committee, with nobody evicted since."""
-    roster = directory.rosters.get(terms.epoch)
-    if roster is None:
-        return False
-    try:
-        check_committee(roster, terms.committee)
-    except PeerFault:
-        return False
-    return not any(directory.verdict_on(roster[key]) for key in terms.committee.members)
-
-
-def standing_channels(directory: Directory, key: bytes) -> set[Channel]:
-    """Every gateway, and our partner of every epoch whose requests may still come."""
-    channels = set()
-    for roster in directory.rosters.values():
-        channels |= {Channel(Peer.GATEWAY, gateway.key) for gateway in roster.listed(Role.GATEWAY)}
-        if partner := partner_channel(roster, key):
-            channels.add(partner)
-    return channels
-
-
-def partner_channel(roster: Roster, key: bytes) -> Channel | None:
-    partner = roster.partner(key)
-    if partner is None:
-        return None
-    return Channel(Peer.HOST_B if (key, partner) in roster.pairs else Peer.HOST_A, partner)
-
+from blindpair.volunteer.host import Hosting
 
 FEW_REQUESTS = 8
 """With more, news waits for the next advert. Gateways could not bear more from a busy network."""
@@ -93,7 +70,7 @@ class Equipment:
     signer: Signer
     sealing_secret: bytes
     enrolment: Enrolment
-    model: Model
+    models: Mapping[bytes, Model]  # by digest: an amendment can bring another
     capacity: Capacity
     engine: Engine
     monotonic: Callable[[], float]
@@ -109,22 +86,15 @@ class Volunteer:
         self._clock = Clock(equipment.monotonic)
         self._watch = Watch(self._clock, outbox)
         self._nonces = Nonces(equipment.random_bytes)
-        context = Context(
-            equipment.model,
-            equipment.signer,
-            equipment.engine,
-            self._clock,
-            outbox,
-            self._watch,
-            self._end,
-        )
-        seats = seats_for(equipment.capacity.hosting)
-        self._disputes = Disputes(context, directory, seats)
-        self._complaints = Complaints(context, directory, equipment.enrolment, equipment.unix_time)
+        signer, engine = equipment.signer, equipment.engine
+        context = Context(signer, directory, engine, self._clock, outbox, self._watch, self._end)
+        self._requests: dict[bytes, Request] = {}
+        capacity, seats = equipment.capacity, seats_for(equipment.capacity.hosting)
+        self._disputes = Disputes(context, seats)
+        self._complaints = Complaints(context, equipment.enrolment, equipment.unix_time)
         self._hosting = Hosting(context, seats, self._disputes, self._complaints)
         self._dealing = Dealing(context)
-        self._advertiser = Advertiser(context, equipment.capacity, self._nonces)
-        self._requests: dict[bytes, Request] = {}
+        self._advertiser = Advertiser(context, capacity, self._nonces, self._requests.values())
         self._standing: set[Channel] = set()
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
@@ -142,7 +112,7 @@ class Volunteer:
         return self._standing | gateways | self._hosting.channels() | self._dealing.channels()
 
     def read_directory(self) -> None:
-        self._standing = standing_channels(self._directory, self._own.signer.public)
+        self._standing = set(_standing_channels(self._directory, self._own.signer.public))
         places = places_in_line(self._directory.newest) if self._directory.rosters else {}
         self._advertiser.standing_by = {gateway for gateway, place in places.items() if place}
         for notice in self._disputes.read_directory():
@@ -153,13 +123,9 @@ class Volunteer:
         self._tell_gateways(at_once=True)
 
     @property
-    def is_idle(self) -> bool:
-        return not self._requests
-
-    @property
     def is_drained(self) -> bool:
         may_get_more = self._watch.channels(Peer.GATEWAY) and not self._advertiser.is_closed
-        return self.is_idle and not may_get_more and self._clock.now_s() >= self._needed_until_s
+        return not (self._requests or may_get_more) and self._clock.now_s() >= self._needed_until_s
 
     def connect(self, channel: Channel) -> None:
         self._watch.add(channel)
@@ -185,7 +151,7 @@ class Volunteer:
     def owes_preprocessing(self, host: Channel) -> bool:
         return self._dealing.next_turn(host) is not None
 
-    def deal(self, host: Channel) -> committee_messages.Preprocessing | None:
+    def deal(self, host: Channel) -> Preprocessing | None:
         """The next chunk for that host. The shell asks when the link has room."""
         if request := self._dealing.next_turn(host):
             with self._confined_to_request(request):
@@ -216,44 +182,33 @@ class Volunteer:
 
     def _route(self, channel: Channel, message: object) -> None:
         match message:
-            case committee_messages.Frame():
+            case Frame():
                 self._hosting.receive_frame(channel, message)
-            case committee_messages.Want() | committee_messages.Stop() if (
-                channel.peer is Peer.FED_HOST
-            ):
+            case Want() | Stop() if channel.peer is Peer.FED_HOST:
                 self._dealing.receive(channel, message)
-            case (
-                committee_messages.Ready()
-                | committee_messages.Preprocessing()
-                | committee_messages.Stop()
-            ):
+            case Ready() | Preprocessing() | Stop():
                 if request := self._requests.get(message.manifest):
                     with self._confined_to_request(request):
                         self._hosting.receive_from_dealer(channel, message)
-            case committee_messages.Contradiction():
+            case Contradiction():
                 self._disputes.take_contradiction(channel, message)
-            case _:
-                self._obey(channel, message)
-
-    def _obey(self, channel: Channel, message: object) -> None:
-        match message:
             case dispatch.Dispute():
                 with contextlib.suppress(PeerFault):  # a client's bad proof must not cost the link
                     self._disputes.take_dispute(message)
             case dispatch.Run():
-                self._run(channel, message)
+                self._run(channel, message.part)
             case dispatch.Cancel(manifest):
                 if (request := self._requests.get(manifest)) and request.gateway == channel:
                     self._release(request)
 
-    def _run(self, gateway: Channel, run: dispatch.Run) -> None:
-        part, manifest, now_s = run.part, run.part.manifest, self._clock.now_s()
-        request = Request(manifest.id(), manifest, part.seat, gateway, now_s)
-        if (refusal := self._refusal(request)) is not None:
-            self._outbox.send(gateway, Ended(request.id, refusal))
+    def _run(self, gateway: Channel, part: Part) -> None:
+        manifest, terms = part.manifest.id(), part.manifest.terms
+        if (refusal := self._refusal(manifest, terms, part.seat)) is not None:
+            self._outbox.send(gateway, Ended(manifest, refusal))
             return
-        self._requests[request.id] = request
-        self._advertiser.take(request)
+        model, now_s = self._own.models[terms.model], self._clock.now_s()
+        request = Request(manifest, part.manifest, model, part.seat, gateway, now_s)
+        self._requests[manifest] = request
         with self._confined_to_request(request):
             if request.seat.is_host:
                 self._hosting.start(request, open_as_host(part, self._own.sealing_secret))
@@ -273,16 +228,15 @@ class Volunteer:
             if is_same_token and earlier.gateway != request.gateway:
                 self._end(earlier, Outcome.ABANDONED)
 
-    def _refusal(self, request: Request) -> Outcome | None:
-        terms, seat = request.manifest.terms, request.seat
+    def _refusal(self, manifest: bytes, terms: Terms, seat: Seat) -> Outcome | None:
         is_for_us = terms.committee.members[seat] == self._own.signer.public
-        if not (is_for_us and terms.model == self._own.model.digest):
+        if not (is_for_us and terms.model in self._own.models):
             return Outcome.DECLINED
-        if not is_lawful(self._directory, terms) or self._has_accused_member(request):
+        if not _is_lawful(self._directory, terms) or self._has_accused_member(terms):
             return Outcome.DECLINED
-        if not self._nonces.use(terms.nonces[seat], request.id):
+        if not self._nonces.use(terms.nonces[seat], manifest):
             return Outcome.DECLINED
-        return None if self._advertiser.has_room_for(request) else Outcome.FULL
+        return None if self._advertiser.has_room_for(seat) else Outcome.FULL
 
     def _end(self, request: Request, outcome: Outcome, suspect: Seat | None = None) -> None:
         if request.id not in self._requests:
@@ -297,19 +251,17 @@ class Volunteer:
     def _release(self, request: Request) -> None:
         del self._requests[request.id]
         self._needed_until_s = self._clock.now_s() + _OBJECTION_S
-        self._advertiser.free(request)
         self._disputes.note_end(request)
         (self._hosting if request.seat.is_host else self._dealing).stop(request)
 
     def _end_unwanted(self) -> None:
         oldest_s = self._clock.now_s() - self._directory.config.rules.deadline_s
         for request in list(self._requests.values()):
-            if request.started_at_s < oldest_s or self._has_accused_member(request):
+            if request.started_at_s < oldest_s or self._has_accused_member(request.terms):
                 self._end(request, Outcome.ABANDONED)
 
-    def _has_accused_member(self, request: Request) -> bool:
-        members = request.manifest.terms.committee.members
-        return self._directory.has_accused(self._own.signer.public, members)
+    def _has_accused_member(self, terms: Terms) -> bool:
+        return self._directory.has_accused(self._own.signer.public, terms.committee.members)
 
     def _take_stale_conflict(self, terms: Terms) -> None:
         """Only a partner that held its proof back until we had forgotten the attempt brings one."""
@@ -327,7 +279,7 @@ class Volunteer:
             self._release(request)
 
     def _send_frames(self) -> None:
-        for partner in self._hosting.partners():
+        for partner in list(self._hosting.engines):
             try:
                 self._hosting.send_frame(partner)
             except Exception as error:
@@ -346,8 +298,26 @@ class Volunteer:
             yield
         except ClientFault:
             self._end(request, Outcome.BAD_ENVELOPE)
-        except NoSeat:
-            self._end(request, Outcome.FULL)
         except Exception as bug:
             log_bug(bug)
             self._end(request, Outcome.BROKEN)
+
+
+def _is_lawful(directory: Directory, terms: Terms) -> bool:
+    """Whether that epoch has this model, and could draw this committee. None may be evicted."""
+    roster = directory.rosters.get(terms.epoch)
+    if roster is None or terms.model != roster.config.rules.model_digest:
+        return False
+    try:
+        check_committee(roster, terms.committee)
+    except PeerFault:
+        return False
+    return not any(directory.verdict_on(roster[key]) for key in terms.committee.members)
+
+
+def _standing_channels(directory: Directory, key: bytes) -> Iterator[Channel]:
+    """Every gateway, and our partner of every epoch whose requests may still come."""
+    for roster in directory.rosters.values():
+        yield from (Channel(Peer.GATEWAY, gateway.key) for gateway in roster.listed(Role.GATEWAY))
+        if partner := roster.partner(key):
+            yield Channel(Peer.HOST_B if (key, partner) in roster.pairs else Peer.HOST_A, partner)

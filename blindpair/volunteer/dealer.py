@@ -37,8 +37,8 @@ class Dealing:
 
     def start(self, request: Request, master: bytes) -> None:
         context, host = self._context, request.channel(request.host_seat)
-        job = request.manifest.terms.job
-        dealer = context.engine.make_dealer(context.model, job, master, request.id, context.signer)
+        model, job = request.model, request.terms.job
+        dealer = context.engine.make_dealer(model, job, master, request.id, context.signer)
         chunks = dealer.chunks(request.seat.side)
         self._deals[request.id] = Deal(request, host, chunks)
         self._served_at_s[host] = context.clock.now_s()

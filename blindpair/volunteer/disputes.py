@@ -22,7 +22,6 @@ from blindpair.mpc.job import Side
 from blindpair.mpc.replay import Evidence, Record
 from blindpair.mpc.seeds import host_seed
 from blindpair.protocol.committee_messages import Contradiction
-from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import BadTag, Dispute, Tokens
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.envelopes import HostSecrets, Terms
@@ -52,8 +51,8 @@ class _Dealt:
 
 
 class Disputes:
-    def __init__(self, context: Context, directory: Directory, seats: int) -> None:
-        self._context, self._directory, self._seats = context, directory, seats
+    def __init__(self, context: Context, seats: int) -> None:
+        self._context, self._directory, self._seats = context, context.directory, seats
         self._parts: dict[bytes, _Hosted | _Dealt] = {}
         self._hosted_until_s: dict[bytes, float] = {}  # of those that have ended, oldest first
         self._dealt_until_s: dict[bytes, float] = {}
@@ -143,7 +142,7 @@ class Disputes:
 
         def exhibits(chunks: int) -> Iterator[bytes]:
             """From the start each time, since a hearing may break off and be held again."""
-            dealt = deal(self._context.model, request.manifest.terms.job, part.master, request.id)
+            dealt = deal(request.model, request.terms.job, part.master, request.id)
             return chain([seed], islice(dealt, chunks))
 
         self._submit(part, Witness(request.id, accused), exhibits)
@@ -166,15 +165,15 @@ class Disputes:
 
 
 class Complaints:
-    def __init__(
-        self,
-        context: Context,
-        directory: Directory,
-        enrolment: Enrolment,
-        unix_time: Callable[[], float],
-    ) -> None:
-        self._context, self._directory = context, directory
-        self._enrolment, self._unix_time = enrolment, unix_time
+    """A host's word to the registries against a member whose misconduct it cannot prove.
+
+    It complains only of what no gateway can bring about, by withholding an envelope or cancelling
+    one member. So a gateway has no means to take honest machines out of the clients' draw.
+    """
+
+    def __init__(self, context: Context, own: Enrolment, unix_time: Callable[[], float]) -> None:
+        self._context, self._directory = context, context.directory
+        self._enrolment, self._unix_time = own, unix_time
         self._stalls: dict[bytes, tuple[Terms, float]] = {}  # by the accused, with when to report
 
     def of_misconduct(self, terms: Terms, accused: bytes) -> None:

@@ -1,9 +1,9 @@
 """The host's half of a volunteer: an engine for each partner, fed by each request's dealer."""
 
-from blindpair.base.errors import BlindpairError, DealerFault
+from blindpair.base.errors import DealerFault
 from blindpair.mpc.attempt import Assignment
-from blindpair.mpc.dealer import Chunk
 from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Dropped, Event, Finished, Released
+from blindpair.mpc.host import Host
 from blindpair.mpc.job import Side
 from blindpair.mpc.replay import Record
 from blindpair.mpc.transcript import Transcript, joined
@@ -30,6 +30,8 @@ STARTING_S = 6.0  # added to both until the first token: a batch's prompts all f
 
 
 class Hosted:
+    """One request that we host: its preprocessing, its tokens, and whom it is waiting for."""
+
     def __init__(
         self, context: Context, request: Request, secrets: HostSecrets, record: Record
     ) -> None:
@@ -94,7 +96,7 @@ class Hosted:
         return Draft(self.request.id, index, sealed, transcript)
 
     def dismiss_dealer(self) -> None:
-        is_finished = self._tokens_sent == self.request.manifest.terms.job.answer_length
+        is_finished = self._tokens_sent == self.request.terms.job.answer_length
         self._context.outbox.send(self.dealer, Stop(self.request.id, is_finished))
 
     def has_stalled(self, suspect: Seat) -> bool:
@@ -113,71 +115,19 @@ class Hosted:
         return None
 
 
-class NoSeat(BlindpairError):
-    """Requests that we dropped hold their seats until the partner has heard of it."""
-
-
-class Pair:
-    """Lives as long as one link to the partner, since the two engines count its frames."""
-
-    def __init__(self, context: Context, partner: Channel, seats: int) -> None:
-        side = Side.A if partner.peer is Peer.HOST_B else Side.B
-        self._host = context.engine.make_host(
-            context.model, side, context.signer, partner.key, seats
-        )
-        self._context, self._partner, self._seats = context, partner, seats
-        self.running: dict[bytes, Hosted] = {}
-
-    def admit(self, request: Request, secrets: HostSecrets) -> Hosted:
-        if len(self._host) >= self._seats:
-            raise NoSeat("every seat of the pair is taken")
-        job, dealers = request.manifest.terms.job, request.manifest.terms.committee.dealers
-        assignment = Assignment(
-            request.id, job, secrets.seed, secrets.masked_input, secrets.input_key, dealers
-        )
-        hosted = Hosted(self._context, request, secrets, self._host.admit(assignment))
-        self.running[request.id] = hosted
-        hosted.want(self._host.wanted(request.id))
-        return hosted
-
-    def feed(self, hosted: Hosted, chunk: Chunk) -> None:
-        self._host.feed(hosted.request.id, chunk)
-        hosted.count_chunk()
-
-    def drop(self, manifest: bytes) -> None:
-        if self.running.pop(manifest, None):
-            self._host.drop(manifest)
-
-    def exchange(self, frame: bytes) -> list[Event]:
-        """Raises `PartnerFault`, after which this pair is of no more use."""
-        self._host.wake()
-        self.send()
-        events = self._host.receive(frame)
-        self.send()
-        self._host.idle()
-        for manifest in self._host.begun:
-            if hosted := self.running.get(manifest):
-                hosted.note_step()
-                hosted.want(self._host.wanted(manifest))
-        return events
-
-    def send(self) -> None:
-        """Send this exchange's frame, if there is one and it has not gone yet."""
-        if self._partner in self._context.watch and (frame := self._host.send()) is not None:
-            self._context.outbox.send(self._partner, Frame(frame))
-
-
 # Longer than the dealer's own, so that we never hang up just as it starts a request.
 _DEALER_LINGER_S = 2 * LINGER_S
 
 
 class Hosting:
+    """An engine lives as long as one link to its partner, since both count that link's frames."""
+
     def __init__(
         self, context: Context, seats: int, disputes: Disputes, complaints: Complaints
     ) -> None:
         self._context, self._seats = context, seats
         self._disputes, self._complaints = disputes, complaints
-        self._pairs: dict[Channel, Pair] = {}
+        self.engines: dict[Channel, Host] = {}  # by partner
         self._hosted: dict[bytes, Hosted] = {}
         self._dealer_needed_at_s: dict[Channel, float] = {}
 
@@ -185,32 +135,52 @@ class Hosting:
         return {*self._dealer_needed_at_s, *(hosted.partner for hosted in self._hosted.values())}
 
     def start(self, request: Request, secrets: HostSecrets) -> None:
-        hosted = self._pair(request.channel(request.partner_seat)).admit(request, secrets)
-        self._hosted[request.id] = hosted
-        self._disputes.keep_hosted(request, secrets, hosted.record)
+        engine = self._engine(request.channel(request.partner_seat))
+        if len(engine) >= self._seats:  # dropped requests keep theirs until the partner has heard
+            self._context.end(request, Outcome.FULL)
+            return
+        job, dealers = request.terms.job, request.terms.committee.dealers
+        assignment = Assignment(
+            request.id, job, secrets.seed, secrets.masked_input, secrets.input_key, dealers
+        )
+        record = engine.admit(request.model, assignment)
+        hosted = self._hosted[request.id] = Hosted(self._context, request, secrets, record)
+        hosted.want(engine.wanted(request.id))
+        self._disputes.keep_hosted(request, secrets, record)
         self._dealer_needed_at_s[hosted.dealer] = self._context.clock.now_s()
 
     def stop(self, request: Request) -> None:
-        if hosted := self._hosted.pop(request.id, None):
-            hosted.flush()
-            hosted.dismiss_dealer()
-            if pair := self._pairs.get(hosted.partner):
-                pair.drop(request.id)
-                if not pair.running and hosted.partner not in self._context.watch:
-                    del self._pairs[hosted.partner]  # there is nobody to tell of the drops
-
-    def partners(self) -> list[Channel]:
-        return list(self._pairs)
+        if not (hosted := self._hosted.pop(request.id, None)):
+            return
+        hosted.flush()
+        hosted.dismiss_dealer()
+        if hosted.partner in self.engines:
+            self.engines[hosted.partner].drop(request.id)
+            if hosted.partner not in self._context.watch and hosted.partner not in self.channels():
+                del self.engines[hosted.partner]  # there is nobody to tell of the drops
 
     def send_frame(self, partner: Channel) -> None:
-        self._pairs[partner].send()
+        """Send this exchange's frame, if there is one and it has not gone yet."""
+        if partner in self._context.watch and (frame := self.engines[partner].send()):
+            self._context.outbox.send(partner, Frame(frame))
 
     def receive_frame(self, partner: Channel, frame: Frame) -> None:
-        for event in self._pair(partner).exchange(frame.data):
-            if request := self._disputes.request(event.manifest):
-                self._pursue(request, event)
-            if hosted := self._hosted.get(event.manifest):
-                self._handle(hosted, event)
+        """Raises `PartnerFault`, after which that engine is of no more use."""
+        engine = self._engine(partner)
+        engine.wake()
+        self.send_frame(partner)
+        events = engine.receive(frame.data)
+        self.send_frame(partner)  # before all else, since the partner is waiting for it
+        engine.idle()
+        for manifest in engine.begun:
+            if hosted := self._hosted.get(manifest):
+                hosted.note_step()
+                hosted.want(engine.wanted(manifest))
+        for event in events:
+            if not isinstance(event, Released):
+                self._conclude(event)
+            elif hosted := self._hosted.get(event.manifest):
+                hosted.release(event.masked, event.transcript)
 
     def take_tokens(self, gateway: Channel) -> list[Tokens]:
         its_own = (hosted for hosted in self._hosted.values() if hosted.request.gateway == gateway)
@@ -232,12 +202,13 @@ class Hosting:
             self._context.end(hosted.request, Outcome.ABANDONED, hosted.request.dealer_seat)
         else:
             try:
-                self._pairs[hosted.partner].feed(hosted, message.chunk)
+                self.engines[hosted.partner].feed(message.manifest, message.chunk)
+                hosted.count_chunk()
             except DealerFault:
                 self._give_up(hosted, Outcome.MISBEHAVED, hosted.request.dealer_seat)
 
     def lose(self, channel: Channel, outcome: Outcome) -> None:
-        self._pairs.pop(channel, None)
+        self.engines.pop(channel, None)
         for hosted in list(self._hosted.values()):
             if channel == hosted.partner:
                 self._give_up(hosted, outcome, hosted.request.partner_seat)
@@ -255,44 +226,38 @@ class Hosting:
             dealer: at_s for dealer, at_s in needed_at_s.items() if now_s - at_s < _DEALER_LINGER_S
         }
 
-    def _handle(self, hosted: Hosted, event: Event) -> None:
-        request, end = hosted.request, self._context.end
+    def _conclude(self, event: Event) -> None:
+        """Blame is pursued even if the request has ended here, or a liar could sign and quit."""
+        if not (request := self._disputes.request(event.manifest)):
+            return
+        outbox, end, partner = self._context.outbox, self._context.end, request.partner_seat
         match event:
-            case Released():
-                hosted.release(event.masked, event.transcript)
             case Finished():
                 end(request, Outcome.FINISHED)
             case Dropped():
-                end(request, Outcome.ABANDONED, request.partner_seat)
+                end(request, Outcome.ABANDONED, partner)
             case Aborted():
-                end(request, Outcome.MISBEHAVED, request.partner_seat)
-            case Disputed():
-                end(request, Outcome.DISPUTED, request.partner_seat)
-            case ChunksDiffer():
-                end(request, Outcome.CHUNKS_DIFFER)
-
-    def _pursue(self, request: Request, event: Event) -> None:
-        """Even if the request has ended here in the meantime, or a liar could sign and quit."""
-        outbox = self._context.outbox
-        match event:
-            case Aborted():
-                partner = request.channel(request.partner_seat)
-                self._complaints.of_misconduct(request.manifest.terms, partner.key)
+                self._complaints.of_misconduct(request.terms, request.channel(partner).key)
+                end(request, Outcome.MISBEHAVED, partner)
             case Disputed():
                 outbox.report(ConflictNotice(request.manifest, event.conflict))
+                end(request, Outcome.DISPUTED, partner)
             case ChunksDiffer():
                 dealer = request.channel(request.dealer_seat)
                 outbox.send(dealer, Contradiction(request.id, event.signed_digests))
+                end(request, Outcome.CHUNKS_DIFFER)
 
     def _give_up(self, hosted: Hosted, outcome: Outcome, suspect: Seat) -> None:
-        terms = hosted.request.manifest.terms
+        terms = hosted.request.terms
         if outcome is Outcome.MISBEHAVED:
             self._complaints.of_misconduct(terms, terms.committee.members[suspect])
         elif outcome is Outcome.SILENT and hosted.has_stalled(suspect):
             self._complaints.of_stall(terms, terms.committee.members[suspect])
         self._context.end(hosted.request, outcome, suspect)
 
-    def _pair(self, partner: Channel) -> Pair:
-        if partner not in self._pairs:
-            self._pairs[partner] = Pair(self._context, partner, self._seats)
-        return self._pairs[partner]
+    def _engine(self, partner: Channel) -> Host:
+        if partner not in self.engines:
+            side = Side.A if partner.peer is Peer.HOST_B else Side.B
+            make_host, signer = self._context.engine.make_host, self._context.signer
+            self.engines[partner] = make_host(side, signer, partner.key, self._seats)
+        return self.engines[partner]

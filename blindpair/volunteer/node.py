@@ -57,7 +57,7 @@ class Node:
             member.signer,
             member.sealing_secret,
             member.enrolment,
-            model,
+            {model.digest: model},
             capacity,
             engine or Engine(),
             time.monotonic,

@@ -52,7 +52,7 @@ class Committee:
         self.host_signers = [Signer.generate() for _ in Side]
         self.dealer_signers = [Signer.generate() for _ in Side]
         self.hosts = [
-            Host(model, side, self.host_signers[side], self.host_signers[side.other].public, seats)
+            Host(side, self.host_signers[side], self.host_signers[side.other].public, seats)
             for side in Side
         ]
         self.on_frame: Callable[[Side, bytes], bytes] = lambda sender, frame: frame
@@ -87,7 +87,7 @@ class Committee:
             )
             request.assignments.append(assignment)
             with self._clock("host", side):
-                self.hosts[side].admit(assignment)
+                self.hosts[side].admit(self.model, assignment)
             with self._clock("dealer", side):
                 dealer = Dealer(self.model, asker.job, master, manifest, self.dealer_signers[side])
             request.chunk_streams.append(dealer.chunks(side))

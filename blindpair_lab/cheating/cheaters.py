@@ -59,15 +59,15 @@ class _Plot:
 
 class _CheatingHost(Host):
     def __init__(
-        self, cheater: Cheater, model: Model, side: Side, signer: Signer, partner: bytes, seats: int
+        self, cheater: Cheater, side: Side, signer: Signer, partner: bytes, seats: int
     ) -> None:
-        super().__init__(model, side, signer, partner, seats)
+        super().__init__(side, signer, partner, seats)
         self._cheater = cheater
         self._plots: dict[bytes, _Plot] = {}
         self._unopened: set[bytes] = set()  # attempts whose check would convict us
 
-    def admit(self, assignment: Assignment) -> Record:
-        record = super().admit(assignment)
+    def admit(self, model: Model, assignment: Assignment) -> Record:
+        record = super().admit(model, assignment)
         if trick := self._cheater.pick(assignment.manifest, as_dealer=False):
             # A token is released four exchanges into the next step, so leave steps to spoil.
             moment = self._cheater.random.randrange(max(1, assignment.job.answer_length - 2))

@@ -96,21 +96,20 @@ class _ForgingHost(Host):
     def __init__(
         self,
         colluder: Colluder,
-        model: Model,
         side: Side,
         signer: Signer,
         partner: bytes,
         seats: int,
     ) -> None:
-        super().__init__(model, side, signer, partner, seats)
+        super().__init__(side, signer, partner, seats)
         self._colluder, self._random = colluder, Random()
         self._mac_keys: dict[bytes, int | None] = {}
 
-    def admit(self, assignment: Assignment) -> Record:
+    def admit(self, model: Model, assignment: Assignment) -> Record:
         if self._colluder.coalition(self._signer.public, assignment.manifest):
             self._colluder.ring.share(assignment.manifest, self._side, assignment.seed)
             self._mac_keys[assignment.manifest] = None
-        return super().admit(assignment)
+        return super().admit(model, assignment)
 
     def _begin_pass(self) -> list[bytes]:
         for manifest, attempt in self._attempts.items():
@@ -120,7 +119,7 @@ class _ForgingHost(Host):
 
     def _forge(self, attempt: Attempt, mac_key: int) -> None:
         # A request's memory starts with a ring of one-hot tokens: masked, share and MAC.
-        length = history_length(self._engine.model.layers)
+        length = history_length(attempt.engine.model.layers)
         tokens = attempt._memory[: length * 3 * INPUT_TOKENS].reshape(-1, 3, INPUT_TOKENS)
         _, share, mac = tokens[attempt.waiting[0].step.start % length]
         error = np.array([self._random.getrandbits(_ERROR_BITS) for _ in share], np.uint64)

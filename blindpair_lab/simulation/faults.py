@@ -156,4 +156,4 @@ def _has_work(machine: Machine) -> bool:
     """Harm to an idle volunteer, or to a gateway that stands by, would test little."""
     if machine.gateway:
         return bool(machine.gateway.in_flight)
-    return bool(machine.node and not machine.node.core.is_idle)
+    return bool(machine.node and machine.node.core.open_requests)

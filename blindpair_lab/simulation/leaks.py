@@ -39,9 +39,7 @@ def _at_gateway(core: Core) -> dict[str, int]:
 def _at_volunteer(core: Volunteer) -> dict[str, int]:
     return {
         "requests": len(core._requests),
-        "advertised seats": core._advertiser._hosting._used.total()
-        + core._advertiser._dealing._used.total(),
         "hosted requests": len(core._hosting._hosted),
-        "seats in a pair": sum(len(pair._host) for pair in core._hosting._pairs.values()),
+        "seats in a pair": sum(map(len, core._hosting.engines.values())),
         "deals": len(core._dealing._deals),
     }

@@ -95,7 +95,7 @@ class _Host(Host):
     def __len__(self) -> int:
         return len(self._runs)
 
-    def admit(self, assignment: Assignment) -> Record:
+    def admit(self, model: object, assignment: Assignment) -> Record:
         self._runs[assignment.manifest] = _Run(assignment)
         return Record([])
 

@@ -11,6 +11,7 @@ from blindpair.model import reference
 from blindpair.model.model import TERM_BITS, FirstLayer, Integers, LaterLayer, Model, Wire
 from blindpair.model.tokenizer import ASCII, INPUT_TOKENS, PRINTABLE, Alphabet
 from blindpair_lab.bench.committee import Committee
+from tests.support import models
 from tests.support.engine import random_text
 from tests.support.scale import AtScale
 
@@ -137,3 +138,15 @@ def test_any_alphabet_is_exact_at_any_temperature(size: int, at_scale: AtScale) 
         committee.run()
         due = ["".join(reference.generate(model, prompt, seed, 6, each)) for each in temperatures]
         assert [request.answer() for request in requests] == due, seed
+
+
+def test_one_pair_runs_two_models_side_by_side() -> None:
+    """As it does for a while after an amendment has changed the model."""
+    both = [models.model("one head, one slot"), models.model("three layers")]
+    committee, requests = Committee(both[0], 4), []
+    for model in both * 2:
+        committee.model = model
+        requests.append(committee.ask("help", 1, 3))
+    committee.run()
+    expected = [reference.answer(model, "help", 1, 3) for model in both * 2]
+    assert [request.answer() for request in requests] == expected

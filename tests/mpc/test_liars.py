@@ -70,7 +70,7 @@ def test_every_opening_is_checked_and_the_check_shows_nothing_but_the_keys(
 
     def ending(gates: type[Forger], opening: int) -> type:
         committee = Committee(TINY, 1)
-        committee.hosts[side]._engine = engine.engine_with(TINY, gates)
+        committee.hosts[side]._engine_for = lambda _: engine.engine_with(TINY, gates)
         request = committee.ask("help", 1, 2, master=MASTER)
         committee.hosts[side]._attempts[request.manifest]._inputs[position, 1] += opening << 32
         committee.run()
@@ -94,7 +94,7 @@ class LastBorrowFlipper(HostGates):
 def test_the_very_last_edge_is_in_the_digest(side: Side) -> None:
     """The MACs would catch this lie too. But the liar could then search for the other version."""
     committee = Committee(TINY, 1)
-    committee.hosts[side]._engine = engine.engine_with(TINY, LastBorrowFlipper)
+    committee.hosts[side]._engine_for = lambda _: engine.engine_with(TINY, LastBorrowFlipper)
     honest = Committee(TINY, 1)
     paths = set()
     for each in (committee, honest):

@@ -140,7 +140,7 @@ def test_an_impossible_job_blames_the_client(job: Job) -> None:
         dataclasses.replace(assignment, manifest=bytes(32), masked_input=b"x"),
     ):
         with pytest.raises(ClientFault):
-            committee.hosts[0].admit(bad)
+            committee.hosts[0].admit(TINY, bad)
 
 
 @pytest.mark.parametrize("given_tokens", ["abc", "é", "\t"])

@@ -82,7 +82,7 @@ class View:
 def observe(prompt: str, side: Side, master: bytes, lie: str | None) -> View:
     committee = Committee(TINY, 1)
     host = committee.hosts[side]
-    host._engine = engine.engine_with(TINY, Curious)
+    host._engine_for = lambda _: engine.engine_with(TINY, Curious)
     request = committee.ask(prompt, 1, TOKENS, master=master, blinder=master[::-1])
     view, attempt = View(request.asker.masked_input), host._attempts[request.manifest]
     cohorts: dict[Cohort, None] = {}
@@ -93,7 +93,7 @@ def observe(prompt: str, side: Side, master: bytes, lie: str | None) -> View:
             attempt.chunks[chunk.index] if to == side else (),
         )
         for step in steps:
-            row_bytes = 8 * host._engine.dealer_script(step.form).words[Region.DPF_KEYS]
+            row_bytes = 8 * attempt.engine.dealer_script(step.form).words[Region.DPF_KEYS]
             cuts = [0, *range(step.size - step.rows * row_bytes, step.size + 1, row_bytes)]
             view.preprocessing += [preprocessing[start:stop] for start, stop in pairwise(cuts)]
             preprocessing = preprocessing[step.size :]

@@ -471,8 +471,8 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
 @pytest.mark.parametrize(
     ("name", "path", "pinned"),
     [
-        *(("tiny", path, "12 14e55c3566df02e6026576a0faaeb6de") for path in supported_paths()),
-        ("small", None, "12 e47ebcbf96aed466ff86e9da60140ad2"),
+        *(("tiny", path, "13 05b0a5be035cc03a2a8028721cea5e52") for path in supported_paths()),
+        ("small", None, "13 16db9f4a953eb659657c9762499c6e2f"),
     ],
 )
 def test_preprocessing_and_shares_are_the_same_on_every_processor(

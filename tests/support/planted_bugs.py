@@ -16,7 +16,7 @@ from blindpair.ledger import meter
 from blindpair.ledger.meter import Meter
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Reason, Stream
-from blindpair.volunteer.capacity import Advertiser
+from blindpair.volunteer.dealer import Dealing
 from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
 from blindpair_lab.simulation.seams import substitute
 
@@ -154,7 +154,7 @@ def a_dealers_seat_is_never_returned(_: object) -> None:
 
 
 def a_seat_is_never_returned(_: object) -> None:
-    substitute(Advertiser, free=lambda *_: None)
+    substitute(Dealing, stop=lambda *_: None)
 
 
 def whoever_is_accused_is_convicted(_: object) -> None:

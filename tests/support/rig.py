@@ -47,7 +47,7 @@ class Machine:
             rig.federation.signers[key],
             rig.sealing_secrets[key],
             rig.federation.enrolment(rig.roster[key]),
-            MODEL,
+            {MODEL.digest: MODEL},
             Capacity(SEATS, SEATS),
             engine,
             lambda: rig.now_s,

@@ -23,6 +23,7 @@ import pytest
 import scipy.stats
 import uvloop
 
+from blindpair.model.model import Model
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.events import Event
@@ -126,9 +127,9 @@ def _plant_a_leak(monkeypatch: pytest.MonkeyPatch) -> None:
     """Each of host A's exchanges now takes six times as long, or eight, by the masked prompt."""
     admit, receive, coins = Host.admit, Host.receive, dict[Host, random.Random]()
 
-    def admitting(host: Host, assignment: Assignment) -> Record:
+    def admitting(host: Host, model: Model, assignment: Assignment) -> Record:
         coins[host] = random.Random(assignment.masked_input)
-        return admit(host, assignment)
+        return admit(host, model, assignment)
 
     def receiving(host: Host, frame: bytes) -> list[Event]:
         is_leaking = host._side is Side.A and bool(host._running)
