@@ -9,6 +9,7 @@ import os
 import re
 import shutil
 import signal
+import urllib.request
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -26,6 +27,7 @@ from blindpair.ledger.store import ABSENT, Store, StoreSettings
 from blindpair.model import catalogue, reference
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, make_member
+from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
 from blindpair.protocol.config import Role
 from blindpair.protocol.notices import Conviction, Verdict
@@ -33,6 +35,7 @@ from blindpair.protocol.privacy_pass import keyring
 from blindpair.protocol.roster import Publication
 from blindpair.registry import archive
 from tests.support.apart import GROUPS, Apart, command
+from tests.support.monitoring import metrics_in_use
 from tests.support.network import blindpair
 from tests.support.waiting import wait_until
 
@@ -347,3 +350,15 @@ async def _admit(apart: Apart, token: TokenId) -> list[Meter | Refusal]:
 def test_the_status_weighs_the_real_ledger(apart: Apart, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr("blindpair.ops.status._LARGE_LEDGER_BYTES", 10_000)
     wait_until(lambda: "ledger_size" in apart.status().problems)
+
+
+def test_the_alerts_and_the_dashboard_use_only_metrics_that_nodes_export(apart: Apart) -> None:
+    exported = set()
+    for group, role in [("alder", r) for r in ("supervisor", "registry", "gateway")] + [
+        ("dunes", "cover")
+    ]:
+        address = GroupFolder(apart.root / group).metrics_listen(role)
+        with urllib.request.urlopen(f"http://{address}/metrics") as reply:
+            exported |= set(re.findall(r"# TYPE (\w+)", reply.read().decode()))
+    assert len(metrics_in_use()) > 10
+    assert metrics_in_use() <= exported

@@ -1,0 +1,82 @@
+# docs/guides/runbook.md says what to do about each. Check them with:
+#
+#     promtool test rules alerts.test.yml
+#
+# Counters are rounded down to tens, and a series is absent until it reaches ten.
+
+groups:
+  - name: this-server
+    rules:
+      - alert: SupervisorDown
+        expr: up{job="blindpair-supervisor"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "`blindpair run` does not answer."}
+      - alert: RoleDown
+        expr: blindpair_role_up == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The {{ $labels.role }} is not running."}
+      - alert: RoleKeepsExiting
+        expr: delta(blindpair_role_exits[15m]) >= 3
+        labels: {severity: page}
+        annotations: {summary: "The {{ $labels.role }} keeps exiting. The service's log says why."}
+      - alert: DiskNearlyFull
+        expr: blindpair_disk_free_bytes < 1e9
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Less than 1 GB of disk is free."}
+      - alert: ReplicaCannotCommit
+        expr: blindpair_ledger_bytes == 0
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "This ledger replica is down, or cut off from the others."}
+      - alert: LedgerLarge
+        expr: blindpair_ledger_bytes > 1e9
+        labels: {severity: ticket}
+        annotations: {summary: "The ledger holds over 1 GB, and stops at 4."}
+
+  - name: the-federation
+    rules:
+      - alert: RosterExpired
+        expr: blindpair_roster_expiry_seconds < time()
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "No relay has a current roster, so nobody can ask."}
+      - alert: NobodyServes
+        expr: blindpair_roster_serving == 0
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "The roster has no {{ $labels.role }} in service."}
+      - alert: TokenKeyOverdue
+        expr: blindpair_token_key_due == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The issuers have not elected the next token key."}
+      - alert: VolunteerEvicted
+        expr: blindpair_evictions > max_over_time(blindpair_evictions[1d] offset 1h)
+        labels: {severity: ticket}
+        annotations: {summary: "A volunteer was evicted. See `blindpair office evictions`."}
+
+  - name: answers
+    rules:
+      # Attempts that ended, and newcomers that were turned away, are all that asked.
+      - alert: QuestionsRefused
+        expr: >-
+          sum(increase(gateway_refusals_total{reason=~"busy|too_long|old_epoch"}[30m]))
+          > 0.01 * (sum(increase(gateway_attempts_total[30m])) or vector(0)) + 10
+        labels: {severity: ticket}
+        annotations: {summary: "This gateway refuses over 1 question in 100."}
+      - alert: AnswersLate
+        expr: >-
+          sum(increase(gateway_attempts_total{ending="late"}[1h]))
+          > 0.001 * sum(increase(gateway_attempts_total[1h]))
+        labels: {severity: page}
+        annotations: {summary: "Over 1 answer in 1,000 misses its deadline at this gateway."}
+      - alert: CoverStopped
+        expr: >-
+          blindpair_role_up{role="cover"} == 1
+          unless on () sum(increase(cover_questions_total{ending="answered"}[15m])) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "The cover node gets no answers. Has federation/cover any credit?"}

@@ -1,0 +1,148 @@
+"""Three issuers elect token keys. None alone may bring one forward, or keep it to itself."""
+
+import os
+import time
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+from nacl.public import PrivateKey, PublicKey, SealedBox
+
+from blindpair.base.signing import Signer
+from blindpair.issuer.folder import IssuerFolder
+from blindpair.issuer.keys import Voter
+from blindpair.protocol.config import Group, Role
+from blindpair.protocol.privacy_pass import keyring
+from blindpair.protocol.roster import Machine, Publication
+from blindpair.protocol.rotation import Ballot, open_ballots, rotated, sign_ballot
+from tests.support.federation import Federation
+from tests.support.issuers import issuer_key
+
+GROUPS = ("first", "second", "third")
+LIFE_S = 1000
+
+
+class Election:
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.federation = folder, Federation(token_key_s=LIFE_S)
+        groups = tuple(Group(name, os.urandom(32), (Role.ISSUER,)) for name in GROUPS)
+        self.federation.config = replace(self.federation.config, groups=groups)
+        self.ledger: dict[bytes, bytes] = {}
+        self.voters: dict[bytes, Voter] = {}
+        self.issuers = [self.add(name) for name in GROUPS]
+
+    def add(self, group: str) -> Machine:
+        secret = PrivateKey.generate()
+        machine = self.federation.add(Role.ISSUER, group, sealing_key=bytes(secret.public_key))
+        (self.folder / machine.key.hex()).mkdir()
+        self.voters[machine.key] = Voter(
+            self.folder / machine.key.hex(), machine.key, bytes(secret)
+        )
+        return machine
+
+    def cast(self, issuer: Machine, ballot: Ballot) -> None:
+        self.ledger[issuer.key] = sign_ballot(self.federation.signers[issuer.key], ballot)
+
+    def run(self, *honest: Machine) -> Publication:
+        """In each round all vote at once, which is the worst case for agreeing."""
+        roster = self.federation.roster()
+        for _ in range(3):
+            ballots = open_ballots(roster, self.ledger.values()).values()
+            for issuer in honest:
+                self.cast(issuer, self.voters[issuer.key].ballot(roster, ballots))
+        self.federation.publication = rotated(roster, open_ballots(roster, self.ledger.values()))
+        return self.federation.publication
+
+    def age(self) -> None:
+        old = self.federation.publication
+        self.federation.publication = replace(old, token_key_since_s=int(time.time()) - LIFE_S)
+
+    def holds_all(self, issuer: Machine) -> bool:
+        folder = IssuerFolder(self.folder / issuer.key.hex())
+        return all(map(folder.holds, keyring(self.federation.publication).keys))
+
+
+@pytest.fixture
+def election(tmp_path: Path) -> Election:
+    made = Election(tmp_path)
+    assert len(made.run(*made.issuers).token_keys) == 1
+    return made
+
+
+def test_a_key_is_good_for_two_periods_and_every_issuer_holds_it(election: Election) -> None:
+    (first,) = election.federation.publication.token_keys
+    assert election.run(*election.issuers).token_keys == (first,)
+    election.age()
+    kept, second = election.run(*election.issuers).token_keys
+    election.age()
+    last = election.run(*election.issuers)
+    assert (kept, last.token_keys[0], last.token_key_floor) == (first, second, 1)
+    assert all(map(election.holds_all, election.issuers))
+
+
+def test_not_even_every_issuer_together_can_rotate_early(election: Election) -> None:
+    before = election.federation.publication
+    for issuer in election.issuers:
+        election.cast(issuer, Ballot(1, issuer_key(0).public.encoded, {}))
+    assert election.run() == before
+    election.age()
+    assert election.run().token_keys[-1] == issuer_key(0).public.encoded
+
+
+def test_one_group_cannot_elect_a_key_though_the_others_are_off_the_roster(
+    election: Election,
+) -> None:
+    election.age()
+    before, election.federation.machines = election.federation.publication, election.issuers[:1]
+    for issuer in (election.issuers[0], election.add(GROUPS[0]), election.add(GROUPS[0])):
+        election.cast(issuer, Ballot(1, issuer_key(0).public.encoded, {}))
+    assert election.run() == before
+
+
+def test_a_ledger_replica_cannot_forge_or_replay_votes(election: Election) -> None:
+    election.age()
+    before, wanted = election.federation.publication, issuer_key(0).public.encoded
+    for issuer in election.issuers:
+        forger = Signer.generate()
+        forged = sign_ballot(forger, Ballot(1, wanted, {}))
+        election.ledger[forger.public] = forged
+        election.ledger[issuer.key + b"forged"] = forged.replace(forger.public, issuer.key)
+        election.cast(issuer, Ballot(0, wanted, {}))  # a genuine one, of the last election
+    assert election.run() == before
+
+
+def test_a_liar_cannot_bring_back_a_retired_key_or_stop_the_election(election: Election) -> None:
+    liar, *honest = election.issuers
+    ring = keyring(election.federation.publication)
+    retired = IssuerFolder(election.folder / liar.key.hex()).key(ring.current)
+    for _ in range(2):
+        election.age()
+        election.run(*election.issuers)
+    boxes = {
+        each.key: (b"junk", SealedBox(PublicKey(each.sealing_key)).encrypt(retired.pem()))
+        for each in honest
+    }
+    # A key wins by its low id, so the liar tries at election after election.
+    for key_epoch in range(3, 11):
+        election.age()
+        election.cast(liar, Ballot(key_epoch, retired.public.encoded, boxes))
+        ring = keyring(election.run(*honest))
+        assert ring.key_epoch(ring.current) == key_epoch
+        assert ring.current.id != retired.public.id
+        assert all(map(election.holds_all, honest))
+
+
+def test_a_new_issuer_is_given_the_keys(election: Election) -> None:
+    wiped = election.add(GROUPS[0])
+    assert not election.holds_all(wiped)
+    election.run(election.issuers[1], wiped)
+    assert election.holds_all(wiped)
+
+
+def test_an_amended_floor_voids_every_earlier_key_at_once(election: Election) -> None:
+    (stolen,), config = election.federation.publication.token_keys, election.federation.config
+    election.federation.config = replace(config, rules=replace(config.rules, token_key_floor=1))
+    after = election.run(*election.issuers)
+    assert (len(after.token_keys), after.token_key_floor) == (1, 1)
+    assert stolen not in after.token_keys
+    assert election.run(*election.issuers) == after

@@ -1,0 +1,77 @@
+"""What deploy/ ships, and the wheel. test_apart.py checks the metrics' names on live nodes."""
+
+import json
+import os
+import re
+import subprocess
+import sysconfig
+import venv
+from pathlib import Path
+
+from blindpair.gateway.attempt import Ending
+from blindpair.model import catalogue, reference
+from blindpair.ops.group import METRICS_PORTS
+from blindpair.protocol.polls import Reason
+from tests.support.monitoring import MONITORING, ROOT, dashboard_queries
+
+
+def promtool(*arguments: object) -> None:
+    command = [ROOT / ".tools/promtool", *arguments]
+    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, cwd=MONITORING)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def test_every_alert_is_quiet_and_then_fires() -> None:
+    promtool("check", "config", "prometheus.yml")
+    promtool("test", "rules", "alerts.test.yml")
+    alerts = set(re.findall(r"- alert: (\w+)", (MONITORING / "alerts.yml").read_text()))
+    assert alerts == set(
+        re.findall(r"- alertname: (\w+)", (MONITORING / "alerts.test.yml").read_text())
+    )
+    runbook = (ROOT / "docs/guides/runbook.md").read_text()
+    assert [alert for alert in alerts if alert not in runbook] == []
+
+
+def test_the_dashboards_queries_parse(tmp_path: Path) -> None:
+    rules = [{"record": f"q{at}", "expr": query} for at, query in enumerate(dashboard_queries())]
+    (tmp_path / "rules").write_text(json.dumps({"groups": [{"name": "all", "rules": rules}]}))
+    promtool("check", "rules", tmp_path / "rules")
+
+
+def test_the_ports_and_labels_are_those_of_the_code() -> None:
+    ports = re.findall(r"127\.0\.0\.1:(\d+)", (MONITORING / "prometheus.yml").read_text())
+    assert list(map(int, ports)) == list(METRICS_PORTS.values())
+    alerts = (MONITORING / "alerts.yml").read_text()
+    for label, kinds in (("gateway_attempts_total{ending", Ending), ("reason", Reason)):
+        (named,) = re.findall(rf'{label}=~?"(.*?)"', alerts)
+        assert set(named.upper().split("|")) <= kinds.__members__.keys()
+
+
+def test_the_wheel_installs_and_runs_with_no_compiler_and_no_clone(tmp_path: Path) -> None:
+    """Its dependencies are borrowed from our own environment, so that the test needs no network."""
+    subprocess.run(["make", "wheel", f"DIST={tmp_path}"], cwd=ROOT, check=True, capture_output=True)
+    venv.create(fresh := tmp_path / "fresh", symlinks=True)
+    (packages,) = fresh.glob("lib/*/site-packages")
+    borrowed = Path(sysconfig.get_path("purelib")).iterdir()
+    for path in (each for each in borrowed if "blindpair" not in each.name):
+        (packages / path.name).symlink_to(path)
+
+    def run(*command: object) -> str:
+        words, bare = list(map(str, command)), {"PATH": str(fresh / "bin"), "HOME": os.devnull}
+        return subprocess.check_output(words, cwd=tmp_path, env=bare, text=True)
+
+    run("python", "-m", "pip", "install", "--no-index", *tmp_path.glob("*.whl"))
+    expected = reference.answer(catalogue.load("tiny"), "Hello?", 1, 8)
+    assert run("blindpair", "reference", "--seed", 1, "--max-tokens", 8, "Hello?") == expected
+    assert run("python", "-c", _USE_KERNEL).startswith(str(packages))
+    assert "trial" not in run("blindpair", "--help")
+
+
+_USE_KERNEL = """
+import blindpair.ops.status, blindpair.ops.supervisor
+from blindpair.model import catalogue
+from blindpair.mpc.rerun import warm_up
+
+warm_up(catalogue.load("tiny"))
+print(next(line.split()[-1] for line in open("/proc/self/maps") if "_kernel." in line))
+"""
