@@ -77,7 +77,7 @@ class Treasurer:
     async def restore(self, data: bytes) -> int:
         """Returns when the backup was taken. Every token key that there has been is void."""
         copy = _read_backup(data)
-        if not self.office.record.is_ledger_closed:
+        if not self.office.bundle().is_ledger_closed:
             raise BadInput("a backup goes only into a new ledger; begin with `office new-ledger`")
         # Neither the backup nor our folder knows the last key's number. The clock is above it,
         # since keys are made less often than one a second.

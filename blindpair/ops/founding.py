@@ -15,13 +15,12 @@ from blindpair.base.errors import BadInput
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger.credentials import Admission
-from blindpair.ledger.replica.settings import REPLICA_COUNT, Addresses
+from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.net.folder import read_file
 from blindpair.ops import sites
 from blindpair.protocol.assignment import FEWEST_JUDGES
-from blindpair.protocol.config import Address, Config, Group, Registry, Replica, Role, Rules
+from blindpair.protocol.config import Address, Config, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import may_serve_at
-from blindpair.protocol.roster import Publication
 
 BUNDLE_FILE = "federation.bundle"
 ROLES = ("ledger", "registry", "gateway", "judge", "issuer", "relay", "cover", "mirror")
@@ -78,11 +77,13 @@ class Bundle(Message):
 
     office_key: Bytes32
     serial: Count
-    config: Config
+    genesis: Config  # A group checks each later configuration for itself, by the chain.
+    files: tuple[bytes, ...]  # the genesis's model, unless the release ships it
     applications: tuple[Application, ...]
-    publication: Publication
     certificates: dict[str, Admission]  # for the ledger, by "group/role"
     ledger_number: Count = 0  # how often the ledger has been started afresh
+    is_ledger_closed: bool = False  # to all but the office, until a backup has been restored
+    token_key_floor: Count = 0  # A restored ledger honours no key numbered below it.
 
     def fingerprint(self) -> str:
         """Groups that read out the same one have accepted the same federation."""
@@ -122,10 +123,6 @@ def urls_of(applications: Sequence[Application], role: str) -> list[str]:
     return [each.url(role) for each in running(applications, role)]
 
 
-def replicas_of(applications: Sequence[Application]) -> list[Addresses]:
-    return [sites.replica_addresses(a.addresses("ledger")) for a in running(applications, "ledger")]
-
-
 def config_of(name: str, applications: Sequence[Application], rules: Rules) -> Config:
     registries = tuple(
         Registry(each.registry_key, each.addresses("registry")["links"], each.name)
@@ -136,12 +133,8 @@ def config_of(name: str, applications: Sequence[Application], rules: Rules) -> C
         Group(each.name, each.key, tuple(role for role in Role if role.value in each.roles))
         for each in applications
     )
-    replicas = tuple(
-        Replica(group.name, each.client, each.supervisor, each.peers)
-        for group, each in zip(
-            running(applications, "ledger"), replicas_of(applications), strict=True
-        )
-    )
+    ledgers = running(applications, "ledger")
+    replicas = tuple(sites.replica_at(each.name, each.addresses("ledger")) for each in ledgers)
     return Config(name, registries, groups, rules, replicas, tuple(urls_of(applications, "relay")))
 
 

@@ -11,28 +11,35 @@ from typing import Any
 
 import msgspec
 
-from blindpair.base.codec import encode
+from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.issuer.members import code_hash
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import start_afresh
+from blindpair.ledger.store import StoreSettings
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.net.http import server_tls
 from blindpair.net.links import Links
+from blindpair.net.member import read_config
 from blindpair.ops import amendments, founding, page, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle
+from blindpair.ops.office import Anchored
 from blindpair.ops.sign_in import CARD_FILE, Card
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
 from blindpair.protocol import heartbeat
-from blindpair.protocol.config import Config, Registry, Role, Rules, decode_config
+from blindpair.protocol.config import Config, Registry, Role, Rules
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.notices import revoke
+from blindpair.protocol.roster import Publication
 
 RECORD_FILE = "group.json"
 METRICS_PORTS = {role: 7420 + at for at, role in enumerate(("supervisor", *ROLES[1:]))}
 _REPORT_TIMEOUT_S = 10.0
+_ENROLLING = {role.value for role in Role}
+
+_decode_publication: Decoder[Publication] = Decoder(Publication, BadInput)
 
 
 class Record(msgspec.Struct):
@@ -42,31 +49,24 @@ class Record(msgspec.Struct):
     helpline: str = ""
 
 
-class GroupFolder:
+class GroupFolder(Anchored):
     def __init__(self, path: Path) -> None:
         if not (path / RECORD_FILE).exists():
             raise BadInput(f"{path} is not a group's folder; `blindpair group apply` makes one")
         self.record = msgspec.json.decode(read_file(path / RECORD_FILE), type=Record)
         self.path, self.application = path, self.record.application
 
-    def config(self) -> Config:
-        self.bundle()
-        return decode_config(read_file(self.path / CONFIG_FILE))
-
-    def bundle(self) -> Bundle:
-        if not (self.path / BUNDLE_FILE).exists():
-            raise BadInput("this group has not yet accepted its federation's bundle")
-        return founding.read_bundle(self.path / BUNDLE_FILE)
-
-    def duties(self, config: Config) -> list[str]:
-        """The roles that are set up here, and that `config` gives to this group."""
-        ours = self.application
+    def duties(self) -> list[str]:
+        """The roles that the group applied for, and that the configuration gives it."""
+        ours, config = self.application, self.config
         if not (group := config.group(ours.name)):
             return []
-        given = {"ledger", "cover", *(role.value for role in group.roles)}
+        given = {"cover", *(role.value for role in group.roles)}
         if any(registry.key == ours.registry_key for registry in config.registries):
             given.add("registry")
-        return [r for r in ours.roles if r in given and (self.path / r / SETTINGS_FILE).exists()]
+        if any(each.client == ours.addresses("ledger")["client"] for each in config.replicas):
+            given.add("ledger")
+        return [role for role in ours.roles if role in given]
 
     def metrics_listen(self, role: str) -> str:
         host = sites.loopback_or(self.record.listen, sites.LOOPBACK)
@@ -76,39 +76,67 @@ class GroupFolder:
         """Set up each role from the office's bundle, or bring it up to date."""
         bundle = founding.read_bundle(file)
         earlier = self.bundle() if (self.path / BUNDLE_FILE).exists() else None
-        mirrors = founding.urls_of(bundle.applications, "relay")
         self._check(bundle, earlier)
         if helpline is not None:
             self.record.helpline = helpline
         # It is made here, because a launcher from the office could run any page.
         page_mirrors = founding.urls_of(bundle.applications, "mirror")
-        launcher = page.render_launcher(bundle.config, page_mirrors, self.record.helpline)
-        is_new_ledger = not earlier or bundle.ledger_number > earlier.ledger_number
+        launcher = page.render_launcher(bundle.genesis, page_mirrors, self.record.helpline)
+        # A replica that joins a ledger in use must start empty, and copy the others.
+        is_founder = any(each.operator == self.application.name for each in bundle.genesis.replicas)
+        is_new_ledger = bundle.ledger_number > earlier.ledger_number if earlier else is_founder
         if "ledger" in self.application.roles and is_new_ledger:
             start_afresh(self.path / "ledger")
+        if not earlier:
+            write_atomically(self.path / CONFIG_FILE, encode(bundle.genesis))
         write_atomically(self.path / BUNDLE_FILE, read_file(file))
         write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
-        write_atomically(self.path / CONFIG_FILE, encode(bundle.config))
-        write_atomically(self.path / CARD_FILE, encode(Card(bundle.config, tuple(mirrors))))
+        relays = tuple(founding.urls_of(bundle.applications, "relay"))
+        write_atomically(self.path / CARD_FILE, encode(Card(self.config, relays)))
         write_atomically(self.path / page.LAUNCHER_FILE, launcher)
         for role in self.application.roles:
             self._equip(role, bundle)
+        for role in self.duties():
+            self.prepare(role)
         return bundle
 
-    def invite(self, person: str, machine_limit: int) -> bytes:
+    def prepare(self, role: str) -> None:
+        """Before a role starts. One that is running follows amendments by itself."""
+        folder, config = self.path / role, self.config
+        path = folder / CONFIG_FILE
+        if not path.exists() or read_config(path).version < config.version:
+            write_atomically(path, encode(config))
+        if not (folder / SETTINGS_FILE).exists():  # Its owner may have edited it.
+            sites.write_settings(folder / SETTINGS_FILE, self._settings(role, config))
+
+    def follow_replicas(self) -> None:
+        """Have the settings name the configuration's replicas. Nothing else in them changes."""
+        replicas, ours = self.config.replicas, self.application.addresses("ledger")["client"]
+        store = StoreSettings(tuple(each.client for each in replicas), ".")
+        for role in sites.LEDGER_USERS.intersection(self.duties()):
+            if (path := self.path / role / SETTINGS_FILE).exists():
+                wanted = sites.seat_in(replicas, ours) if role == "ledger" else {"store": store}
+                saved = sites.read_settings(path, sites.module_of(role).Settings)
+                if (changed := msgspec.structs.replace(saved, **wanted)) != saved:
+                    sites.write_settings(path, changed)
+
+    async def invite(self, person: str, machine_limit: int) -> bytes:
         """One name for one person: two names could be drawn as both hosts of a question."""
         if founding.IDENTITY_SIDE & set(self.application.roles):
             raise BadInput(
                 "this group sees who asks, so it may not choose who works on questions: "
                 "that would put it on both sides. Ask another group to invite them"
             )
+        if not self.config.group(self.application.name):  # We joined by an amendment.
+            await self.roster()
         credential = invite(Folder(self.path).signer(), self._operator(person), machine_limit)
-        return encode(InvitationFile(self.config(), credential))
+        return encode(InvitationFile(self.config, credential))
 
     async def withdraw(self, person: str) -> None:
         """A majority keeps the machines off the roster, and the rest hear through the ledger."""
         report = heartbeat.Report(revoke(Folder(self.path).signer(), self._operator(person)))
-        config = self.config()
+        await self.catch_up()
+        config = self.config
         taken = await asyncio.gather(*(_deliver(report, each) for each in config.registries))
         if sum(taken) < config.majority:
             raise Unavailable("too few registries took the withdrawal; try again")
@@ -117,19 +145,18 @@ class GroupFolder:
         return f"{self.application.name}/{founding.check_name(person)}"
 
     def _check(self, bundle: Bundle, earlier: Bundle | None) -> None:
-        if earlier and (earlier.office_key, earlier.config) != (bundle.office_key, bundle.config):
+        if earlier and (earlier.office_key, earlier.genesis) != (bundle.office_key, bundle.genesis):
             raise BadInput("that bundle is from another federation than this group joined")
         if earlier and bundle.serial < earlier.serial:
             raise BadInput("this group has already accepted a later bundle")
-        ours = bundle.config.group(self.application.name)
+        ours = bundle.genesis.group(self.application.name)
         if self.application not in bundle.applications or (
             ours and ours.key != self.application.key
         ):
             raise BadInput("that bundle does not hold this group's application as it stands")
         # The office is not trusted with the page, which could send a question anywhere. Any later
         # page comes by an amendment, which the office cannot sign.
-        is_founding = not earlier and ours and not bundle.config.previous
-        if is_founding and amendments.genesis(bundle.config).page != bundle.config.page:
+        if ours and not earlier and amendments.genesis(bundle.genesis).page != bundle.genesis.page:
             raise BadInput(
                 "the office's web page is not the one in this release of Blindpair; "
                 "the office and every group must install the same release"
@@ -137,22 +164,20 @@ class GroupFolder:
 
     def _equip(self, role: str, bundle: Bundle) -> None:
         folder = Folder(self.path / role).path
-        if not (folder / CONFIG_FILE).exists():  # The role follows amendments by itself.
-            write_atomically(folder / CONFIG_FILE, encode(bundle.config))
         if admission := bundle.certificates.get(f"{self.application.name}/{role}"):
             Credentials(folder).install(admission)
         if role == "registry":
-            amendments.equip(folder)
-            write_atomically(folder / sites.PUBLICATION_FILE, encode(bundle.publication))
-        if (folder / SETTINGS_FILE).exists():  # Its owner may have edited it.
-            return
-        if role not in ("ledger", "registry", "cover"):
+            amendments.equip(folder, *bundle.files)
+            # The registry keeps the present token keys in this file. Only a restore voids them.
+            path, floor = folder / sites.PUBLICATION_FILE, bundle.token_key_floor
+            if not path.exists() or _decode_publication(path.read_bytes()).token_key_floor < floor:
+                write_atomically(path, encode(Publication(token_key_floor=floor)))
+        if role in _ENROLLING and not (folder / sites.CREDENTIAL_FILE).exists():
             signer, name = Folder(self.path).signer(), self.application.name
             credential = invite(signer, name, sites.GROUP_MACHINE_LIMIT)
             write_atomically(folder / sites.CREDENTIAL_FILE, encode(credential))
-        sites.write_settings(folder / SETTINGS_FILE, self._settings(role, bundle.applications))
 
-    def _settings(self, role: str, groups: Sequence[Application]) -> Any:
+    def _settings(self, role: str, config: Config) -> Any:
         listen, dialled = (
             founding.addresses_at(self.record.listen, role),
             self.application.addresses(role),
@@ -163,12 +188,11 @@ class GroupFolder:
             options["tls"] = self.record.tls
         site = Site(role, self.application.name, self.path / role, ports, options)
         if role == "cover":
-            mirrors, nodes = founding.urls_of(groups, "relay"), founding.running(groups, "cover")
-            return sites.cover_settings(site, mirrors, _cover_code(self.path), len(nodes))
-        replicas = founding.replicas_of(groups)
+            nodes = len(founding.running(self.applications(), "cover"))
+            return sites.cover_settings(site, config.relays, _cover_code(self.path), nodes)
         if role == "ledger":
-            return sites.replica_settings(site, replicas)
-        return sites.node_settings(site, [replica.client for replica in replicas])
+            return sites.replica_settings(site, config.replicas)
+        return sites.node_settings(site, [replica.client for replica in config.replicas])
 
 
 def apply(
@@ -202,9 +226,9 @@ def apply(
 
 def describe(bundle: Bundle) -> Iterator[str]:
     """What the office chose, for a person to check: it could have made groups up."""
-    config = bundle.config
-    yield f"The federation {config.name!r} has {len(config.groups)} groups."
-    yield f"  ledger: {', '.join(a.name for a in founding.running(bundle.applications, 'ledger'))}"
+    config = bundle.genesis
+    yield f"The federation {config.name!r} was founded by {len(config.groups)} groups."
+    yield f"  ledger: {', '.join(replica.operator for replica in config.replicas)}"
     yield f"  registry: {', '.join(registry.operator for registry in config.registries)}"
     for role in Role:
         if names := [group.name for group in config.groups if role in group.roles]:
@@ -215,7 +239,7 @@ def describe(bundle: Bundle) -> Iterator[str]:
     for name, value in msgspec.structs.asdict(rules).items():
         if value != getattr(usual, name) and name != "min_operators":
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
-    if floor := bundle.publication.token_key_floor:
+    if floor := bundle.token_key_floor:
         yield f"  the ledger was restored, which voids every token key numbered below {floor}"
 
 

@@ -3,48 +3,39 @@
 It holds no token key and no key of any group, and no node reads its folder.
 """
 
+import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
-import msgspec
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput
+from blindpair.base.errors import BadInput, Unavailable
 from blindpair.client.mirror import Mirror
 from blindpair.ledger.credentials import Authority
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.calls import Caller
-from blindpair.net.folder import Folder, read_file, write_atomically
+from blindpair.net.folder import Folder, write_atomically
+from blindpair.net.member import read_config
 from blindpair.ops import amendments, founding
 from blindpair.ops.founding import BUNDLE_FILE, Application, Bundle
 from blindpair.ops.sites import CONFIG_FILE
-from blindpair.protocol.config import Config, Rules, decode_config
-from blindpair.protocol.roster import Publication, Roster
+from blindpair.protocol.config import Config
+from blindpair.protocol.roster import Roster
 
-RECORD_FILE = "office.json"
-
-
-class Record(msgspec.Struct):
-    replicas: list[str]  # the ledger's addresses for clients
-    mirrors: list[str]  # the relays' URLs, which serve the roster
-    page_mirrors: list[str]
-    is_ledger_closed: bool = False  # to all but the office, until a backup has been restored
+AUTHORITY_FILE = "ledger-client-authority.pem"  # which only an office has
 
 
-class Office:
-    def __init__(self, path: Path) -> None:
-        if not (path / RECORD_FILE).exists():
-            raise BadInput(f"{path} is not an office; `blindpair office found` makes one")
-        self.path, self.config = path, decode_config(read_file(path / CONFIG_FILE))
-        self.record = msgspec.json.decode(read_file(path / RECORD_FILE), type=Record)
+class Anchored:
+    """An office's or a group's folder. It keeps the latest configuration that it verified."""
 
-    def store(self) -> Store:
-        return Store(StoreSettings(tuple(self.record.replicas), str(self.path)))
+    path: Path
 
-    async def roster(self) -> Roster:
-        async with Caller() as caller:
-            return await Mirror(self.config, self.record.mirrors, caller).refresh()
+    @property
+    def config(self) -> Config:
+        if not (self.path / CONFIG_FILE).exists():
+            raise BadInput("this group has not yet accepted its federation's bundle")
+        return read_config(self.path / CONFIG_FILE)
 
     def applications(self) -> tuple[Application, ...]:
         """A network on one machine was founded without any."""
@@ -52,6 +43,33 @@ class Office:
 
     def bundle(self) -> Bundle:
         return founding.read_bundle(self.path / BUNDLE_FILE)
+
+    def mirror(self, caller: Caller) -> Mirror:
+        # The bundle knows of relays that joined after our configuration was made.
+        relays = founding.urls_of(self.applications(), "relay")
+        return Mirror(self.config, relays, caller, str(self.path / CONFIG_FILE))
+
+    async def roster(self) -> Roster:
+        """Fetching it also brings `config` up to date."""
+        async with Caller() as caller:
+            return await self.mirror(caller).refresh()
+
+    async def catch_up(self) -> None:
+        """With the amendments, if a relay can be reached."""
+        with contextlib.suppress(Unavailable):
+            await self.roster()
+
+
+class Office(Anchored):
+    def __init__(self, path: Path) -> None:
+        if not (path / AUTHORITY_FILE).exists():
+            raise BadInput(f"{path} is not an office; `blindpair office found` makes one")
+        self.path = path
+
+    def store(self) -> Store:
+        return Store(
+            StoreSettings(tuple(each.client for each in self.config.replicas), str(self.path))
+        )
 
     def admit(self, application: Application) -> None:
         """Certify a later group, or a group's new roles. Only an amendment lets it run them."""
@@ -64,21 +82,16 @@ class Office:
 
     def close_ledger(self) -> None:
         """Begin a new ledger. While it is empty it would take any spent token as new, so none but
-        the office gets a certificate to use it."""
+        the office gets a certificate to use it. A group that has left gets none again."""
         before, authority = self.bundle(), Authority(self.path)
         authority.renew()
         authority.admit_client(self.path, "office")
-        self.record.is_ledger_closed = True
-        self.issue(replace(before, certificates={}, ledger_number=before.ledger_number + 1))
+        members = tuple(each for each in before.applications if self.config.group(each.name))
+        draft = replace(before, applications=members, certificates={}, is_ledger_closed=True)
+        self.issue(replace(draft, ledger_number=before.ledger_number + 1))
 
     def open_ledger(self, token_key_floor: int) -> None:
-        self.record.is_ledger_closed = False
-        self.publish(token_key_floor=token_key_floor)
-
-    def publish(self, **changes: object) -> None:
-        """A change to the publication counts once most registries' groups have accepted it."""
-        before = self.bundle()
-        self.issue(replace(before, publication=replace(before.publication, **changes)))
+        self.issue(replace(self.bundle(), is_ledger_closed=False, token_key_floor=token_key_floor))
 
     def issue(self, draft: Bundle) -> None:
         """Write the next bundle. A certificate is kept, since a new one restarts its role."""
@@ -88,35 +101,27 @@ class Office:
                 name = f"{group.name}/{role}"
                 if role == "ledger":
                     certificates[name] = authority.certify_replica(key, [group.host])
-                elif not self.record.is_ledger_closed:
+                elif not draft.is_ledger_closed:
                     certificates[name] = authority.certify_client(key, role)
-        bundle = replace(
-            draft, serial=draft.serial + 1, certificates=certificates | draft.certificates
-        )
+        certificates |= draft.certificates
+        bundle = replace(draft, serial=draft.serial + 1, certificates=certificates)
         write_atomically(self.path / BUNDLE_FILE, bundle.signed_by(Folder(self.path).signer()))
-        write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
 
 
-def open_office(path: Path, config: Config, record: Record) -> Office:
-    if (path / RECORD_FILE).exists():
+def open_office(path: Path, config: Config) -> Office:
+    if (path / AUTHORITY_FILE).exists():
         raise BadInput(f"a federation was already founded in {path}")
-    write_atomically(Folder(path).path / CONFIG_FILE, encode(config))
+    write_atomically(Folder(path).path / CONFIG_FILE, encode(amendments.genesis(config)))
     Authority(path).admit_client(path, "office")
-    write_atomically(path / RECORD_FILE, msgspec.json.encode(record))
     return Office(path)
 
 
-def found(path: Path, name: str, applications: Sequence[Application], rules: Rules) -> Office:
-    founding.check_enough(applications)
-    founding.check_machines(applications, rules)
-    record = Record(
-        [replica.client for replica in founding.replicas_of(applications)],
-        founding.urls_of(applications, "relay"),
-        founding.urls_of(applications, "mirror"),
-    )
-    office = open_office(
-        path, amendments.genesis(founding.config_of(name, applications, rules)), record
-    )
+def found(
+    path: Path, config: Config, groups: Sequence[Application], files: Sequence[bytes]
+) -> Office:
+    founding.check_enough(groups)
+    founding.check_machines(groups, config.rules)
+    office = open_office(path, config)
     key = Folder(path).signer().public
-    office.issue(Bundle(key, 0, office.config, tuple(applications), Publication(), {}))
+    office.issue(Bundle(key, 0, office.config, tuple(files), tuple(groups), {}))
     return office

@@ -15,6 +15,7 @@ from blindpair.base.errors import BadInput
 from blindpair.ledger.replica.settings import Addresses
 from blindpair.ledger.store import StoreSettings
 from blindpair.net.folder import read_file, write_atomically
+from blindpair.protocol.config import Replica
 
 T = TypeVar("T")
 
@@ -72,19 +73,26 @@ def module_of(role: str) -> ModuleType:
     return importlib.import_module(f"blindpair.{role}.node")
 
 
-def replica_settings(site: Site, replicas: Sequence[Addresses]) -> Any:
-    ours = replica_addresses({name: port.address for name, port in site.ports.items()})
-    return module_of("ledger").Settings(
-        folder=".",
-        index=replicas.index(ours),
-        listen=replica_addresses({name: port.listen for name, port in site.ports.items()}),
-        replicas=tuple(replicas),
-        **site.options,
+def replica_at(operator: str, ports: Mapping[str, str]) -> Replica:
+    return Replica(
+        operator, ports["client"], ports["supervisor"], (ports["peer"], ports["spare-peer"])
     )
 
 
-def replica_addresses(ports: Mapping[str, str]) -> Addresses:
-    return Addresses(ports["client"], ports["supervisor"], (ports["peer"], ports["spare-peer"]))
+def seat_in(replicas: Sequence[Replica], client_address: str) -> dict[str, Any]:
+    """The fields of a replica's settings that say where it and the others are."""
+    index = [each.client for each in replicas].index(client_address)
+    return {"index": index, "replicas": tuple(map(_addresses, replicas))}
+
+
+def replica_settings(site: Site, replicas: Sequence[Replica]) -> Any:
+    bound = replica_at(site.operator, {name: port.listen for name, port in site.ports.items()})
+    fields = seat_in(replicas, site.ports["client"].address) | dict(site.options)
+    return module_of("ledger").Settings(folder=".", listen=_addresses(bound), **fields)
+
+
+def _addresses(replica: Replica) -> Addresses:
+    return Addresses(replica.client, replica.supervisor, replica.peers)
 
 
 def cover_settings(site: Site, mirrors: Sequence[str], code: str, nodes: int = 1) -> Any:

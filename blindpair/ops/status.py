@@ -19,7 +19,6 @@ import msgspec
 from blindpair.base.codec import Count, Decoder
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.signing import Signer
-from blindpair.client.mirror import Mirror
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.ledger.replica.settings import REPLICA_COUNT
@@ -40,6 +39,7 @@ _TOLERABLE = {"refused": 0.01, "failed": 0.001}  # shares of the questions asked
 _LARGE_LEDGER_BYTES = 10**9  # about three million tokens. At 4 GiB it would refuse every write
 _COVER_SILENCE_QUESTIONS = 48  # three draws of one cover node
 _LEAST_COVER_SILENCE_S = 60
+_EXPIRY_WARNING_DAYS = 60
 _PROBE_TIMEOUT_S = 5.0
 _PROBE_PATHS = {Role.RELAY: CERTIFICATE_PATH, Role.ISSUER: DIRECTORY_PATH, Role.MIRROR: PROOF_PATH}
 
@@ -84,7 +84,7 @@ class Status(msgspec.Struct):
 
 
 async def examine(folder: Path) -> Status:
-    if (folder / office.RECORD_FILE).exists():
+    if (folder / office.AUTHORITY_FILE).exists():
         status = await _of_federation(office.Office(folder))
     elif (folder / group.RECORD_FILE).exists():
         status = await _of_group(group.GroupFolder(folder))
@@ -111,12 +111,11 @@ def _of_volunteer(folder: Path) -> Status:
 
 
 async def _of_group(ours: group.GroupFolder) -> Status:
-    name, config = ours.application.name, ours.config()
+    name = ours.application.name
     status = Status(f"The machine of {name}", notes=["The office's status covers the federation."])
-    roster = await _roster(status, config, founding.urls_of(ours.bundle().applications, "relay"))
-    config = roster.config if roster else config
+    roster, config = await _roster(status, ours)
     missing = await _missing(config, roster, only=name)
-    if "ledger" in (duties := ours.duties(config)) and not await ledger_bytes(own_replica(ours)):
+    if "ledger" in (duties := ours.duties()) and not await ledger_bytes(own_replica(ours)):
         missing["ledger"] = [name]
     for role in duties:
         if not roles.is_running(ours.path / role):
@@ -131,9 +130,8 @@ async def _of_group(ours: group.GroupFolder) -> Status:
 
 async def _of_federation(ours: office.Office) -> Status:
     status = Status(ours.config.name)
-    roster = await _roster(status, ours.config, ours.record.mirrors)
-    config = roster.config if roster else ours.config
-    stores = [Store(StoreSettings((each,), str(ours.path))) for each in ours.record.replicas]
+    roster, config = await _roster(status, ours)
+    stores = [Store(StoreSettings((each.client,), str(ours.path))) for each in config.replicas]
     assess_ledger(status, await asyncio.gather(*map(ledger_bytes, stores)))
     for role, groups in (await _missing(config, roster)).items():
         status.problems[role] = f"No {role} answers at: {', '.join(groups)}."
@@ -247,12 +245,19 @@ async def ledger_bytes(replica: Store) -> int:
     return 0
 
 
-async def _roster(status: Status, config: Config, relays: Sequence[str]) -> Roster | None:
-    async with Caller() as caller:
-        with contextlib.suppress(Unavailable):
-            return await Mirror(config, relays, caller).refresh()
-    status.problems["roster"] = "No relay has a current roster, so nobody can ask."
-    return None
+async def _roster(status: Status, ours: office.Anchored) -> tuple[Roster | None, Config]:
+    """With the latest configuration that is known."""
+    try:
+        roster = await ours.roster()
+    except Unavailable:
+        roster, status.problems["roster"] = (
+            None,
+            "No relay has a current roster, so nobody can ask.",
+        )
+    config = roster.config if roster else ours.config
+    if (days := (config.expires_at_s - status.at_s) // 86400) < _EXPIRY_WARNING_DAYS:
+        status.problems["expiry"] = f"The configuration has {days} days left. Amend it to renew it."
+    return roster, config
 
 
 async def _missing(config: Config, roster: Roster | None, only: str = "") -> dict[str, list[str]]:

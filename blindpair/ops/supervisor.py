@@ -15,7 +15,7 @@ from pathlib import Path
 
 from prometheus_client import Gauge
 
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import BadInput, BlindpairError
 from blindpair.client.mirror import Mirror
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.credentials import Credentials
@@ -27,12 +27,12 @@ from blindpair.net.metrics import serve_metrics
 from blindpair.ops import founding, status
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.sites import PORTS, SETTINGS_FILE
-from blindpair.protocol.roster import Roster
 from blindpair.protocol.rotation import due_key_epoch
 
 _LOOK_EVERY_S = 1.0
 _ROSTER_EVERY_S = 3.0
 _LONGEST_PAUSE_S = 10.0  # before a role that keeps exiting is started again
+_TURN_S = 15.0
 _DRAIN_S = 95.0  # a role may finish the answers in hand, which have 90 s
 
 _ROLE_UP = Gauge("blindpair_role_up", "Whether a role's process runs", ["role"])
@@ -56,32 +56,42 @@ class RoleExited(Event):
 class Supervisor:
     def __init__(self, path: Path) -> None:
         self._group = GroupFolder(path)
-        self._config = self._group.config()
+        self._duties = self._group.duties()
 
     async def run(self) -> None:
         """Until cancelled, and then until every role has drained."""
         async with serve_metrics(self._group.metrics_listen("supervisor")), Caller() as caller:
-            urls = founding.urls_of(self._group.bundle().applications, "relay")
-            mirror = Mirror(self._config, urls, caller)
-            async with background(*map(self._keep, founding.ROLES), self._compact(mirror)):
+            mirror = self._group.mirror(caller)
+            keepers = map(self._keep, founding.ROLES)
+            async with background(*keepers, self._compact(mirror), self._follow_replicas(mirror)):
                 await self._follow(mirror)
 
     async def _follow(self, mirror: Mirror) -> None:
         while True:
-            self._group = GroupFolder(self._group.path)
-            _DISK_FREE.set(shutil.disk_usage(self._group.path).free)
-            with contextlib.suppress(Unavailable):
-                self._take(await mirror.refresh())
-            if "ledger" in self._group.duties(self._config):
-                _LEDGER.labels("ledger").set(
-                    await status.ledger_bytes(status.own_replica(self._group))
-                )
+            with contextlib.suppress(BlindpairError):
+                roster = await mirror.refresh()
+                _ROSTER_EXPIRY.set(roster.listing.expires_at_s)
+                _KEY_DUE.set(due_key_epoch(roster) is not None)
+            self._group = group = GroupFolder(self._group.path)  # It may have applied again.
+            self._duties = group.duties()
+            _DISK_FREE.set(shutil.disk_usage(group.path).free)
+            if "ledger" in self._duties:
+                _LEDGER.labels("ledger").set(await status.ledger_bytes(status.own_replica(group)))
+            else:
+                _LEDGER.clear()
             await asyncio.sleep(_ROSTER_EVERY_S)
 
-    def _take(self, roster: Roster) -> None:
-        self._config = roster.config
-        _ROSTER_EXPIRY.set(roster.listing.expires_at_s)
-        _KEY_DUE.set(due_key_epoch(roster) is not None)
+    async def _follow_replicas(self, mirror: Mirror) -> None:
+        """New addresses restart every role that uses the ledger, so the groups take turns."""
+        while True:
+            known = mirror.config.replicas
+            with contextlib.suppress(BadInput, OSError):  # The role itself will say what is wrong.
+                self._group.follow_replicas()
+            while mirror.config.replicas == known:  # noqa: ASYNC110
+                await asyncio.sleep(_LOOK_EVERY_S)
+            ours, groups = self._group.application.name, self._group.applications()
+            users = [each.name for each in groups if each.ledger_keys or each.name == ours]
+            await asyncio.sleep(_TURN_S * users.index(ours))
 
     async def _compact(self, mirror: Mirror) -> None:
         """Tell the ledger which token keys the registries have retired. It then folds their
@@ -89,10 +99,10 @@ class Supervisor:
         raised = 0
         while True:
             await asyncio.sleep(_ROSTER_EVERY_S)
-            with contextlib.suppress(Unavailable):
-                publication, rules = mirror.roster.listing.publication, self._config.rules
+            with contextlib.suppress(BlindpairError):
+                publication, rules = mirror.roster.listing.publication, mirror.config.rules
                 floor = max(publication.token_key_floor, rules.token_key_floor)
-                if floor > raised and "ledger" in self._group.duties(self._config):
+                if floor > raised and "ledger" in self._duties:
                     await asyncio.sleep(rules.deadline_s)  # for answers that those keys paid for
                     async with status.own_replica(self._group) as store:
                         await Accounts(store).raise_floor(floor)
@@ -102,11 +112,13 @@ class Supervisor:
         pause_s = _LOOK_EVERY_S
         while True:
             started_at_s = time.monotonic()
-            if inputs := self._inputs(role):
-                await self._run(role, inputs)
+            if is_wanted := role in self._duties:
+                with contextlib.suppress(BadInput, OSError):  # The role will say what is missing.
+                    self._group.prepare(role)
+                await self._run(role, self._inputs(role))
             else:
                 _ROLE_UP.remove(role)
-            is_failing = inputs and time.monotonic() - started_at_s < _LONGEST_PAUSE_S
+            is_failing = is_wanted and time.monotonic() - started_at_s < _LONGEST_PAUSE_S
             pause_s = min(2 * pause_s, _LONGEST_PAUSE_S) if is_failing else _LOOK_EVERY_S
             await asyncio.sleep(pause_s)
 
@@ -119,7 +131,7 @@ class Supervisor:
         log(RoleStarted(role, child.pid))
         _ROLE_UP.labels(role).set(1)
         try:
-            while self._inputs(role) == inputs:
+            while role in self._duties and self._inputs(role) == inputs:
                 if await _has_exited(child, _LOOK_EVERY_S):
                     _ROLE_EXITS.labels(role).inc()
                     return
@@ -132,9 +144,7 @@ class Supervisor:
             _ROLE_UP.labels(role).set(0)
 
     def _inputs(self, role: str) -> list[bytes]:
-        """What the role reads only as it starts. Empty if it should not run."""
-        if role not in self._group.duties(self._config):
-            return []
+        """What the role reads only as it starts."""
         folder, tls = self._group.path / role, self._group.record.tls
         files = [folder / SETTINGS_FILE, Credentials(folder).certificate]
         if tls and "http" in PORTS[role]:

@@ -12,7 +12,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import padding, rsa
 
-from blindpair.base.errors import ClientFault, PeerFault
+from blindpair.base.errors import BadInput, ClientFault, PeerFault
 
 MODULUS_BYTES = 256
 EXPONENT = 65537
@@ -60,6 +60,11 @@ class PrivateKey:
     def __init__(self, key: rsa.RSAPrivateKey) -> None:
         self._numbers = key.private_numbers()
         self.public = PublicKey(self._numbers.public_numbers.n)
+        # Another issuer may have made it. Under another exponent only its maker could sign, and
+        # with a small factor nobody could blind.
+        sizes = {self._numbers.p.bit_length(), self._numbers.q.bit_length()}
+        if self._numbers.public_numbers.e != EXPONENT or sizes != {4 * MODULUS_BYTES}:
+            raise BadInput("a token key needs the exponent 65537, and two primes of 1024 bits")
 
     def sign(self, blinded: bytes) -> bytes:
         self.public.check_blinded(blinded)

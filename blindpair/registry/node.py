@@ -291,7 +291,15 @@ class Node:
             if not known:
                 self._new_epochs.announce()
             self._log_change(before)
+            self._save_token_keys()
             self._write_status()
+
+    def _save_token_keys(self) -> None:
+        """A new configuration starts with no agenda, so after a restart only this recalls them."""
+        ours, newest = self._publication, self._directory.newest.listing.publication
+        if newest.token_keys != ours.token_keys and newest.token_key_floor >= ours.token_key_floor:
+            write_if_room(Path(self._settings.publication), encode(newest))
+            self._publication = newest
 
     def _log_change(self, before: Roster | None) -> None:
         roster = self._directory.newest

@@ -145,7 +145,7 @@ def status(
     from blindpair_lab.local import control, layout
 
     if any(
-        (folder / name).exists() for name in (office.RECORD_FILE, group.RECORD_FILE, QUOTA_FILE)
+        (folder / name).exists() for name in (office.AUTHORITY_FILE, group.RECORD_FILE, QUOTA_FILE)
     ):
         machine.status(folder, as_json, page)
     found = control.status(layout.Layout(folder.resolve()))

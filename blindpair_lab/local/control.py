@@ -13,10 +13,10 @@ from blindpair.base.errors import BadInput, BlindpairError
 from blindpair.client import settings as client_settings
 from blindpair.client.detach import stop_detached
 from blindpair.net.member import State, read_status
-from blindpair.ops.office import Office
 from blindpair.ops.page import LAUNCHER_FILE
 from blindpair_lab.local.layout import Layout, NodeEntry
 from blindpair_lab.local.notes import Notes
+from blindpair_lab.local.office import LocalOffice
 from blindpair_lab.local.processes import Process
 
 _LOOK_EVERY_S = 0.05
@@ -46,7 +46,7 @@ def status(layout: Layout) -> NetworkStatus:
     if not nodes:
         return NetworkStatus(None, None, None, nodes)
     mirrors = [node for node in nodes if node.role == "mirror"]
-    pairs = zip(Office(layout.office).record.page_mirrors, mirrors, strict=False)
+    pairs = zip(LocalOffice(layout.office).page_mirrors, mirrors, strict=False)
     pages = (url + "/" for url, mirror in pairs if mirror.state == State.SERVING.value)
     code = client_settings.load(layout.client_file).code
     return NetworkStatus(str(layout.office / LAUNCHER_FILE), next(pages, None), code, nodes)

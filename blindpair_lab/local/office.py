@@ -25,7 +25,7 @@ from blindpair.ledger.founding import found_ledger
 from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.ops import amendments, page, sites
-from blindpair.ops.office import Office, Record, open_office
+from blindpair.ops.office import Office, open_office
 from blindpair.ops.sites import (
     CONFIG_FILE,
     SETTINGS_FILE,
@@ -44,6 +44,7 @@ class _Secrets(msgspec.Struct):
     code_by_group: dict[str, str]
     cover_code: str
     token_key: bytes
+    page_mirrors: list[str]
 
 
 class LocalOffice(Office):
@@ -51,6 +52,7 @@ class LocalOffice(Office):
         super().__init__(path)
         secrets = msgspec.json.decode(read_file(path / _SECRETS_FILE), type=_Secrets)
         self.code_by_group = secrets.code_by_group  # one member's code for each
+        self.page_mirrors = secrets.page_mirrors
         self.cover_code, self._token_key = secrets.cover_code, secrets.token_key
 
     @functools.cached_property
@@ -76,7 +78,7 @@ class LocalOffice(Office):
         folder = Folder(site.folder).path
         shutil.copy(self.path / CONFIG_FILE, folder)
         if site.role == "cover":
-            settings = sites.cover_settings(site, self.record.mirrors, self.cover_code)
+            settings = sites.cover_settings(site, list(self.config.relays), self.cover_code)
             write_settings(folder / SETTINGS_FILE, settings)
             return
         if site.role == "registry":
@@ -89,12 +91,15 @@ class LocalOffice(Office):
             amendments.equip(folder)
         if site.role == "issuer":
             self._equip_issuer(folder)
-        write_settings(folder / SETTINGS_FILE, sites.node_settings(site, self.record.replicas))
+        write_settings(
+            folder / SETTINGS_FILE,
+            sites.node_settings(site, [each.client for each in self.config.replicas]),
+        )
 
     def equip_client(self, path: Path, group: str, wallet: Path) -> None:
         settings = client.Settings(
             config=str(shutil.copy(self.path / CONFIG_FILE, Folder(wallet).path)),
-            mirrors=self.record.mirrors,
+            mirrors=list(self.config.relays),
             code=self.code_by_group[group],
             dir=str(wallet),
         )
@@ -116,22 +121,16 @@ def found(
     replicas = [site for site in machines if site.role == "ledger"]
     if len(replicas) != REPLICA_COUNT:
         raise BadInput(f"a federation needs {REPLICA_COUNT} ledger replicas")
-    record = Record(
-        [site.ports["client"].address for site in replicas],
-        [sites.url_of(site) for site in machines if site.role == "relay"],
-        [sites.url_of(site) for site in machines if site.role == "mirror"],
-    )
-    config = _config(Folder(folder).path, name, groups, machines, rules)
-    config = amendments.genesis(msgspec.structs.replace(config, relays=tuple(record.mirrors)))
-    open_office(folder, config, record)
+    page_mirrors = [sites.url_of(site) for site in machines if site.role == "mirror"]
+    config = open_office(folder, _config(Folder(folder).path, name, groups, machines, rules)).config
     key = IssuerKey.generate()
-    secrets = _Secrets({group: new_code() for group in groups}, new_code(), key.pem())
+    secrets = _Secrets({group: new_code() for group in groups}, new_code(), key.pem(), page_mirrors)
     publication = Publication((key.public.encoded,), token_key_since_s=int(time.time()))
     write_atomically(folder / _SECRETS_FILE, msgspec.json.encode(secrets))
     write_atomically(folder / sites.PUBLICATION_FILE, encode(publication))
-    write_atomically(folder / page.LAUNCHER_FILE, page.render_launcher(config, record.page_mirrors))
+    write_atomically(folder / page.LAUNCHER_FILE, page.render_launcher(config, page_mirrors))
     office = LocalOffice(folder)
-    _found_ledger(folder, replicas)
+    _found_ledger(folder, config, replicas)
     _admit(office, [site for site in machines if site.role != "ledger"])
     return office
 
@@ -148,7 +147,13 @@ def _config(
         Group(group, _group_signer(folder, group).public, _roles_of(group, machines))
         for group in groups
     )
-    return Config(name, registries, members, rules)
+    replicas = tuple(
+        sites.replica_at(site.operator, {name: port.address for name, port in site.ports.items()})
+        for site in machines
+        if site.role == "ledger"
+    )
+    relays = tuple(sites.url_of(site) for site in machines if site.role == "relay")
+    return Config(name, registries, members, rules, replicas, relays)
 
 
 def _roles_of(group: str, machines: Sequence[Site]) -> tuple[Role, ...]:
@@ -160,14 +165,10 @@ def _group_signer(folder: Path, group: str) -> Signer:
     return Signer(Folder(folder / "groups").secret(group))
 
 
-def _found_ledger(folder: Path, replicas: Sequence[Site]) -> None:
+def _found_ledger(folder: Path, config: Config, replicas: Sequence[Site]) -> None:
     here = []
-    advertised = [
-        sites.replica_addresses({name: port.address for name, port in site.ports.items()})
-        for site in replicas
-    ]
     for site in replicas:
-        settings = sites.replica_settings(site, advertised)
+        settings = sites.replica_settings(site, config.replicas)
         write_settings(Folder(site.folder).path / SETTINGS_FILE, settings)
         here.append(msgspec.structs.replace(settings, folder=str(site.folder)))
     found_ledger(folder, here)

@@ -1,18 +1,23 @@
 """Three issuers elect token keys. None alone may bring one forward, or keep it to itself."""
 
+import math
 import os
 import time
 from pathlib import Path
 
+import gmpy2
 import pytest
+from cryptography.hazmat.primitives.asymmetric import rsa
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from msgspec.structs import replace
 from nacl.public import PrivateKey, PublicKey, SealedBox
 
+from blindpair.base.errors import BadInput
 from blindpair.base.signing import Signer
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.keys import Voter
 from blindpair.protocol.config import Group, Role
-from blindpair.protocol.privacy_pass import keyring
+from blindpair.protocol.privacy_pass import IssuerKey, keyring
 from blindpair.protocol.roster import Machine, Publication
 from blindpair.protocol.rotation import Ballot, open_ballots, rotated, sign_ballot
 from tests.support.federation import Federation
@@ -118,7 +123,7 @@ def test_a_liar_cannot_bring_back_a_retired_key_or_stop_the_election(election: E
     for _ in range(2):
         election.age()
         election.run(*election.issuers)
-    boxes = {
+    boxes: dict[bytes, tuple[bytes, ...]] = {
         each.key: (b"junk", SealedBox(PublicKey(each.sealing_key)).encrypt(retired.pem()))
         for each in honest
     }
@@ -130,6 +135,24 @@ def test_a_liar_cannot_bring_back_a_retired_key_or_stop_the_election(election: E
         assert ring.key_epoch(ring.current) == key_epoch
         assert ring.current.id != retired.public.id
         assert all(map(election.holds_all, honest))
+
+
+@pytest.mark.parametrize(("exponent", "p_bits"), [(3, 1024), (65537, 2), (65537, 512)])
+def test_a_key_that_only_its_maker_could_use_is_refused(exponent: int, p_bits: int) -> None:
+    """Were it elected, nobody could draw a token from an honest issuer for a whole period."""
+    p, q = 2 ** (p_bits - 1) + 2 ** (p_bits - 2) - 1, 2 ** (2047 - p_bits) * 3 // 2
+    p, q = (_next_prime(start, exponent) for start in (p, q + 2**900))
+    d = pow(exponent, -1, math.lcm(p - 1, q - 1))
+    public = rsa.RSAPublicNumbers(exponent, p * q)
+    key = rsa.RSAPrivateNumbers(p, q, d, d % (p - 1), d % (q - 1), pow(q, -1, p), public)
+    pem = key.private_key().private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    with pytest.raises(BadInput, match="two primes"):
+        IssuerKey(pem)
+
+
+def _next_prime(after: int, exponent: int) -> int:
+    prime = int(gmpy2.next_prime(after))
+    return prime if prime % exponent != 1 else _next_prime(prime, exponent)
 
 
 def test_a_new_issuer_is_given_the_keys(election: Election) -> None:

@@ -13,6 +13,7 @@ from blindpair.base.errors import BlindpairError
 from blindpair.net.http import Reply, Request, Route, serve
 from blindpair.net.links import split_address
 from blindpair.ops import page
+from blindpair.ops.founding import urls_of
 from blindpair.ops.office import Office
 from blindpair.protocol.config import Role
 from blindpair.protocol.launching import PROOF_PATH, Proof
@@ -42,7 +43,7 @@ def apart(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Apart]:
 
 
 def urls(apart: Apart) -> list[str]:
-    return Office(apart.root / "office").record.page_mirrors
+    return urls_of(Office(apart.root / "office").applications(), "mirror")
 
 
 async def served(url: str, holding: bytes = b"<html") -> tuple[bytes, bytes]:

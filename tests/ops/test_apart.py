@@ -265,6 +265,14 @@ def test_later_rotations_clear_the_first_keys_records(apart: Apart) -> None:
     assert after.violations() == []
 
 
+def test_an_amendment_voids_a_stolen_token_key_at_once(apart: Apart) -> None:
+    stolen = set(_publication(apart).token_keys)
+    apart.amend("token_key_floor=100", "token_key_s=86400")
+    wait_until(lambda: _publication(apart).token_key_floor == 100)
+    assert stolen
+    assert stolen.isdisjoint(_publication(apart).token_keys)
+
+
 def test_a_restored_ledger_honours_no_token_spent_since_the_backup(apart: Apart) -> None:
     member = _new_member(apart)
     apart.office("backup", copy := apart.root / "backup")
@@ -327,7 +335,7 @@ def _replace_ledger(apart: Apart) -> None:
 
 
 def _store(apart: Apart, folder: str) -> Store:
-    replicas = tuple(Office(apart.root / "office").record.replicas)
+    replicas = tuple(each.client for each in Office(apart.root / "office").config.replicas)
     return Store(StoreSettings(replicas, str(Path(apart.root, folder))))
 
 

@@ -135,7 +135,7 @@ def test_a_group_refuses_a_bundle_that_is_not_right(founded: Apart, tmp_path: Pa
     for bundle, signer, complaint in (
         (good, stranger, "not properly signed"),
         (replace(good, office_key=stranger.public), stranger, "another federation"),
-        (replace(good, config=replace(good.config, name="other")), office, "another federation"),
+        (replace(good, genesis=replace(good.genesis, name="other")), office, "another federation"),
         (replace(good, serial=good.serial - 1), office, "a later bundle"),
         (replace(good, applications=moved), office, "this group's application"),
     ):
@@ -148,7 +148,7 @@ def test_a_founding_group_refuses_a_page_of_the_offices_own(tmp_path: Path) -> N
     apart = applied(tmp_path)
     apart.found()
     good, office = Office(tmp_path / "office").bundle(), Folder(tmp_path / "office").signer()
-    own_page = replace(good, config=replace(good.config, page=bytes(32)))
+    own_page = replace(good, genesis=replace(good.genesis, page=bytes(32)))
     (path := tmp_path / "bundle").write_bytes(own_page.signed_by(office))
     with pytest.raises(BadInput, match="web page"):
         apart.group("alder", "accept", path)
@@ -165,9 +165,33 @@ def test_a_later_group_makes_the_same_exchange_and_disturbs_nobody(tmp_path: Pat
     apart.accept("elms")
     after, elms = Office(tmp_path / "office").bundle(), GroupFolder(tmp_path / "elms")
     assert after.certificates == before.certificates | {"elms/gateway": ANY}
-    assert elms.duties(before.config) == []
+    assert elms.duties() == []
     ours = Group("elms", elms.application.key, (Role.GATEWAY,))
-    assert elms.duties(replace(before.config, groups=(*before.config.groups, ours))) == ["gateway"]
+    amended = replace(before.genesis, groups=(*before.genesis.groups, ours))
+    (elms.path / "config").write_bytes(encode(amended))
+    assert elms.duties() == ["gateway"]
+
+
+def test_a_replica_that_joins_starts_empty_and_the_others_learn_its_address(tmp_path: Path) -> None:
+    apart = applied(tmp_path)
+    apart.found()
+    apart.apply("elms", "ledger")
+    apart.office("admit", tmp_path / "elms" / "elms.application")
+    alder, cedar, elms = folders = [GroupFolder(tmp_path / n) for n in ("alder", "cedar", "elms")]
+    genesis = Office(tmp_path / "office").config
+    joining = founding.config_of("", [alder.application, elms.application], genesis.rules)
+    replicas = (*genesis.replicas[:2], joining.replicas[1])
+    amended = replace(genesis, groups=(*genesis.groups, joining.groups[1]), replicas=replicas)
+    for group in folders:
+        apart.accept(group.path.name)
+        (group.path / "config").write_bytes(encode(amended))
+        group.follow_replicas()
+    elms.prepare("ledger")
+    assert ("ledger" in cedar.duties(), elms.duties()) == (False, ["ledger"])
+    assert not (elms.path / "ledger" / "replica").exists()
+    assert "index = 2" in (elms.path / "ledger" / "settings.toml").read_text()
+    for role in ("ledger", "registry", "gateway"):
+        assert replicas[2].client in (alder.path / role / "settings.toml").read_text()
 
 
 def test_accepting_again_spares_the_replica_and_edited_settings(founded: Apart) -> None:

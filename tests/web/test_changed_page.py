@@ -9,10 +9,10 @@ import pytest
 from playwright.async_api import expect
 
 from blindpair.net.calls import Caller, Rejected
-from blindpair.ops.office import Office
 from blindpair.ops.page import render_launcher
 from blindpair.protocol.config import Role
 from blindpair.protocol.launching import PAGE_MAX_BYTES, PROOF_PATH
+from blindpair_lab.local.office import LocalOffice
 from tests.support.browser import PROMPT, Visit, expected
 from tests.support.mirrors import mirror_of
 from tests.support.web import PATIENCE_S, raw_reply, recorder
@@ -55,8 +55,8 @@ async def test_a_changed_page_reads_only_those_who_come_without_the_launcher(
         (path := tmp_path / "launcher.html").write_bytes(render_launcher(office.config, mirrors))
         return path.as_uri()
 
-    office = Office(visit.network.layout.office)
-    honest = office.record.page_mirrors[0]
+    office = LocalOffice(visit.network.layout.office)
+    honest = office.page_mirrors[0]
     page, proof = await get(honest), await get(honest + PROOF_PATH)
     async with (
         recorder(raw_reply(200, b"")) as (port, log),
@@ -73,7 +73,7 @@ async def test_a_changed_page_reads_only_those_who_come_without_the_launcher(
 
 
 async def test_no_issuer_serves_a_page(visit: Visit) -> None:
-    roster = await Office(visit.network.layout.office).roster()
+    roster = await LocalOffice(visit.network.layout.office).roster()
     assert roster.listed(Role.ISSUER)
     for issuer in roster.listed(Role.ISSUER):
         with pytest.raises(Rejected, match="404"):

@@ -76,7 +76,7 @@ def invite(
     from blindpair.net.folder import Folder, write_atomically
     from blindpair.ops.group import GroupFolder
 
-    invitation = GroupFolder(folder).invite(person, machines)
+    invitation = asyncio.run(GroupFolder(folder).invite(person, machines))
     path = Folder(folder / "invitations").path / f"{person}.invitation"
     write_atomically(path, invitation)
     typer.echo(f"Give {path} to {person} privately: whoever has it can join in that name.")
@@ -103,5 +103,5 @@ def evidence(folder: Folder) -> None:
     from blindpair.ops.evidence import describe_evidence
     from blindpair.ops.group import GroupFolder
 
-    cases = describe_evidence(GroupFolder(folder).config(), folder / "judge")
+    cases = describe_evidence(GroupFolder(folder).config, folder / "judge")
     typer.echo("\n\n".join(cases) or "This group's judge has evicted nobody.")

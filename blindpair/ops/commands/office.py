@@ -14,7 +14,6 @@ from blindpair.ops.commands.arguments import ModelName, read_prompt
 if TYPE_CHECKING:
     from blindpair.ops.accounts import Treasurer
     from blindpair.ops.office import Office
-    from blindpair.protocol.notices import Verdict
 
 T = TypeVar("T")
 
@@ -35,13 +34,15 @@ def found(
     ] = None,
 ) -> None:
     """Write the federation's bundle from the groups' applications."""
+    from blindpair.model import catalogue
     from blindpair.ops import founding, office
     from blindpair.ops.rules import make_rules
     from blindpair.protocol.assignment import AMPLE_JUDGES
 
     groups = [founding.read_application(path) for path in applications]
     rules = make_rules(model, dict(each.partition("=")[::2] for each in rule or ()))
-    founded = office.found(folder, name, groups, rules)
+    files = [] if model in catalogue.SHIPPED else [catalogue.read(model)]
+    founded = office.found(folder, founding.config_of(name, groups, rules), groups, files)
     rows = [(each.name, ",".join(each.roles) or "-", each.fingerprint()) for each in groups]
     _table(("group", "runs", "its application's fingerprint"), rows)
     _ask_to_accept(founded, "every group")
@@ -133,10 +134,12 @@ def payouts(folder: Folder) -> None:
 @app.command()
 def evictions(folder: Folder) -> None:
     """List the evicted machines, and who keeps the evidence."""
+    from blindpair.ops.accounts import verdicts
     from blindpair.ops.evidence import judges_of
 
-    pardons, rows = asyncio.run(_office(folder).roster()).config.pardons, []
-    for verdict in _verdicts(folder):
+    found = _in_ledger(folder, lambda treasurer: verdicts(treasurer.store, treasurer.office.config))
+    pardons, rows = _office(folder).config.pardons, []
+    for verdict in found:
         key, operator = verdict.conviction.key, verdict.conviction.operator
         rows.append((key.hex(), operator, *judges_of(verdict), "yes" if key in pardons else ""))
     _table(("machine", "operator", "evidence kept by", "seconded by", "reinstated"), rows)
@@ -161,6 +164,7 @@ def new_ledger(
     office = _office(folder)
     if not yes:
         typer.confirm("This cannot be undone, and voids every token. Have a backup?", abort=True)
+    asyncio.run(office.catch_up())
     office.close_ledger()
     _ask_to_accept(office, "each group that runs a replica, with its service stopped")
     typer.echo("Once all three run again, use `office restore`.")
@@ -185,6 +189,7 @@ def _in_ledger(folder: Path, work: Callable[["Treasurer"], Awaitable[T]]) -> T:
     from blindpair.ops.accounts import Treasurer
 
     async def run(office: "Office") -> T:
+        await office.catch_up()
         async with office.store() as store:
             try:
                 await store.revision()
@@ -193,12 +198,6 @@ def _in_ledger(folder: Path, work: Callable[["Treasurer"], Awaitable[T]]) -> T:
             return await work(Treasurer(office, store))
 
     return asyncio.run(run(_office(folder)))
-
-
-def _verdicts(folder: Path) -> list["Verdict"]:
-    from blindpair.ops.accounts import verdicts
-
-    return _in_ledger(folder, lambda treasurer: verdicts(treasurer.store, treasurer.office.config))
 
 
 def _ask_to_accept(office: "Office", whom: str) -> None:
