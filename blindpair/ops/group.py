@@ -176,6 +176,10 @@ class GroupFolder(Anchored):
             signer, name = Folder(self.path).signer(), self.application.name
             credential = invite(signer, name, sites.GROUP_MACHINE_LIMIT)
             write_atomically(folder / sites.CREDENTIAL_FILE, encode(credential))
+            # Now, so that a copy of the folder has them. A role that came back from that copy with
+            # new keys could not be used until the next epoch.
+            for secret in ("signing", "sealing", "ohttp"):
+                Folder(folder).secret(secret)
 
     def _settings(self, role: str, config: Config) -> Any:
         listen, dialled = (

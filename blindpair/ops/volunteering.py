@@ -70,9 +70,8 @@ class Usage(msgspec.Struct, frozen=True):
     dealt: int = 0
 
     def __str__(self) -> str:
-        work = f"Hosted {self.hosted}, dealt for {self.dealt}."
         data = f"Data this month: {self.month_bytes / 1e9:.2f} GB."
-        return f"{data} {work} Credits earned: {self.hosted + self.dealt}."
+        return f"{data} Hosted {self.hosted}, dealt for {self.dealt}."
 
 
 class Quota(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

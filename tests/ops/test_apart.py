@@ -158,11 +158,18 @@ def test_each_group_gives_three_commands_and_makes_one_exchange(apart: Apart) ->
     assert all(not apart.status(group).problems for group in GROUPS)
 
 
+def test_no_role_makes_a_key_that_a_copy_from_founding_would_lack(apart: Apart) -> None:
+    keys = [key for group in GROUPS for key in (apart.root / group).rglob("*.key")]
+    late = [key for key in keys if key.stat().st_mtime > (key.parent / "pid").stat().st_mtime]
+    assert (len(keys) > len(GROUPS), late) == (True, [])
+
+
 def test_a_member_is_answered_and_the_volunteers_are_paid(apart: Apart) -> None:
     _ask(apart)
     assert re.search(r"alder +100 +16 +84", apart.office("balances"))
-    payouts = apart.office("payouts")
-    assert all(re.search(rf"birch/{person} +\w{{8}} +1\n", payouts) for person in PEOPLE)
+    payouts, debited = apart.office("payouts"), _audit(apart).debited
+    assert debited >= len(ANSWER)
+    assert all(re.search(rf"birch/{person} +\w{{8}} +{debited}\n", payouts) for person in PEOPLE)
 
 
 def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> None:
@@ -172,7 +179,7 @@ def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> 
     assert not apart.status(BEHIND_NAT).problems
     apart.stop(BEHIND_NAT)
     assert "not running" in apart.status(BEHIND_NAT).problems["volunteer"]
-    assert apart.said(BEHIND_NAT).endswith(" Hosted 0, dealt for 1. Credits earned: 1.\n")
+    assert apart.said(BEHIND_NAT).endswith(" Hosted 0, dealt for 1.\n")
     apart.join(BEHIND_NAT)
 
 
@@ -261,7 +268,7 @@ def test_later_rotations_clear_the_first_keys_records(apart: Apart) -> None:
     wait_until(lambda: not _audit(apart).meters)
     after = _audit(apart)
     assert (after.charged, after.payouts) == (2, before.payouts)
-    assert sum(after.payouts.values()) == 8
+    assert after.payouts.total() == len(PEOPLE) * after.debited > 0
     assert after.violations() == []
 
 
