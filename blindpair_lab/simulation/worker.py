@@ -19,6 +19,7 @@ import msgspec
 from blindpair.model import catalogue
 from blindpair.mpc.dealer import deal
 from blindpair.mpc.job import Job, Side
+from blindpair.mpc.rerun import warm_up
 from blindpair.mpc.schedule import engine_for
 from blindpair.ops.sites import PORTS, module_of
 from blindpair_lab.simulation.result import Result
@@ -54,6 +55,7 @@ def _warm_up() -> None:
     engine = engine_for(model)
     for side, step in itertools.product(Side, itertools.chain(*engine.chunks(job))):
         engine.host_script(side, step.form)
+    warm_up(model)  # as each volunteer would, in every fork
     gc.freeze()
 
 

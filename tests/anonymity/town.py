@@ -5,7 +5,6 @@ recorded timings. The observer stands beside the gateways, so no client's distan
 """
 
 import bisect
-import heapq
 import itertools
 import math
 import os
@@ -23,8 +22,7 @@ from blindpair.client.shortlist import Shortlist
 from blindpair.cover.pacing import Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer
 from blindpair.gateway.admission import Admission
-from blindpair.gateway.batch import Save
-from blindpair.gateway.core import Core, Send
+from blindpair.gateway.core import Core
 from blindpair.gateway.pace import Paces
 from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.protocol import polls
@@ -134,8 +132,7 @@ class Town:
             max_pairs=scenario.pairs,
             cover_floor=scenario.cover_floor,
         )
-        self._rules, self._now_s = world.rules, _OPENS_AT_S - 2 * world.rules.batch_s
-        world.now_s = self._now_s
+        self._rules, world.now_s = world.rules, _OPENS_AT_S - 2 * world.rules.batch_s
         self._cores = {key: world.new_core() for key in world.cores}
         for core in self._cores.values():
             core.admission = _Lenient(self._rules)
@@ -145,7 +142,6 @@ class Town:
         self._committees = Committees(world.volunteers, self._cores, self._random, self._jitter_s)
         pairs = world.roster.pairs
         self._committees.slow = set(pairs[: round(scenario.slow_share * len(pairs))])
-        self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._order = itertools.count()
         self._asks = generate(Traffic(scenario.rate, scenario.seconds), seed).asks
         self._arrivals_s: dict[bytes, list[float]] = defaultdict(list)
@@ -158,6 +154,10 @@ class Town:
         self.cover_questions = 0
         self.unanswered = 0
         self.turned_down: set[bytes] = set()  # the watched whose first committee was unavailable
+
+    @property
+    def _now_s(self) -> float:
+        return self._world.now_s
 
     @property
     def longest_batch_wait_s(self) -> float:
@@ -175,8 +175,7 @@ class Town:
             self._invite(_OPENS_AT_S + at_s, ask)
         with blank_tokens():
             while self._unfinished:
-                self._now_s, _, act = heapq.heappop(self._events)
-                act()
+                assert self._world.play_next()
         self._committees.finish()
         return self._view()
 
@@ -232,7 +231,7 @@ class Town:
             ):
                 session = Session(self._world.roster, self._random, at_s, gateway)
                 caller = _Caller(self._random.choice(queries), session, None)
-                self._at(at_s, partial(self._ask, caller, is_cover=True))
+                self._world.at(at_s, partial(self._ask, caller, is_cover=True))
 
     def _invite(self, at_s: float, ask: Ask) -> None:
         scenario = self.scenario
@@ -251,7 +250,7 @@ class Town:
             self._unfinished += 1
         self._idle(caller, at_s)
         self._arrivals_s[caller.gateway].append(at_s)
-        self._at(at_s, partial(self._ask, caller))
+        self._world.at(at_s, partial(self._ask, caller))
 
     def _ask(self, caller: _Caller, is_cover: bool = False) -> None:
         credit, roster = mint(issuer_key()), self._world.roster
@@ -266,7 +265,7 @@ class Town:
     def _schedule_poll(self, caller: _Caller, late_s: float = 0.0) -> None:
         seen_at_s = caller.session.next_at_s + late_s
         at_s = max(self._now_s, caller.passed_at_s(seen_at_s) + self._jitter_s())
-        self._at(at_s, partial(self._poll, caller, seen_at_s))
+        self._world.at(at_s, partial(self._poll, caller, seen_at_s))
 
     def _poll(self, caller: _Caller, seen_at_s: float) -> None:
         request = caller.request
@@ -341,7 +340,7 @@ class Town:
         strike = self._random.choice([self._committees.pause, self._committees.cut])
         strike(self._random.choice(pairs), self._now_s)
         gap_s = self._random.expovariate(len(pairs) / self.scenario.strike_every_s)
-        self._at(self._now_s + gap_s, self._strike)
+        self._world.at(self._now_s + gap_s, self._strike)
 
     def _tick(self, gateway: bytes) -> None:
         if self.scenario.steady_writes:
@@ -350,16 +349,13 @@ class Town:
         self._carry_out(gateway, _SAVE_S)
 
     def _carry_out(self, gateway: bytes, delay_s: float = 0.0) -> None:
-        core = self._cores[gateway]
-        while effects := core.take_effects():
-            for effect in effects:
-                if isinstance(effect, Send):
-                    self._committees.deliver(gateway, effect.message, self._now_s + delay_s)
-                elif isinstance(effect, Save):
-                    for write in effect.writes:
-                        packet = Packet(self._now_s + delay_s, next(self._order))
-                        self._writes[write.token.digest].append(packet)
-                    core.saved(self._world.ledger.save(effect.writes, self._now_s), self._now_s)
+        world, at_s = self._world, self._now_s + delay_s
+        world.deliver = lambda _, message: self._committees.deliver(gateway, message, at_s)
+        world.carry_out(self._cores[gateway])
+        for _, writes in world.ledger.batches:
+            for write in writes:
+                self._writes[write.token.digest].append(Packet(at_s, next(self._order)))
+        world.ledger.batches.clear()
 
     def _jitter_s(self) -> float:
         return self._random.expovariate(1 / _JITTER_S)
@@ -369,7 +365,4 @@ class Town:
             act()
             self._every(period_s, first_s + period_s, act)
 
-        self._at(first_s, repeat)
-
-    def _at(self, at_s: float, act: Callable[[], object]) -> None:
-        heapq.heappush(self._events, (at_s, next(self._order), act))
+        self._world.at(first_s, repeat)

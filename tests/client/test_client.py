@@ -27,8 +27,9 @@ from blindpair.protocol import ohttp, polls
 from blindpair.protocol.config import Role
 from blindpair.protocol.polls import GatewayStatus, Poll, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Listing, Removal, SignedRoster
+from blindpair_lab.cheating.fisher import TRICKS, Fisher
+from tests.support import stand_ins
 from tests.support.network import COMMAND
-from tests.support.puppets import TRICKS, Fisher, Puppet
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
 from tests.web.world import World
@@ -44,8 +45,8 @@ class Front:
         self.caller, self.world = caller, World(volunteers=40, operators=40)
         self.key, self.federation = self.world.gateway_key, self.world.federation
         self.set_rules(poll_period_s=PERIOD_S, deadline_s=DEADLINE_S, poll_boundary_s=2.0)
-        self.puppet = Puppet(self.world.sealing_secrets, ANSWER)
-        self.say: Callable[[Poll], Reply] = self.puppet.say
+        self.honest = stand_ins.Gateway(self.world.sealing_secrets, ANSWER)
+        self.say: Callable[[Poll], Reply] = self.honest.say
         self.epoch, self.registries, self.url = 1, (0, 1), ""
         self.seen: list[tuple[float, str, int, int]] = []
         self.listings: dict[int, Listing] = {}
@@ -148,7 +149,7 @@ async def test_a_question_waits_until_its_early_session_has_chosen_a_gateway(fro
 
     def say(poll: Poll) -> Reply:
         polls_before.append(len(front.seen))
-        return front.puppet.say(poll)
+        return front.honest.say(poll)
 
     front.say, front.status = say, GatewayStatus(128)
     client.idle()
@@ -166,13 +167,13 @@ async def test_idling_a_refusal_and_an_answer_share_one_session_that_outlasts_th
         front.say = TRICKS["says BUSY"]
         with pytest.raises(Refused):
             await answer(client, [])
-        front.say, asked_at_s = front.puppet.say, time.time()
+        front.say, asked_at_s = front.honest.say, time.time()
         assert await answer(client, []) == ANSWER
     times = [at_s for at_s, *_ in front.seen]
     assert len({tuple(looks) for _, *looks in front.seen}) == 1
     assert times[-1] > asked_at_s + DEADLINE_S - PERIOD_S
     assert 0.5 < len(times) * PERIOD_S / (times[-1] - times[0]) < 1.2
-    assert (await front.wallet.count(), front.puppet.charges) == (0, 1)
+    assert (await front.wallet.count(), front.honest.charges) == (0, 1)
 
 
 async def test_a_second_opinion_takes_two_tokens_and_two_separate_committees(front: Front) -> None:
@@ -200,7 +201,7 @@ async def test_a_client_idles_until_its_crowd_is_large_enough(front: Front) -> N
         with pytest.raises(Refused):
             await client.wait_for_anonymity_set(8, lambda _: None, patience_s=PERIOD_S)
         await client.wait_for_anonymity_set(8, grow)
-        assert not front.puppet.accepted
+        assert not front.honest.accepted
         assert await answer(client, events) == ANSWER
         client.hang_up()
     told = [event for event in events if isinstance(event, AnonymitySet)]
@@ -228,18 +229,18 @@ async def test_a_failure_comes_in_time_and_asking_again_continues_on_the_same_to
     front: Front,
 ) -> None:
     front.set_rules(deadline_s=4.0)
-    front.say = lambda poll: Reply() if poll.fetch and poll.fetch.index else front.puppet.say(poll)
+    front.say = lambda poll: Reply() if poll.fetch and poll.fetch.index else front.honest.say(poll)
     async with await front.client(tokens=2) as client:
         asked_at_s = time.time()
         with pytest.raises(Failed, match="did not finish"):
             await answer(client, [])
         assert time.time() - asked_at_s < 4.0
-        front.say, front.puppet.lost = front.puppet.say, {*front.puppet.accepted}
+        front.say, front.honest.lost = front.honest.say, {*front.honest.accepted}
         assert await answer(client, []) == ANSWER
         client.hang_up()
-    jobs = [each.question.manifest.terms.job for each in front.puppet.accepted.values()]
+    jobs = [each.question.manifest.terms.job for each in front.honest.accepted.values()]
     assert [job.answer_length for job in jobs] == [100, 80]
-    assert (await front.wallet.count(), front.puppet.charges) == (1, 1)
+    assert (await front.wallet.count(), front.honest.charges) == (1, 1)
 
 
 async def test_an_answer_that_its_reader_left_is_not_continued(front: Front) -> None:
@@ -248,14 +249,14 @@ async def test_an_answer_that_its_reader_left_is_not_continued(front: Front) -> 
             await anext(pieces)
         assert await answer(client, []) == ANSWER
         client.hang_up()
-    assert front.puppet.charges == 2
+    assert front.honest.charges == 2
 
 
 async def test_a_client_leaves_a_gateway_without_the_ledger_only_for_one_that_has_it(
     front: Front,
 ) -> None:
     first, second = sorted(front.world.gateways)
-    front.without_ledger, front.puppet.pace = {first, second}, 0
+    front.without_ledger, front.honest.pace = {first, second}, 0
     events: list[Event] = []
     async with await front.client(tokens=1) as client:
         answered = asyncio.create_task(answer(client, events))
@@ -263,7 +264,7 @@ async def test_a_client_leaves_a_gateway_without_the_ledger_only_for_one_that_ha
         assert Reconnecting() not in events
         front.without_ledger = {first}
         await eventually(lambda: Reconnecting() in events)
-        front.puppet.pace = 50
+        front.honest.pace = 50
         assert await answered == ANSWER
         client.hang_up()
     before, after = (each for each in events if isinstance(each, Attempting))
@@ -312,7 +313,7 @@ async def test_a_token_that_a_gateway_will_not_take_does_not_block_the_wallet(fr
     front.say = TRICKS["says TOKEN_SPENT"]
     with pytest.raises(BlindpairError, match="spent"):
         await answer(client, [])
-    front.say = front.puppet.say
+    front.say = front.honest.say
     assert await answer(client, []) == ANSWER
     assert await front.wallet.count() == 0
     client.hang_up()
@@ -320,7 +321,7 @@ async def test_a_token_that_a_gateway_will_not_take_does_not_block_the_wallet(fr
 
 async def test_half_a_second_opinion_is_not_called_free(front: Front) -> None:
     front.say = lambda poll: (
-        TRICKS["says BUSY"](poll) if front.puppet.accepted else front.puppet.say(poll)
+        TRICKS["says BUSY"](poll) if front.honest.accepted else front.honest.say(poll)
     )
     client = await front.client(tokens=2)
     with pytest.raises(Failed, match="the other may be charged"):

@@ -32,7 +32,8 @@ from blindpair.protocol.polls import (
 )
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Removal, Roster
-from tests.support.puppets import OFFER, TRICKS, Fisher, Puppet
+from blindpair_lab.cheating.fisher import OFFER, TRICKS, Fisher
+from tests.support import stand_ins
 from tests.support.tokens import mint
 from tests.web.world import World
 
@@ -55,7 +56,9 @@ class Person:
         self._world, self._opinions = world, opinions
         self.roster, self.gateway, self.now_s = world.roster, world.gateways[0], 0
         self.query = Query(world.model, "why", 1, max_tokens)
-        self.puppet = Puppet(world.sealing_secrets, ANSWER[: lengths.round_up(max_tokens)])
+        self.honest = stand_ins.Gateway(
+            world.sealing_secrets, ANSWER[: lengths.round_up(max_tokens)]
+        )
         self.question = Question(self.roster, os.urandom)
         self.events: list[Event] = []
         self.said: list[Poll] = []
@@ -75,7 +78,7 @@ class Person:
         self.text = ""
         try:
             while not all(request.is_over for request in self.question.requests):
-                self._poll(gateway or self.puppet.say)
+                self._poll(gateway or self.honest.say)
                 assert self.now_s - began_at_s < DEADLINE_S
                 while not self.question.is_answered and (piece := self.question.next_piece()):
                     assert piece.index == len(self.text)
@@ -108,7 +111,7 @@ def on_streams(person: Person, alter: Callable[[Stream], Stream], times: int) ->
     left = [None] * times
 
     def lie(poll: Poll) -> Reply:
-        reply = person.puppet.say(poll)
+        reply = person.honest.say(poll)
         if reply.stream and len(reply.stream.sealed[0]) > 12 and left:
             left.pop()
             return replace(reply, stream=alter(reply.stream))
@@ -118,7 +121,7 @@ def on_streams(person: Person, alter: Callable[[Stream], Stream], times: int) ->
 
 
 def midway(person: Person, then: Gateway) -> Gateway:
-    return lambda poll: then(poll) if len(person.text) > 50 else person.puppet.say(poll)
+    return lambda poll: then(poll) if len(person.text) > 50 else person.honest.say(poll)
 
 
 def refusing(reason: Reason) -> Gateway:
@@ -171,7 +174,7 @@ def test_a_mismatch_names_the_bad_tag_and_none_is_signed_for_good_ones(world: Wo
     assert (mismatch.side, mismatch.index) == (1, 1)
 
     person = Person(world)
-    person.puppet.answer = "\x1b" * 300
+    person.honest.answer = "\x1b" * 300
     assert isinstance(person.ask(), Failed)
     assert len(person.committees) > 1
     assert not any(poll.objection for poll in person.said)
@@ -183,7 +186,7 @@ def test_a_mismatch_is_sent_even_if_an_offer_came_with_the_bad_tag(world: World)
 
     def lie_and_quit(poll: Poll) -> Reply:
         is_first = len(person.committees) == 1
-        return replace(lie(poll), decision=OFFER) if is_first else person.puppet.say(poll)
+        return replace(lie(poll), decision=OFFER) if is_first else person.honest.say(poll)
 
     assert person.ask(midway(person, lie_and_quit)) is None
     [objecting] = [poll for poll in person.said if poll.objection]
@@ -196,13 +199,13 @@ def test_old_replies_repeat_no_token(world: World, with_offers: bool, most: int)
     person, dice, seen = Person(world), Random(1), list[Reply]()
 
     def replay(poll: Poll) -> Reply:
-        seen.append(person.puppet.say(poll))
+        seen.append(person.honest.say(poll))
         old = dice.choice(seen) if dice.random() < 0.5 else seen[-1]
         return old if with_offers else replace(old, decision=seen[-1].decision)
 
     assert person.ask(replay) is None
     assert len(set(person.committees)) <= most
-    assert person.puppet.charges == 1
+    assert person.honest.charges == 1
 
 
 def test_a_decision_that_was_overtaken_is_ignored(world: World) -> None:
@@ -213,7 +216,7 @@ def test_a_decision_that_was_overtaken_is_ignored(world: World) -> None:
         for turn in range(request.turn):
             request.hear(turn, Reply(None, OFFER), person.now_s)
             request.hear(turn, Reply(None, Refusal(Reason.TOKEN_SPENT)), person.now_s)
-        return person.puppet.say(poll)
+        return person.honest.say(poll)
 
     assert person.ask(late) is None
     assert len(person.committees) == 1
@@ -293,15 +296,15 @@ def test_a_lost_host_takes_one_poll_to_mend_and_each_attempt_has_new_seeds(world
     person = Person(world)
 
     def lose_one(poll: Poll) -> Reply:
-        person.puppet.lost.add(next(iter(person.puppet.accepted)))
-        return person.puppet.say(poll)
+        person.honest.lost.add(next(iter(person.honest.accepted)))
+        return person.honest.say(poll)
 
     assert person.ask(midway(person, lose_one)) is None
-    assert person.now_s == 1 + 300 // person.puppet.pace + 1
+    assert person.now_s == 1 + 300 // person.honest.pace + 1
     assert len(set(person.committees)) == 2
     masters = {
         open_as_dealer(submit.question.part(Seat.DEALER_A), world.sealing_secrets[each.dealers[0]])
-        for submit, each in zip(person.puppet.accepted.values(), person.committees, strict=True)
+        for submit, each in zip(person.honest.accepted.values(), person.committees, strict=True)
     }
     assert len(masters) == 2
 
@@ -311,10 +314,10 @@ def test_a_lost_gateway_changes_neither_the_committee_nor_the_token(world: World
 
     def lose(poll: Poll) -> Reply:
         person.gateway = world.gateways[1]
-        return person.puppet.say(poll)
+        return person.honest.say(poll)
 
     assert person.ask(midway(person, lose)) is None
-    first, second = person.puppet.accepted.values()
+    first, second = person.honest.accepted.values()
     assert person.committees[0] == person.committees[1]
     assert (second.token, second.number, second.is_retry) == (first.token, first.number + 1, True)
     assert second.question.manifest.terms.job.answer_length < 250
@@ -326,10 +329,10 @@ def test_another_try_continues_the_answer_and_on_the_same_token_if_it_can(
 ) -> None:
     person = Person(world)
     assert isinstance(person.ask(midway(person, TRICKS[trick])), Failed)
-    person.puppet.lost |= person.puppet.accepted.keys()
+    person.honest.lost |= person.honest.accepted.keys()
     assert person.ask() is None
-    assert person.drawn == person.puppet.charges == tokens
-    *_, last = person.puppet.accepted.values()
+    assert person.drawn == person.honest.charges == tokens
+    *_, last = person.honest.accepted.values()
     assert last.question.manifest.terms.job.answer_length == 240
 
 
@@ -380,7 +383,7 @@ def test_only_signed_removals_buy_more_committees_and_they_mark_no_other_questio
 
     def remove_five(poll: Poll) -> Reply:
         if len(removals) == 5 or not isinstance(poll.step, Ask):
-            return person.puppet.say(poll)
+            return person.honest.say(poll)
         removals[poll.step.committee.hosts[0]] = Removal.GONE
         newer = Roster(world.config, world.federation.sign(world.listing, removals))
         return Reply(None, Refusal(Reason.UNAVAILABLE, removals=PackedRemovals.of(newer)))
@@ -411,14 +414,14 @@ def test_the_committees_of_a_second_opinion_share_no_operator() -> None:
     for _ in range(10):
         person = Person(world, opinions=2)
 
-        def lossy(poll: Poll, puppet: Puppet = person.puppet) -> Reply:
+        def lossy(poll: Poll, honest: stand_ins.Gateway = person.honest) -> Reply:
             if poll.fetch and dice.random() < 0.2:
-                puppet.lost.add(poll.fetch.manifest)
-            return puppet.say(poll)
+                honest.lost.add(poll.fetch.manifest)
+            return honest.say(poll)
 
         assert person.ask(lossy) is None
         operators: dict[bytes, set[str]] = {}
-        for submit in person.puppet.accepted.values():
+        for submit in person.honest.accepted.values():
             members = submit.question.manifest.terms.committee.members
             ours = operators.setdefault(submit.token.id, set())
             ours.update(world.roster[member].operator for member in members)
@@ -433,8 +436,8 @@ def test_eight_volunteers_are_nearly_always_enough_for_a_second_opinion() -> Non
 
 def test_a_second_opinion_shows_only_what_both_committees_have_said(world: World) -> None:
     person = Person(world, opinions=2)
-    liar = Puppet(world.sealing_secrets, ANSWER[:70] + ANSWER[70:].upper(), pace=90)
-    error = person.ask(lambda poll: (liar if person.now_s % 2 else person.puppet).say(poll))
+    liar = stand_ins.Gateway(world.sealing_secrets, ANSWER[:70] + ANSWER[70:].upper(), pace=90)
+    error = person.ask(lambda poll: (liar if person.now_s % 2 else person.honest).say(poll))
     assert isinstance(error, Disagreed)
     assert person.text == ANSWER[:70]
 
@@ -462,11 +465,11 @@ def test_trouble_in_the_padding_costs_no_second_committee(world: World, trouble:
 
     def gateway(poll: Poll) -> Reply:
         if not person.question.is_answered:
-            return person.puppet.say(poll)
+            return person.honest.say(poll)
         if trouble == "lost gateway":
             person.gateway = world.gateways[1]
         return Reply(None, OFFER if trouble == "lost host" else None)
 
     assert person.ask(gateway) is None
     assert person.question.requests[0].state is State.FINISHED
-    assert len(person.committees) == person.puppet.charges == 1
+    assert len(person.committees) == person.honest.charges == 1

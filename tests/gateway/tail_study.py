@@ -5,7 +5,6 @@ machines which lost as much time.
 Nothing is signed or sealed, and a client polls only when it has to.
 """
 
-import heapq
 import itertools
 import json
 import math
@@ -24,13 +23,12 @@ import typer
 
 from blindpair.client.shortlist import Choice, Shortlist
 from blindpair.gateway.attempt import Ending
-from blindpair.gateway.batch import Save
-from blindpair.gateway.core import Core, Send
+from blindpair.gateway.core import Core
 from blindpair.gateway.messages import Delivery
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Job
 from blindpair.protocol.assignment import MAX_COMMITTEES, Committee
-from blindpair.protocol.dispatch import AdvertisedCapacity, Cancel, Ended, Outcome, Run
+from blindpair.protocol.dispatch import AdvertisedCapacity, Cancel, Ended, FromGateway, Outcome, Run
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Question, Seat, Terms
 from blindpair.protocol.polls import Ask, Fetch, Offer, Poll, Reason, Refusal, Reply, Submit
 from tests.support.rehearsal import Rehearsal, issuer_key
@@ -109,16 +107,18 @@ class Model:
     def __init__(self, scenario: Scenario, seed: int) -> None:
         self._scenario, self._random = scenario, Random(seed)
         self._world = world = Rehearsal(2 * _PAIRS, _SEATS, max_pairs=_PAIRS, batch_s=1.65)
-        self.core, self._now_s = world.core, world.now_s
+        self.core, world.deliver = world.core, self._take
         self._token = mint(issuer_key()).token
         self._machines = dict(zip(world.volunteers, itertools.cycle(_STOLEN[scenario.record])))
         colluders = round(scenario.colluders * len(world.volunteers))
         self._colluders = set(self._random.sample(list(world.volunteers), colluders))
         self._loads: Counter[tuple[bytes, bytes]] = Counter()
-        self._events: list[tuple[float, int, Callable[[], object]]] = []
-        self._order = itertools.count()
         self._askers: dict[bytes, _Asker] = {}
         self._jobs: dict[bytes, _Job] = {}
+
+    @property
+    def _now_s(self) -> float:
+        return self._world.now_s
 
     def run(self) -> dict[str, float]:
         end_s = _LAST_ASK_S + self._world.rules.deadline_s
@@ -126,20 +126,19 @@ class Model:
         periods = {self._advertise: 1.0, self._tick: 1.65}
         for act, period_s in periods.items():
             for at_s in np.arange(self._now_s, end_s, period_s):
-                self._at(float(at_s), act)
+                self._world.at(float(at_s), act)
         for _ in range(round(_LAST_ASK_S * self._scenario.rate / _GATEWAYS)):
-            self._at(self._random.uniform(self._now_s + 1, _LAST_ASK_S), self._ask)
-        self._at(_NEW_EPOCH_S, self._redraw)
+            self._world.at(self._random.uniform(self._now_s + 1, _LAST_ASK_S), self._ask)
+        self._world.at(_NEW_EPOCH_S, self._redraw)
         with (
             mock.patch.object(Core, "_verify", lambda _, holder, submit: TokenId(0, holder)),
             mock.patch(
                 "blindpair.gateway.core.check_committee", new=lambda _, committee: committee
             ),
         ):
-            while self._events:
-                self._now_s, _, act = heapq.heappop(self._events)
-                act()
-                self._carry_out()
+            while self._world.play_next():
+                self._world.carry_out(self.core)
+                self._world.ledger.batches.clear()
         return self._figures()
 
     def _figures(self) -> dict[str, float]:
@@ -174,7 +173,7 @@ class Model:
         is_refused = not asker.committees and asker.place >= MAX_COMMITTEES
         if left_s <= 0 or is_refused or not asker.missing:
             return
-        self._at(self._now_s + 1, partial(self._poll, asker))
+        self._world.at(self._now_s + 1, partial(self._poll, asker))
         job = asker.job
         asker.polls += 1
         is_well = job and job.is_running and not self.core.attempts[job.name].is_slow
@@ -224,7 +223,7 @@ class Model:
         self._jobs[job.name] = self._askers[manifest.holder].job = job
         self._loads[manifest.terms.committee.hosts] += 1
         for side in (0, 1):
-            self._at(job.at_s, partial(self._deliver, job, side))
+            self._world.at(job.at_s, partial(self._deliver, job, side))
 
     def _stop(self, job: _Job) -> None:
         del self._jobs[job.name]
@@ -253,7 +252,7 @@ class Model:
         elif job.sent[side] < length:
             wait_s = _DELIVERY_S if start else self._random.uniform(0, _DELIVERY_S)
             wait_s = min(wait_s, max(0, length - job.done) * pace_s + 0.02)
-            self._at(self._now_s + wait_s, partial(self._deliver, job, side))
+            self._world.at(self._now_s + wait_s, partial(self._deliver, job, side))
 
     def _pace_s(self, committee: Committee) -> float:
         scenario = self._scenario
@@ -288,20 +287,11 @@ class Model:
     def _redraw(self) -> None:
         self._world.directory.add_roster(self._world.federation.roster(2).signed)
 
-    def _carry_out(self) -> None:
-        for effect in self.core.take_effects():
-            message = effect.message if isinstance(effect, Send) else None
-            if isinstance(message, Run) and message.part.seat is Seat.HOST_A:
-                self._start(message.part.manifest)
-            elif isinstance(message, Cancel) and message.manifest in self._jobs:
-                self._stop(self._jobs[message.manifest])
-            elif isinstance(effect, Save):
-                self._world.ledger.batches.clear()
-                self.core.saved(self._world.ledger.save(effect.writes, self._now_s), self._now_s)
-                self._carry_out()
-
-    def _at(self, at_s: float, act: Callable[[], object]) -> None:
-        heapq.heappush(self._events, (at_s, next(self._order), act))
+    def _take(self, _: Core, message: FromGateway) -> None:
+        if isinstance(message, Run) and message.part.seat is Seat.HOST_A:
+            self._start(message.part.manifest)
+        elif isinstance(message, Cancel) and message.manifest in self._jobs:
+            self._stop(self._jobs[message.manifest])
 
 
 def play(name: str, seed: int) -> dict[str, float]:

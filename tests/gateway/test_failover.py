@@ -76,7 +76,7 @@ def test_a_cheater_loses_its_work_within_a_batch_just_as_if_it_had_crashed(
         world.run_until(lambda: world.now_s % world.rules.batch_s == 0)
         if lose is not bar:
             lose(world, member)
-            world._carry_out(world.core)
+            world.carry_out(world.core)
         assert not world.core.in_flight
         world.finish()
         assert person.is_answered

@@ -20,8 +20,8 @@ from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Roster
 from blindpair_lab.bench import odds
 from blindpair_lab.bench.odds import COALITIONS, MACHINES, Coalition, measure
+from blindpair_lab.cheating.fisher import OFFER, Fisher
 from tests.support.asking import MODEL
-from tests.support.puppets import OFFER, Fisher
 from tests.support.tokens import mint
 
 

@@ -1,15 +1,17 @@
 """The real cores of clients and gateways, on a made-up clock, among stand-ins.
 
-For tests of one decision at a time, which step the clock by hand and look inside. `rig.py` does the
-same for volunteers. The simulation in `lab/` runs whole nodes, and judges only the promises.
+A test of one decision steps the clock with `run`, and looks inside. A study of thousands of
+requests brings its own clients and committees, and schedules them with `at`. `rig.py` has the
+volunteers' cores. The lab's simulation runs whole nodes, and judges only the promises.
 """
 
 import functools
+import heapq
 import os
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from itertools import chain
+from itertools import chain, count
 from random import Random
 from typing import Any
 
@@ -109,6 +111,9 @@ class Rehearsal:
         self.sent: list[tuple[float, Send]] = []
         self.prosecutions: list[Prosecute] = []
         self.work: dict[Core, dict[bytes, Work]] = defaultdict(dict)
+        self.deliver: Callable[[Core, FromGateway], None] = self._deliver  # to the volunteers
+        self._agenda: list[tuple[float, int, Callable[[], object]]] = []
+        self._order = count()
         self.run(1.0)
 
     @property
@@ -204,6 +209,17 @@ class Rehearsal:
         )
         return self.ledger.closed
 
+    def at(self, at_s: float, act: Callable[[], object]) -> None:
+        heapq.heappush(self._agenda, (at_s, next(self._order), act))
+
+    def play_next(self) -> bool:
+        """Jump to the earliest act that `at` was given, if any is left. Nothing else moves."""
+        if not self._agenda:
+            return False
+        self.now_s, _, act = heapq.heappop(self._agenda)
+        act()
+        return True
+
     def _enrol(self, gateways: int) -> None:
         add = self.federation.add
         for index, each in enumerate(self.volunteers.values()):
@@ -222,12 +238,12 @@ class Rehearsal:
         self.now_s += STEP_S
         for core in self._live():
             self._step_core(core)
-            self._carry_out(core)
+            self.carry_out(core)
         for person in self._present():
             if person.session.next_at_s <= self.now_s and not person.request.is_over:
                 self._poll(person)
         for core in self._live():
-            self._carry_out(core)
+            self.carry_out(core)
 
     def _step_core(self, core: Core) -> None:
         for volunteer in self.volunteers.values() if self.now_s % 1 == 0 else ():
@@ -286,12 +302,13 @@ class Rehearsal:
         person.replies.append(reply)
         return person.alter_reply(reply)
 
-    def _carry_out(self, core: Core) -> None:
+    def carry_out(self, core: Core) -> None:
+        """As the gateway's node would, but at once."""
         while effects := core.take_effects():
             for effect in effects:
                 if isinstance(effect, Send):
                     self.sent.append((self.now_s, effect))
-                    self._deliver(core, effect.message)
+                    self.deliver(core, effect.message)
                 elif isinstance(effect, Save):
                     self._save(core, effect)
                 else:

@@ -1,7 +1,7 @@
-"""Volunteers and a ledger that speak to a gateway's core, and compute or store next to nothing."""
+"""Volunteers, a ledger and a gateway that speak to real cores, and compute next to nothing."""
 
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 
 from nacl.bindings import crypto_scalarmult_base
@@ -13,17 +13,22 @@ from blindpair.ledger.records import Committee, TokenId
 from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
+from blindpair.mpc.seeds import output_masks
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Outcome, Tokens
 from blindpair.protocol.envelopes import (
+    SEALED_TOKEN_BYTES,
     HostSecrets,
     Part,
+    Question,
     Seat,
     open_as_dealer,
     open_as_host,
     reply_key,
     seal_tokens,
 )
+from blindpair.protocol.polls import Ask, Poll, Reply, Stream, Submit
 from blindpair_lab.cheating.cheaters import flipped
+from blindpair_lab.cheating.fisher import OFFER
 from blindpair_lab.simulation.sketch import continuation
 
 
@@ -159,3 +164,54 @@ class Ledger:
             if isinstance(result, Meter):
                 self.meters[write.token] = result
         return None if self.loses_replies else results
+
+
+def stream_of(
+    question: Question, secrets: Mapping[bytes, bytes], answer: str, first: int, last: int
+) -> Stream:
+    """Output `first` to `last` of an attempt at the end of `answer`, as its hosts would seal it.
+
+    `secrets` are the members' sealing secrets, by key.
+    """
+    manifest, terms = question.manifest.id(), question.manifest.terms
+    keys = [secrets[member] for member in terms.committee.members]
+    master = open_as_dealer(question.part(Seat.DEALER_A), keys[Seat.DEALER_A])
+    places = map(PRINTABLE.find, answer.encode()[-terms.job.answer_length :])  # -1 is in no answer
+    pairs = zip(places, output_masks(master, terms.job), strict=False)
+    masked = bytes((place + mask) % 256 for place, mask in pairs)
+
+    def sealed_by(seat: Seat) -> bytes:
+        host = open_as_host(question.part(seat), keys[seat])
+        sealed = seal_tokens(reply_key(manifest, host.seed, host.input_key), 0, masked)
+        return sealed[SEALED_TOKEN_BYTES * first : SEALED_TOKEN_BYTES * last]
+
+    return Stream(manifest, first, (sealed_by(Seat.HOST_A), sealed_by(Seat.HOST_B)))
+
+
+class Gateway:
+    """An honest gateway, whose committees make `pace` output tokens of `answer` for each poll.
+
+    `answer` includes the padding. An attempt whose manifest is put in `lost` makes no more.
+    """
+
+    def __init__(self, secrets: Mapping[bytes, bytes], answer: str, pace: int = 20) -> None:
+        self._secrets, self.answer, self.pace = secrets, answer, pace
+        self.accepted: dict[bytes, Submit] = {}  # by manifest
+        self.lost: set[bytes] = set()
+
+    @property
+    def charges(self) -> int:
+        return len({submit.token for submit in self.accepted.values()})
+
+    def say(self, poll: Poll) -> Reply:
+        if isinstance(poll.step, Submit):
+            self.accepted[poll.step.question.manifest.id()] = poll.step
+        fetch = poll.fetch
+        offer = OFFER if isinstance(poll.step, Ask) else None
+        if fetch is None or fetch.manifest not in self.accepted:
+            return Reply(None, offer)
+        is_lost = fetch.manifest in self.lost
+        last = fetch.index if is_lost else fetch.index + self.pace
+        question = self.accepted[fetch.manifest].question
+        stream = stream_of(question, self._secrets, self.answer, fetch.index, last)
+        return Reply(stream, offer if is_lost else None)

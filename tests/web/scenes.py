@@ -20,7 +20,8 @@ from blindpair.protocol import envelopes, polls
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Ask, Offer, PackedRemovals, Reason, Refusal, Reply, Submit
 from blindpair.protocol.roster import Removal, Roster, SignedRoster
-from tests.support.puppets import OFFER, stream_of
+from blindpair_lab.cheating.fisher import OFFER
+from tests.support.stand_ins import stream_of
 from tests.support.tokens import mint
 from tests.web.world import World
 

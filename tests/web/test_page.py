@@ -16,11 +16,11 @@ from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply
 from blindpair.protocol.privacy_pass import BATCH_PREFIX
+from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from blindpair_lab.local.office import LocalOffice
 from blindpair_lab.local.plan import GROUP_NAMES
 from tests.support.browser import DESKTOP, PROMPT, Meddler, Visit, expected, visiting
 from tests.support.network import LocalNetwork
-from tests.support.puppets import TRICKS, Fisher
 from tests.support.waiting import eventually
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")

@@ -34,9 +34,9 @@ from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.launching import Federation
 from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import Certificate, Listing, Removal, SignedRoster
+from blindpair_lab.cheating.fisher import OFFER
 from tests.support.amending import chains
 from tests.support.models import PIECES
-from tests.support.puppets import OFFER
 from tests.web import scenes
 from tests.web.world import EPHEMERAL_SEED, NOW_S, World, fixed_randomness
 
