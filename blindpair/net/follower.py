@@ -105,10 +105,11 @@ class Follower:
         following: dict[Registry, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
             while True:
-                wanted = {*self.directory.config.registries, *self.directory.latest.registries}
-                for registry in wanted - following.keys():
+                # Not a set, whose order would differ between two runs of one simulated seed.
+                wanted = (*self.directory.config.registries, *self.directory.latest.registries)
+                for registry in (each for each in wanted if each not in following):
                     following[registry] = tasks.create_task(self._follow_forever(registry))
-                for registry in following.keys() - wanted:
+                for registry in [each for each in following if each not in wanted]:
                     following.pop(registry).cancel()
                 await self.changed()
 
