@@ -73,7 +73,6 @@ def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
         size = len(prefix)
         return [(key[size:], value) for key, value in values.items() if key.startswith(prefix)]
 
-    totals = values.get(records.TOTALS)
     return Audit(
         revision=revision,
         floor=records.number(values.get(records.FLOOR)),
@@ -83,7 +82,7 @@ def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
         meters={
             TokenId.from_key(name): decode_meter(value) for name, value in under(records.TOKENS)
         },
-        folded=records.decode_totals(totals) if totals else Totals(),
+        folded=records.totals(values.get(records.TOTALS)),
         folded_payouts={
             bytes.fromhex(name): records.number(value) for name, value in under(records.PAYOUTS)
         },

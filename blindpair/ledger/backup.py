@@ -6,14 +6,14 @@ at all from before: its floor is above every key that there has been.
 
 from collections.abc import Mapping
 
+from msgspec.structs import replace
+
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, Unavailable
+from blindpair.base.errors import BadInput
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.records import Totals
-from blindpair.ledger.store import ABSENT, Change, Store
-
-_SLICE_KEYS = 100
+from blindpair.ledger.store import Store
 
 
 async def copy_accounts(store: Store) -> dict[str, bytes]:
@@ -33,17 +33,8 @@ async def restore(store: Store, values: Mapping[str, bytes], floor: int) -> None
         raise BadInput("this ledger is in use, so nothing may be restored into it")
     totals = records.decode_totals(values[records.TOTALS])
     last = {
-        records.TOTALS: encode(Totals(floor, totals.drawn, totals.charged, totals.debited)),
+        records.TOTALS: encode(replace(totals, folded_below=floor)),
         records.FLOOR: encode(floor),
     }
-    rest = [(key, value) for key, value in values.items() if key not in last]
-    for start in range(0, len(rest), _SLICE_KEYS):
-        await _overwrite(store, dict(rest[start : start + _SLICE_KEYS]))
-    await _overwrite(store, last)
-
-
-async def _overwrite(store: Store, values: Mapping[str, bytes]) -> None:
-    entries = zip(values, await store.get_together(list(values)), strict=True)
-    versions = {key: entry.version if entry else ABSENT for key, entry in entries}
-    if not await store.commit(Change(versions, values)):
-        raise Unavailable("somebody else is writing to the new ledger")
+    await store.overwrite({key: value for key, value in values.items() if key not in last})
+    await store.overwrite(last)

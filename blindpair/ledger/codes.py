@@ -2,14 +2,13 @@
 
 from collections.abc import Mapping
 
-from blindpair.ledger.store import ABSENT, Store, Transaction
+from blindpair.ledger.store import ABSENT, Store
 
 ROOT = "codes/"
 REVOKED = ""  # in place of a group
 
 _HASHES = ROOT + "hash/"
 _CHANGED = ROOT + "changed"
-_SLICE_KEYS = 100  # etcd takes at most 128 writes at once
 
 
 class Codes:
@@ -17,9 +16,8 @@ class Codes:
         self._store = store
 
     async def put(self, group_by_hash: Mapping[str, str]) -> None:
-        writes = [(_HASHES + key, group.encode()) for key, group in group_by_hash.items()]
-        for start in range(0, len(writes), _SLICE_KEYS):
-            await self._write(dict(writes[start : start + _SLICE_KEYS]))
+        writes = {_HASHES + key: group.encode() for key, group in group_by_hash.items()}
+        await self._store.overwrite(writes, also=_CHANGED)
 
     async def version(self) -> int:
         """It changes whenever `list` would."""
@@ -29,10 +27,3 @@ class Codes:
     async def list(self) -> dict[str, str]:
         entries = (await self._store.list(_HASHES)).items()
         return {key.removeprefix(_HASHES): e.value.decode(errors="replace") for key, e in entries}
-
-    async def _write(self, writes: Mapping[str, bytes]) -> None:
-        async def body(transaction: Transaction) -> None:
-            await transaction.read(_CHANGED)
-            transaction.write.update({**writes, _CHANGED: b""})
-
-        await self._store.transact(body)

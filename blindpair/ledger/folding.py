@@ -2,79 +2,54 @@
 
 from functools import partial
 
-from msgspec.structs import replace
-
 from blindpair.base.codec import encode
-from blindpair.ledger import meter, records
-from blindpair.ledger.meter import decode_meter
-from blindpair.ledger.records import Totals
-from blindpair.ledger.store import Change, Entry, Store, Transaction
+from blindpair.ledger import records
+from blindpair.ledger.audit import read_audit
+from blindpair.ledger.store import SLICE_KEYS, Store, Transaction
 
-# Deleting many keys at once stalls every other write.
-_SLICE_KEYS = 100
 # etcd walks all of a range to return any of it, so an epoch is listed by its digests' first byte.
 _BUCKETS = [f"{byte:02x}" for byte in range(256)]
 
-Slice = dict[str, Entry]
-
 
 async def fold_retired_epoch(store: Store) -> None:
-    """Fold the oldest one, if any. It may be interrupted, or run in two places at once."""
+    """Fold the oldest one, if any. It may be interrupted, or run in two places at once.
+
+    One pass finds every record, since each write to one checks that its epoch is above the floor.
+    """
     floor, totals = await Transaction(store).read(records.FLOOR, records.TOTALS)
-    epoch = _totals(totals).folded_below
+    epoch = records.totals(totals).folded_below
     if epoch >= records.number(floor):
         return
     for prefix in (records.TOKENS, records.DRAWS):
         for bucket in _BUCKETS:
-            await _empty(store, epoch, f"{prefix}{epoch}/{bucket}")
-    await store.transact(partial(_finish, epoch))
+            keys = list(await store.list(f"{prefix}{epoch}/{bucket}"))
+            for start in range(0, len(keys), SLICE_KEYS):
+                if not await store.transact(
+                    partial(_fold, epoch, keys[start : start + SLICE_KEYS])
+                ):
+                    return
+    await store.transact(partial(_fold, epoch, [], is_last=True))
 
 
-async def _empty(store: Store, epoch: int, prefix: str) -> None:
-    while entries := list((await store.list(prefix)).items()):
-        for start in range(0, len(entries), _SLICE_KEYS):
-            transaction = Transaction(store)
-            if not await _is_retired(epoch, transaction):
-                return
-            await store.commit(await _fold(transaction, dict(entries[start : start + _SLICE_KEYS])))
-
-
-async def _is_retired(epoch: int, transaction: Transaction) -> bool:
-    """Part of every write: a fold takes long, and must not outlive the floor that it began on."""
-    return epoch < records.number(*await transaction.read(records.FLOOR))
-
-
-async def _fold(transaction: Transaction, entries: Slice) -> Change:
-    transaction.expect.update((key, entry.version) for key, entry in entries.items())
-    transaction.write.update(dict.fromkeys(entries))
-    meters = [
-        decode_meter(it.value) for key, it in entries.items() if key.startswith(records.TOKENS)
-    ]
-    payouts = {records.payout_key(key): shares for key, shares in meter.payouts(meters).items()}
-    stored_totals, *earlier = await transaction.read(records.TOTALS, *payouts)
-    for (key, shares), stored in zip(payouts.items(), earlier, strict=True):
-        transaction.write[key] = encode(records.number(stored) + shares)
-    totals = _totals(stored_totals)
-    totals = replace(
-        totals,
-        drawn=totals.drawn + _drawn(entries),
-        charged=totals.charged + len(meters),
-        debited=totals.debited + sum(each.debited for each in meters),
+async def _fold(
+    epoch: int, keys: list[str], transaction: Transaction, *, is_last: bool = False
+) -> bool:
+    """False if it is no longer due: a fold takes long, and must not outlive its floor."""
+    floor, stored_totals, *values = await transaction.read(records.FLOOR, records.TOTALS, *keys)
+    totals = records.totals(stored_totals)
+    if epoch >= records.number(floor) or totals.folded_below != epoch:
+        return False
+    # A key that is gone was folded by another replica, or by an earlier run of this transaction.
+    found = {key: value for key, value in zip(keys, values, strict=True) if value is not None}
+    part = read_audit(0, found)
+    payouts = {records.payout_key(machine): shares for machine, shares in part.payouts.items()}
+    for key, earlier in zip(payouts, await transaction.read(*payouts), strict=True):
+        transaction.write[key] = encode(records.number(earlier) + payouts[key])
+    totals = records.Totals(
+        folded_below=epoch + 1 if is_last else epoch,
+        drawn=totals.drawn + sum(draw.count for draw in part.draws),
+        charged=totals.charged + part.charged,
+        debited=totals.debited + part.debited,
     )
-    transaction.write[records.TOTALS] = encode(totals)
-    return transaction.change()
-
-
-async def _finish(epoch: int, transaction: Transaction) -> None:
-    totals = _totals(*await transaction.read(records.TOTALS))
-    if totals.folded_below == epoch and await _is_retired(epoch, transaction):
-        transaction.write[records.TOTALS] = encode(replace(totals, folded_below=epoch + 1))
-
-
-def _drawn(entries: Slice) -> int:
-    draws = (entry for key, entry in entries.items() if key.startswith(records.DRAWS))
-    return sum(records.decode_transfer(entry.value).count for entry in draws)
-
-
-def _totals(stored: bytes | None) -> Totals:
-    return records.decode_totals(stored) if stored else Totals()
+    transaction.write |= {**dict.fromkeys(found), records.TOTALS: encode(totals)}
+    return True

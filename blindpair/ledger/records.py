@@ -79,6 +79,10 @@ def number(stored: bytes | None) -> int:
     return 0 if stored is None else _decode_number(stored)
 
 
+def totals(stored: bytes | None) -> Totals:
+    return decode_totals(stored) if stored else Totals()
+
+
 def require_current(epoch: int, stored_floor: bytes | None) -> None:
     if epoch < number(stored_floor):
         raise TokenExpired("the token's key has been retired")

@@ -4,7 +4,7 @@ import contextlib
 
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault
-from blindpair.ledger.store import ABSENT, Store
+from blindpair.ledger.store import Store
 
 PERIOD_S = 60
 
@@ -24,8 +24,7 @@ _decode_report: Decoder[HourlyReport] = Decoder(HourlyReport)
 
 
 async def post_report(store: Store, gateway: bytes, report: HourlyReport) -> None:
-    entry = await store.get(key := PREFIX + gateway.hex())
-    await store.compare_and_set(key, entry.version if entry else ABSENT, encode(report))
+    await store.overwrite({PREFIX + gateway.hex(): encode(report)})
 
 
 async def read_reports(store: Store, now_s: float) -> list[HourlyReport]:

@@ -23,6 +23,7 @@ T = TypeVar("T")
 
 NO_KEY = "/"  # Any role may read it, to learn the revision.
 ABSENT = 0  # The version of a key that does not exist.
+SLICE_KEYS = 100  # Many more writes in one transaction would stall every other.
 
 _ATTEMPT_ID_BYTES = 8
 _PAGE_KEYS = 5000
@@ -135,6 +136,21 @@ class Store:
             except _Overtaken:
                 continue
         raise Unavailable("too many writers are competing for one ledger entry")
+
+    async def overwrite(self, values: Mapping[str, bytes], also: str | None = None) -> None:
+        """In order, and in slices, each of which rewrites the key `also` too.
+
+        A slice is a compare-and-set, so one that was delayed cannot undo a later write.
+        """
+
+        async def body(transaction: Transaction) -> None:
+            await transaction.read(*part)
+            transaction.write |= part
+
+        items = list(values.items())
+        for start in range(0, len(items), SLICE_KEYS):
+            part = dict(items[start : start + SLICE_KEYS]) | ({also: b""} if also else {})
+            await self.transact(body)
 
     async def size_bytes(self) -> int:
         """What the first replica in the settings has in use. It falls when records are folded."""

@@ -14,14 +14,8 @@ from blindpair.base.merkle import Tree, root_above
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import Transcript
-from blindpair.protocol.envelopes import (
-    SEALED_TOKEN_BYTES,
-    Manifest,
-    Nonce,
-    Part,
-    Seat,
-    hidden_tokens,
-)
+from blindpair.protocol import envelopes
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Nonce, Part, Seat
 
 ADVERTISE_EVERY_S = 1.0
 """A volunteer advertises its capacity this often, so silence for several means it is gone or
@@ -105,9 +99,8 @@ class Tokens(Message, tag="tokens"):
             tree = Tree(_TREE, map(Draft.leaf, some))
             signature = signer.sign("tokens", tree.root)
             for at, (manifest, index, sealed, transcript) in enumerate(some):
-                signed.append(
-                    cls(manifest, index, sealed, signature, transcript, tree.siblings(at))
-                )
+                siblings = tree.siblings(at)
+                signed.append(cls(manifest, index, sealed, signature, transcript, siblings))
         return signed
 
     def is_from(self, host: bytes) -> bool:
@@ -138,7 +131,7 @@ class Tokens(Message, tag="tokens"):
 
     def claims(self, *, with_round_hashes: bool) -> dict[int, tuple[bytes, bytes]]:
         """For each token, what the two hosts must agree on."""
-        hidden = [hidden_tokens(sealed) for sealed in self.by_index().values()]
+        hidden = [envelopes.hidden_tokens(sealed) for sealed in self.by_index().values()]
         round_hashes = self.round_hashes() if with_round_hashes else [b""] * len(hidden)
         return dict(enumerate(zip(hidden, round_hashes, strict=True), self.index))
 
@@ -148,7 +141,7 @@ class Tokens(Message, tag="tokens"):
         return self.transcript
 
     def round_hashes(self) -> list[bytes]:
-        """One entry for each token: an empty one, where the host swore to none."""
+        """One entry for each token: an empty one, where the host signed none."""
         count = len(self.sealed) // SEALED_TOKEN_BYTES
         return [*self.whole_transcript().round_hashes, *[b""] * count][:count]
 
@@ -159,15 +152,13 @@ def _has_signed(host: bytes, signature: bytes, root: bytes) -> bool:
 
 
 def _digest(transcript: Transcript | bytes) -> bytes:
-    return (
-        digest("transcript of tokens", encode(transcript))
-        if isinstance(transcript, Transcript)
-        else transcript
-    )
+    if isinstance(transcript, Transcript):
+        return digest("transcript of tokens", encode(transcript))
+    return transcript
 
 
 class TagMismatch(Message, tag="mismatch"):
-    """The client's signed word that this sealed token, as it came from that host, has a bad tag.
+    """The client's signed claim that this sealed token, as it came from that host, has a bad tag.
 
     It names the bytes, so a gateway that spoils a token on the way cannot open an honest view.
     """
@@ -221,7 +212,7 @@ class TokenConflict(Message, tag="token conflict"):
 
 
 class Outcome(enum.IntEnum):
-    """How a request ended for one member. It is that member's word, and proves nothing."""
+    """How a request ended for one member. It is that member's claim, and proves nothing."""
 
     FINISHED = 0
     """A host has sent every token, or a dealer the whole preprocessing."""
@@ -246,7 +237,7 @@ class Outcome(enum.IntEnum):
 
 
 class Ended(Message, tag="ended"):
-    """A member's last word on a request. There is none after a `Cancel`."""
+    """A member's last message on a request. There is none after a `Cancel`."""
 
     manifest: Bytes32
     outcome: Outcome

@@ -15,91 +15,11 @@ from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.check import SignedStatement
 from blindpair.mpc.dealer import SignedDigest
 from blindpair.mpc.job import MAX_POSITIONS, MAX_STEPS, Side
+from blindpair.protocol import envelopes
 from blindpair.protocol.assignment import View
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
-from blindpair.protocol.envelopes import (
-    SECRET_BYTES,
-    Envelope,
-    Manifest,
-    SealedInput,
-    open_input,
-    seal,
-    unseal,
-)
+from blindpair.protocol.envelopes import SECRET_BYTES, Envelope, Manifest, SealedInput
 from blindpair.protocol.notices import Attestation, Conviction, Spared
-
-# Canaries: an asker that knows its answer, and got another, opens its own question to the judges.
-#
-# The secrets come from the asker alone, under the signature of its token's one-time key. No
-# committee member is asked for anything, so there is no message by which to make one reveal a
-# question.
-
-MAX_DEPOSITIONS_BYTES = (
-    3 * MAX_TRANSCRIPT_BYTES
-)  # two transcripts, with their tokens and signatures
-
-Deposition = Annotated[tuple[Tokens, ...], msgspec.Meta(max_length=MAX_POSITIONS)]
-"""All that one host has released in an attempt, from the first token on."""
-
-
-class Expose(Message, tag="expose"):
-    """A step of a poll. There is an envelope for each of the committee's judges."""
-
-    manifest: Bytes32
-    consent: Bytes64
-    envelopes: Annotated[tuple[Envelope, ...], msgspec.Meta(max_length=3)]
-
-
-class Canary(Message, tag="canary"):
-    """From the gateway to one judge. After `Proceed` come the depositions of hosts A and B."""
-
-    manifest: Manifest
-    consent: Bytes64
-    envelope: Envelope
-    sealed_input: SealedInput
-
-
-class Secrets(Message):
-    master: Bytes32
-    input_key: Bytes32
-    masked_input: bytes
-
-
-Finding = tuple[Conviction, Attestation]
-
-decode_depositions: Decoder[tuple[Deposition, Deposition]] = Decoder(tuple[Deposition, Deposition])
-decode_findings: Decoder[tuple[Finding, ...]] = Decoder(
-    Annotated[tuple[Finding, ...], msgspec.Meta(max_length=4)]
-)
-
-
-def expose(
-    manifest: bytes, holder: Signer, master: bytes, input_key: bytes, sealing_keys: list[bytes]
-) -> Expose:
-    """`sealing_keys` are the judges'."""
-    envelopes = (seal(key, _context(manifest), master + input_key) for key in sealing_keys)
-    return Expose(manifest, holder.sign("canary", manifest), tuple(envelopes))
-
-
-def check_consent(manifest: Manifest, consent: bytes) -> None:
-    if not is_signed(manifest.holder, consent, "canary", manifest.id()):
-        raise ClientFault("the asker did not give this question up")
-
-
-def open_canary(canary: Canary, sealing_secret: bytes) -> Secrets:
-    """The secrets are checked against the manifest, so they are those that the committee had."""
-    manifest = canary.manifest
-    check_consent(manifest, canary.consent)
-    contents = unseal(sealing_secret, _context(manifest.id()), canary.envelope, 2 * SECRET_BYTES)
-    master, input_key = contents[:SECRET_BYTES], contents[SECRET_BYTES:]
-    if not manifest.commits_to_master(master):
-        raise ClientFault("the master seed is not the manifest's")
-    return Secrets(master, input_key, open_input(manifest, input_key, canary.sealed_input))
-
-
-def _context(manifest: bytes) -> bytes:
-    return digest("canary", manifest)
-
 
 MAX_OPENING_BYTES = 2**17  # a `Referral` with the longest transcript, and the most machines spared
 MAX_VIEWED_BYTES = 64 * 2**20
@@ -148,7 +68,7 @@ class HostCharge(Message, tag="host"):
 
 
 class DealerCharge(Message, tag="preprocessing"):
-    """From a dealer: the two dealers signed different words for one chunk."""
+    """From a dealer: the two dealers signed different digests for one chunk."""
 
     manifest: Manifest
     signed_digests: tuple[SignedDigest, SignedDigest]  # by side
@@ -159,13 +79,11 @@ class DealerCharge(Message, tag="preprocessing"):
 
     def check(self) -> None:
         (of_a, of_b), dealers = self.signed_digests, self.manifest.terms.committee.dealers
-        is_one_chunk = (
-            of_a.manifest == of_b.manifest == self.manifest.id() and of_a.index == of_b.index
-        )
-        if not is_one_chunk or of_a.digest == of_b.digest:
-            raise PeerFault("the signed_digests do not contradict each other")
+        is_this_attempt = of_a.manifest == of_b.manifest == self.manifest.id()
+        if not is_this_attempt or of_a.index != of_b.index or of_a.digest == of_b.digest:
+            raise PeerFault("the digests do not contradict each other")
         if not (of_a.is_from(dealers[Side.A]) and of_b.is_from(dealers[Side.B])):
-            raise PeerFault("the dealers did not sign these signed_digests")
+            raise PeerFault("the dealers did not sign these digests")
 
     def accusers(self) -> tuple[bytes, ...]:
         return self.manifest.terms.committee.dealers
@@ -216,9 +134,6 @@ class Seed(Message):
     seed: Bytes32
 
 
-Opening = HostCharge | DealerCharge | Referral | Witness | Canary
-
-decode_opening: Decoder[Opening] = Decoder(Opening)
 decode_proceed: Decoder[Proceed] = Decoder(Proceed)
 decode_viewed_messages: Decoder[ViewedMessages] = Decoder(ViewedMessages)
 decode_seed: Decoder[Seed] = Decoder(Seed)
@@ -227,3 +142,81 @@ decode_seconding: Decoder[Attestation] = Decoder(Attestation)
 
 def charge_digest(charge: Charge) -> bytes:
     return digest("charge", encode(charge))
+
+
+# Canaries: an asker that knows its answer, and got another, opens its own question to the judges.
+#
+# The secrets come from the asker alone, under the signature of its token's one-time key. No
+# committee member is asked for anything, so there is no message by which to make one reveal a
+# question.
+
+MAX_DEPOSITIONS_BYTES = 3 * MAX_TRANSCRIPT_BYTES  # two transcripts, with tokens and signatures
+
+Deposition = Annotated[tuple[Tokens, ...], msgspec.Meta(max_length=MAX_POSITIONS)]
+"""All that one host has released in an attempt, from the first token on."""
+
+
+class Expose(Message, tag="expose"):
+    """A step of a poll. There is an envelope for each of the committee's judges."""
+
+    manifest: Bytes32
+    consent: Bytes64
+    envelopes: Annotated[tuple[Envelope, ...], msgspec.Meta(max_length=3)]
+
+
+class Canary(Message, tag="canary"):
+    """From the gateway to one judge. After `Proceed` come the depositions of hosts A and B."""
+
+    manifest: Manifest
+    consent: Bytes64
+    envelope: Envelope
+    sealed_input: SealedInput
+
+
+class Secrets(Message):
+    master: Bytes32
+    input_key: Bytes32
+    masked_input: bytes
+
+
+Finding = tuple[Conviction, Attestation]
+
+decode_depositions: Decoder[tuple[Deposition, Deposition]] = Decoder(tuple[Deposition, Deposition])
+decode_findings: Decoder[tuple[Finding, ...]] = Decoder(
+    Annotated[tuple[Finding, ...], msgspec.Meta(max_length=4)]
+)
+
+
+def expose(
+    manifest: bytes, holder: Signer, master: bytes, input_key: bytes, sealing_keys: list[bytes]
+) -> Expose:
+    """`sealing_keys` are the judges'."""
+    sealed = (envelopes.seal(key, _context(manifest), master + input_key) for key in sealing_keys)
+    return Expose(manifest, holder.sign("canary", manifest), tuple(sealed))
+
+
+def check_consent(manifest: Manifest, consent: bytes) -> None:
+    if not is_signed(manifest.holder, consent, "canary", manifest.id()):
+        raise ClientFault("the asker did not give this question up")
+
+
+def open_canary(canary: Canary, sealing_secret: bytes) -> Secrets:
+    """The secrets are checked against the manifest, so they are those that the committee had."""
+    manifest = canary.manifest
+    check_consent(manifest, canary.consent)
+    context = _context(manifest.id())
+    contents = envelopes.unseal(sealing_secret, context, canary.envelope, 2 * SECRET_BYTES)
+    master, input_key = contents[:SECRET_BYTES], contents[SECRET_BYTES:]
+    if not manifest.commits_to_master(master):
+        raise ClientFault("the master seed is not the manifest's")
+    return Secrets(
+        master, input_key, envelopes.open_input(manifest, input_key, canary.sealed_input)
+    )
+
+
+def _context(manifest: bytes) -> bytes:
+    return digest("canary", manifest)
+
+
+Opening = HostCharge | DealerCharge | Referral | Witness | Canary
+decode_opening: Decoder[Opening] = Decoder(Opening)

@@ -28,45 +28,6 @@ from blindpair.protocol.evidence import Expose
 from blindpair.protocol.privacy_pass import Token
 from blindpair.protocol.roster import Certificate, Removal, Roster, RosterVersion
 
-# What a gateway tells everyone, in every reply to a poll, of how many are asking.
-
-BATCHES_COUNTED = 10
-"""The anonymity set is counted over this many batches, and its size changes only between counts."""
-
-_FIELD = b"status"
-_VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?")
-
-
-@dataclass(frozen=True)
-class GatewayStatus:
-    """Most of the gateway's recent batches held at least `size` questions, cover included.
-
-    `is_busy` says that half of its seats are taken, and the rest are for real askers.
-    Idle clients are told `lacks_ledger` too, so that to change gateway does not mark an asker.
-    """
-
-    size: int = 0
-    is_busy: bool = False
-    lacks_ledger: bool = False
-
-    def fields(self) -> Fields:
-        busy = b";busy" if self.is_busy else b""
-        ledger = b";no-ledger" if self.lacks_ledger else b""
-        return ((_FIELD, b"%d%s%s" % (self.size, busy, ledger)),)
-
-    @classmethod
-    def read(cls, fields: Fields) -> "GatewayStatus":
-        """A gateway that says nothing intelligible has promised no company."""
-        found = _VALUE.fullmatch(dict(fields).get(_FIELD, b""))
-        return cls(int(found[1]), bool(found[2]), bool(found[3])) if found else cls()
-
-
-def coarse_size(count: int) -> int:
-    """Rounded down to two leading bits: 0, 1, 2, 3, 4, 6, 8, 12, 16, 24 and so on."""
-    dropped = max(0, count.bit_length() - 2)
-    return count >> dropped << dropped
-
-
 VERSION = max(PROTOCOLS)
 POLL_PATH = f"/poll/{VERSION}"
 TOKENS_PER_REPLY = 96
@@ -231,6 +192,47 @@ class Reply(Message):
     decision: Offer | Refusal | None = None
     run: Annotated[bytes, msgspec.Meta(max_length=RUN_BYTES)] = b""
 
+
+# What a gateway tells everyone, in every reply to a poll, of how many are asking.
+
+BATCHES_COUNTED = 10
+"""The anonymity set is counted over this many batches, and its size changes only between counts."""
+
+_FIELD = b"status"
+_VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?")
+
+
+@dataclass(frozen=True)
+class GatewayStatus:
+    """Most of the gateway's recent batches held at least `size` questions, cover included.
+
+    `is_busy` says that half of its seats are taken, and the rest are for real askers.
+    Idle clients are told `lacks_ledger` too, so that to change gateway does not mark an asker.
+    """
+
+    size: int = 0
+    is_busy: bool = False
+    lacks_ledger: bool = False
+
+    def fields(self) -> Fields:
+        busy = b";busy" if self.is_busy else b""
+        ledger = b";no-ledger" if self.lacks_ledger else b""
+        return ((_FIELD, b"%d%s%s" % (self.size, busy, ledger)),)
+
+    @classmethod
+    def read(cls, fields: Fields) -> "GatewayStatus":
+        """A gateway that says nothing intelligible has promised no company."""
+        found = _VALUE.fullmatch(dict(fields).get(_FIELD, b""))
+        return cls(int(found[1]), bool(found[2]), bool(found[3])) if found else cls()
+
+
+def coarse_size(count: int) -> int:
+    """Rounded down to two leading bits: 0, 1, 2, 3, 4, 6, 8, 12, 16, 24 and so on."""
+    dropped = max(0, count.bit_length() - 2)
+    return count >> dropped << dropped
+
+
+# The wrapping: every poll has one size, and so has every reply.
 
 decode_poll: Decoder[Poll] = Decoder(Poll, ClientFault)
 _decode_signed_poll: Decoder[SignedPoll] = Decoder(SignedPoll, ClientFault)
