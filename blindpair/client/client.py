@@ -14,18 +14,20 @@ import contextlib
 import itertools
 import os
 import time
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from typing import Self
 
 from blindpair.base.errors import Refused
 from blindpair.client.attempt import Query
 from blindpair.client.events import AnonymitySet, Event, Piece
-from blindpair.client.mirror import Mirror
+from blindpair.client.mirror import Mirror, follow
 from blindpair.client.poller import Poller
 from blindpair.client.question import Question
-from blindpair.client.wallet import Wallet
+from blindpair.client.settings import Settings
+from blindpair.client.wallet import MemberWallet, Wallet
 from blindpair.net.calls import Caller
-from blindpair.protocol.config import model_card
+from blindpair.net.folder import read_file
+from blindpair.protocol.config import decode_config, model_card
 from blindpair.protocol.privacy_pass import Credit
 
 Listener = Callable[[Event], None]
@@ -186,3 +188,23 @@ class Client:
         if not any(poller.is_free for poller in self._pollers):
             self._pollers.append(Poller(self._mirror, self._caller, self._gateway, is_early))
         return next(poller for poller in self._pollers if poller.is_free)
+
+
+@contextlib.asynccontextmanager
+async def connect(
+    settings: Settings, on_wait: Callable[[float], None] = lambda _: None, batch: int = 32
+) -> AsyncIterator[Client]:
+    """A member's client, by the settings that `blindpair sign-in` wrote.
+
+    `on_wait` is told for how long a question is held back, after tokens had to be drawn for it.
+    """
+    config = decode_config(read_file(settings.config))
+    async with (
+        Caller() as caller,
+        follow(config, settings.mirrors, caller, settings.config) as mirror,
+    ):
+        wallet = MemberWallet(settings, caller, on_wait, batch)
+        async with Client(mirror, wallet, caller) as client:
+            yield client
+        if await wallet.is_low():
+            await wallet.restock(mirror)

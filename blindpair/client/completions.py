@@ -10,11 +10,10 @@ import msgspec
 from blindpair.base.errors import BadInput
 from blindpair.model import tokenizer
 from blindpair.model.reference import SEED_BITS
+from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 
 T = TypeVar("T")
 Json = dict[str, Any]
-
-USUAL_MAX_TOKENS = 300
 
 _EITHER = {"model", "seed", "max_tokens", "stop", "stream", "stream_options"}
 _HONOURED = {False: _EITHER | {"prompt"}, True: _EITHER | {"messages", "max_completion_tokens"}}

@@ -1,68 +1,113 @@
-"""Lets a command return when its answer ends, while a process of its own polls on."""
+"""The process that polls for `blindpair ask` and for the library, and outlives them.
 
+It fetches every answer to its end, and polls on until its session is over. So a caller that
+returns, closes or reads only part of an answer changes nothing on the wire.
+
+Its standard input is a socket, on which each message is a line of JSON. It says a `Result` once it
+has connected. After that it answers each `Wish` with pieces of text and notes, and then a `Result`.
+A null asks it to poll while a question is being typed.
+"""
+
+import asyncio
 import contextlib
 import fcntl
 import os
 import signal
+import socket
 import sys
-from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from blindpair.base.codec import Decoder, Message, encode
-from blindpair.base.errors import BadInput, BlindpairError, Refused
+import msgspec
+
+from blindpair.base.errors import BlindpairError, Refused
+from blindpair.client import settings
+from blindpair.client.client import Client, connect
+from blindpair.client.events import Accepted, AnonymitySet, Attempting, Event, Reconnecting
+from blindpair.client.library import Note, Result, Wish
 from blindpair.net.logs import log_bug
 
-_POLLING = "polling"
-
-Release = Callable[[BlindpairError | None], None]
-"""Lets the command return, or raise the error."""
+_POLLING = "polling"  # a folder with a locked file for each such process, named by its pid
 
 
-class Result(Message):
-    """How some work ended, in a form that can pass between processes."""
+class _Server:
+    _has_left = False  # whether the present question may have reached a gateway
 
-    complaint: str = ""
-    is_bad_input: bool = False
-    retry_after_s: float | None = None
+    async def serve(self, loaded: settings.Settings) -> None:
+        reader, self._writer = await asyncio.open_connection(sock=socket.socket(fileno=os.dup(0)))
+        try:
+            async with connect(loaded, self._tell_of_wait) as client:
+                self._say(Result())
+                line = await _read_line(reader)
+                while line:
+                    self._has_left = False
+                    wish = msgspec.json.decode(line, type=Wish | None)
+                    work = asyncio.create_task(
+                        self._answer(client, wish) if wish else _idle(client)
+                    )
+                    line = await _read_line(reader)
+                    if not self._has_left:
+                        work.cancel()  # A question must not set off after its asker has gone.
+                    await asyncio.wait([work])
+        except BlindpairError as error:
+            self._say(Result.of(error))
 
-    @staticmethod
-    def of(error: BlindpairError | None) -> "Result":
-        if isinstance(error, Refused):
-            return Result(error.reason, retry_after_s=error.retry_after_s)
-        return Result(str(error), isinstance(error, BadInput)) if error else Result()
+    async def _answer(self, client: Client, wish: Wish) -> None:
+        options = msgspec.structs.asdict(wish)
+        min_crowd, patience_s = options.pop("min_crowd"), options.pop("patience_s")
+        try:
+            if min_crowd:
+                await client.wait_for_anonymity_set(min_crowd, self._tell, patience_s)
+            async for piece in client.ask(**options, on_progress=self._tell):
+                self._say(piece.text)
+            self._say(Result())
+        except BlindpairError as error:
+            self._say(Result.of(error))
+        except Exception as bug:
+            log_bug(bug)
+            self._writer.close()
 
-    def check(self) -> None:
-        if self.retry_after_s is not None:
-            raise Refused(self.complaint, self.retry_after_s)
-        if self.complaint:
-            raise (BadInput if self.is_bad_input else BlindpairError)(self.complaint)
+    def _tell(self, event: Event) -> None:
+        self._has_left |= isinstance(event, Attempting)
+        if words := _words_for(event):
+            self._say(Note(words))
+
+    def _tell_of_wait(self, wait_s: float) -> None:
+        self._say(Note(f"Drew new tokens. Waiting {wait_s:.0f} s, to keep that apart from asking."))
+
+    def _say(self, said: str | Note | Result) -> None:
+        """It never waits, so a caller that is slow, or has gone, cannot hold up a poll."""
+        if not self._writer.is_closing():
+            self._writer.write(msgspec.json.encode(said) + b"\n")
 
 
-LOST = Result("the client stopped unexpectedly")
-_decode_result: Decoder[Result] = Decoder(Result)
+async def _read_line(reader: asyncio.StreamReader) -> bytes:
+    with contextlib.suppress(ConnectionError):
+        return await reader.readline()
+    return b""
 
 
-def run_detached(
-    folder: Path, work: Callable[[Release], None], meanwhile: Callable[[], None] = lambda: None
-) -> None:
-    """Do `work` in a new process, which has our output until it releases us.
+async def _idle(client: Client) -> None:
+    while True:
+        with contextlib.suppress(Refused):  # The question will meet the same, and report it.
+            client.idle()
+        await asyncio.sleep(1)
 
-    This process does `meanwhile`. If that raises, the other is ended.
-    """
-    reading, writing = os.pipe()
-    if child := os.fork():
-        os.close(writing)
-        _await_release(child, reading, meanwhile)
-        return
-    try:
-        os.close(reading)
-        os.setsid()
-        with _listed(folder):
-            work(lambda error: _release(writing, error))
-    except Exception as error:
-        log_bug(error)
-    finally:
-        os._exit(0)
+
+def _words_for(event: Event) -> str:
+    match event:
+        case AnonymitySet(size=size, is_waiting=True):
+            return f"The crowd is about {size}. Waiting for a larger one."
+        case AnonymitySet(size=0):
+            return "Few are asking. A question is hidden best if you type it after -."
+        case AnonymitySet(size=size):
+            return f"Your question sets off in a crowd of about {size}."
+        case Accepted():
+            return "Accepted. Waiting for the next batch to set off."
+        case Attempting(number=number) if number > 1:
+            return "\n[A volunteer dropped out. Carrying on with others.]"
+        case Reconnecting():
+            return "\n[The gateway is silent. Trying another.]"
+    return ""
 
 
 def stop_detached(folder: Path) -> None:
@@ -77,36 +122,17 @@ def stop_detached(folder: Path) -> None:
         path.unlink(missing_ok=True)
 
 
-@contextlib.contextmanager
-def _listed(folder: Path) -> Iterator[None]:
-    path = folder / _POLLING / str(os.getpid())
+def _main(loaded: settings.Settings) -> None:
+    """Its file stays only if a bug was logged there."""
+    path = Path(loaded.dir, _POLLING, str(os.getpid()))
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with path.open("w") as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        try:
-            yield
-        finally:
+    with path.open("w") as log, contextlib.redirect_stderr(log):
+        fcntl.flock(log, fcntl.LOCK_EX)
+        asyncio.run(_Server().serve(loaded))
+        if not log.tell():
             path.unlink(missing_ok=True)
 
 
-def _release(pipe: int, error: BlindpairError | None) -> None:
-    # Whoever reads our output waits for its end, and not only for the command's.
-    with contextlib.suppress(OSError):
-        sys.stdout.flush()
-    nowhere = os.open(os.devnull, os.O_RDWR)
-    for descriptor in range(3):
-        os.dup2(nowhere, descriptor)
-    with contextlib.suppress(OSError), os.fdopen(pipe, "wb") as file:
-        file.write(encode(Result.of(error)))
-
-
-def _await_release(child: int, pipe: int, meanwhile: Callable[[], None]) -> None:
-    try:
-        with os.fdopen(pipe, "rb") as file:
-            meanwhile()
-            data = file.read()
-    except BaseException:
-        os.kill(child, signal.SIGKILL)
-        raise
-    result = _decode_result(data) if data else LOST
-    result.check()
+# The first process ends at once, so that the caller is left with no child to wait for.
+if __name__ == "__main__" and not os.fork():
+    _main(settings.load(Path(sys.argv[1], settings.SETTINGS_FILE)))

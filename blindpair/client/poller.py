@@ -90,9 +90,13 @@ class Poller:
         return self._aboard[0] if self._aboard and self._session.is_placed else None
 
     async def _exchange(self, route: Route, aboard: _Aboard | None, at_s: float) -> None:
-        if aboard is None:
-            await self._post(route, None, at_s)
-            return
+        await (self._carry(route, aboard, at_s) if aboard else self._post(route, None, at_s))
+        halfway_s = at_s + self._rules.poll_period_s / 2
+        if self._now_s() < halfway_s - _PREPARE_S:
+            routes = self._session.recheck(self._mirror.roster)
+            await asyncio.gather(*(self._post(each, None, halfway_s) for each in routes))
+
+    async def _carry(self, route: Route, aboard: _Aboard, at_s: float) -> None:
         request, on_change = aboard
         poll = request.poll(route.gateway.key, self._mirror.roster, time.monotonic())
         turn = request.turn

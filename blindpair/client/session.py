@@ -105,6 +105,18 @@ class Session:
         self._has_failed = False
         return self.route, probe
 
+    def recheck(self, roster: Roster) -> list[Route]:
+        """Idle polls to send half a period after the first error, so that the next poll can move.
+
+        They try our gateway and another, by a new relay. Any sooner, and a gateway that stumbles
+        for a moment would lose its clients.
+        """
+        if not self._has_failed or self._tried:
+            return []
+        self._has_failed = False  # One relay's word is not enough.
+        probe = self._look_around(roster)
+        return [self.route, probe] if probe else []
+
     def answered(self, route: Route) -> None:
         """A gateway replied, and did not say that it lacks the ledger."""
         if route.gateway.key == self.route.gateway.key:

@@ -6,19 +6,22 @@ a crash the same draw is sent again, to any issuer, and the ledger charges for i
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import random
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.client.mirror import Mirror
-from blindpair.client.purse import Contents, FilePurse, MemoryPurse, Purse
 from blindpair.client.settings import WALLET_FILE, Settings
 from blindpair.net.calls import Caller, Rejected
+from blindpair.net.folder import write_atomically
 from blindpair.protocol import privacy_pass
 from blindpair.protocol.config import Role
 from blindpair.protocol.privacy_pass import Credit, Draw, Keyring, TokenKey, keyring
@@ -29,10 +32,65 @@ _RESTOCK_WITHIN_S = 600.0
 _ISSUER_TIMEOUT_S = 8.0
 _ISSUERS_TRIED_MAX = 5
 _CODE_MAX_LENGTH = 200
+_LOCK_WAIT_S = 60.0
+_LOCK_POLL_S = 0.01
 
 
 class OutOfCredit(BlindpairError):
     """The member's group cannot pay for another token."""
+
+
+class Contents(Message):
+    credits: tuple[Credit, ...] = ()
+    pending: Draw | None = None  # it may have been paid for, and we lack its tokens
+    key_epoch: Count = 0  # the latest that was drawn under
+
+
+_decode_contents: Decoder[Contents] = Decoder(Contents, BadInput)
+
+
+class Purse:
+    """Where a wallet keeps its tokens: in a private file that processes share, or in memory."""
+
+    def __init__(self, path: Path | None) -> None:
+        self._path = path
+        self._contents = Contents()
+        self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+
+    def read(self) -> Contents:
+        try:
+            return _decode_contents(self._path.read_bytes()) if self._path else self._contents
+        except FileNotFoundError:
+            return Contents()
+        except BadInput:
+            raise BadInput(f"the wallet {self._path} is damaged; move it aside") from None
+
+    async def edit(self, change: Callable[[Contents], Contents]) -> Contents:
+        """All or nothing. Returns what it held before."""
+        async with self.lock("edit"):
+            before = self.read()
+            self._contents = change(before)
+            if self._path and self._contents != before:
+                write_atomically(self._path, encode(self._contents))
+        return before
+
+    @contextlib.asynccontextmanager
+    async def lock(self, purpose: str) -> AsyncIterator[None]:
+        """One holder for each purpose. The kernel frees a file's lock if its holder dies."""
+        async with self._locks[purpose], contextlib.AsyncExitStack() as stack:
+            if self._path:
+                self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                file = stack.enter_context(self._path.with_suffix(f".{purpose}.lock").open("w"))
+                await _acquire(file.fileno())
+            yield
+
+
+async def _acquire(descriptor: int) -> None:
+    for _ in range(int(_LOCK_WAIT_S / _LOCK_POLL_S)):
+        with contextlib.suppress(BlockingIOError):
+            return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        await asyncio.sleep(_LOCK_POLL_S)
+    raise Unavailable("another process is keeping the wallet locked")
 
 
 class Wallet:
@@ -48,7 +106,7 @@ class Wallet:
         self._code = code
         self._caller = caller
         self._batch = batch
-        self._purse: Purse = FilePurse(path) if path else MemoryPurse()
+        self._purse = Purse(path)
 
     async def count(self) -> int:
         return len(self._purse.read().credits)
@@ -67,14 +125,14 @@ class Wallet:
 
     async def take(self, roster: Roster) -> Credit:
         """The oldest token, which no other caller gets. Draws only if there is none."""
-        ring = _keyring(roster)
-        if credit := await self._pop(ring):
-            return credit
-        async with self._purse.lock("draw"):
-            # A round repeats only if others took all that it had just bought.
-            while not (credit := await self._pop(ring)):
-                await self._draw(roster)
-            return credit
+        # A round repeats only if others took all that it had just bought.
+        while not (credit := await self._pop(_keyring(roster))):
+            await self.draw_up_to(roster, 1)
+            await self._pause_after_draw()
+        return credit
+
+    async def _pause_after_draw(self) -> None:
+        """Only a person has anything to hide from an issuer."""
 
     async def give_back(self, credit: Credit) -> None:
         """Return a token that no gateway can have charged. It is the next to be taken."""
@@ -83,19 +141,15 @@ class Wallet:
             others = tuple(each for each in contents.credits if each != credit)
             return replace(contents, credits=(credit, *others))
 
-        await self._edit(put)
+        await self._purse.edit(put)
 
     async def _pop(self, ring: Keyring) -> Credit | None:
-        async with self._purse.lock("edit"):
-            contents = _unexpired(self._purse.read(), ring)
-            if not contents.credits:
-                return None
-            self._purse.write(replace(contents, credits=contents.credits[1:]))
-            return contents.credits[0]
+        def without_oldest(contents: Contents) -> Contents:
+            contents = _unexpired(contents, ring)
+            return replace(contents, credits=contents.credits[1:])
 
-    async def _edit(self, change: Callable[[Contents], Contents]) -> None:
-        async with self._purse.lock("edit"):
-            self._purse.write(change(self._purse.read()))
+        before = await self._purse.edit(without_oldest)
+        return next(iter(_unexpired(before, ring).credits), None)
 
     async def draw_up_to(self, roster: Roster, wanted: int) -> None:
         """Draw one batch, if it holds fewer tokens than `wanted`."""
@@ -124,14 +178,18 @@ class Wallet:
     async def _complete(self, roster: Roster, draw: Draw) -> None:
         ring = _keyring(roster)
         key_epoch = ring.key_epoch(ring.current)
-        await self._edit(lambda contents: replace(contents, pending=draw, key_epoch=key_epoch))
+        await self._purse.edit(
+            lambda contents: replace(contents, pending=draw, key_epoch=key_epoch)
+        )
         try:
             drawn = await self._from_any_issuer(roster, draw)
         except OutOfCredit:
             # The ledger says this only of a draw that it has not charged for.
-            await self._edit(lambda contents: replace(contents, pending=None))
+            await self._purse.edit(lambda contents: replace(contents, pending=None))
             raise
-        await self._edit(lambda contents: Contents((*contents.credits, *drawn), None, key_epoch))
+        await self._purse.edit(
+            lambda contents: Contents((*contents.credits, *drawn), None, key_epoch)
+        )
 
     async def _from_any_issuer(self, roster: Roster, draw: Draw) -> list[Credit]:
         requests = draw.requests()
@@ -163,13 +221,11 @@ class MemberWallet(Wallet):
         super().__init__(settings.code, caller, Path(settings.dir) / WALLET_FILE, batch)
         self._on_wait = on_wait
 
-    async def take(self, roster: Roster) -> Credit:
-        """If it has to draw, it then waits for a time that the issuer cannot know."""
-        while not (credit := await self._pop(_keyring(roster))):
-            await self.draw_up_to(roster, 1)
-            self._on_wait(wait_s := random.SystemRandom().uniform(0, WAIT_AFTER_DRAW_MAX_S))
-            await asyncio.sleep(wait_s)
-        return credit
+    async def _pause_after_draw(self) -> None:
+        """For a time that the issuer cannot know."""
+        wait_s = random.SystemRandom().uniform(0, WAIT_AFTER_DRAW_MAX_S)
+        self._on_wait(wait_s)
+        await asyncio.sleep(wait_s)
 
     async def restock(self, mirror: Mirror) -> None:
         """Top up at a random moment of the next minutes, so that `take` seldom has to draw."""

@@ -4,6 +4,8 @@ it.
 
 from blindpair.model.tokenizer import CONTEXT_TOKENS
 
+USUAL_MAX_TOKENS = 300
+
 _STEP = 50
 ANSWER_LENGTHS = (16, 32, *range(_STEP, CONTEXT_TOKENS, _STEP), CONTEXT_TOKENS - 1)
 

@@ -12,13 +12,14 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+import blindpair
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.client.client import Client
 from blindpair.client.detach import stop_detached
 from blindpair.client.events import AnonymitySet, Attempting, Event, Failed, Reconnecting
 from blindpair.client.mirror import Mirror
-from blindpair.client.settings import SETTINGS_FILE, Settings
+from blindpair.client.settings import SETTINGS_FILE, WALLET_FILE, Settings
 from blindpair.client.wallet import Wallet
 from blindpair.net import http
 from blindpair.net.calls import Caller
@@ -125,11 +126,15 @@ async def test_a_client_that_stays_online_polls_no_differently_when_it_asks(fron
     assert (len(times) - 1) * PERIOD_S / (times[-1] - times[0]) < 1.2
 
 
+def signed_in(front: Front, folder: Path) -> None:
+    (config := folder / "config").write_bytes(encode(front.federation.config))
+    settings = Settings(config=str(config), mirrors=[front.url], code="code", dir=str(folder))
+    (folder / SETTINGS_FILE).write_bytes(msgspec.toml.encode(settings))
+
+
 async def test_ask_polls_while_its_question_is_typed(front: Front, tmp_path: Path) -> None:
     """The command itself, at a terminal at which nothing has been entered."""
-    (config := tmp_path / "config").write_bytes(encode(front.federation.config))
-    settings = Settings(config=str(config), mirrors=[front.url], code="code", dir=str(tmp_path))
-    (tmp_path / SETTINGS_FILE).write_bytes(msgspec.toml.encode(settings))
+    signed_in(front, tmp_path)
     keyboard, terminal = os.openpty()
     command = [*COMMAND, "ask", f"--dir={tmp_path}", "-"]
     asker = await asyncio.create_subprocess_exec(*command, stdin=terminal)
@@ -141,6 +146,25 @@ async def test_ask_polls_while_its_question_is_typed(front: Front, tmp_path: Pat
         stop_detached(tmp_path)
         os.close(keyboard)
         os.close(terminal)
+
+
+async def test_a_question_that_has_not_left_when_its_asker_goes_never_does(
+    front: Front, tmp_path: Path
+) -> None:
+    signed_in(front, tmp_path)
+    await Wallet("code", front.caller, tmp_path / WALLET_FILE).give_back(
+        mint(front.world.issuer_key)
+    )
+    try:
+        with await asyncio.to_thread(blindpair.connect, tmp_path) as network:
+            network.stream("why", min_crowd=8)
+            await eventually(lambda: len(front.seen) > 3)
+        await asyncio.sleep(2 * PERIOD_S)
+        front.status, polls_so_far = GatewayStatus(8), len(front.seen)
+        await eventually(lambda: len(front.seen) > polls_so_far + 8)
+        assert not front.puppet.accepted
+    finally:
+        stop_detached(tmp_path)
 
 
 async def test_a_question_waits_until_its_early_session_has_chosen_a_gateway(front: Front) -> None:

@@ -81,6 +81,27 @@ def test_all_who_lose_a_gateway_try_other_relays_and_then_meet_at_the_next(
         assert found.gateway == second
 
 
+@pytest.mark.parametrize(
+    ("ours", "other", "moves"),
+    [("error", "answer", True), ("answer", "answer", False), ("silence", "answer", False),
+     ("error", "error", False)],
+)  # fmt: skip
+def test_the_poll_after_an_error_moves_only_if_another_relay_has_found_the_same(
+    roster: Roster, ours: str, other: str, moves: bool
+) -> None:
+    session = Session(roster, Random(1), 0)
+    [first] = play(session, roster, 1, lambda _: "error")
+    routes = session.recheck(roster)
+    assert [route.gateway == first.gateway for route in routes] == [True, False]
+    assert first.relay not in {route.relay for route in routes}
+    for route, fate in zip(routes, (ours, other), strict=True):
+        if fate != "silence":
+            (session.answered if fate == "answer" else session.failed)(route)
+    assert session.recheck(roster) == []
+    [then] = play(session, roster, 1, lambda _: "answer")
+    assert (then.gateway != first.gateway) == moves
+
+
 @pytest.mark.parametrize("trouble", ["silence", "error"])
 @pytest.mark.parametrize("outage", range(1, 12))
 def test_a_client_whose_own_link_was_down_is_still_at_its_gateway(

@@ -11,8 +11,7 @@ from hypothesis import strategies as st
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Refused, Unavailable
-from blindpair.client.purse import Contents, FilePurse
-from blindpair.client.wallet import OutOfCredit, Wallet
+from blindpair.client.wallet import Contents, OutOfCredit, Purse, Wallet
 from blindpair.issuer.members import new_code
 from blindpair.net.http import Reply
 from blindpair.protocol.privacy_pass import keyring
@@ -180,4 +179,4 @@ def test_fuzz(tmp_path_factory: pytest.TempPathFactory, noise: bytes, at: int) -
     valid, path = encode(Contents((mint(issuer_key(0)),))), tmp_path_factory.getbasetemp() / "fuzz"
     path.write_bytes(valid[:at] + noise + valid[at + len(noise) :])
     with contextlib.suppress(BadInput):
-        FilePurse(path).read()
+        Purse(path).read()

@@ -18,7 +18,7 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Refused, Unavailable
-from blindpair.client.purse import FilePurse
+from blindpair.client.wallet import Purse
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.meter import Attempt, Debit, Meter, Refusal
 from blindpair.ledger.metering import write_batch
@@ -199,7 +199,7 @@ def test_a_later_group_gets_credit_once_and_a_revoked_code_draws_nothing(apart: 
 
 def test_a_wallet_outlives_one_rotation(apart: Apart) -> None:
     member = _new_member(apart)
-    drawn_under = FilePurse(member / "wallet").read().key_epoch
+    drawn_under = Purse(member / "wallet").read().key_epoch
 
     def has_rotated() -> bool:
         ring = keyring(_publication(apart))

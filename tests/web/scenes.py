@@ -298,17 +298,25 @@ def conversations(world: World) -> Iterator[dict[str, Any]]:
 
 
 def sessions(world: World) -> Iterator[dict[str, Any]]:
-    """In each round, each gateway answers ("+"), is silent (".") or gives an error ("x")."""
+    """In each round, each gateway answers ("+"), is silent (".") or gives an error ("x").
+
+    A round that ends in "!" comes between two polls.
+    """
     gateways = sorted(world.gateways)
     for name, rounds in {
         "a silent gateway": "++ .+ .+ .+ .+ .+ .+ ++",
+        "a dead gateway, rechecked": "++ x+ x+! x+ ++ +x +x! +x",
+        "one error, rechecked": "++ x+ ++! ++ ++! x+ .+! ++",
         "a dead gateway": "++ x+ x+ x+ x+ +x +x +x",
         "our own link is down": "++ .. .. .. xx xx ++ ++",
         "one reply is late after that": "++ xx xx .+ ++ .+ ++",
     }.items():
         session, visited = Session(world.roster, Random(1), 0), []
         for now_s, fates in enumerate(rounds.split()):
-            routes = [route for route in session.depart(world.roster, now_s) if route]
+            if fates.endswith("!"):
+                routes = session.recheck(world.roster)
+            else:
+                routes = [route for route in session.depart(world.roster, now_s) if route]
             visited.append([gateways.index(route.gateway.key) for route in routes])
             for route, number in zip(routes, visited[-1], strict=True):
                 if fates[number] == "+":

@@ -42,7 +42,9 @@ for (const { name, rounds, result } of vectors.sessions) {
       return number;
     };
     const visited = rounds.map((round, nowS) =>
-      session.depart(roster, nowS).flatMap((route) => (route ? visit(route, round) : [])),
+      (round.endsWith("!") ? session.recheck(roster) : session.depart(roster, nowS)).flatMap(
+        (route) => (route ? visit(route, round) : []),
+      ),
     );
     assert.deepEqual(visited, result);
   });

@@ -36,20 +36,32 @@ def ask(
     patience_s: Annotated[float, typer.Option(min=0, help="How long to wait for them.")] = 300,
 ) -> None:
     """Stream an answer through the network."""
-    from blindpair.client import settings, terminal
+    from blindpair.client.library import connect
+    from blindpair.model import tokenizer
     from blindpair.model.reference import SEED_BITS
 
     if seed is None:
         seed = secrets.randbits(SEED_BITS)
         typer.echo(f"The answer is that of --seed {seed}", err=True)
     is_typed = prompt == "-" and sys.stdin.isatty()
-    text = "" if is_typed else read_prompt(prompt)
-    wish = terminal.Wish(text, seed, max_tokens, second_opinion, min_crowd, patience_s, temperature)
-    loaded = settings.load(folder / settings.SETTINGS_FILE)
-    if is_typed:
-        terminal.ask_as_typed(loaded, wish, lambda: read_prompt(prompt))
-    else:
-        terminal.ask(loaded, wish)
+    if not is_typed:
+        prompt = read_prompt(prompt)
+        tokenizer.encode(prompt, max_tokens)  # Bad input needs no network.
+    with connect(folder, on_note=lambda words: typer.echo(words, err=True)) as network:
+        if is_typed:
+            network.idle()
+            prompt = read_prompt(prompt)
+        for text in network.stream(
+            prompt,
+            seed=seed,
+            max_tokens=max_tokens,
+            temperature=temperature,
+            second_opinion=second_opinion,
+            min_crowd=min_crowd,
+            patience_s=patience_s,
+        ):
+            sys.stdout.write(text)
+            sys.stdout.flush()
 
 
 def serve(

@@ -66,7 +66,8 @@ export class Poller {
         await sleep(atS - PREPARE_S - this.#nowS());
         const [route, probe] = this.#session.depart(this.#mirror.roster, this.#nowS());
         const aboard = this.#nextAboard();
-        void (aboard ? this.#exchange(route, aboard, atS) : this.#post(route, null, atS));
+        const sent = aboard ? this.#exchange(route, aboard, atS) : this.#post(route, null, atS);
+        void sent.then(() => this.#recheck(atS + this.#mirror.config.rules.pollPeriodS / 2));
         if (probe) void this.#post(probe, null, atS);
       }
     } finally {
@@ -75,6 +76,12 @@ export class Poller {
         onChange();
       }
     }
+  }
+
+  #recheck(atS: number): void {
+    if (this.#nowS() >= atS - PREPARE_S) return;
+    for (const route of this.#session.recheck(this.#mirror.roster))
+      void this.#post(route, null, atS);
   }
 
   #nextAboard(): Aboard | undefined {

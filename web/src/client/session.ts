@@ -95,6 +95,17 @@ export class Session {
     return [this.route, probe];
   }
 
+  /**
+   * Idle polls to send half a period after the first error, so that the next poll can move.
+   * Any sooner, and a gateway that stumbles for a moment would lose its clients.
+   */
+  recheck(roster: Roster): Route[] {
+    if (!this.#hasFailed || this.#tried.size) return [];
+    this.#hasFailed = false; // One relay's word is not enough.
+    const probe = this.#lookAround(roster);
+    return probe ? [this.route, probe] : [];
+  }
+
   /** A gateway replied, and did not say that it lacks the ledger. */
   answered(route: Route): void {
     if (route.gateway.key === this.route.gateway.key) this.#settle(route);
