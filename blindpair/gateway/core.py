@@ -404,7 +404,8 @@ class Core:
             # stalled, the machines are short of time, and to start again would only add to that.
             was_stalled = attempt.is_stalled
             attempt.idle_s += self._rules.batch_s
-            if attempt.is_stalled and not was_stalled:
+            # When most pairs are silent, the likelier cause is our own link.
+            if attempt.is_stalled and not was_stalled and not self.admission.paces.is_silent:
                 self.health.note_failure(attempt.committee.hosts, health.STALL, now_s)
 
     def _forget(self, now_s: float) -> None:
