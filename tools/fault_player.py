@@ -19,8 +19,20 @@ from typing import Any
 
 import msgspec
 
+from blindpair.model.catalogue import SHIPPED
+from blindpair.ops.page import PAGE_FILE, template
 from tools import fault_schedule as plan
-from tools.fault_schedule import ASKERS, GROUPS, Burst, Fault, Lie, MachineFault, Outage, Span
+from tools.fault_schedule import (
+    ASKERS,
+    GROUPS,
+    Amendment,
+    Burst,
+    Fault,
+    Lie,
+    MachineFault,
+    Outage,
+    Span,
+)
 
 BLINDPAIR = [sys.executable, "-m", "blindpair"]
 RECORD = [sys.executable, "-m", "tools.record"]
@@ -127,6 +139,8 @@ class Player:
                 self._begin(self._harm_node, event)
             case MachineFault() if event.machine == self._machine and is_disposable:
                 self._begin(self._set_clock if event.do == "clock" else self._fill_disk, event)
+            case Amendment() if plan.PUBLISHER in self._groups:
+                self._begin(self._amend, event)
             case Span(kind="search"):
                 self._begin(self._search, event.at_s)
             case Span(at_s, kind, for_s) if is_first_asker:
@@ -274,6 +288,23 @@ class Player:
         if node in plan.GATEWAYS:
             self._note("stopped", at_s=at_s, gateway=self._setup.keys[node])
 
+    def _amend(self, amendment: Amendment) -> None:
+        """By the upgrading guide. The signers' folders are here only to save carrying the file."""
+        self._wait_until(amendment.at_s)
+        own, file, page = (self._data / name for name in (plan.PUBLISHER, "amendment", "page.html"))
+        page.write_text(template(PAGE_FILE) + f"<!-- {amendment.at_s} -->")
+        changes = [f"page={page}" if each == "page=" else each for each in amendment.changes]
+        self._insist("amendment", "propose", "--dir", own, "--out", file, *changes)
+        for group in list(GROUPS)[: (len(GROUPS) + 3) // 2]:
+            if not (signer := self._data / "signers" / group).exists():
+                _copy(self._founded / group, signer)
+            self._insist("amendment", "sign", file, "--dir", signer, "--yes")
+        self._insist("amendment", "publish", file, "--dir", own)
+        earlier = (each for each in self._schedule.events if isinstance(each, Amendment))
+        version = 1 + sum(each.at_s <= amendment.at_s for each in earlier)
+        model = "".join(digest for name, digest in SHIPPED.items() if f"model={name}" in changes)
+        self._note("amended", version=version, model=model, epoch_s=plan.EPOCH_S)
+
     # Watching
 
     def _search(self, at_s: float) -> None:
@@ -316,8 +347,8 @@ class Player:
         for burst in (event for event in self._schedule.events if isinstance(event, Burst)):
             for seed in (4, 5):
                 self._start_asker(seed, burst, self._setup.burst / 2)
-        self._wait_until(self._end_s - 20)
-        self._insist("office", "rotate", "--now", "--dir", office)
+        self._wait_until(self._end_s - 25)
+        subprocess.run([*RECORD, "retire", str(office)], check=True)
 
     def _start_asker(self, seed: int, span: Burst, rate: float, *options: str) -> None:
         self._wait_until(span.at_s)

@@ -28,7 +28,13 @@ from tools import fault_schedule as plan
 from tools.fault_player import BLINDPAIR, Player, Setup
 from tools.fault_schedule import GROUPS, MACHINES, Outage
 
-_RULES = ("cover_floor=0.5", "min_operators=4", "plain_http=1", f"epoch_s={plan.EPOCH_S}")
+_RULES: tuple[str, ...] = (
+    "cover_floor=0.5",
+    "min_operators=4",
+    "plain_http=1",
+    f"epoch_s={plan.EPOCH_S}",
+)
+_RULES += (f"token_key_s={plan.TOKEN_KEY_S}",)
 _NOBODY = 255  # a machine that does not exist, to which a cut link's packets are sent
 
 app = typer.Typer(help=__doc__)

@@ -10,9 +10,11 @@ from typing import NamedTuple
 
 MACHINES = 16
 EPOCH_S = 60
+TOKEN_KEY_S = 330  # so the issuers elect two more keys, both after the first act
 ASKERS = (14, 15)  # the first also holds the office, and reads the ledger and the roster
 VOLUNTEERS = range(7, 14)
 INVITER = "thorn"
+PUBLISHER = "alder"  # of amendments
 GROUPS = {
     "alder": (0, ("ledger", "registry", "judge")),
     "birch": (1, ("ledger", "registry", "judge")),
@@ -33,7 +35,7 @@ GATEWAYS = ("gorse/gateway", "hazel/gateway")
 LEADER = "leader"  # stands for whichever ledger replica leads at the time
 MARK = "quince-lantern-47"  # every prompt begins with it and a space, for the searches to find
 FIRST_ASK_S = 22
-LAST_ANSWER_S = 105  # after the last act: 90 s for its asks, and the closing of their meters
+LAST_ANSWER_S = 160  # after the last act, by when its asks have ended and their meters have closed
 
 
 def volunteer(machine: int, number: int) -> str:
@@ -96,8 +98,10 @@ class Burst(NamedTuple):
 
 
 class Amendment(NamedTuple):
+    """`changes` are as `blindpair amendment propose` takes them. An empty `page=` is filled in."""
+
     at_s: float
-    change: str
+    changes: tuple[str, ...]
 
 
 Event = Fault | MachineFault | Outage | Lie | Span | Burst | Amendment
@@ -225,7 +229,7 @@ def _liars() -> Schedule:
 
 
 def _upgrade() -> Schedule:
-    """Every node is restarted in turn."""
+    """The groups change a rule and the page, while every node is restarted in turn."""
     roles = [f"{group}/{role}" for group, (_, roles) in GROUPS.items() for role in roles]
     roles.sort(key=lambda node: node.split("/")[::-1])
     volunteers = [volunteer(machine, number) for number in range(7) for machine in VOLUNTEERS]
@@ -233,7 +237,8 @@ def _upgrade() -> Schedule:
         *(Fault(10 + 4 * turn, "restart", node) for turn, node in enumerate(roles)),
         *(Fault(10 + 2 * turn, "restart", node) for turn, node in enumerate(volunteers)),
     ]
-    return Schedule(140, [*restarts, Span(0, "bearable", 120), Span(110, "search", 0)])
+    amendments = [Amendment(5, ("min_operators=5",)), Amendment(45, ("page=",))]
+    return Schedule(140, [*amendments, *restarts, Span(0, "bearable", 120), Span(110, "search", 0)])
 
 
 def _meddlers() -> Schedule:

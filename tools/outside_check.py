@@ -8,8 +8,10 @@ that answers are promised to survive:
 {"is": "stopped", "at": TIME, "gateway": KEY}
 {"is": "revoked", "at": TIME, "group": NAME}
 {"is": "bearable", "at": FROM, "until": TO}
-It may also say when at most one registry was at fault, and where prompts' text was found:
+It may also say when at most one registry was at fault, when an amendment was published, and where
+prompts' text was found:
 {"is": "punctual", "at": FROM, "until": TO, "epoch_s": LENGTH}
+{"is": "amended", "at": TIME, "version": NUMBER, "model": DIGEST_IF_NEW, "epoch_s": LENGTH}
 {"is": "searched", "at": TIME, "holders": [PROCESS_OR_FILE, ...]}
 """
 
@@ -33,32 +35,49 @@ WORK_IN_HAND_S = 10
 REVOCATION_S = 5
 SPARE_TOKENS = 128
 COMMITTEES = 3
-CLOSING_S = 40  # after an answer: its padding, the 10 s, and a ledger that may be away for 15
+CLOSING_S = 140  # after an attempt was sealed: 120 s, and a ledger that may be away for 15
 LATE_EPOCH_S = 15  # registries give one draw up after 10 s
 WATCHING_S = 130  # each registry visits a mirror at some moment of every minute
+REFRESH_S = 20  # a client asks for the roster at least every 15 s
+EPOCHS_PER_CONFIGURATION = 2**20
 ROSTER_LAG_S = 5  # a gateway may show a client a removal before we read it from an issuer
 
 Line = dict[str, Any]
-Reference = Callable[[str, int, int], str]
+Question = tuple[str, str, int, int]  # the model's digest, the prompt, the seed and the length
+Reference = Callable[[Question], str]
+
+
+class Entry(NamedTuple):
+    attempt: tuple[int, str, list[str]]  # its number, its nonce and its committee
+    debited: int
+    is_settled: bool
+
+    @property
+    def committee(self) -> tuple[str, ...]:
+        return tuple(self.attempt[2])
 
 
 class Meter(NamedTuple):
     """A token's record, as docs/protocol/federation.md lays it out."""
 
     length: int
-    balance: int
-    attempts: int
-    attempt: tuple[int, str, list[str]]  # its number, its nonce and its committee
-    allowed: int
+    entries: list[Entry]
     is_closed: bool
-    left_by: int = 0
-    wanted: int = 0
+
+    @classmethod
+    def of(cls, stored: Any) -> "Meter":
+        length, entries, is_closed = stored
+        return cls(length, [Entry(*entry) for entry in entries], is_closed)
+
+    @property
+    def debited(self) -> int:
+        return sum(entry.debited for entry in self.entries)
 
 
 def meters_in(reading: Line) -> dict[str, Meter | None]:
     """By token, those that it found changed. None for one that has vanished."""
-    entries = (each for each in reading["changed"].items() if each[0].startswith("token/"))
-    return {key.split("/")[-1]: Meter(*entry) if entry else None for key, entry in entries}
+    records = (each for each in reading["changed"].items() if each[0].startswith("token/"))
+    return {key.split("/")[-1]: Meter.of(stored) if stored else None for key, stored in records}
 
 
 class Ask:
@@ -96,23 +115,35 @@ class Record:
         self.asks = [Ask(each) for each in by_ask.values()]
         self.ledger = {k: v for line in self.of["ledger"] for k, v in line["changed"].items() if v}
         self.meters = {k: v for line in self.of["ledger"] for k, v in meters_in(line).items() if v}
+        self.attempts = {line["manifest"]: line for line in self.of["attempt"]}
+        self.models: dict[str, set[str]] = defaultdict(set)  # by prompt, since tries continue
+        prompts = {ask.sent["ask"]: ask.sent["prompt"] for ask in self.asks}
+        for line in self.of["read"]:
+            self.models[prompts[self.attempts[line["manifest"]]["ask"]]].add(line["model"])
         self.asks_by_token: dict[str, list[Ask]] = defaultdict(list)
         for ask in self.asks:
             for token in ask.tokens or [""]:
                 self.asks_by_token[token].append(ask)
 
+    def questions(self, ask: Ask) -> list[Question]:
+        """One, unless a second try came after a change of model, and so started afresh."""
+        prompt, seed, length = (ask.sent[field] for field in ("prompt", "seed", "max_tokens"))
+        return [(model, prompt, seed, length) for model in self.models[prompt]]
+
 
 def answers(record: Record, reference: Reference) -> Iterator[str]:
+    """After an end token the pieces go on, but spell nothing."""
     for ask in record.asks:
-        text = ""
+        text, count = "", 0
         for piece in ask.every("piece"):
-            if piece["index"] != len(text):
-                yield f"order: {ask.name} got token {piece['index']} after {len(text)} tokens"
-            text += piece["text"]
-        if ask.outcome == "answered" and len(text) != ask.sent["max_tokens"]:
+            if piece["index"] != count:
+                yield f"order: {ask.name} got token {piece['index']} after {count} tokens"
+            text, count = text + piece["text"], piece["stop"]
+        is_whole = ask.outcome == "answered"
+        if is_whole and count != ask.sent["max_tokens"]:
             yield f"order: {ask.name} ended well, at the wrong length"
-        question = (ask.sent["prompt"], ask.sent["seed"], ask.sent["max_tokens"])
-        if text and not reference(*question).startswith(text):
+        rights = map(reference, record.questions(ask))
+        if count and not any(it == text if is_whole else it.startswith(text) for it in rights):
             yield f"answer: {ask.name} differs from the reference"
 
 
@@ -203,7 +234,7 @@ def _has_spent_all(ask: Ask) -> bool:
 
 
 def _new(piece: Line) -> int:
-    return int(piece.get("new", len(piece["text"])))
+    return int(piece.get("new", piece["stop"] - piece["index"]))
 
 
 def _has_news(ask: Ask) -> bool:
@@ -215,41 +246,80 @@ def _padded(max_tokens: int) -> int:
 
 
 def payouts(record: Record) -> Iterator[str]:
+    """No committee is paid for more than it was asked for."""
     for token, asks in record.asks_by_token.items():
-        if not (meter := record.meters.get(token)):
+        for entry in record.meters[token].entries if token in record.meters else ():
+            lengths = [
+                _padded(ask.sent["max_tokens"]) - line["start"]
+                for ask in asks
+                for line in ask.every("attempt")
+                if tuple(line["committee"]) == entry.committee
+            ]
+            if not lengths:
+                yield f"payout: token {token} pays a committee that never had its question"
+            elif entry.debited > max(lengths):
+                yield f"payout: token {token} pays for more output than was asked for"
+
+
+def wages(record: Record) -> Iterator[str]:
+    """Nor for less than its client read, padding included, whatever became of its gateway."""
+    tokens_of = {ask.sent["ask"]: tuple(ask.tokens) for ask in record.asks}
+    read: Counter[tuple[tuple[str, ...], tuple[str, ...]]] = Counter()
+    for line in record.of["read"]:
+        attempt = record.attempts[line["manifest"]]
+        read[tokens_of[attempt["ask"]], tuple(attempt["committee"])] += line["count"]
+    for (tokens, committee), count in read.items():
+        meters = (record.meters[token] for token in tokens if token in record.meters)
+        entries = (each for meter in meters for each in meter.entries)
+        if (paid := sum(each.debited for each in entries if each.committee == committee)) < count:
+            yield f"payout: on {tokens}, a committee gave {count} and was paid for {paid}"
+    if record.of["piece"] and not read:
+        yield "record: it does not say which committee gave what"
+
+
+def closed_in_time(record: Record) -> Iterator[str]:
+    """A committee may fail in the padding, after the answer is whole, and then nothing closes."""
+    readings = takewhile(lambda line: not line["changed"].get("floor"), record.of["ledger"])
+    watched_until = max((line["began"] for line in readings), default=0)
+    for token, asks in record.asks_by_token.items():
+        meter, tried = record.meters.get(token), [ask for ask in asks if ask.every("attempt")]
+        if not meter or meter.is_closed or [ask.outcome for ask in tried] != ["answered"]:
             continue
-        attempts = [line for ask in asks for line in ask.every("attempt")]
-        if sorted(meter.attempt[2]) not in [sorted(line["committee"]) for line in attempts]:
-            yield f"payout: token {token} pays a committee that never had its question"
-        tried = [ask for ask in asks if ask.every("attempt")]
-        is_owed = [ask.outcome for ask in tried] == ["answered"]
-        named = _named(attempts, meter) if is_owed else {}
-        # A committee may fail in the padding, after the answer is whole, and is then owed nothing.
-        is_owed = is_owed and named["start"] + meter.allowed >= meter.length
-        if is_owed and not meter.is_closed and not _has_stopped(record, tried[0], named):
-            yield f"payout: token {token} was answered, and is still open"
+        newest = meter.entries[-1]
+        named = _named(tried[0].every("attempt"), newest)
+        is_whole = named["start"] + newest.debited >= meter.length
+        is_due = named["at"] + CLOSING_S <= watched_until
+        if is_whole and is_due and not _has_stopped(record, named):
+            yield f"charge: token {token} was answered, and is still open"
 
 
-def _named(attempts: list[Line], meter: Meter) -> Line:
+def _named(attempts: list[Line], entry: Entry) -> Line:
     """Later ones may have been refused, or be the other half of a second opinion."""
-    theirs = [line for line in attempts if sorted(line["committee"]) == sorted(meter.attempt[2])]
-    return (theirs or attempts)[-1]
+    theirs = [line for line in attempts if tuple(line["committee"]) == entry.committee]
+    counted = [line for line in theirs if line["number"] == entry.attempt[0]]
+    return (counted or theirs or attempts)[-1]
 
 
-def _has_stopped(record: Record, ask: Ask, attempt: Line) -> bool:
+def _has_stopped(record: Record, attempt: Line) -> bool:
     stops = (line for line in record.of["stopped"] if line["gateway"] == attempt["gateway"])
-    return any(attempt["at"] <= line["at"] <= ask.end["at"] + CLOSING_S for line in stops)
+    return any(attempt["at"] <= line["at"] <= attempt["at"] + CLOSING_S for line in stops)
 
 
 def earnings(record: Record) -> Iterator[str]:
-    """Once the one token key is retired, every record has paid its committee, closed or not."""
-    if not record.ledger.get("floor"):
-        return
-    owed = Counter(member for meter in record.meters.values() for member in meter.attempt[2])
+    """Once a token key is retired, its records' debits are their committees' shares."""
+    owed: Counter[str] = Counter()
+    for key, stored in record.ledger.items():
+        if key.startswith("token/") and _key_epoch(key) < record.ledger.get("floor", 0):
+            for entry in Meter.of(stored).entries:
+                owed.update(dict.fromkeys(entry.committee, entry.debited))
     paid = {key: shares for key, shares in record.ledger.items() if key.startswith("payout/")}
     for key in paid.keys() | {f"payout/{machine}" for machine in owed}:
         if paid.get(key, 0) != (due := owed[key.removeprefix("payout/")]):
             yield f"payout: {key[:15]} has {paid.get(key, 0)} shares, and earned {due}"
+
+
+def _key_epoch(key: str) -> int:
+    return int(key.split("/")[1])
 
 
 def debits(record: Record) -> Iterator[str]:
@@ -267,7 +337,7 @@ def debits(record: Record) -> Iterator[str]:
             touched.update(tokens_of[piece["ask"]])
         for token in touched:
             meter = known.get(token)
-            if got[token] > (meter.length + SPARE_TOKENS - meter.balance if meter else 0):
+            if got[token] > (meter.debited if meter else 0):
                 yield f"debit: token {token} gave output before the ledger had debited it"
 
 
@@ -281,26 +351,41 @@ def closings(record: Record) -> Iterator[str]:
 
 
 def durability(record: Record) -> Iterator[str]:
-    """Up to the retirement of the token key, which folds the records away."""
+    """A record may vanish once its token key is retired, and `earnings` then accounts for it."""
     known: dict[str, Any] = {}
-    for line in takewhile(lambda each: not each["changed"].get("floor"), record.of["ledger"]):
+    floor = 0
+    for line in record.of["ledger"]:
+        earlier_floor, floor = floor, line["changed"].get("floor", floor) or 0
+        if floor < earlier_floor:
+            yield "durability: a retired token key came back"
         for key, new in line["changed"].items():
             old, known[key] = known.get(key), new
-            if (
-                old
-                and key.startswith("token/")
-                and not (new and _follows(Meter(*old), Meter(*new)))
-            ):
-                yield f"durability: {key} vanished, was refilled, or changed once closed"
+            if key.startswith("token/"):
+                is_folded = not new and _key_epoch(key) < floor
+                if old and not (is_folded or (new and _follows(Meter.of(old), Meter.of(new)))):
+                    yield f"durability: {key} vanished, was refilled, or changed once closed"
+                if new and _key_epoch(key) < earlier_floor:
+                    yield f"durability: {key} was written after its key was retired"
+                if new and Meter.of(new).debited > Meter.of(new).length + SPARE_TOKENS:
+                    yield f"yield: {key} is overdrawn"
             if old and key.startswith("group/") and (not new or new[0] < old[0] or new[1] < old[1]):
                 yield f"durability: {key} went back from {old} to {new}"
 
 
 def _follows(old: Meter, new: Meter) -> bool:
-    if old.is_closed:
+    """Only the newest entry may grow, and an entry may shrink once, as it is settled."""
+    if old.is_closed or new.length != old.length or len(new.entries) < len(old.entries):
         return new == old
-    has_no_more = new.balance + new.allowed <= old.balance + old.allowed
-    return has_no_more and new.length == old.length and new.attempts >= old.attempts
+    for before, after in zip(old.entries, new.entries, strict=False):
+        if before.is_settled or before.attempt != after.attempt:
+            is_lawful = after == before
+        elif after.debited > before.debited:
+            is_lawful = before is old.entries[-1]
+        else:
+            is_lawful = after.debited == before.debited or after.is_settled
+        if not is_lawful:
+            return False
+    return True
 
 
 def credit(record: Record) -> Iterator[str]:
@@ -314,9 +399,13 @@ def credit(record: Record) -> Iterator[str]:
 
 def opinions(record: Record) -> Iterator[str]:
     for ask in record.asks:
-        meters = [record.meters.get(token) for token in ask.tokens if ask.was_served]
-        paid = [member for meter in meters if meter for member in meter.attempt[2]]
-        if len(set(paid)) < len(paid):
+        own = {tuple(line["committee"]) for line in ask.every("attempt")}
+        halves = [
+            {member for each in meter.entries if each.committee in own for member in each.committee}
+            for meter in map(record.meters.get, ask.tokens)
+            if meter and ask.was_served
+        ]
+        if len(halves) > 1 and set.intersection(*halves):
             yield f"opinion: the committees of {ask.name} share a machine"
 
 
@@ -345,10 +434,9 @@ def cheaters(record: Record) -> Iterator[str]:
 
 def stallers(record: Record) -> Iterator[str]:
     """A lie that nobody signed convicts nobody, but the pair must not work together again."""
-    by_manifest = {line["manifest"]: line for line in record.of["attempt"]}
     work = list(_work_given(record))
-    for stall in (line for line in record.of["stall"] if line["manifest"] in by_manifest):
-        a, b, *dealers = by_manifest[stall["manifest"]]["committee"]
+    for stall in (line for line in record.of["stall"] if line["manifest"] in record.attempts):
+        a, b, *dealers = record.attempts[stall["manifest"]]["committee"]
         victim = {a: b, b: a, dealers[0]: a, dealers[1]: b}[stall["machine"]]
         later = (committee for at, committee in work if at > stall["at"] + EXCLUSION_S)
         if any({stall["machine"], victim} <= set(committee) for committee in later):
@@ -359,23 +447,18 @@ def _work_given(record: Record) -> Iterator[tuple[float, list[str]]]:
     """Every committee that a gateway offered, or that the ledger counted, and when.
 
     A client that changes gateway seals its question again without an offer. That is work only if
-    the ledger may then have counted it. A reading shows only the newest attempt, so one whose count
-    has skipped may hide any that was sealed before it.
+    the ledger then counts it, and the ledger keeps every attempt that it has counted.
     """
     counted: Counter[str] = Counter()
-    skipped_at: dict[str, float] = {}
     for reading in record.of["ledger"]:
         for token, meter in meters_in(reading).items():
-            if meter and meter.attempts != counted[token]:
-                if meter.attempts > counted[token] + 1:
-                    skipped_at[token] = reading["at"]
-                counted[token] = meter.attempts
-                yield reading["at"], meter.attempt[2]
+            for entry in meter.entries[counted[token] :] if meter else ():
+                counted[token] += 1
+                yield reading["at"], list(entry.committee)
     for ask in record.asks:
         for before, line in pairwise([{}, *ask.every("attempt")]):
             is_same = before.get("committee") == line["committee"]
-            is_offered = line.get("offered") or not is_same or before["gateway"] == line["gateway"]
-            if is_offered or any(line["at"] <= skipped_at.get(t, -math.inf) for t in ask.tokens):
+            if line.get("offered") or not is_same or before["gateway"] == line["gateway"]:
                 yield line["at"], line["committee"]
 
 
@@ -438,6 +521,20 @@ def epochs(record: Record) -> Iterator[str]:
                 yield f"roster: an epoch came {late_s:.1f} s late"
 
 
+def amendments(record: Record) -> Iterator[str]:
+    """Each comes into force within an epoch, and then new questions get its model."""
+    for amended in record.of["amended"]:
+        first_epoch = (amended["version"] - 1) * EPOCHS_PER_CONFIGURATION
+        seen = (line["at"] for line in record.of["roster"] if line["version"][0] > first_epoch)
+        in_force_at = min(seen, default=math.inf)
+        if in_force_at > amended["at"] + amended["epoch_s"] + LATE_EPOCH_S:
+            yield f"amendment: version {amended['version']} was not in force in time"
+        for ask in record.asks if amended["model"] else ():
+            is_new = ask.sent["at"] > in_force_at + REFRESH_S and not ask.sent.get("again")
+            if is_new and record.models[ask.sent["prompt"]] - {amended["model"]}:
+                yield f"amendment: {ask.name} was answered by an earlier model"
+
+
 def mirrors(record: Record) -> Iterator[str]:
     """One that lies to everyone. Once evicted, it is on no later roster."""
     lies = (line for line in reversed(record.of["falsehood"]) if line["role"] == "mirror")
@@ -473,10 +570,10 @@ def substance(record: Record) -> Iterator[str]:
 
 def judge(record: Record, reference: Reference) -> list[str]:
     accounts = (charges, continuations, debits, closings, durability, credit, revocations, majority)
-    exclusions = (cheaters, stallers, evicted_work, rosters, epochs, mirrors)
+    exclusions = (cheaters, stallers, evicted_work, rosters, epochs, amendments, mirrors)
     checks: tuple[Callable[[Record], Iterator[str]], ...]
     checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
-    checks += (*accounts, *exclusions)
+    checks += (wages, closed_in_time, *accounts, *exclusions)
     return [*answers(record, reference), *(found for check in checks for found in check(record))]
 
 
@@ -495,6 +592,10 @@ def figures(record: Record) -> dict[str, object]:
         "attempts_by_gateway": Counter(line["gateway"][:8] for line in record.of["attempt"]),
         "seen_evicted": len(evicted_at(record)),
         "work_in_hand_s": round(max(work_in_hand_s(record).values(), default=0), 1),
+        "read_by_model": Counter(line["model"][:8] for line in record.of["read"]),
+        "token_keys": sorted(
+            {_key_epoch(key) for key in record.ledger if key.startswith("token/")}
+        ),
         "lies": len(record.of["lie"]),
         "unsigned_lies": len(record.of["stall"]),
         "falsehoods": Counter(f"{line['role']}: {line['told']}" for line in record.of["falsehood"]),
@@ -506,15 +607,14 @@ def figures(record: Record) -> dict[str, object]:
 
 def references(record: Record) -> Reference:
     """Worked out on every core, since there are thousands."""
-    sent = (ask.sent for ask in record.asks if ask.every("piece"))
-    questions = list({(each["prompt"], each["seed"], each["max_tokens"]) for each in sent})
+    questions = list({each for ask in record.asks for each in record.questions(ask)})
     with Pool(len(os.sched_getaffinity(0))) as pool:
         known = dict(zip(questions, pool.starmap(_reference, questions, 8), strict=True))
-    return lambda *question: known[question]
+    return known.__getitem__
 
 
-def _reference(prompt: str, seed: int, length: int) -> str:
-    return answer(catalogue.load("tiny"), prompt, seed, length)
+def _reference(model: str, prompt: str, seed: int, length: int) -> str:
+    return answer(catalogue.find(bytes.fromhex(model), Path()), prompt, seed, length)
 
 
 def main(paths: list[str]) -> int:

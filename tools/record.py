@@ -37,10 +37,12 @@ from blindpair.client.events import Accepted, Attempting, Event
 from blindpair.client.mirror import follow
 from blindpair.client.request import Request
 from blindpair.client.wallet import Wallet
+from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.credentials import Credentials
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
 from blindpair.ops import volunteering
+from blindpair.ops.office import Office
 from blindpair.ops.roles import run_node
 from blindpair.protocol.assignment import View
 from blindpair.protocol.config import decode_config
@@ -62,6 +64,7 @@ _LOOK_EVERY_S = 1.0
 _QUIT_AFTER_S = 0.02  # for its last message to leave
 _RECENT_TOKENS = 3  # so few that their meters are usually still open
 _SHORT_TOKENS = 100  # an answer that a used token's spare balance covers
+_EVERY_KEY = 3  # as many token keys as a run has time for
 _BOOTED_AT_S = time.time() - time.monotonic()
 _resealed: set[bytes] = set()  # the manifests that were sealed without an offer
 
@@ -134,9 +137,9 @@ class _Asker(Wallet):
         end: dict[str, object] = {"outcome": "left" if hangs_up else "answered", "said": ""}
         try:
             async for piece in pieces:
-                new = max(0, piece.index + len(piece.text) - had)
+                new = max(0, piece.stop - had)
                 had += new
-                tell("piece", index=piece.index, text=piece.text, new=new)
+                tell("piece", index=piece.index, stop=piece.stop, text=piece.text, new=new)
                 if hangs_up:
                     await pieces.aclose()
         except Refused as error:
@@ -167,6 +170,7 @@ def _hear(tell: Callable[..., None], event: Event) -> None:
         tell(
             "attempt",
             committee=committee,
+            number=event.number,
             manifest=event.manifest.hex(),
             gateway=event.gateway.hex(),
             start=event.start,
@@ -186,13 +190,16 @@ def _mark_reseals() -> None:
     mock.patch.object(Request, "_move_to", move_and_mark).start()
 
 
-def _note_doubts() -> None:
-    """So that a wrong token which no client saw can be told from one that went unpunished."""
+def _note_reading() -> None:
+    """Which attempt gave how much, and which gave a wrong tag that its client saw."""
     read = Attempt.read
 
     def read_and_note(attempt: Attempt, stream: Stream, known: int) -> str:
         had_objected = attempt.objection is not None
         text = read(attempt, stream, known)
+        if text:
+            model = attempt.question.manifest.terms.model.hex()
+            note("read", manifest=attempt.manifest.hex(), count=len(text), model=model)
         if attempt.objection and not had_objected:
             note("doubt", manifest=attempt.manifest.hex())
         return text
@@ -205,7 +212,7 @@ def asks(
     folder: Path, rate: float = 1.0, seconds: float = 60.0, seed: int = 0, twice: bool = False
 ) -> None:
     """With --twice, each is for a second opinion."""
-    _note_doubts()
+    _note_reading()
     _mark_reseals()
     member = settings.load(folder / settings.SETTINGS_FILE)
     asyncio.run(_ask_for(member, rate, seconds, seed, twice))
@@ -250,6 +257,17 @@ def leads(office: Path, replica: str, at: float = 0.0) -> None:
     with _channel(replica, office) as channel:
         status = rpc.MaintenanceStub(channel).Status(rpc.StatusRequest(), timeout=1)
     raise typer.Exit(status.leader != status.header.member_id)
+
+
+@app.command()
+def retire(office: Path) -> None:
+    """Retires every token key, so that the ledger adds up what each machine has earned."""
+
+    async def raise_floor() -> None:
+        async with Office(office).store() as store:
+            await Accounts(store).raise_floor(_EVERY_KEY)
+
+    asyncio.run(raise_floor())
 
 
 def _channel(replica: str, office: Path) -> Any:
@@ -301,7 +319,8 @@ def roster(relays: list[str], seconds: float = 60.0) -> None:
 
 def _note_roster(signed: bytes, listed: dict[int, set[str]]) -> None:
     """By docs/PROTOCOL.md alone. `listed` keeps the machines of each epoch seen."""
-    listing, ((epoch, version, digest, strikes, couples), _) = msgspec.msgpack.decode(signed)
+    listing, certificate, _ = msgspec.msgpack.decode(signed)
+    epoch, version, digest, strikes, couples = certificate[0]
     machines = msgspec.msgpack.decode(listing)[5]
     struck = {machines[position][0].hex(): strike for position, strike in strikes}
     separated = [[machines[position][0].hex() for position in couple] for couple in couples]

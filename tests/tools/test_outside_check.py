@@ -4,13 +4,25 @@ from typing import Any
 
 import pytest
 
-from tools.outside_check import Meter, Record, judge
+from tools.outside_check import Entry, Meter, Record, judge
 
 ANSWER = "because" * 30
 COMMITTEE = ["a", "b", "c", "d"]
 OTHERS = [[f"{member}{number}" for member in COMMITTEE] for number in range(3)]
-OPEN = Meter(16, 142, 1, (1, "nonce", COMMITTEE), 2, is_closed=False)
-PAID = OPEN._replace(balance=128, allowed=16, is_closed=True)
+FIRST = Entry((1, "nonce", COMMITTEE), 16, is_settled=False)
+OPEN = Meter(16, [FIRST._replace(debited=2)], is_closed=False)
+WHOLE = Meter(16, [FIRST], is_closed=False)
+PAID = Meter(16, [FIRST._replace(is_settled=True)], is_closed=True)
+
+
+def entry(number: int, committee: list[str], debited: int = 0) -> Entry:
+    return Entry((number, "nonce", committee), debited, is_settled=False)
+
+
+def closed(*entries: Entry) -> Meter:
+    return Meter(16, list(entries), is_closed=True)
+
+
 SECOND = {"is": "token", "at": 100, "ask": "1", "token": "t3"}
 REVOKED = {"is": "revoked", "at": 143, "group": "g"}
 ACCOUNTS = {"token/0/t1": PAID, "group/g": [9, 2]}
@@ -26,6 +38,7 @@ ATTEMPT = {
     "is": "attempt",
     "at": 102,
     "ask": "1",
+    "number": 1,
     "committee": COMMITTEE,
     "manifest": "m",
     "gateway": "g",
@@ -36,8 +49,9 @@ SOUND: dict[str, dict[str, Any]] = {
     "token": {"is": "token", "at": 100, "ask": "1", "token": "t1"},
     "accepted": {"is": "accepted", "at": 101, "ask": "1"},
     "attempt": ATTEMPT,
-    "piece": {"is": "piece", "at": 103, "ask": "1", "index": 0, "text": "be"},
-    "rest": {"is": "piece", "at": 104, "ask": "1", "index": 2, "text": "ca"},
+    "piece": {"is": "piece", "at": 103, "ask": "1", "index": 0, "stop": 2, "text": "be"},
+    "rest": {"is": "piece", "at": 104, "ask": "1", "index": 2, "stop": 4, "text": "ca"},
+    "fetched": {"is": "read", "at": 104, "manifest": "m", "count": 16, "model": "old"},
     "end": {"is": "end", "at": 191, "ask": "1", "outcome": "answered", "said": ""},
     "sent 2": {"is": "sent", "at": 110, "ask": "2", **QUESTION, "prompt": "how?"},
     "token 2": {"is": "token", "at": 110, "ask": "2", "token": "t2"},
@@ -50,20 +64,23 @@ SOUND: dict[str, dict[str, Any]] = {
     "roster": {"is": "roster", "at": 110, **ROSTER},
     "roster again": {"is": "roster", "at": 111, **ROSTER},
 }
-FOUR = {f"try {n}": ATTEMPT | {"at": 102.5, "committee": each} for n, each in enumerate(OTHERS)}
+FOUR = {
+    f"try {n}": ATTEMPT | {"at": 102.5, "committee": each, "manifest": n}
+    for n, each in enumerate(OTHERS)
+}
 STALL = {"is": "stall", "at": 102, "machine": "c", "manifest": "m"}
 MOVED = ATTEMPT | {"at": 140, "gateway": "h"}
-COUNTED = {"token/0/t1": PAID._replace(attempts=2)}
+COUNTED = {"token/0/t1": closed(FIRST, entry(2, COMMITTEE))}
 HALF: dict[str, Any] = {
     "second": SECOND | {"at": 110, "ask": "2"},
     "late": {"is": "accepted", "at": 130, "ask": "2"},
     "end 2": {"at": 131, "outcome": "failed", "said": ""},
     "read": {"changed": ACCOUNTS | {"group/g": [9, 3]}},
 }
-HONEST = PAID._replace(attempts=3, attempt=(3, "nonce", OTHERS[0]))
+HONEST = closed(FIRST, entry(2, COMMITTEE), entry(3, OTHERS[0]))
 OVERTAKEN: dict[str, Any] = {
     "moved": MOVED,
-    "honest": MOVED | {"at": 140.5, "committee": OTHERS[0]},
+    "honest": MOVED | {"at": 140.5, "committee": OTHERS[0], "manifest": "h"},
     "read": {
         "at": 141,
         "began": 140.9,
@@ -73,27 +90,40 @@ OVERTAKEN: dict[str, Any] = {
 REUSED: dict[str, Any] = HALF | {
     "sent 3": {"is": "sent", "at": 160, "ask": "3", **QUESTION, "prompt": "who?"},
     "token 3": SECOND | {"at": 160, "ask": "3"},
-    "attempt 3": ATTEMPT | {"at": 161, "ask": "3", "committee": OTHERS[1]},
+    "attempt 3": ATTEMPT | {"at": 161, "ask": "3", "committee": OTHERS[1], "manifest": "n"},
+    "fetched 3": SOUND["fetched"] | {"at": 163, "manifest": "n"},
     "accepted 3": {"is": "accepted", "at": 162, "ask": "3"},
-    "piece 3": {"is": "piece", "at": 163, "ask": "3", "index": 0, "text": "beca"},
+    "piece 3": {"is": "piece", "at": 163, "ask": "3", "index": 0, "stop": 4, "text": "beca"},
     "end 3": {"is": "end", "at": 164, "ask": "3", "outcome": "answered", "said": ""},
     "read 3": {
         "is": "ledger",
         "at": 170,
         "began": 169,
-        "changed": {"token/0/t3": PAID._replace(attempt=(1, "nonce", OTHERS[1]))},
+        "changed": {"token/0/t3": closed(entry(1, OTHERS[1], 16))},
     },
 }
-UNHEARD = {"accepted 3": None, "piece 3": None, "end 3": REUSED["end 3"] | {"outcome": "failed"}}
+UNHEARD = {
+    "accepted 3": None,
+    "piece 3": None,
+    "fetched 3": None,
+    "end 3": REUSED["end 3"] | {"outcome": "failed"},
+}
 BEARABLE = {"is": "bearable", "at": 100, "until": 110}
 AGAIN = {"at": 192, "prompt": "why?", "again": True}
-STILL_OPEN = {"changed": ACCOUNTS | {"token/0/t1": PAID._replace(is_closed=False)}}
-FOLDED = {"floor": 1, "token/0/t1": None} | {f"payout/{member}": 1 for member in COMMITTEE}
+STILL_OPEN = {"changed": ACCOUNTS | {"token/0/t1": WHOLE}}
+FOLDED = {"floor": 1, "token/0/t1": None} | {f"payout/{member}": 16 for member in COMMITTEE}
 REPLAY = {"token 2": {"token": "t1"}, "end 2": {"at": 160, "outcome": "failed", "said": ""}}
 PUNCTUAL = {"is": "punctual", "at": 100, "until": 300, "epoch_s": 60}
 NEXT_EPOCH = {"is": "roster", "at": 185, **ROSTER, "version": [2, 0]}
 CHANGED_PAGE = {"is": "falsehood", "at": 55, "role": "mirror", "machine": "m"}
 SEARCHED = {"is": "searched", "at": 120, "holders": ["asks-0"]}
+AMENDED = {"is": "amended", "at": 0, "version": 2, "model": "", "epoch_s": 60}
+AMENDED_EPOCH = NEXT_EPOCH | {"at": 75, "version": [2**20 + 1, 0], "struck": {}}
+TWO = WHOLE._replace(entries=[FIRST, entry(2, COMMITTEE)])
+
+
+def changed_from(old: Meter, new: Meter) -> dict[str, dict[str, Any] | None]:
+    return {"read": {"changed": ACCOUNTS | {"token/0/t1": old}}} | reread(new)
 
 
 def reread(meter: Meter | None, token: str = "t1") -> dict[str, dict[str, Any] | None]:
@@ -102,17 +132,25 @@ def reread(meter: Meter | None, token: str = "t1") -> dict[str, dict[str, Any] |
 
 def second_answer(tokens: int, at: float = 125) -> dict[str, Any]:
     """On the first ask's token, which the ledger has debited to the last."""
-    accounts = {"token/0/t1": PAID._replace(balance=0), "group/g": [9, 2]}
-    piece = {"is": "piece", "at": at + 1, "ask": "2", "index": 0, "text": ANSWER[:tokens]}
-    sent = {"at": at, "max_tokens": 200}
-    moved = {"sent 2": sent, "token 2": {"at": at, "token": "t1"}}
-    return REPLAY | moved | {"piece 2": piece, "read": {"changed": accounts}}
+    accounts = {"token/0/t1": closed(FIRST, entry(2, OTHERS[0], 128)), "group/g": [9, 2]}
+    piece = {"is": "piece", "at": at + 1, "ask": "2", "index": 0, "stop": tokens}
+    attempt = ATTEMPT | {"at": at, "ask": "2", "committee": OTHERS[0], "manifest": "n"}
+    fetched = SOUND["fetched"] | {"at": at + 1, "manifest": "n", "count": 128}
+    moved = {"sent 2": {"at": at, "max_tokens": 200}, "token 2": {"at": at, "token": "t1"}}
+    served = {
+        "attempt 2": attempt,
+        "fetched 2": fetched,
+        "piece 2": piece | {"text": ANSWER[:tokens]},
+    }
+    return REPLAY | moved | served | {"read": {"changed": accounts}}
 
 
 # For each fault: what must be said, and the fields to change. None drops a line.
 PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("differs from the reference", {"rest": {"text": "cb"}}),
     ("differs from the reference", {"rest": {"text": "x"}, "end": {"outcome": "failed"}}),
+    ("differs from the reference", {"rest": {"text": ""}}),
+    ("differs from the reference", {"fetched": {"model": "new"}}),
     ("got token 2 after 0", {"piece": None}),
     ("got token 0 after 2", {"rest": {"index": 0}}),
     ("wrong length", {"rest": None}),
@@ -131,10 +169,13 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("told otherwise", reread(PAID, "t2")),
     ("told otherwise", {"end": {"outcome": "failed", "said": "nothing was charged"}}),
     ("never had its question", {"attempt": {"committee": ["a", "b", "c", "e"]}}),
+    ("more output than was asked for", {"attempt": {"start": 1}}),
+    ("gave 17 and was paid for 16", {"fetched": {"count": 17}}),
+    ("does not say which committee", {"fetched": None}),
     ("still open", {"read": STILL_OPEN}),
-    ("still open", {"read": STILL_OPEN, "stop": {"is": "stopped", "at": 231.1, "gateway": "g"}}),
-    ("has 2 shares, and earned 1", {"reread": {"changed": FOLDED | {"payout/a": 2}}}),
-    ("has 0 shares, and earned 1", {"reread": {"changed": FOLDED | {"payout/a": None}}}),
+    ("still open", {"read": STILL_OPEN, "stop": {"is": "stopped", "at": 242.1, "gateway": "g"}}),
+    ("has 2 shares, and earned 16", {"reread": {"changed": FOLDED | {"payout/a": 2}}}),
+    ("has 0 shares, and earned 16", {"reread": {"changed": FOLDED | {"payout/a": None}}}),
     ("has 1 shares, and earned 0", {"reread": {"changed": FOLDED | {"payout/e": 1}}}),
     ("ask 1 failed", {"bearable": BEARABLE, "end": {"outcome": "failed"}}),
     ("nothing asked from 101", {"bearable": BEARABLE | {"at": 101}}),
@@ -144,9 +185,18 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
         {"sent 2": AGAIN, "token 2": {"at": 193}, "end 2": {"at": 283, "outcome": "failed"}},
     ),
     ("vanished", reread(None)),
-    ("changed once closed", reread(PAID._replace(attempts=2))),
+    ("vanished", {"reread": {"changed": {"floor": 0, "token/0/t1": None}}}),
+    ("changed once closed", reread(closed(FIRST, entry(2, COMMITTEE)))),
     ("changed once closed", reread(PAID._replace(is_closed=False))),
-    ("refilled", {"read": {"changed": ACCOUNTS | {"token/0/t1": PAID._replace(balance=129)}}}),
+    ("refilled", changed_from(WHOLE, OPEN)),
+    ("refilled", changed_from(WHOLE, WHOLE._replace(length=32))),
+    ("refilled", changed_from(WHOLE, closed(entry(2, COMMITTEE, 16)))),
+    ("refilled", changed_from(TWO, closed(FIRST))),
+    ("refilled", changed_from(TWO, closed(FIRST._replace(debited=17), TWO.entries[1]))),
+    ("refilled", changed_from(PAID._replace(is_closed=False), closed(entry(1, COMMITTEE, 4)))),
+    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, entry(2, COMMITTEE, 129)))),
+    ("key came back", {"early": {"changed": {"floor": 1}}, "reread": {"changed": {"floor": 0}}}),
+    ("after its key was retired", {"early": {"changed": {"floor": 1}}}),
     ("went back", {"reread": {"changed": {"group/g": [8, 2]}}}),
     ("more tokens exist", {"read": {"changed": {"token/0/t1": PAID, "group/g": [9, 1]}}}),
     ("overdrawn", {"reread": {"changed": {"group/g": [9, 10]}}}),
@@ -162,7 +212,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("got work 30.1 s", {"lie": {"at": 74.4}}),
     ("got work 31.0 s", {"offer": ATTEMPT | {"at": 105.5}}),
     ("got work 75.5 s", {"moved": MOVED, "read": {"changed": ACCOUNTS | COUNTED}}),
-    ("got work 65.5 s", OVERTAKEN),
+    ("got work 66.5 s", OVERTAKEN),
     ("got work 65.5 s", {"moved": MOVED | {"offered": True}}),
     (
         "with its victim again",
@@ -173,6 +223,8 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("two of the version", {"roster": {"struck": {}}}),
     ("15.1 s late", {"punctual": PUNCTUAL, "next": NEXT_EPOCH | {"at": 185.1}}),
     ("still served", {"changed": CHANGED_PAGE | {"at": 54.9}, "next": NEXT_EPOCH}),
+    ("not in force in time", {"amended": AMENDED, "next": AMENDED_EPOCH | {"at": 75.1}}),
+    ("by an earlier model", {"amended": AMENDED | {"model": "new"}, "next": AMENDED_EPOCH}),
     ("v7-1 held the text", {"searched": SEARCHED | {"holders": ["asks-0", "v7-1"]}}),
     ("did not find prompts", {"searched": SEARCHED | {"holders": []}}),
     ("was not followed", {"mishap": {"is": "mishap", "at": 120, "said": "a wipe"}}),
@@ -187,7 +239,7 @@ def judged(changes: dict[str, Any]) -> list[str]:
     kept = [name for name in SOUND | changes if changes.get(name, {}) is not None]
     lines = [SOUND.get(name, {}) | (changes.get(name) or {}) for name in kept]
     record = Record(sorted(lines, key=lambda line: line["at"]))
-    return judge(record, lambda _prompt, _seed, length: ANSWER[:length])
+    return judge(record, lambda asked: ANSWER[: asked[3]] if asked[0] == "old" else "other")
 
 
 def test_a_record_at_the_very_limits_passes() -> None:
@@ -196,8 +248,8 @@ def test_a_record_at_the_very_limits_passes() -> None:
 
 def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or_eviction() -> None:
     other, drawn = ["e", "f", "g", "h"], {"group/g": [9, 3]}
-    accounts = ACCOUNTS | drawn | {"token/0/t3": PAID._replace(attempt=(1, "nonce", other))}
-    attempt = SOUND["attempt"] | {"committee": other}
+    accounts = ACCOUNTS | drawn | {"token/0/t3": closed(entry(1, other, 16))}
+    attempt = SOUND["attempt"] | {"committee": other, "manifest": "n"}
     second = {"second": SECOND, "its committee": attempt, "read": {"changed": accounts}}
     assert judged(second | {"early": None, "lie": {"at": 120}}) == []
     assert judged({"revoked": REVOKED | {"at": 144}, "reread": {"changed": drawn}}) == []
@@ -207,15 +259,15 @@ def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or
 def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
     assert judged(second_answer(140)) == []
     assert judged({"moved": MOVED}) == []
-    tried = ATTEMPT | {"at": 112, "ask": "2", "committee": OTHERS[0]}
-    charged = reread(OPEN._replace(attempt=(1, "nonce", OTHERS[0])), "t2")
+    tried = ATTEMPT | {"at": 112, "ask": "2", "committee": OTHERS[0], "manifest": "o"}
+    charged = reread(OPEN._replace(entries=[entry(1, OTHERS[0])]), "t2")
     assert judged(HALF | charged | {"tried": tried}) == []
     assert judged(REUSED | charged | {"tried": tried}) == []
-    unskipped = ACCOUNTS | {"token/0/t1": HONEST._replace(attempts=2)}
-    assert judged(OVERTAKEN | {"read": {"changed": unskipped}}) == []
+    uncounted = ACCOUNTS | {"token/0/t1": closed(FIRST, entry(3, OTHERS[0]))}
+    assert judged(OVERTAKEN | {"read": {"changed": uncounted}}) == []
     assert judged(FOUR | {"roster": {"at": 107.5}}) == []
     assert judged(FOUR | {"gone": {"is": "unlisted", "at": 102, "machine": "c"}}) == []
-    stopped = {"is": "stopped", "at": 231, "gateway": "g"}
+    stopped = {"is": "stopped", "at": 242, "gateway": "g"}
     assert judged({"read": STILL_OPEN, "stopped": stopped}) == []
     assert judged({"reread": {"changed": FOLDED}, "bearable": BEARABLE}) == []
 
@@ -223,6 +275,7 @@ def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
 def test_so_do_an_epoch_and_a_mirrors_eviction_that_come_only_just_in_time() -> None:
     in_time = {"punctual": PUNCTUAL, "changed": CHANGED_PAGE, "next": NEXT_EPOCH}
     assert judged(in_time | {"searched": SEARCHED}) == []
+    assert judged({"amended": AMENDED, "next": AMENDED_EPOCH}) == []
 
 
 @pytest.mark.parametrize(("said", "changes"), PLANTS)
