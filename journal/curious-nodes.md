@@ -41,6 +41,30 @@ since a client asks one poll before it submits. So a gateway ignores a heartbeat
 **Naming the pair got easier.** The old gateway spread each batch over the pairs, and nobody chooses committees now. At the peak, naming a batch's busiest pair
 is right for 2.7% of askers, against 0.83% before. That pair has several of the batch's questions, so it is no link to any of them, and the test's limit now applies to the request.
 
+## Dealers, judges and mirrors
+
+These three came later (a71819a, "Add a curious dealer, judge and mirror, and give the linking attacker what they get"). They hold no ledger certificate, so what they have is a key
+that is on the roster, and a clock. We could have listed the messages that each is meant to get, but a leak is a message that nobody listed. So each notes the time of every 32-byte name
+in whatever it receives, and the attacker keeps those that name a request. Each also calls machines that it has no business with, and listens. A mirror times the askers' page loads, which the trial
+makes exactly 3 s before each question: far kinder to the mirror than real people are.
+
+We ran three workloads at 29d5fb2, each of 112 askers at 1.5 a second on 20 volunteers, on a virtual machine of 8 cores. Three volunteers at a time signed lies, so that the judges had cases.
+The control shuffles the truth within each batch, which leaves nothing to find. It is the mean of 20 shuffles, and is above plain guessing because the attacker's best of some twenty rules counts.
+
+| Coalition | Askers whose request it heard of | Linked | Control |
+|---|---|---|---|
+| Mirrors | none, in the run that we counted | 3, 4, 2 | |
+| Relays and judges | 8, 6, 6 | 3, 3, 2 | 2.7, 2.5, 2.1 |
+| Relays and dealers | all | 40, 52, 33 | 39, 40, 35 |
+| Mirrors and dealers | all | 40, 51, 40 | 41, 47, 41 |
+| Every role but the gateway, knowing cover from people | all | 47, 50, 46 | 48, 50, 46 |
+| *Guessing in a batch, which held 4.1 to 4.7 with cover* | | 36, 37, 34 | |
+
+One figure, the 52, is beyond all 20 of its controls, which reached 47. The rule that got it goes by lengths, which we had not given that coalition, and the other two runs do not repeat it, so we take it for chance.
+The three roles completed 2,299 handshakes with strangers. The new clues do work: in `tests/anonymity/test_curious.py` a dealer whose messages follow its client's polls links over 90%.
+
+The judges' row is weak evidence, since they heard of only 20 askers. A judge that could be made to hear of every request would be as well placed as a dealer.
+
 ## The issuer's clock
 
 An issuer alone matched 7 of 8 stock `ask`s to their records, among 56 cover questions, by the roster that each fetched as it started.
