@@ -126,8 +126,9 @@ class Relay:
         return Reply(response, ohttp.RESPONSE_TYPE)
 
     async def _post_batch(self, url: str, sealed: list[bytes]) -> list[bytes]:
-        size = self._roster().config.rules.poll_response_bytes
+        """It runs in a task that nobody awaits, and the roster may have expired since they came."""
         try:
+            size = self._roster().config.rules.poll_response_bytes
             batch = await self._caller.post(
                 url + polls.BATCH_PATH,
                 polls.BATCH_TYPE,

@@ -95,7 +95,9 @@ class _Crowd:
             ASK.set(number)
             askers.append(asker := Asker(number, at, ask, play.people[number], play.origin_s))
             playing = asker.play(self._mirror, loads_page=self._is_audited)
-            self._playing.append(asyncio.create_task(playing))
+            self._playing.append(task := asyncio.create_task(playing))
+            # One that dies before it has begun is a dropped ask, and must not hang the trial.
+            task.add_done_callback(lambda _, done=asker.done: done.set())  # type: ignore[misc]
         for asker in askers:
             await asker.done.wait()
         return [asker.record for asker in askers]

@@ -9,6 +9,7 @@ import random
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any, cast
 
 import msgspec
 
@@ -39,6 +40,7 @@ _CORES_PER_CROWD = 4
 _LINE_S = 100
 _LENGTHS_SAMPLED = 1000
 SETTLE_WITHIN_S = checker.DEADLINE_S + 30
+_OVERDUE_S = 300.0  # after the last ask
 _LOOK_EVERY_S = 0.5
 
 Say = Callable[[str], None]
@@ -113,6 +115,16 @@ def node_violations(network: Network, faults: Faults, witness: Witness) -> list[
     return found
 
 
+def _say_what_is_awaited(say: Say) -> None:
+    """One trial once hung, and left nothing to go by."""
+    for task in asyncio.all_tasks():
+        places, awaited = [], cast(Any, task.get_coro())
+        while frame := getattr(awaited, "cr_frame", None):
+            places.append(f"{frame.f_code.co_name}:{frame.f_lineno}")
+            awaited = awaited.cr_await
+        say(f"Overdue, and still in {' > '.join(places)}")
+
+
 class _Trial:
     def __init__(
         self,
@@ -132,6 +144,8 @@ class _Trial:
 
     async def run(self, say: Say) -> report.Report:
         say(f"Playing {len(self._asks)} asks and {len(self._workload.faults)} faults.")
+        overdue_s = max((at for at, _ in self._asks), default=0) + _OVERDUE_S
+        alarm = asyncio.get_running_loop().call_later(overdue_s, _say_what_is_awaited, say)
         before = await self._cost()
         witness = self._witness
         watching = [witness.keep_reading_books(), witness.keep_reading_gateways()]
@@ -146,6 +160,7 @@ class _Trial:
         await self._network.wiring.capture(None)
         say("Checking every answer against the reference.")
         summary = await self._judge(records, is_settled, cost)
+        alarm.cancel()
         if self._seizures:
             say("Searching all that each node could know.")
             summary.audit, leaks = await self._audit(self._seizures, records)

@@ -162,7 +162,7 @@ async def test_a_question_that_has_not_left_when_its_asker_goes_never_does(
         await asyncio.sleep(2 * PERIOD_S)
         front.status, polls_so_far = GatewayStatus(8), len(front.seen)
         await eventually(lambda: len(front.seen) > polls_so_far + 8)
-        assert not front.puppet.accepted
+        assert not front.honest.accepted
     finally:
         stop_detached(tmp_path)
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
+from typing import NoReturn
 from unittest.mock import patch
 
 import pytest
@@ -145,3 +146,11 @@ async def test_a_batch_under_way_takes_no_more_and_outlasts_a_client_that_left()
         leaves.cancel()
         answers.set()
         assert (await stays, await late) == (b"B", b"C")
+
+
+async def test_a_roster_that_expires_while_a_batch_gathers_fails_it_without_a_traceback() -> None:
+    def expired() -> NoReturn:
+        raise Unavailable("the roster has expired")
+
+    async with Caller() as caller:
+        assert await Relay(caller, expired)._post_batch("http://127.0.0.1:1", [b"poll"]) == []
