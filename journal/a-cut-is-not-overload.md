@@ -49,3 +49,9 @@ that. The test's model had hidden this: with a quarter of the processor left it 
 
 A newcomer is now admitted only if it would still finish with half as much queueing again. Round trips get no margin, because they hold steady and homes have
 no time to spare. All four seeds then fail none, and the model accepts 5% fewer.
+
+## Two more ways in which a short cut grew long
+
+The same act on 16 machines then failed 15 asks, not 65 (29d5fb2). An independent review traced them. The gateway had counted its own cut as a stall of every pair, and
+opened every circuit for 10 s; a silence that most pairs share now opens none. And volunteers gave up a gateway's work after 10 s without an acknowledgement, though TCP's next
+retransmission after an 8 s cut comes at about 13 s. They now wait 15 s, and so deliver all that they computed meanwhile.

@@ -37,7 +37,9 @@ _LAST_REDIAL_S = 1.0
 _MESSAGES_A_TURN = 8
 _HELLO_BYTES = 16
 _HELLO_TIMEOUT_S = 10.0
-_GATEWAY_CUT_OFF_S = 10.0
+# TCP retransmits about 7 s and 14 s into a cut. Giving up between the two would only lose the work
+# that goes on meanwhile, with no chance to learn that the cut has healed.
+_GATEWAY_CUT_OFF_S = 15.0
 _QUIET_S = 3600.0  # the core judges silence; a gateway with no work has nothing to say
 _PARTNER_FRAME_BYTES = 64 * 2**20  # a whole batch may begin its prompts in one exchange
 _SMALL_FRAME_BYTES = 2**14

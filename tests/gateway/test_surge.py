@@ -269,3 +269,17 @@ def test_an_attempt_that_is_set_aside_is_not_let_in_again_just_to_be_set_aside()
     world.finish()
     assert all(Accepted() in person.events for person in people)
     assert max(len(meter.entries) for meter in world.ledger.meters.values()) <= 3
+
+
+def test_a_gateway_blames_no_pair_for_its_own_cut() -> None:
+    """Every circuit opened, so that no retry could start for 10 s after the cut had healed."""
+    world = Rehearsal(volunteers=24, seats=20)
+    people = crowd(world, count=60, tokens=300, pace_s=0.1)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = False
+    world.run(9)
+    for volunteer in world.volunteers.values():
+        volunteer.is_awake = True
+    world.run(2)
+    committees = [person.attempts[0].committee for person in people]
+    assert all(world.core.health.members(each, world.now_s) for each in committees)
