@@ -15,7 +15,7 @@ SHIPPED = {
     "tiny": "1ab43c3043fe175d7d68f7fd36697f6e4b048d552c4ef5ce7c35dd3b5adfd569",
     "small": "223f3cf335a4569d4a7d7ef73cef60fe69d9813168a28828e822200e44eea727",
     # Trained, as a demonstration. docs/guides/models.md has the command that made it.
-    "dictionary": "d6d41f0651f48bad8d54c45c75ea81ee22063d5c271f32ff625911f1df289ac3",
+    "dictionary": "130805d4924850af8e321ccd674820df50645e65b735beaf21973567752ccfaf",
 }
 
 # The engine records its scripts once for each object, so one file should give one object.

@@ -41,12 +41,12 @@ FIRST_WINDOW, FIRST_WEIGHT_LIMIT = 8, 15
 WINDOW, WEIGHT_LIMIT = 32, 63
 MATRIX_LIMIT = 127
 
-CEILING = 10
-"""The octave at which a token's weight stops growing."""
-PIVOT = CEILING - 1
+PIVOT = 9
 """The sampler subtracts no maximum, so training keeps the weights' total near this octave."""
-OCTAVES = 15
-MARGIN = (3, 3, 3, 3, 3, 3, 3, 2)
+CEILING = PIVOT + 5
+"""The octave at which a token's weight stops growing. The total strays, the more when cold."""
+OCTAVES = 21  # as many as two MACs protect in a ring of 64
+MARGIN = (3, 3, 3, 3, 3, 3, 3, 3, 3, 2)
 
 _FIRST_RANK = 16
 _SAFE_REACH = 0.8  # the part of a wire's range that is free of any penalty

@@ -38,6 +38,7 @@ export async function converse(
     leave();
   };
   conversation.asked.textContent = compose.question.value;
+  conversation.answer.classList.toggle("words", visit.writesWords);
   conversation.progress.max = order.maxTokens;
   conversation.progress.removeAttribute("value");
   conversation.retry.onclick = () => converse(visit, order, onward);

@@ -64,6 +64,11 @@ export class Visit {
     });
   }
 
+  /** Only a model that has learnt from text has pieces of words, or an end token. */
+  get writesWords(): boolean {
+    return this.#mirror.config.rules.alphabet.spellings.some(({ length }) => length !== 1);
+  }
+
   get hasTemperature(): boolean {
     return this.#mirror.config.rules.hasTemperature;
   }
