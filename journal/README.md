@@ -11,7 +11,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 1. [The second engine](the-second-engine.md). Rounding by garbled borrow tables cut an answer to a third of the bytes, at twice the processor time.
 2. [Committees that nobody chooses](nobody-chooses.md). The client draws three, so a gateway cannot steer a question to its accomplices.
-3. [The meter](the-meter.md). A credit token is prepaid and never refunded, so nobody has to decide whose fault a failure was.
+3. [The meter](the-meter.md), and [its debit as the pay](the-debit-is-the-pay.md). A credit token is prepaid and never refunded, so nobody has to decide whose fault a failure was.
 4. [Gateways hold only attempts](gateways-hold-attempts.md). The client owns its request, and every loss has one remedy.
 5. [Views that open only on proof](views-on-proof.md). Judging a cheater must not become a way to read a question.
 6. [The launcher](the-launcher.md). Whoever serves a page can change it, so the root of trust is a file on the asker's device.
@@ -38,6 +38,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Drawing tokens](drawing-tokens.md): paid once, and never lost.
 - [The cost of a poll](cost-of-a-beat.md), and [the pace of polls](pace-of-beats.md).
 - [What the linking attacker found](what-the-attacker-found.md), and [larger anonymity sets](larger-crowds.md) through fewer gateways.
+- [Linking at the peak](linking-at-the-peak.md): a fault in our own instrument, and how large a batch must be.
 - [Envelopes and nonces](envelopes-and-stamps.md): why no envelope runs twice.
 - [Stop and Hide](stop-and-hide.md): clearing the screen, or closing a program, without telling the relay.
 - [The web client](web-client.md): keeping a second client equal to the first.
@@ -56,6 +57,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 ## Load
 
 - [A collapse of retries](a-collapse-of-retries.md): why restarts are paced.
+- [A cut is not overload](a-cut-is-not-overload.md): why 65 answers timed out on a network that had recovered.
 - [After a total power loss](after-a-power-loss.md): the rosters that everyone forgot, and newcomers who went first.
 - [A gateway of many cores](a-gateway-of-many-cores.md), and [halving its work](half-a-gateway.md).
 - [A volunteer under load](a-volunteers-load.md), [keeping its owner's limits](keeping-a-volunteers-limits.md), and [its overhead](a-volunteers-overhead.md).
@@ -70,9 +72,9 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
-- [A gateway that was left](a-gateway-that-was-left.md): how it learns so through the ledger, and gives back what it never sent.
 - [Founding apart](founding-apart.md): where keys are made, and how a backup is restored.
 - **Overturned** by [the meter](the-meter.md): [admission and settlement](admission-and-settlement.md), [who pays](who-pays.md), and the holds of [the accounts](ledger-accounts.md).
+- **Overturned** by [the debit is the pay](the-debit-is-the-pay.md): [a gateway that was left](a-gateway-that-was-left.md), and paying when a record closes.
 
 ## Measurements
 
