@@ -50,6 +50,9 @@ that. The test's model had hidden this: with a quarter of the processor left it 
 A newcomer is now admitted only if it would still finish with half as much queueing again. Round trips get no margin, because they hold steady and homes have
 no time to spare. All four seeds then fail none, and the model accepts 5% fewer.
 
+Two late failures came back with a later change to the model's random stream. Both attempts had been moved as stalled a moment before their prompts were read. An attempt is now
+moved for silence only after twice the time expected for a prompt, which is that time and the cost of the move.
+
 ## Two more ways in which a short cut grew long
 
 The same act on 16 machines then failed 15 asks, not 65 (29d5fb2). An independent review traced them. The gateway had counted its own cut as a stall of every pair, and

@@ -114,7 +114,8 @@ class Admission:
     def is_better(self, pace_s: float, attempt: Attempt, now_s: float) -> bool:
         """Whether such a pair is worth the move for an attempt that is slow, or has stalled."""
         prompt_s, _ = self.paces.expected(self.load)
-        has_stopped = attempt.is_stalled and attempt.idle_s > prompt_s
+        # It may be reading its prompt, and a move would read that again: so wait for both.
+        has_stopped = attempt.is_stalled and attempt.idle_s > 2 * prompt_s
         own_s = math.inf if has_stopped else attempt.pace.sustained_s or 0.0
         other_s = max(self.paces.usual_s, pace_s)
         return self._gains(own_s, other_s, attempt.tokens_left, attempt.deadline_s - now_s)
