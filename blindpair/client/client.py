@@ -45,10 +45,8 @@ class Client:
         self, mirror: Mirror, wallet: Wallet, caller: Caller, gateway: bytes = b""
     ) -> None:
         self._mirror, self._wallet, self._caller, self._gateway = mirror, wallet, caller, gateway
-        rules = mirror.config.rules
-        self._model = model_card(rules)
         self._pollers: list[Poller] = []
-        self._unanswered: dict[str, Question] = {}  # by prompt, the oldest first
+        self._unanswered: dict[tuple[str, bytes], Question] = {}  # by prompt and model; oldest first
 
     async def __aenter__(self) -> Self:
         return self
@@ -122,9 +120,10 @@ class Client:
 
         `expected` is for canaries alone: it opens the question to the judges if the answer differs.
         """
-        query = Query(self._model, prompt, seed, max_tokens, expected, temperature)
         await self._mirror.require_fresh()
-        question = self._unanswered.pop(prompt, None) or Question(self._mirror.roster, os.urandom)
+        model = model_card(self._mirror.config.rules)
+        query, name = Query(model, prompt, seed, max_tokens, expected, temperature), (prompt, model.digest)
+        question = self._unanswered.pop(name, None) or Question(self._mirror.roster, os.urandom)
         question.prepare(query, 2 if second_opinion else 1)
         try:
             question.begin(await self._take_credits(question.credits_needed), time.monotonic())
@@ -133,7 +132,7 @@ class Client:
                     yield piece
         finally:
             if not question.is_answered:
-                self._remember(prompt, question)
+                self._remember(name, question)
 
     async def _follow(
         self, question: Question, on_progress: Listener
@@ -178,8 +177,8 @@ class Client:
             undo.pop_all()
         return taken
 
-    def _remember(self, prompt: str, question: Question) -> None:
-        self._unanswered[prompt] = question
+    def _remember(self, name: tuple[str, bytes], question: Question) -> None:
+        self._unanswered[name] = question
         if len(self._unanswered) > _UNANSWERED_MAX:
             del self._unanswered[next(iter(self._unanswered))]
 

@@ -27,7 +27,7 @@ from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.net.logs import log_bug
 from blindpair.net.member import background
-from blindpair.protocol.config import decode_config
+from blindpair.protocol.config import Rules, decode_config
 from blindpair.protocol.privacy_pass import BATCH_MAX
 
 ASKS_AT_ONCE = 64
@@ -52,8 +52,9 @@ _ERRORS: tuple[tuple[type[BlindpairError], HTTPStatus, str], ...] = (
 
 
 class Endpoint:
-    def __init__(self, client: Client, model: str, has_temperature: bool = False) -> None:
-        self._client, self._model, self._has_temperature = client, model, has_temperature
+    def __init__(self, client: Client, rules: Callable[[], Rules]) -> None:
+        """`rules` gives those in force, since an amendment may change the model."""
+        self._client, self._rules = client, rules
         self._room = asyncio.Semaphore(ASKS_AT_ONCE)
 
     @contextlib.asynccontextmanager
@@ -82,10 +83,10 @@ class Endpoint:
             return _reply(HTTPStatus.INTERNAL_SERVER_ERROR, "bug", "internal error")
 
     async def _route(self, request: web.BaseRequest) -> web.StreamResponse:
-        model = {"id": self._model, "object": "model", "created": 0, "owned_by": "blindpair"}
+        model = {"id": self._rules().model_name, "object": "model", "created": 0, "owned_by": "blindpair"}
         if (request.method, request.path) == ("GET", "/v1/models"):
             return web.json_response({"object": "list", "data": [model]})
-        if (request.method, request.path) == ("GET", f"/v1/models/{self._model}"):
+        if (request.method, request.path) == ("GET", f"/v1/models/{model['id']}"):
             return web.json_response(model)
         if request.method != "POST" or request.path not in _PATHS:
             return _reply(HTTPStatus.NOT_FOUND, "not_found", "there is no such resource")
@@ -96,11 +97,10 @@ class Endpoint:
 
     async def _complete(self, request: web.BaseRequest) -> web.StreamResponse:
         body, is_chat = await _read_body(request), _PATHS[request.path]
-        order = read_order(
-            body, self._model, is_chat=is_chat, has_temperature=self._has_temperature
-        )
+        rules = self._rules()
+        order = read_order(body, rules.model_name, is_chat=is_chat, has_temperature=rules.has_temperature)
         name = f"cmpl-{secrets.token_hex(12)}"
-        completion = Completion(order, name, self._model, int(time.time()))
+        completion = Completion(order, name, rules.model_name, int(time.time()))
         pieces = self._client.ask(
             order.prompt,
             seed=order.seed,
@@ -124,7 +124,7 @@ async def serve(settings: Settings, port: int, say_ready: Callable[[str], None])
         async with (
             Client(mirror, wallet, caller) as client,
             background(client.stay_online()),
-            Endpoint(client, config.rules.model_name, config.rules.has_temperature).listen(
+            Endpoint(client, lambda: mirror.config.rules).listen(
                 port
             ) as url,
         ):

@@ -94,6 +94,7 @@ class Session:
 
         Polls that a pause made late are skipped.
         """
+        self._rules = roster.config.rules
         late_s = max(0.0, now_s - self.next_at_s)
         period_s = self._rules.poll_period_s
         self.next_at_s += next_multiple(late_s + period_s / 2, period_s)

@@ -46,7 +46,9 @@ class Shortlist:
         self.roster = copy.copy(roster)
 
     def follow(self, roster: Roster) -> None:
-        """Take what is new in the client's own roster."""
+        """Take what is new in the client's own roster. A question keeps the model it began with."""
+        if roster.config.rules.model_digest != self.roster.config.rules.model_digest:
+            return
         if roster.epoch > self.roster.epoch:
             self.roster = copy.copy(roster)
         elif roster.epoch == self.roster.epoch:

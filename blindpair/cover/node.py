@@ -27,11 +27,14 @@ from blindpair.cover.pacing import Allowance, Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer, Lengths
 from blindpair.model import catalogue, tokenizer
 from blindpair.net.calls import Caller
+from blindpair.base.signing import Signer
+from blindpair.net.files import Files
+from blindpair.net.links import Links
 from blindpair.net.folder import read_file
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
-from blindpair.protocol.config import Role, decode_config
+from blindpair.protocol.config import Role, Rules, decode_config
 from blindpair.protocol.polls import GatewayStatus
 
 MAX_SESSIONS = 4096
@@ -79,18 +82,15 @@ class Node:
         self._settings, self._on_progress = settings, on_progress
         self._make_wallet = make_wallet
         self._is_draining = False
-        self._config = decode_config(read_file(settings.config))
-        self._rules, self._random = self._config.rules, random.SystemRandom()
-        model = catalogue.find(self._rules.model_digest, Path(settings.dir))
+        config, self._random = decode_config(read_file(settings.config)), random.SystemRandom()
         written = read_file(settings.texts).decode(errors="replace") if settings.texts else ""
-        texts = [line for line in written.splitlines() if line.strip()]
-        self._composer = Composer(model, settings.lengths, texts, self._random)
+        self._texts = [line for line in written.splitlines() if line.strip()]
         self._caller = Caller()
         wallet_file = Path(settings.dir) / client.WALLET_FILE
         self._wallet = make_wallet(settings.code, self._caller, wallet_file, _BATCH)
         # As real clients' rosters are: fetched just now, or by a page that has been open a while.
-        self._fresh = Mirror(self._config, settings.mirrors, self._caller)
-        self._aged = Mirror(self._config, settings.mirrors, self._caller)
+        self._fresh = Mirror(config, settings.mirrors, self._caller, settings.config)
+        self._aged = Mirror(config, settings.mirrors, self._caller)
         share = math.ceil(self._rules.cover_floor / settings.nodes)
         self._stock: asyncio.Queue[Query] = asyncio.Queue(1 + _STOCK_PER_SHARE * share)
         self._allowance = Allowance()
@@ -99,6 +99,10 @@ class Node:
         self._lookouts: dict[bytes, Poller] = {}
         self._sessions: set[asyncio.Task[None]] = set()
         self._unanswered: set[asyncio.Event] = set()
+
+    @property
+    def _rules(self) -> Rules:
+        return self._fresh.config.rules
 
     async def run(self) -> None:
         """Cancelled once, it lets the questions under way finish."""
@@ -113,8 +117,13 @@ class Node:
                     await self._drain()
 
     async def _keep_stock(self) -> None:
+        files, links = Files(Path(self._settings.dir)), Links(Signer.generate())
         while True:
-            await self._stock.put(await asyncio.to_thread(self._composer.compose_canary))
+            config = self._fresh.config
+            model = await files.model(config, links)
+            composer = Composer(model, self._settings.lengths, self._texts, self._random)
+            while self._fresh.config == config:
+                await self._stock.put(await asyncio.to_thread(composer.compose_canary))
 
     async def _keep_doing_chores(self) -> None:
         while True:
@@ -178,7 +187,7 @@ class Node:
         ):
             self._unanswered.add(is_over := asyncio.Event())
             try:
-                await self._persist(visitor, query)
+                await self._persist(visitor, mirror, query)
                 await asyncio.sleep(2 * self._rules.poll_period_s)  # the gateway hears of the end
             finally:
                 self._unanswered.remove(is_over)
@@ -197,8 +206,9 @@ class Node:
                 if await wallet.count():
                     await self._wallet.give_back(await wallet.take(mirror.roster))
 
-    async def _persist(self, visitor: Client, query: Query) -> None:
-        while not self._is_draining:
+    async def _persist(self, visitor: Client, mirror: Mirror, query: Query) -> None:
+        # A canary that was made for another model would raise a false alarm.
+        while not self._is_draining and query.model.digest == mirror.config.rules.model_digest:
             try:
                 _QUESTIONS.labels(await self._ask(visitor, query)).inc()
                 return

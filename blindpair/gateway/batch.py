@@ -51,7 +51,7 @@ class Queue:
 
     def __init__(self, random: Random, rules: Rules) -> None:
         self._random = random
-        self._rules = rules
+        self.rules = rules
         self._gathered_at_s = 0.0
         self._arrivals: list[tuple[Attempt, bool]] = []
         self._ready: list[Attempt] = []
@@ -71,14 +71,14 @@ class Queue:
         would give that away (journal/what-the-attacker-found.md). So all wait for the batch that
         the unluckiest can reach: it needs one poll to hear, and one to submit.
         """
-        poll_s, batch_s = self._rules.poll_period_s, self._rules.batch_s
+        poll_s, batch_s = self.rules.poll_period_s, self.rules.batch_s
         reached_at_s = lost_at_s + 2 * poll_s + _POLL_JITTER_S
         batches = math.ceil((reached_at_s - self._gathered_at_s) / batch_s)
         return self._gathered_at_s + (batches - 1) * batch_s - poll_s
 
     def gather(self, now_s: float) -> None:
         """On every boundary. Chance orders those of one batch, so that their arrival does not."""
-        was_frozen = now_s - self._gathered_at_s > self._rules.batch_s + _OWN_PAUSE_S
+        was_frozen = now_s - self._gathered_at_s > self.rules.batch_s + _OWN_PAUSE_S
         self._gathered_at_s = now_s
         self._random.shuffle(self._arrivals)
         for attempt, is_restart in self._arrivals:
@@ -122,7 +122,7 @@ class Accounts:
 
     def __init__(self, random: Random, batch_s: float) -> None:
         self._random = random
-        self._batch_s = batch_s
+        self.batch_s = batch_s
         self.open: dict[Attempt, None] = {}  # oldest first
         self._under_way: list[tuple[Attempt, Write]] | None = None
         # Counted in batches, so that a pause of our own is not taken for an outage.
@@ -137,7 +137,7 @@ class Accounts:
         return self._under_way is not None
 
     def tick(self) -> None:
-        self._unanswered_s += self._batch_s
+        self._unanswered_s += self.batch_s
 
     def settle(self, attempt: Attempt, most: int) -> None:
         """It will never send more than `most`. If it is yet to be counted, it is open already."""
@@ -163,7 +163,7 @@ class Accounts:
         batch, self._under_way = self._under_way, None
         if results is None or batch is None:
             return []
-        self._unanswered_s = -self._batch_s
+        self._unanswered_s = -self.batch_s
         decided: list[tuple[Attempt, meter.Refusal | None]] = []
         for (attempt, write), result in zip(batch, results, strict=True):
             if isinstance(write, Settle):
@@ -175,7 +175,7 @@ class Accounts:
                 attempt.short_for_s = 0.0
                 decided.append((attempt, None))
             elif result is meter.Refusal.SHORT and _may_wait_for_recall(attempt):
-                attempt.short_for_s += self._batch_s
+                attempt.short_for_s += self.batch_s
             else:
                 del self.open[attempt]
                 decided.append((attempt, result))
@@ -184,7 +184,7 @@ class Accounts:
     def _retire_the_ended(self) -> None:
         """They need no write until a later attempt comes, or until they are forgotten."""
         for attempt in [it for it in self.open if it.state is State.ENDED and not _next_write(it)]:
-            attempt.debited_for_s += self._batch_s
+            attempt.debited_for_s += self.batch_s
             if attempt.debited_for_s > _OBJECTIONS_WITHIN_S:
                 del self.open[attempt]
                 if not attempt.tokens_left:

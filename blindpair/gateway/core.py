@@ -172,8 +172,7 @@ class Core:
         if len(self.in_flight) >= MAX_IN_FLIGHT:
             return self._refusal(Reason.BUSY)
         if ask.epoch not in rosters:
-            is_past = rosters and ask.epoch < self._directory.newest.epoch
-            return self._refusal(Reason.OLD_EPOCH if is_past else Reason.BUSY)
+            return self._refusal(self._why_unknown(ask.epoch))
         if ask.is_retry:
             # The ledger admits no token on a retry, so a newcomer cannot pose as one.
             hosts = ask.committee.hosts
@@ -186,6 +185,10 @@ class Core:
         if ask.answer_length > self.admission.longest_answer(ask.left_s, load):
             return self._refusal(Reason.BUSY)
         return None
+
+    def _why_unknown(self, epoch: int) -> Reason:
+        is_past = self._directory.rosters and epoch < self._directory.newest.epoch
+        return Reason.OLD_EPOCH if is_past else Reason.BUSY
 
     def _committee_for(self, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         roster, committee = self._directory.rosters[ask.epoch], ask.committee
@@ -235,15 +238,17 @@ class Core:
         return None
 
     def _verify(self, holder: bytes, submit: Submit) -> TokenId | Reason:
-        if not self._directory.rosters:
-            return Reason.BUSY
+        """An attempt keeps the model and the deadline of its own epoch's configuration."""
+        if not (roster := self._directory.rosters.get(submit.question.manifest.terms.epoch)):
+            return self._why_unknown(submit.question.manifest.terms.epoch)
+        rules = roster.config.rules
         try:
-            submit.question.check(holder, self._rules.model_digest)
+            submit.question.check(holder, rules.model_digest)
             check_job(job := submit.question.manifest.terms.job)
         except ClientFault:
             return Reason.MALFORMED
         is_too_long = job.answer_length > ANSWER_LENGTHS[-1]
-        if is_too_long or job.input_length < PAD_MULTIPLE or submit.left_s > self._rules.deadline_s:
+        if is_too_long or job.input_length < PAD_MULTIPLE or submit.left_s > rules.deadline_s:
             return Reason.MALFORMED
         ring = keyring(self._directory.newest.listing.publication)
         try:
@@ -337,6 +342,8 @@ class Core:
     # The batch boundary
 
     def tick(self, now_s: float) -> None:
+        self._rules = self.admission.rules = self.queue.rules = self._directory.config.rules
+        self.accounts.batch_s = self._rules.batch_s
         self._effects += self._deferred
         self._deferred = []
         self.accounts.tick()
@@ -411,7 +418,7 @@ class Core:
     def _forget(self, now_s: float) -> None:
         """Only now is a meter closed: until its time is up, a client may yet ask elsewhere."""
         self.health.forget(now_s)
-        oldest_s = now_s - self._rules.deadline_s - KEPT_AFTER_DEADLINE_S
+        oldest_s = now_s - self._directory.longest_deadline_s - KEPT_AFTER_DEADLINE_S
         while self.attempts and next(iter(self.attempts.values())).gathered_at_s < oldest_s:
             _, attempt = self.attempts.popitem(last=False)
             attempt.is_forgotten = True

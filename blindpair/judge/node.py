@@ -30,7 +30,7 @@ from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol import evidence, notices
 from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES
-from blindpair.protocol.config import Role, model_to_run
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.evidence import Canary, Charge, HostCharge, Referral, Witness
 from blindpair.protocol.notices import Attestation, Conviction, Verdict
 from blindpair.protocol.roster import Machine
@@ -120,8 +120,6 @@ class Node:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self.member = make_member(settings, Role.JUDGE)
-        rules = self.member.config.rules
-        self._model = model_to_run(rules, Path(settings.dir))
         self._follower = self.member.follower
         self._heard, self._witnesses = Heard(), Witnesses()
         # Separate queues, or two busy judges would each wait for the other to second a verdict.
@@ -134,11 +132,14 @@ class Node:
         try:
             async with (
                 self.member.links.serve(self._settings.listen, self._attend),
-                belong(self.member, self._settings.metrics_listen),
+                belong(self.member, self._settings.metrics_listen, self._model_of),
             ):
                 await asyncio.Event().wait()
         finally:
             self._replayer.shutdown(wait=False, cancel_futures=True)
+
+    async def _model_of(self, config: Config) -> Model:
+        return await self.member.files.model(config, self.member.links)
 
     async def _attend(self, link: Link) -> None:
         bringer = await self._follower.identify(link.peer)
@@ -183,7 +184,7 @@ class Node:
                 return None
             hearing = self._heard.hearing(case, min(self._follower.directory.rosters))
             with hearing, tempfile.TemporaryFile(dir=self.member.folder.path) as spool:
-                exhibits = Exhibits(self._model, case.charge, spool)
+                exhibits = Exhibits(await self._model_of(case.roster.config), case.charge, spool)
                 conviction = await self._hear(case, exhibits, accuser, witness)
                 if conviction is None:
                     return None
@@ -267,18 +268,18 @@ class Node:
         async with self._canaries.take_turn(gateway.operator) as turn:
             await link.send(encode(evidence.Proceed(0)))
             depositions = await link.receive(_DEPOSITIONS_S, evidence.MAX_DEPOSITIONS_BYTES)
-            rule = partial(self._rule_on_canary, canary, depositions)
+            rule = partial(self._rule_on_canary, await self._model_of(roster.config), canary, depositions)
             culprits = await asyncio.get_running_loop().run_in_executor(self._replayer, rule)
             turn.was_upheld = bool(culprits)
         grounds = digest("canary's evidence", canary.manifest.id(), depositions)
         convictions = [notices.convict(roster, culprit, grounds) for culprit in culprits]
         await link.send(encode([(each, self.member.attest(each)) for each in convictions]))
 
-    def _rule_on_canary(self, canary: Canary, encoded: bytes) -> list[bytes]:
+    def _rule_on_canary(self, model: Model, canary: Canary, encoded: bytes) -> list[bytes]:
         """The case is kept as it came, with the question still sealed to this judge."""
         secrets = evidence.open_canary(canary, self.member.sealing_secret)
         depositions = evidence.decode_depositions(encoded)
-        culprits = rule_on_canary(self._model, canary.manifest, secrets, depositions)
+        culprits = rule_on_canary(model, canary.manifest, secrets, depositions)
         for culprit in culprits:
             log(Colluded(culprit))
             path = self.member.folder.path / "canaries" / culprit.hex()

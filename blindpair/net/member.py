@@ -27,7 +27,7 @@ from blindpair.protocol.roster import Machine
 
 STATUS_FILE = "status.json"
 
-Prepare = Callable[[Config], Awaitable[None]]
+Prepare = Callable[[Config], Awaitable[object]]
 
 
 class MemberSettings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):

@@ -26,7 +26,7 @@ from blindpair.net.member import State, background
 from blindpair.ops import roles, sites
 from blindpair.ops.sites import CONFIG_FILE, CREDENTIAL_FILE, SETTINGS_FILE
 from blindpair.protocol.assignment import open_count
-from blindpair.protocol.config import Config, Role, decode_config, model_to_run
+from blindpair.protocol.config import Config, Role, decode_config, require_protocol
 from blindpair.protocol.enrolment import Credential
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer.node import Node, Settings
@@ -107,7 +107,7 @@ def set_up(
     """`limits` are fields of `Settings` and `Quota`. What is not given stays as it was."""
     if invitation:
         given = read_invitation(invitation)
-        model_to_run(given.config.rules, folder)
+        require_protocol(given.config.rules.protocol_version, given.config.release)
         write_atomically(Folder(folder).path / CONFIG_FILE, encode(given.config))
         write_atomically(folder / CREDENTIAL_FILE, encode(given.credential))
     if not (folder / CREDENTIAL_FILE).exists():

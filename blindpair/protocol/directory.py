@@ -54,6 +54,12 @@ class Directory:
             raise Unavailable("there is no roster yet")
         return self.rosters[next(reversed(self.rosters))]
 
+    @property
+    def longest_deadline_s(self) -> float:
+        """An amendment that shortens the deadline does not cut short the requests under way."""
+        configs = (self.config, *(roster.config for roster in self.rosters.values()))
+        return max(config.rules.deadline_s for config in configs)
+
     def add_roster(self, signed: SignedRoster) -> None:
         if known := self.rosters.get(signed.certificate.version.epoch):
             known.amend(signed.certificate)
@@ -87,7 +93,7 @@ class Directory:
     def forget(self, now_s: float) -> None:
         """Drop the epochs whose last request must be over, and the notices that have lapsed."""
         for roster, successor in pairwise(list(self.rosters.values())):
-            if successor.has_outlived_past_epochs(now_s):
+            if now_s > successor.listing.starts_at_s + 2 * roster.config.rules.deadline_s:
                 del self.rosters[roster.epoch]
         for name, complaint in list(self.complaints.items()):
             if not self.is_current(complaint, now_s):

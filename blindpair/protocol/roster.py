@@ -205,10 +205,6 @@ class Roster:
         """Whose machine it counts as: its group's, or its operator's if there are few groups."""
         return self[key].group if self.has_many_groups else self[key].operator
 
-    def has_outlived_past_epochs(self, now_s: float) -> bool:
-        """Whether every question that began before this epoch must be over, with time to spare."""
-        return now_s > self.listing.starts_at_s + 2 * self.config.rules.deadline_s
-
     def partner(self, key: bytes) -> bytes | None:
         return self._partners.get(key)
 

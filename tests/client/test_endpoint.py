@@ -19,6 +19,7 @@ from hypothesis import strategies as st
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client.client import Client
 from blindpair.client.completions import Completion, read_order
+from blindpair.protocol.config import Rules
 from blindpair.client.endpoint import ASKS_AT_ONCE, Endpoint
 from blindpair.client.events import Failed, Piece, TooLong
 from blindpair.client.wallet import OutOfCredit
@@ -29,6 +30,7 @@ from tests.support.network import COMMAND, LocalNetwork
 # The package warns that plain completions are old, and we offer them all the same.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
 
+RULES = Rules("tiny", bytes(32))
 PROMPT = "¿Puede mi casero cambiar la cerradura?"
 CHAT: Any = [{"role": "user", "content": PROMPT}]
 
@@ -127,7 +129,7 @@ class Script:
 @pytest.fixture
 async def script() -> AsyncIterator[Script]:
     script = Script()
-    async with Endpoint(cast(Client, script), "tiny").listen(0) as script.url:
+    async with Endpoint(cast(Client, script), lambda: RULES).listen(0) as script.url:
         yield script
 
 
@@ -281,7 +283,7 @@ async def test_a_port_in_use_is_explained(script: Script) -> None:
     port = urlsplit(script.url).port
     assert port
     with pytest.raises(BadInput, match="in use"):
-        await Endpoint(cast(Client, script), "tiny").listen(port).__aenter__()
+        await Endpoint(cast(Client, script), lambda: RULES).listen(port).__aenter__()
 
 
 _NAMES = st.sampled_from(["prompt", "messages", "role", "content", "max_tokens", "stream_options"])

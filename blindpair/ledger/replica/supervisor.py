@@ -82,11 +82,15 @@ class Peers:
         return {index: each for index, each in zip(self._others, answers, strict=True) if each}
 
     async def replace_member(self, last_port: int) -> tuple[Any, int]:
-        """Swap our old member for a learner. Returns etcd's reply, and which peer port it has."""
+        """Swap the member in our seat for a learner. Returns etcd's reply, and its peer port.
+
+        That member is our own old self, or the replica that an amendment has put us in place of.
+        """
         cluster, mine = self.sponsor.cluster, self._settings.advertised.peer_urls()
         for member in (await call_once(cluster.MemberList, rpc.MemberListRequest())).members:
             if member.peerURLs[0] in mine:
                 last_port = mine.index(member.peerURLs[0])
+            if not any(member.peerURLs[0] in each.peer_urls() for each in self._others.values()):
                 await call_once(cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member.ID))
         request = rpc.MemberAddRequest(peerURLs=[mine[1 - last_port]], isLearner=True)
         return await call_once(cluster.MemberAdd, request), 1 - last_port

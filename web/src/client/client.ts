@@ -30,7 +30,7 @@ export class Client {
   readonly #mirror: Mirror;
   readonly #wallet: Wallet;
   readonly #onAnonymitySet: (anonymitySet: number) => void;
-  readonly #unanswered = new Map<string, Question>(); // by prompt
+  readonly #unanswered = new Map<string, Question>(); // by `#nameOf`
   #poller: Poller | null = null;
 
   constructor(mirror: Mirror, wallet: Wallet, onAnonymitySet: (anonymitySet: number) => void) {
@@ -62,20 +62,25 @@ export class Client {
   async ask(wish: Wish, listener: Listener): Promise<void> {
     tokenize(wish.prompt, wish.maxTokens); // bad input needs no network
     const roster = await this.#mirror.requireFresh();
-    const question = this.#prepare(wish);
+    const [name, question] = [this.#nameOf(wish), this.#prepare(wish)];
     question.begin(await this.#wallet.take(roster, question.creditsNeeded), steadyNowS());
     try {
       await this.#follow(question, listener);
-      this.#unanswered.delete(wish.prompt);
+      this.#unanswered.delete(name);
     } finally {
       this.#wallet.giveBack(question.stop());
     }
   }
 
+  /** The same words are another question once an amendment has changed the model. */
+  #nameOf(wish: Wish): string {
+    return this.#mirror.config.rules.modelDigest + wish.prompt;
+  }
+
   #prepare(wish: Wish): Question {
-    const known = this.#unanswered.get(wish.prompt);
+    const known = this.#unanswered.get(this.#nameOf(wish));
     const question = known ?? new Question(this.#mirror.roster, randomBytes);
-    this.#unanswered.set(wish.prompt, question);
+    this.#unanswered.set(this.#nameOf(wish), question);
     question.prepare({ ...wish, length: roundUp(wish.maxTokens) }, wish.secondOpinion ? 2 : 1);
     return question;
   }
@@ -84,7 +89,7 @@ export class Client {
   async #follow(question: Question, listener: Listener): Promise<void> {
     let wake = () => {};
     for (const request of question.requests) this.#livePoller().carry(request, () => wake());
-    const speller = new Speller(this.#mirror.config.rules.alphabet);
+    const speller = new Speller(question.alphabet);
     for (let given = 0, shown = 0; !question.isAnswered; ) {
       const tokens = question.nextPiece();
       const text = speller.spell(tokens, question.isAnswered);

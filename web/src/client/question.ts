@@ -29,6 +29,10 @@ export class Question {
     this.#entropy = entropy;
   }
 
+  get alphabet() {
+    return this.#roster.config.rules.alphabet;
+  }
+
   get creditsNeeded(): number {
     return this.#opinions - this.requests.filter((request) => !request.needsCredit).length;
   }

@@ -34,7 +34,7 @@ export interface Route {
 
 /** `nowS` is Unix time, since all sessions must end on the same boundaries. */
 export class Session {
-  readonly #rules: Rules;
+  #rules: Rules;
   #lingerS = 0;
   readonly #slowRelays = new Set<Id>();
   // Since our gateway was last heard from:
@@ -83,6 +83,7 @@ export class Session {
    * Polls that a pause made late are skipped.
    */
   depart(roster: Roster, nowS: number): [Route, Route | null] {
+    this.#rules = roster.config.rules;
     const lateS = Math.max(0, nowS - this.nextAtS);
     const periodS = this.#rules.pollPeriodS;
     this.nextAtS += nextMultiple(lateS + periodS / 2, periodS);

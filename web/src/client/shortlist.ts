@@ -39,8 +39,9 @@ export class Shortlist {
     this.roster = roster.copy();
   }
 
-  /** Take what is new in the client's own roster. */
+  /** Take what is new in the client's own roster. A question keeps the model it began with. */
   follow(roster: Roster): void {
+    if (roster.config.rules.modelDigest !== this.roster.config.rules.modelDigest) return;
     if (roster.epoch > this.roster.epoch) this.roster = roster.copy();
     else if (roster.epoch === this.roster.epoch) this.roster.amend(roster.certificate);
   }
