@@ -46,7 +46,9 @@ class Client:
     ) -> None:
         self._mirror, self._wallet, self._caller, self._gateway = mirror, wallet, caller, gateway
         self._pollers: list[Poller] = []
-        self._unanswered: dict[tuple[str, bytes], Question] = {}  # by prompt and model; oldest first
+        self._unanswered: dict[
+            tuple[str, bytes], Question
+        ] = {}  # by prompt and model; oldest first
 
     async def __aenter__(self) -> Self:
         return self
@@ -122,7 +124,10 @@ class Client:
         """
         await self._mirror.require_fresh()
         model = model_card(self._mirror.config.rules)
-        query, name = Query(model, prompt, seed, max_tokens, expected, temperature), (prompt, model.digest)
+        query, name = (
+            Query(model, prompt, seed, max_tokens, expected, temperature),
+            (prompt, model.digest),
+        )
         question = self._unanswered.pop(name, None) or Question(self._mirror.roster, os.urandom)
         question.prepare(query, 2 if second_opinion else 1)
         try:

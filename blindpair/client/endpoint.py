@@ -83,7 +83,12 @@ class Endpoint:
             return _reply(HTTPStatus.INTERNAL_SERVER_ERROR, "bug", "internal error")
 
     async def _route(self, request: web.BaseRequest) -> web.StreamResponse:
-        model = {"id": self._rules().model_name, "object": "model", "created": 0, "owned_by": "blindpair"}
+        model = {
+            "id": self._rules().model_name,
+            "object": "model",
+            "created": 0,
+            "owned_by": "blindpair",
+        }
         if (request.method, request.path) == ("GET", "/v1/models"):
             return web.json_response({"object": "list", "data": [model]})
         if (request.method, request.path) == ("GET", f"/v1/models/{model['id']}"):
@@ -98,7 +103,9 @@ class Endpoint:
     async def _complete(self, request: web.BaseRequest) -> web.StreamResponse:
         body, is_chat = await _read_body(request), _PATHS[request.path]
         rules = self._rules()
-        order = read_order(body, rules.model_name, is_chat=is_chat, has_temperature=rules.has_temperature)
+        order = read_order(
+            body, rules.model_name, is_chat=is_chat, has_temperature=rules.has_temperature
+        )
         name = f"cmpl-{secrets.token_hex(12)}"
         completion = Completion(order, name, rules.model_name, int(time.time()))
         pieces = self._client.ask(
@@ -124,9 +131,7 @@ async def serve(settings: Settings, port: int, say_ready: Callable[[str], None])
         async with (
             Client(mirror, wallet, caller) as client,
             background(client.stay_online()),
-            Endpoint(client, lambda: mirror.config.rules).listen(
-                port
-            ) as url,
+            Endpoint(client, lambda: mirror.config.rules).listen(port) as url,
         ):
             say_ready(url)
             while True:

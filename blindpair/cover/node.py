@@ -17,6 +17,7 @@ import msgspec
 from prometheus_client import Counter
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused
+from blindpair.base.signing import Signer
 from blindpair.client import settings as client
 from blindpair.client.attempt import Query
 from blindpair.client.client import Client, Listener
@@ -25,12 +26,11 @@ from blindpair.client.poller import Poller
 from blindpair.client.wallet import Wallet
 from blindpair.cover.pacing import Allowance, Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer, Lengths
-from blindpair.model import catalogue, tokenizer
+from blindpair.model import tokenizer
 from blindpair.net.calls import Caller
-from blindpair.base.signing import Signer
 from blindpair.net.files import Files
-from blindpair.net.links import Links
 from blindpair.net.folder import read_file
+from blindpair.net.links import Links
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
@@ -229,6 +229,7 @@ class Node:
             max_tokens=query.max_tokens,
             on_progress=self._on_progress,
             expected=query.expected,
+            temperature=query.temperature,
         )
         hangs_up = self._random.random() < self._settings.hang_up_share
         leaves_at = self._random.randrange(query.max_tokens) if hangs_up else math.inf

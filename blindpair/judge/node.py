@@ -8,7 +8,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
 from functools import partial
-from pathlib import Path
 from typing import IO
 from weakref import WeakValueDictionary
 
@@ -268,7 +267,9 @@ class Node:
         async with self._canaries.take_turn(gateway.operator) as turn:
             await link.send(encode(evidence.Proceed(0)))
             depositions = await link.receive(_DEPOSITIONS_S, evidence.MAX_DEPOSITIONS_BYTES)
-            rule = partial(self._rule_on_canary, await self._model_of(roster.config), canary, depositions)
+            rule = partial(
+                self._rule_on_canary, await self._model_of(roster.config), canary, depositions
+            )
             culprits = await asyncio.get_running_loop().run_in_executor(self._replayer, rule)
             turn.was_upheld = bool(culprits)
         grounds = digest("canary's evidence", canary.manifest.id(), depositions)

@@ -13,16 +13,15 @@ from pathlib import Path
 from msgspec.structs import asdict, replace
 
 from blindpair.base.codec import Decoder, Message, encode
-from blindpair.base.errors import BadInput, PeerFault
+from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.model import catalogue
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, read_file, write_atomically
-from blindpair.net.member import read_config
-from blindpair.ops import page
+from blindpair.ops import founding, page, sites
 from blindpair.ops.rules import amend_rules
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
-from blindpair.protocol.config import Config
+from blindpair.protocol.config import Config, Replica
 from blindpair.registry.amendments import CHAIN_FILE
 
 LIFETIME_S = 2 * 365 * 24 * 3600  # Any amendment, even an empty one, starts this afresh.
@@ -38,6 +37,20 @@ class Amendment(Message):
 decode_amendment: Decoder[Amendment] = Decoder(Amendment, BadInput)
 
 
+def read(path: Path) -> Amendment:
+    return sites.read_message(path, decode_amendment, "an amendment")
+
+
+def write(path: Path, amendment: Amendment) -> None:
+    path.write_bytes(encode(amendment))
+
+
+def own_chain(group: Path) -> Chain | None:
+    """A registry's own copy needs no roster, so even a stalled federation can be amended."""
+    path = group / "registry" / CHAIN_FILE
+    return amendments.decode_chain(path.read_bytes()) if path.exists() else None
+
+
 def genesis(config: Config) -> Config:
     """The first configuration, with this release's page."""
     return _dated(replace(config, page=hashlib.sha256(_own_page()).digest()))
@@ -49,14 +62,22 @@ def equip(registry: Path, *files: bytes) -> None:
         Files(registry).add(content)
 
 
-def propose(known: Config, earlier: Chain, changes: Sequence[str]) -> Amendment:
+def propose(known: Config, earlier: Chain | None, changes: Sequence[str]) -> Amendment:
     """Each change is "NAME=VALUE", as `blindpair amendment propose --help` lists them."""
+    if earlier is None:
+        raise Unavailable("a relay left the chain of amendments out of the roster; try again")
     present = _open(known, earlier)
     config, files, rules = replace(present, previous=amendments.lineage(present)), [], {}
     for name, _, value in (change.partition("=") for change in changes):
         if name == "page":
             files.append(_own_page() if value == "release" else read_file(value))
             config = replace(config, page=hashlib.sha256(files[-1]).digest())
+        elif name == "join":
+            config = _with_group(config, founding.read_application(Path(value)))
+        elif name == "relays":
+            config = replace(config, relays=tuple(value.split(",")))
+        elif name == "leave":
+            config = _without_group(config, value)
         elif name == "pardon":
             if not re.fullmatch("[0-9a-f]{64}", value):
                 raise BadInput("name the evicted machine by its whole key, in hexadecimal")
@@ -65,7 +86,9 @@ def propose(known: Config, earlier: Chain, changes: Sequence[str]) -> Amendment:
             rules[name] = value
     if "model" in rules:
         files.append(catalogue.read(rules["model"]))
-    config = replace(config, rules=amend_rules(config.rules, rules))
+    replicas = _seated(present.replicas, config.replicas)
+    config = replace(config, rules=amend_rules(config.rules, rules), replicas=replicas)
+    founding.check_roles_filled(config)
     return Amendment(earlier, _dated(config), tuple(files))
 
 
@@ -74,6 +97,8 @@ def describe(known: Config, amendment: Amendment) -> Iterator[str]:
     present, config = _open(known, amendment.earlier), amendment.config
     if config.previous != amendments.lineage(present) or config.version < known.version:
         raise BadInput("that amendment does not follow the latest configuration")
+    if config.expires_at_s < time.time() + LIFETIME_S / 2:
+        raise BadInput("that amendment would expire within a year; propose it afresh")
     yield f"Version {config.version} of {config.name!r}: {amendments.lineage(config)[-1].hex()}"
     before, after = (asdict(each) | asdict(each.rules) for each in (present, config))
     for name, new in after.items():
@@ -106,9 +131,9 @@ def sign_once(amendment: Amendment, group: Path) -> Amendment:
     return replace(amendment, signatures=amendment.signatures | signature)
 
 
-def publish(copies: Sequence[Amendment], registry: Path) -> Config:
+def publish(copies: Sequence[Amendment], known: Config, registry: Path) -> Config:
     """Hands it to one registry, which tells the others. Groups may have signed separate copies."""
-    first, known = copies[0], read_config(registry / "config")
+    first = copies[0]
     signatures: dict[str, str] = {}
     for copy in (copy for copy in copies if copy.config == first.config):
         signatures |= copy.signatures
@@ -127,6 +152,40 @@ def publish(copies: Sequence[Amendment], registry: Path) -> Config:
         raise BadInput("the amendment lacks the file of its page or its model")
     write_atomically(registry / CHAIN_FILE, encode(chain))
     return config
+
+
+def _with_group(config: Config, application: founding.Application) -> Config:
+    """A group that is a member already keeps its place, and takes its new roles, host or key."""
+    founding.check_machines([application], config.rules)
+    group, registries, replicas, relays = founding.entries_of(application)
+    groups = {each.name: each for each in (*config.groups, group)}
+    others = _without_group(config, group.name) if config.group(group.name) else config
+    return replace(
+        config,
+        groups=tuple(groups.values()),
+        registries=others.registries + registries,
+        replicas=others.replicas + replicas,
+        relays=tuple(dict.fromkeys(config.relays + relays)),
+    )
+
+
+def _without_group(config: Config, name: str) -> Config:
+    if not config.group(name):
+        raise BadInput(f"there is no group named {name}")
+    return replace(
+        config,
+        groups=tuple(each for each in config.groups if each.name != name),
+        registries=tuple(each for each in config.registries if each.operator != name),
+        replicas=tuple(each for each in config.replicas if each.operator != name),
+    )
+
+
+def _seated(before: tuple[Replica, ...], after: tuple[Replica, ...]) -> tuple[Replica, ...]:
+    """The newcomer takes the seat that was left. It copies the ledger from the other two."""
+    newcomers = [each for each in after if each not in before]
+    if len(after) != len(before) or len(newcomers) > 1:
+        raise BadInput("an amendment may replace one of the ledger's replicas, and no more")
+    return tuple(each if each in after else newcomers[0] for each in before)
 
 
 def _open(known: Config, chain: Chain) -> Config:

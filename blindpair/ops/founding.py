@@ -4,6 +4,7 @@ Each group sends the office an `Application`, with its public keys. The office a
 `Bundle`, the same for everybody. A group that joins later makes the same exchange.
 """
 
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
@@ -19,7 +20,7 @@ from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.net.folder import read_file
 from blindpair.ops import sites
 from blindpair.protocol.assignment import FEWEST_JUDGES
-from blindpair.protocol.config import Address, Config, Group, Registry, Role, Rules
+from blindpair.protocol.config import Address, Config, Group, Registry, Replica, Role, Rules
 from blindpair.protocol.enrolment import may_serve_at
 
 BUNDLE_FILE = "federation.bundle"
@@ -123,19 +124,23 @@ def urls_of(applications: Sequence[Application], role: str) -> list[str]:
     return [each.url(role) for each in running(applications, role)]
 
 
+def entries_of(
+    application: Application,
+) -> tuple[Group, tuple[Registry, ...], tuple[Replica, ...], tuple[str, ...]]:
+    """What one group adds to a configuration: itself, and any registry, replica or relay's URL."""
+    name, key = application.name, application.registry_key
+    roles = tuple(role for role in Role if role.value in application.roles)
+    registries = (Registry(key, application.addresses("registry")["links"], name),) if key else ()
+    replicas = (
+        sites.replica_at(name, a.addresses("ledger")) for a in running([application], "ledger")
+    )
+    relays = urls_of([application], "relay")
+    return Group(name, application.key, roles), registries, tuple(replicas), tuple(relays)
+
+
 def config_of(name: str, applications: Sequence[Application], rules: Rules) -> Config:
-    registries = tuple(
-        Registry(each.registry_key, each.addresses("registry")["links"], each.name)
-        for each in applications
-        if each.registry_key
-    )
-    groups = tuple(
-        Group(each.name, each.key, tuple(role for role in Role if role.value in each.roles))
-        for each in applications
-    )
-    ledgers = running(applications, "ledger")
-    replicas = tuple(sites.replica_at(each.name, each.addresses("ledger")) for each in ledgers)
-    return Config(name, registries, groups, rules, replicas, tuple(urls_of(applications, "relay")))
+    groups, registries, replicas, relays = zip(*map(entries_of, applications), strict=True)
+    return Config(name, sum(registries, ()), groups, rules, sum(replicas, ()), sum(relays, ()))
 
 
 def check_name(name: str) -> str:
@@ -172,11 +177,16 @@ def check_machines(applications: Sequence[Application], rules: Rules) -> None:
 def check_enough(applications: Sequence[Application]) -> None:
     if (count := len(running(applications, "ledger"))) != REPLICA_COUNT:
         raise BadInput(f"exactly {REPLICA_COUNT} groups must run a ledger, and {count} do")
-    if len(running(applications, "registry")) % 2:
+
+
+def check_roles_filled(config: Config) -> None:
+    counts = Counter(role.value for group in config.groups for role in group.roles)
+    counts["registry"] = len(config.registries)
+    if counts["registry"] % 2:
         raise BadInput("with an odd number of registries, one of them could fork the roster")
     for role, fewest in _FEWEST.items():
-        if (count := len(running(applications, role))) < fewest:
-            raise BadInput(f"at least {fewest} must run the role {role}, and {count} do")
+        if counts[role] < fewest:
+            raise BadInput(f"at least {fewest} must run the role {role}, and {counts[role]} do")
 
 
 def _spoken(hashed: bytes) -> str:

@@ -109,6 +109,15 @@ class GroupFolder(Anchored):
         if not (folder / SETTINGS_FILE).exists():  # Its owner may have edited it.
             sites.write_settings(folder / SETTINGS_FILE, self._settings(role, config))
 
+    def publish(self, copies: Sequence[amendments.Amendment]) -> Config:
+        """A registry that the amendment brings in starts at once: the others may need its vote."""
+        if "registry" not in self.application.roles:
+            raise BadInput("only a group that runs a registry can publish an amendment")
+        config = amendments.publish(copies, self.config, self.path / "registry")
+        if "registry" not in self.duties():
+            write_atomically(self.path / CONFIG_FILE, encode(config))
+        return config
+
     def follow_replicas(self) -> None:
         """Have the settings name the configuration's replicas. Nothing else in them changes."""
         replicas, ours = self.config.replicas, self.application.addresses("ledger")["client"]

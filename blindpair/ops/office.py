@@ -120,6 +120,7 @@ def found(
     path: Path, config: Config, groups: Sequence[Application], files: Sequence[bytes]
 ) -> Office:
     founding.check_enough(groups)
+    founding.check_roles_filled(config)
     founding.check_machines(groups, config.rules)
     office = open_office(path, config)
     key = Folder(path).signer().public

@@ -26,7 +26,7 @@ from blindpair.net.member import State, background
 from blindpair.ops import roles, sites
 from blindpair.ops.sites import CONFIG_FILE, CREDENTIAL_FILE, SETTINGS_FILE
 from blindpair.protocol.assignment import open_count
-from blindpair.protocol.config import Config, Role, decode_config, require_protocol
+from blindpair.protocol.config import Config, Role, decode_config, require_engine, require_protocol
 from blindpair.protocol.enrolment import Credential
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer.node import Node, Settings
@@ -107,6 +107,7 @@ def set_up(
     """`limits` are fields of `Settings` and `Quota`. What is not given stays as it was."""
     if invitation:
         given = read_invitation(invitation)
+        require_engine(given.config.rules)
         require_protocol(given.config.rules.protocol_version, given.config.release)
         write_atomically(Folder(folder).path / CONFIG_FILE, encode(given.config))
         write_atomically(folder / CREDENTIAL_FILE, encode(given.credential))

@@ -8,6 +8,7 @@ Saved launchers and old releases read these roots too, and neither can read a la
 configuration. So a root is JSON, and it may gain fields but must never otherwise change.
 """
 
+import contextlib
 import hashlib
 from collections.abc import Mapping
 from functools import lru_cache
@@ -91,8 +92,10 @@ def roots_of(chain: Chain) -> tuple[SignedRoot, ...]:
 
 def extend(earlier: Chain | None, config: Config, signatures: Mapping[str, str]) -> Chain:
     """The chain of the configuration that follows `earlier`, or else of the genesis."""
-    roots = (*(roots_of(earlier) if earlier else ()), SignedRoot(root_of(config), dict(signatures)))
-    return Chain(encode(config), msgspec.json.encode(roots))
+    roots = roots_of(earlier) if earlier else ()
+    root = SignedRoot(root_of(config), dict(signatures))
+    root = SignedRoot(root.text, _genuine_signatures(roots[-1], root) if roots else {})
+    return Chain(encode(config), msgspec.json.encode((*roots, root)))
 
 
 def sign(group: Signer, config: Config) -> dict[str, str]:
@@ -110,6 +113,9 @@ def open_chain(known: Config, chain: Chain) -> Config:
     hashes = tuple(root_hash(each.text) for each in signed)
     if not hashes or any(one != other for one, other in zip(hashes, lineage(known), strict=False)):
         raise PeerFault("the configuration is of another federation, or of a fork of this one")
+    # Every roster carries the chain, so whoever could pad it could make rosters too large to send.
+    if msgspec.json.encode(signed) != chain.roots or signed[0].signatures:
+        raise PeerFault("the chain of amendments is padded")
     # Links that we already know are checked too, since we may pass them on.
     for earlier, later in pairwise(signed):
         _check_link(earlier, later)
@@ -126,19 +132,21 @@ def open_chain(known: Config, chain: Chain) -> Config:
 def _check_link(earlier: SignedRoot, later: SignedRoot) -> None:
     if _read(later).previous != root_hash(earlier.text).hex():
         raise PeerFault("an amendment does not follow the configuration before it")
+    if later.signatures != _genuine_signatures(earlier, later):
+        raise PeerFault("an amendment has a signature that does not count")
     for quorum in (_read(earlier).groups, _read(later).groups):
-        count = sum(_has_signed(key, later) for key in set(quorum.keys))
-        if count < quorum.threshold:
+        if (count := len(later.signatures.keys() & quorum.keys)) < quorum.threshold:
             raise PeerFault(f"{quorum.threshold} groups must sign an amendment, and {count} have")
 
 
-def _has_signed(key: str, root: SignedRoot) -> bool:
-    statement = root_hash(root.text).hex().encode()
-    try:
-        signature = bytes.fromhex(root.signatures.get(key, ""))
-        return is_signed(bytes.fromhex(key), signature, _PURPOSE, statement)
-    except ValueError:
-        return False
+def _genuine_signatures(earlier: SignedRoot, later: SignedRoot) -> dict[str, str]:
+    statement, genuine = root_hash(later.text).hex().encode(), {}
+    for key in sorted({*_read(earlier).groups.keys, *_read(later).groups.keys}):
+        with contextlib.suppress(KeyError, ValueError):
+            signature = bytes.fromhex(later.signatures[key])
+            if is_signed(bytes.fromhex(key), signature, _PURPOSE, statement):
+                genuine[key] = signature.hex()
+    return genuine
 
 
 def _read(signed: SignedRoot) -> Root:

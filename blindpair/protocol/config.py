@@ -107,13 +107,17 @@ def with_model(rules: Rules, model: Model) -> Rules:
     )
 
 
-def model_to_run(rules: Rules, folder: Path) -> Model:
-    """For a volunteer or a judge, which must compute the very same shares as all the others."""
+def require_engine(rules: Rules) -> None:
     if rules.engine_version != ENGINE_VERSION:
         raise ModelFault(
             f"the federation runs version {rules.engine_version} of the engine and this program "
             f"has {ENGINE_VERSION}; install the release that the federation uses"
         )
+
+
+def model_to_run(rules: Rules, folder: Path) -> Model:
+    """For a volunteer or a judge, which must compute the very same shares as all the others."""
+    require_engine(rules)
     model = catalogue.find(rules.model_digest, folder)
     if with_model(rules, model) != rules:  # Clients would spell its answers wrongly.
         raise ModelFault("the federation's rules misdescribe its model")

@@ -64,9 +64,11 @@ class Directory:
         if known := self.rosters.get(signed.certificate.version.epoch):
             known.amend(signed.certificate)
             return
-        roster = Roster(self.latest, signed)
-        if signed.chain:
-            self.add_chain(signed.chain)
+        # Relays pass rosters on as they hold them, and a client may know only the genesis.
+        if not (chain := signed.chain or self.chain):
+            raise PeerFault("the roster lacks its chain of amendments")
+        roster = Roster(self.latest, SignedRoster(signed.listing, signed.certificate, chain))
+        self.add_chain(chain)
         epochs = self.rosters | {roster.epoch: roster}
         self.rosters = {epoch: epochs[epoch] for epoch in sorted(epochs)[-MAX_EPOCHS:]}
         if self.config != self.newest.config:

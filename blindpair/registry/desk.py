@@ -24,6 +24,7 @@ FIRST_REPROBE_S = 1.0
 LAST_REPROBE_S = 1200.0
 MAX_PROBES = 256
 MAX_DOWNLOADS = 16
+STRANGER_GAP_S = 0.5
 _CONFIGS_ENDORSED = 5
 # Volunteers need a new epoch at once, but removals can wait: they only show them their own state.
 UPDATES_PER_S = 500
@@ -130,7 +131,7 @@ class Desk:
         take_notice: Callable[[Notice, bytes], Awaitable[None]],
     ) -> None:
         self._signer, self._files = signer, files
-        self._strangers_download = asyncio.Lock()
+        self._strangers_turn = asyncio.Lock()
         self._downloads = asyncio.Semaphore(MAX_DOWNLOADS)
         self._links, self._directory, self._attendance = links, directory, attendance
         self._news, self._new_epochs, self._take_notice = news, new_epochs, take_notice
@@ -154,7 +155,10 @@ class Desk:
         """Files are public. Strangers, such as cover nodes, take turns apart from members."""
         registries = [registry.key for registry in self._directory.latest.registries]
         is_known = link.peer in self._sessions or link.peer in registries
-        async with self._downloads if is_known else self._strangers_download:
+        if not is_known:
+            async with self._strangers_turn:
+                await asyncio.sleep(STRANGER_GAP_S)
+        async with self._downloads if is_known else contextlib.nullcontext():
             content = await asyncio.to_thread(self._files.get, digest)
             await link.send(content or b"")
 

@@ -255,7 +255,7 @@ class Volunteer:
         (self._hosting if request.seat.is_host else self._dealing).stop(request)
 
     def _end_unwanted(self) -> None:
-        oldest_s = self._clock.now_s() - self._directory.config.rules.deadline_s
+        oldest_s = self._clock.now_s() - self._directory.longest_deadline_s
         for request in list(self._requests.values()):
             if request.started_at_s < oldest_s or self._has_accused_member(request.terms):
                 self._end(request, Outcome.ABANDONED)

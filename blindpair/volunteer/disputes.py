@@ -69,7 +69,7 @@ class Disputes:
         if request.id not in self._parts:
             return
         if request.seat.is_host:
-            last_dealt_s = request.started_at_s + self._directory.config.rules.deadline_s
+            last_dealt_s = request.started_at_s + self._directory.longest_deadline_s
             self._hosted_until_s[request.id] = last_dealt_s + 2 * MEMORY_S
         else:
             self._dealt_until_s[request.id] = self._context.clock.now_s() + MEMORY_S

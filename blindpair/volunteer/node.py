@@ -7,12 +7,12 @@ import gc
 import math
 import os
 import time
-from pathlib import Path
 
+from blindpair.model.model import Model
 from blindpair.mpc.rerun import warm_up
 from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
-from blindpair.protocol.config import Role, model_to_run
+from blindpair.protocol.config import Config, Role
 from blindpair.volunteer.capacity import Capacity, capacity_for
 from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.core import Equipment
@@ -51,13 +51,12 @@ class Node:
         self.member = member = make_member(
             settings, Role.VOLUNTEER, capacity=capacity.usual_answers
         )
-        model = model_to_run(member.config.rules, Path(settings.dir))
-        warm_up(model)
+        self._models: dict[bytes, Model] = {}
         equipment = Equipment(
             member.signer,
             member.sealing_secret,
             member.enrolment,
-            {model.digest: model},
+            self._models,
             capacity,
             engine or Engine(),
             time.monotonic,
@@ -74,16 +73,26 @@ class Node:
 
     async def run(self) -> None:
         """Serve until cancelled, then drain. A second cancellation stops it at once."""
+        await self._prepare(self.member.config)
+        gc.freeze()  # or each full collection would stall a frame to walk the engine's scripts
         async with contextlib.AsyncExitStack() as stack:
             if listen := self._settings.listen:
                 serving = self.member.links.serve(listen, self._accept, self._switchboard.slots)
                 await stack.enter_async_context(serving)
-            await stack.enter_async_context(belong(self.member, self._settings.metrics_listen))
+            await stack.enter_async_context(
+                belong(self.member, self._settings.metrics_listen, self._prepare)
+            )
             await stack.enter_async_context(background(self._switchboard.run(), self._trim_heap()))
             try:
                 await asyncio.Event().wait()
             finally:
                 await self._drain()
+
+    async def _prepare(self, config: Config) -> None:
+        """In a thread, since requests under the present model go on meanwhile."""
+        model = await self.member.files.model(config, self.member.links)
+        await asyncio.to_thread(warm_up, model)
+        self._models[model.digest] = model
 
     async def _accept(self, link: Link) -> None:
         self.was_reached |= any(link.peer == each.key for each in self.member.config.registries)
@@ -113,6 +122,4 @@ class Node:
 
 
 async def run(settings: Settings) -> None:
-    node = Node(settings)
-    gc.freeze()  # or each full collection would stall a frame while it walks the engine's scripts
-    await node.run()
+    await Node(settings).run()

@@ -25,7 +25,7 @@ from blindpair.ledger.founding import found_ledger
 from blindpair.ledger.store import StoreSettings
 from blindpair.model import catalogue
 from blindpair.net.folder import Folder
-from blindpair.net.member import MemberSettings, belong, make_member
+from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol.config import Config, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.roster import Publication, Removal
@@ -36,6 +36,7 @@ from blindpair_lab.local.processes import die_with
 
 CROWDS = 5  # processes of stand-ins; killing one loses a fifth of them at once
 STEADY_S = 20
+PEAK_S = 5
 PATIENCE_S = 300
 
 Report = dict[str, float]
@@ -47,9 +48,11 @@ async def measure(folder: Path, machines: int, operators: int) -> Report:
         async with belong(bench.watcher):
             await bench.gather(machines, operators)
             await bench.hold_steady()
-            await bench.pass_epoch()
+            async with background(bench.watch_peak("epoch_peak_core_share")):
+                await bench.pass_epoch()
             await bench.restart_registry()
-            await bench.lose_crowd()
+            async with background(bench.watch_peak("loss_peak_core_share")):
+                await bench.lose_crowd()
             bench.weigh_volunteer()
     return {name: round(value, 2) for name, value in bench.report.items()}
 
@@ -93,6 +96,11 @@ class _Bench:
         await self._next_epoch()
         self.report["whole_epoch_core_share"] = await self._busiest_share(self._next_epoch())
         self.report["listed_after_epoch"] = self._serving()
+
+    async def watch_peak(self, name: str) -> None:
+        while True:
+            share = await self._busiest_share(asyncio.sleep(PEAK_S))
+            self.report[name] = max(share, self.report.get(name, 0))
 
     async def restart_registry(self) -> None:
         before = self._serving()

@@ -15,6 +15,7 @@ def register(app: typer.Typer) -> None:
     bench.app.command("federation")(bench.bench_federation)
     bench.app.command("ledger")(bench.bench_ledger)
     bench.app.command("registry")(bench.bench_registry)
+    bench.app.command("upgrade")(bench.bench_upgrade)
     bench.app.command("cores")(sizing.bench_cores)
     bench.app.command("days")(sizing.bench_days)
     bench.app.command("growth")(sizing.bench_growth)
@@ -28,6 +29,7 @@ def register(app: typer.Typer) -> None:
         network.up,
         network.down,
         network.status,
+        network.amend,
         trial.workload,
         trial.trial,
         simulation.simulate,

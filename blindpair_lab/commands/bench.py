@@ -69,6 +69,26 @@ def bench_registry(
         typer.echo(json.dumps(asyncio.run(measure(Path(folder), machines, operators))))
 
 
+def bench_upgrade(
+    out: Annotated[Path, typer.Option(help="A new folder, for the nodes' logs.")],
+    model: Annotated[str, typer.Option(help="The one to change to: a name, or a file.")],
+    volunteers: int = 24,
+    rate: Annotated[float, typer.Option(help="Questions a second.")] = 2,
+    round_trip_ms: float = 0,
+) -> None:
+    """Amend a local network in every way and restart each node, under load. Prints JSON."""
+    from blindpair_lab.bench.upgrade import Load, Upgrade
+    from blindpair_lab.local.network import launch
+    from blindpair_lab.local.plan import Plan, usual_cover_floor
+
+    async def measure() -> dict[str, object]:
+        plan = Plan(volunteers, round_trip_ms, cover_floor=usual_cover_floor(volunteers))
+        async with launch(out, plan) as network:
+            return await Upgrade(network, model, Load(rate), epoch_s=10).run()
+
+    typer.echo(json.dumps(asyncio.run(measure())))
+
+
 def bench_federation(
     out: Annotated[Path, typer.Option(help="A new folder, for the reports and the nodes' logs.")],
     volunteers: Annotated[int, typer.Option(min=30, max=8000)] = 2500,

@@ -124,6 +124,19 @@ def demo() -> None:
     asyncio.run(demonstrate())
 
 
+def amend(
+    folder: Folder,
+    changes: Annotated[list[str], typer.Argument(help="As for `amendment propose`.")],
+) -> None:
+    """Have a local network's groups sign an amendment, and return when it is in force."""
+    import asyncio
+
+    from blindpair_lab.local import amending, layout
+
+    config = asyncio.run(amending.amend(layout.Layout(folder), changes))
+    typer.echo(f"Version {config.version} of the configuration is in force.", err=True)
+
+
 def down(folder: Folder) -> None:
     """Stop every process of a local network."""
     from blindpair_lab.local import control, layout

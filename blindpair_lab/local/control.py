@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Sequence
+from pathlib import Path
 
 import msgspec
 
@@ -39,6 +40,7 @@ class NetworkStatus(msgspec.Struct):
     page_url: str | None  # None while no mirror is serving
     member_code: str | None  # to enter there
     nodes: list[NodeStatus]
+    config_version: int = 0  # the latest in force at any registry
 
 
 def status(layout: Layout) -> NetworkStatus:
@@ -48,8 +50,12 @@ def status(layout: Layout) -> NetworkStatus:
     mirrors = [node for node in nodes if node.role == "mirror"]
     pairs = zip(LocalOffice(layout.office).page_mirrors, mirrors, strict=False)
     pages = (url + "/" for url, mirror in pairs if mirror.state == State.SERVING.value)
+    words = (read_status(Path(node.dir)) for node in nodes if node.role == "registry")
+    version = max((word.config_version for word in words if word), default=0)
     code = client_settings.load(layout.client_file).code
-    return NetworkStatus(str(layout.office / LAUNCHER_FILE), next(pages, None), code, nodes)
+    return NetworkStatus(
+        str(layout.office / LAUNCHER_FILE), next(pages, None), code, nodes, version
+    )
 
 
 def _node_status(layout: Layout, node: NodeEntry) -> NodeStatus:

@@ -69,7 +69,7 @@ class LocalOffice(Office):
         group = operator.partition("/")[0]
         if group not in self.code_by_group:
             raise BadInput(f"{group} is not a group of this federation")
-        credential = invite(_group_signer(self.path, group), operator, machine_limit)
+        credential = invite(group_signer(self.path, group), operator, machine_limit)
         write_atomically(self._credential_file(operator), encode(credential))
         return credential
 
@@ -144,7 +144,7 @@ def _config(
         if site.role == "registry"
     )
     members = tuple(
-        Group(group, _group_signer(folder, group).public, _roles_of(group, machines))
+        Group(group, group_signer(folder, group).public, _roles_of(group, machines))
         for group in groups
     )
     replicas = tuple(
@@ -161,7 +161,7 @@ def _roles_of(group: str, machines: Sequence[Site]) -> tuple[Role, ...]:
     return tuple(role for role in Role if role.value in running)
 
 
-def _group_signer(folder: Path, group: str) -> Signer:
+def group_signer(folder: Path, group: str) -> Signer:
     return Signer(Folder(folder / "groups").secret(group))
 
 

@@ -19,11 +19,11 @@ from hypothesis import strategies as st
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client.client import Client
 from blindpair.client.completions import Completion, read_order
-from blindpair.protocol.config import Rules
 from blindpair.client.endpoint import ASKS_AT_ONCE, Endpoint
 from blindpair.client.events import Failed, Piece, TooLong
 from blindpair.client.wallet import OutOfCredit
 from blindpair.model import catalogue, reference
+from blindpair.protocol.config import Rules
 from blindpair_lab.local.processes import die_with
 from tests.support.network import COMMAND, LocalNetwork
 

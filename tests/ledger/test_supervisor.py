@@ -59,6 +59,24 @@ async def test_plain_etcd_charges_a_token_twice(tmp_path: Path) -> None:
         await charge(rig)
 
 
+async def test_a_new_machine_takes_a_replicas_seat_and_has_all_that_was_saved(
+    tmp_path: Path,
+) -> None:
+    async with rigged(tmp_path) as rig:
+        ledger = rig.ledger
+        await charge(rig)
+        ledger.kill(C)
+        ledger.replace(C)
+        ledger.start(C)
+        await ledger.serving(C)
+        for survivor in (A, B):  # Each restarts in turn, to learn the newcomer's address.
+            ledger.kill(survivor)
+            with pytest.raises(TokenSpent):
+                await charge(rig)
+            ledger.start(survivor)
+            await ledger.serving(survivor)
+
+
 async def test_supervised_replicas_wait_for_the_one_that_remembers(tmp_path: Path) -> None:
     async with rigged(tmp_path) as rig:
         await charge_on_a_and_b_then_rewind_b(rig)

@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, ModelFault
+from blindpair.base.errors import BadInput, ModelFault, Outdated
 from blindpair.base.signing import Signer
 from blindpair.net.folder import Folder
 from blindpair.ops import founding, sign_in, volunteering
@@ -207,7 +207,7 @@ def test_accepting_again_spares_the_replica_and_edited_settings(founded: Apart) 
     ("change", "complaint"),
     [
         ({"engine_version": 999}, "version 999 of the engine"),
-        ({"model_digest": bytes(32)}, "model"),
+        ({"protocol_version": 999}, "protocol 999.* install blindpair"),
     ],
 )
 def test_joining_explains_a_mismatch(
@@ -216,7 +216,7 @@ def test_joining_explains_a_mismatch(
     good = volunteering.read_invitation(founded.root / "birch/invitations/ana.invitation")
     config = replace(good.config, rules=replace(good.config.rules, **change))
     (path := tmp_path / "invitation").write_bytes(encode(replace(good, config=config)))
-    with pytest.raises(ModelFault, match=complaint):
+    with pytest.raises((ModelFault, Outdated), match=complaint):
         command("join", path, "--dir", tmp_path / "lend")
 
 

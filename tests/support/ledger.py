@@ -21,7 +21,7 @@ import msgspec
 import pytest
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.credentials import Authority
+from blindpair.ledger.credentials import Authority, Credentials
 from blindpair.ledger.founding import found_ledger
 from blindpair.ledger.node import Addresses, Settings
 from blindpair.ledger.store import Store, StoreSettings
@@ -82,6 +82,17 @@ class LocalLedger:
             with (folder / "log").open("ab") as log:
                 command = [sys.executable, "-c", self._program, str(folder / "settings.json")]
                 self._running[index] = subprocess.Popen(command, stderr=log, process_group=0)
+
+    def replace(self, index: int) -> None:
+        """As an amendment does: another address, key and folder, in the settings of all three."""
+        addresses, old = self._addresses(), self.replicas[index]
+        a, b, c = (addresses if at == index else each for at, each in enumerate(old.replicas))
+        self.replicas[index] = Settings(f"{old.folder}-successor", index, addresses, (a, b, c))
+        self.replicas = [msgspec.structs.replace(s, replicas=(a, b, c)) for s in self.replicas]
+        self.settings = StoreSettings((a.client, b.client, c.client), self.settings.credentials)
+        credentials = Credentials(Path(self.replicas[index].folder))
+        authority = Authority(Path(self.settings.credentials))
+        credentials.install(authority.certify_replica(credentials.public_key(), [LOOPBACK]))
 
     def pid(self, index: int) -> int:
         return self._running[index].pid

@@ -38,7 +38,10 @@ async def test_ask_and_the_endpoint_show_nothing_after_the_end(network: LocalNet
     due = reference.answer(MODEL, DEFINITION, seed, 16, 0.8)
     options = (f"--dir={network.root}", f"--seed={seed}", "--max-tokens=16", "--temperature=0.8")
     asking = asyncio.create_task(asyncio.to_thread(blindpair, "ask", *options, DEFINITION))
-    async with network.client() as client, Endpoint(client, lambda: network.config().rules).listen(0) as url:
+    async with (
+        network.client() as client,
+        Endpoint(client, lambda: network.config().rules).listen(0) as url,
+    ):
         reply = await openai.AsyncOpenAI(base_url=url, api_key="unused").chat.completions.create(
             model=MODEL.name,
             messages=[{"role": "user", "content": DEFINITION}],

@@ -2,14 +2,9 @@
 
 import asyncio
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
-
-from blindpair.base.errors import BadInput
-
-if TYPE_CHECKING:
-    from blindpair.protocol.amendments import Chain
 
 app = typer.Typer(no_args_is_help=True, help="Change the rules, the model, the page or the groups.")
 
@@ -18,7 +13,8 @@ Changes = Annotated[
     list[str] | None,
     typer.Argument(
         help="RULE=VALUE, model=NAME_OR_FILE, page=release or page=FILE, pardon=MACHINE_KEY, "
-        "join=APPLICATION (also for a group whose roles change) or leave=GROUP."
+        "join=APPLICATION (also for a group whose roles change), leave=GROUP, "
+        "or relays=URL,URL (where the page looks for its first roster)."
     ),
 ]
 
@@ -26,14 +22,13 @@ Changes = Annotated[
 @app.command()
 def propose(folder: Folder, out: Annotated[Path, typer.Option()], changes: Changes = None) -> None:
     """Write an amendment, for the groups to sign. With no change, it only renews the expiry."""
-    from blindpair.base.codec import encode
-    from blindpair.net.member import read_config
-    from blindpair.ops import amendments
+    from blindpair.ops import amendments, group
 
-    known = read_config(folder / "config")
-    amendment = amendments.propose(known, asyncio.run(_latest_chain(folder)), changes or [])
-    out.write_bytes(encode(amendment))
-    typer.echo("\n".join(amendments.describe(known, amendment)))
+    ours = group.GroupFolder(folder)
+    chain = amendments.own_chain(folder) or asyncio.run(ours.roster()).signed.chain
+    amendment = amendments.propose(ours.config, chain, changes or [])
+    typer.echo("\n".join(amendments.describe(ours.config, amendment)))
+    amendments.write(out, amendment)
 
 
 @app.command()
@@ -43,42 +38,18 @@ def sign(
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
 ) -> None:
     """Show what an amendment changes, and add this group's signature to the file."""
-    from blindpair.base.codec import encode
-    from blindpair.net.folder import read_file
-    from blindpair.net.member import read_config
-    from blindpair.ops import amendments
+    from blindpair.ops import amendments, group
 
-    amendment = amendments.decode_amendment(read_file(file))
-    # A group that is joining knows no configuration yet, and goes by what it is shown.
-    known = read_config(folder / "config") if (folder / "config").exists() else amendment.config
-    typer.echo("\n".join(amendments.describe(known, amendment)))
+    amendment = amendments.read(file)
+    typer.echo("\n".join(amendments.describe(group.GroupFolder(folder).config, amendment)))
     if yes or typer.confirm("Sign it?", abort=True):
-        file.write_bytes(encode(amendments.sign_once(amendment, folder)))
+        amendments.write(file, amendments.sign_once(amendment, folder))
 
 
 @app.command()
 def publish(files: list[Path], folder: Folder) -> None:
     """Give a signed amendment to this group's registry. Name every copy that groups signed."""
-    from blindpair.net.folder import read_file
-    from blindpair.ops import amendments
+    from blindpair.ops import amendments, group
 
-    copies = [amendments.decode_amendment(read_file(file)) for file in files]
-    config = amendments.publish(copies, folder / "registry")
+    config = group.GroupFolder(folder).publish([amendments.read(file) for file in files])
     typer.echo(f"Version {config.version} takes effect once the machines are ready for it.")
-
-
-async def _latest_chain(folder: Path) -> "Chain":
-    """A registry's own copy needs no roster, so even a stalled federation can be amended."""
-    from blindpair.client.mirror import Mirror
-    from blindpair.net.calls import Caller
-    from blindpair.net.member import read_config
-    from blindpair.protocol.amendments import decode_chain
-    from blindpair.registry.amendments import CHAIN_FILE
-
-    if (path := folder / "registry" / CHAIN_FILE).exists():
-        return decode_chain(path.read_bytes())
-    async with Caller() as caller:
-        roster = await Mirror(read_config(folder / "config"), (), caller).refresh()
-    if not roster.signed.chain:
-        raise BadInput("the relay left the chain of amendments out of the roster; try again")
-    return roster.signed.chain

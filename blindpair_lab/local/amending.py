@@ -1,0 +1,82 @@
+"""Amends a local network. Its office holds every group's key, so it can sign for all of them."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import Unavailable
+from blindpair.net.folder import write_atomically
+from blindpair.net.member import read_config, read_status
+from blindpair.ops import amendments
+from blindpair.ops.amendments import Amendment
+from blindpair.ops.sites import CONFIG_FILE
+from blindpair.protocol.amendments import decode_chain, sign
+from blindpair.protocol.config import Config
+from blindpair.registry.amendments import CHAIN_FILE
+from blindpair_lab.local.layout import Layout
+from blindpair_lab.local.office import group_signer
+
+Edit = Callable[[Config], Config]
+
+_LOOK_EVERY_S = 0.1
+_MARGIN_S = 60.0
+_STRAGGLERS_S = 10.0
+
+
+async def amend(layout: Layout, changes: Sequence[str]) -> Config:
+    """Returns once the amendment is in force."""
+    config = publish(layout, signed(layout, changes))
+    await until_in_force(layout, config)
+    return config
+
+
+def signed(layout: Layout, changes: Sequence[str], edit: Edit = lambda config: config) -> Amendment:
+    """`edit` changes groups and machines, which have no applications here."""
+    registry = _latest_registry(layout)
+    known, chain = read_config(registry / CONFIG_FILE), (registry / CHAIN_FILE).read_bytes()
+    amendment = amendments.propose(known, decode_chain(chain), changes)
+    config = edit(amendment.config)
+    signatures: dict[str, str] = {}
+    for name in {group.name for group in (*known.groups, *config.groups)}:
+        signatures |= sign(group_signer(layout.office, name), config)
+    return replace(amendment, config=config, signatures=signatures)
+
+
+def publish(layout: Layout, amendment: Amendment) -> Config:
+    registry = _latest_registry(layout)
+    config = amendments.publish([amendment], read_config(registry / CONFIG_FILE), registry)
+    write_atomically(layout.office / CONFIG_FILE, encode(config))  # for machines that join later
+    return config
+
+
+async def until_in_force(layout: Layout, config: Config) -> None:
+    """At every running node, unless one is cut off and so cannot hear of it."""
+
+    async def until(enough: Callable[[list[bool]], bool]) -> None:
+        while True:
+            words = filter(None, map(read_status, _running(layout)))
+            if enough([word.config_version >= config.version for word in words]):
+                return
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    try:
+        await asyncio.wait_for(until(any), max(300, config.rules.epoch_s) + _MARGIN_S)
+    except TimeoutError:
+        raise Unavailable(f"the amendment did not take effect: see {layout.nodes}") from None
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(until(all), _STRAGGLERS_S)
+
+
+def _running(layout: Layout, role: str = "") -> list[Path]:
+    nodes = (node for node in layout.census().nodes if role in ("", node.role))
+    return [layout.nodes / node.name for node in nodes if node.process.state == "running"]
+
+
+def _latest_registry(layout: Layout) -> Path:
+    if not (registries := _running(layout, "registry")):
+        raise Unavailable("no registry is running")
+    return max(registries, key=lambda folder: read_config(folder / CONFIG_FILE).version)
