@@ -94,15 +94,20 @@ def _assert_one_trace(driver: Driver, path: str, *works: Work) -> None:
         assert len(driver.run(_images(path, leak, _fills()))) > 1, path
 
 
+@pytest.fixture(scope="module")
+def stepped(tmp_path_factory: pytest.TempPathFactory) -> Driver:
+    driver = Driver(tmp_path_factory.mktemp("stepped"), [], "", "-DSTEPPED", "-static")
+    driver.list_address_registers()
+    return driver
+
+
 @pytest.mark.timeout(3600)
 @pytest.mark.parametrize("path", [path for path in supported_paths() if path.startswith("vaes")])
 def test_the_vaes_paths_take_the_same_steps_on_any_secrets(
-    path: str, tmp_path: Path, at_scale: AtScale
+    path: str, stepped: Driver, at_scale: AtScale
 ) -> None:
-    driver = Driver(tmp_path, [], "", "-DSTEPPED", "-static")
-    driver.list_address_registers()
     works = [_every_operation(at_scale(3, 12)), _every_script][: at_scale(1, 2)]
-    _assert_one_trace(driver, path, *works)
+    _assert_one_trace(stepped, path, *works)
 
 
 @pytest.mark.skipif(not IS_X86, reason="on ARM itself, Valgrind runs these paths")

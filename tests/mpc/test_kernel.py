@@ -126,8 +126,11 @@ def test_nor_do_rows_of_the_wrong_size() -> None:
 
 def test_the_kernel_is_clean_under_the_sanitisers(tmp_path: Path, at_scale: AtScale) -> None:
     library, source = tmp_path / "kernel.so", Path(native.__file__).with_name("kernel.c")
-    flags = ["-O1", "-fPIC", "-shared", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
-    subprocess.run(["cc", *flags, "-Wall", "-Wextra", "-Werror", source, "-o", library], check=True)
+    # Some warnings need the optimiser, and with the sanitisers it would take most of a minute.
+    warnings = ["-O1", "-Wall", "-Wextra", "-Werror"]
+    sanitisers = ["-Og", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]
+    for flags in (warnings, sanitisers):
+        subprocess.run(["cc", *flags, "-fPIC", "-shared", source, "-o", library], check=True)
     runtime = subprocess.check_output(["cc", "-print-file-name=libasan.so"], text=True).strip()
 
     def fuzz(*arguments: str) -> subprocess.CompletedProcess[str]:
