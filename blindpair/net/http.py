@@ -275,7 +275,7 @@ def collect_seldom() -> None:
     """For a process with hundreds of requests open, once it has started.
 
     Each request outlives several collections at Python's own pace, and is walked by all of them,
-    though reference counting will free it. That was a fifth of a relay's time.
+    though reference counting will free it. That is a fifth of a relay's time.
     """
     gc.freeze()
     gc.set_threshold(_OBJECTS_PER_COLLECTION)
