@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 INSTALL := $(BIN)/pip install --quiet --disable-pip-version-check --no-deps
-KERNEL := $(wildcard blindpair/mpc/kernel/native/*.[ch])
+KERNEL := $(wildcard blindpair/mpc/kernel/c/*.[ch])
 NODE := PATH="$(CURDIR)/$(BIN):$$PATH"
 WEB := web/node_modules/.package-lock.json
 # Many tests start processes of their own, so one worker for every four cores. One more fills their idle time.

@@ -14,8 +14,7 @@ from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import SignedDigest, dealt_wrongly, due_digests
 from blindpair.mpc.job import Side
-from blindpair.mpc.replay import Evidence, SignedOutput, deviated
-from blindpair.mpc.rerun import Due, rerun
+from blindpair.mpc.replay import Due, Evidence, SignedOutput, deviated, rerun
 from blindpair.mpc.transcript import Transcript, first_astray
 from blindpair.protocol import envelopes, evidence
 from blindpair.protocol.dispatch import Tokens

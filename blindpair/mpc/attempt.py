@@ -14,8 +14,7 @@ from blindpair.mpc import check, mac_check, seeds, transcript
 from blindpair.mpc.circuit import Form
 from blindpair.mpc.dealer import SignedDigest, chunk_digest
 from blindpair.mpc.job import Job, Side
-from blindpair.mpc.kernel.pcg import BLOCK_OUTPUTS
-from blindpair.mpc.kernel.script import Region, Rows, Words
+from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Region, Rows, Words
 from blindpair.mpc.pcg import BASE_BYTES, HostExpander
 from blindpair.mpc.schedule import Engine, Step, inputs_by_position
 from blindpair.mpc.wires import LOGS, RANDOM
@@ -126,7 +125,7 @@ class Attempt:
         self.signed_digests: list[SignedDigest] = []  # that have not yet gone into the transcript
         self.is_over = False
         self.engine = engine
-        self._expander = HostExpander(engine.pcg, side, assignment.seed, self.manifest)
+        self._expander = HostExpander(engine.kernel, side, assignment.seed, self.manifest)
         self._inputs = inputs_by_position(
             assignment.job,
             self.manifest,

@@ -169,7 +169,8 @@ class Circuit:
         """
         layer = self.model.first
         past = tokens.read(window.positions)
-        token = past[0, :vocabulary]
+        # Read apart, since it outlasts an exchange, and would keep all of `past` with it.
+        token = tokens.read(window.positions[:1])[0, :vocabulary]
         seen = past.times("su,hs->hu", window.is_present * layer.decay[:, : window.slots])
         by_token = token.times("t,thu->hu", self._first_weight[:vocabulary])
         weights = party.multiply("hu,hu->hu", by_token, seen)

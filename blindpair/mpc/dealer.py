@@ -4,7 +4,7 @@ same one.
 
 from collections.abc import Iterator, Sequence
 from functools import partial
-from itertools import count, groupby, islice, starmap
+from itertools import chain, count, groupby, islice, starmap
 
 import numpy as np
 
@@ -15,13 +15,10 @@ from blindpair.model.model import Model
 from blindpair.mpc import mac_check, seeds
 from blindpair.mpc.circuit import Form
 from blindpair.mpc.job import Job, Side
-from blindpair.mpc.kernel.pcg import BLOCK_BYTES
-from blindpair.mpc.kernel.script import Region, Rows
-from blindpair.mpc.pcg import DealerExpander
+from blindpair.mpc.kernel.script import BLOCK_BYTES, BLOCK_OUTPUTS, Region, Words
+from blindpair.mpc.pcg import DealerExpander, empty_nodes
 from blindpair.mpc.schedule import Engine, Step, engine_for, inputs_by_position
 from blindpair.mpc.wires import LOGS, RANDOM
-
-_RESULTS = (Region.ROOT_BITS, Region.TABLE_BITS, Region.ROOT_NODES, Region.DPF_KEYS, *LOGS.values())
 
 
 class Chunk(Message):
@@ -124,7 +121,7 @@ class _Steps:
     def __init__(self, engine: Engine, job: Job, master: bytes, manifest: bytes) -> None:
         host_seeds = [seeds.host_seed(master, side) for side in Side]
         self._engine = engine
-        self.expander = DealerExpander(engine.pcg, master, manifest)
+        self.expander = DealerExpander(engine.kernel, master, manifest)
         masks = seeds.input_masks(master, job)
         self._inputs = inputs_by_position(job, manifest, masks, host_seeds, self.expander.offset)
         self._mac_keys = np.add(*map(seeds.mac_key_shares, host_seeds))
@@ -136,35 +133,38 @@ class _Steps:
     def deal(self, steps: Sequence[Step]) -> tuple[bytes, bytes]:
         """Consecutive steps of one form, as one run of its script."""
         kernel, script = self._engine.kernel, self._engine.dealer_script(steps[0].form)
-        first = steps[0].start
+        first, words = steps[0].start, script.words
         inputs = self._inputs[first : steps[-1].positions.stop]
         given = {Region.INPUT: inputs, Region.MEMORY: self._memory}
         for region, source in zip((*RANDOM, Region.FLIPS), (*self._pads, self._flips), strict=True):
-            given[region] = source.draw(len(inputs), script.words[region])
+            given[region] = source.draw(len(inputs), words[region])
+        # The PCG writes whole blocks. A step's last may run on into the next, which overwrites it.
+        row_nodes = words[Region.ROOT_NODES] // 2
+        roots = empty_nodes(len(inputs) * row_nodes // BLOCK_OUTPUTS + 2)
+        given[Region.ROOT_NODES] = roots[: len(inputs) * row_nodes].reshape(len(inputs), -1)
         run = kernel.start(script, [given])
-        by_step = [
-            {region: run.made[region][step.start - first :][: step.rows] for region in _RESULTS}
-            for step in steps
-        ]
-        run.advance()
-        corrections = list(map(self._program, steps, by_step))
-        run.advance()
+        rows_of = [slice(step.start - first, step.start - first + step.rows) for step in steps]
 
-        logs = [[made[region][:, None] for region in LOGS.values()] for made in by_step]
+        run.advance()  # which chooses the bits that the PCG must share
+        root_bits, table_bits = run.made[Region.ROOT_BITS], run.made[Region.TABLE_BITS]
+        corrections = [
+            self._program(step, root_bits[rows], table_bits[rows], roots[rows.start * row_nodes :])
+            for step, rows in zip(steps, rows_of, strict=True)
+        ]
+        run.advance()  # which writes the DPFs that start from those roots
+
+        logs = [[run.made[region][rows, None] for region in LOGS.values()] for rows in rows_of]
         random = [pads.draw(len(steps), mac_check.RANDOM_WORDS) for pads in self._check_pads]
         coins, for_b = mac_check.deal(kernel, self._engine.model.ring, self._mac_keys, logs, random)
-        dpf_keys = [made[Region.DPF_KEYS].tobytes() for made in by_step]
-        return b"".join(map(b"".join, zip(corrections, coins, dpf_keys, strict=True))), for_b
+        dpf_keys = [run.made[Region.DPF_KEYS][rows].tobytes() for rows in rows_of]
+        return b"".join(chain(*zip(corrections, coins, dpf_keys, strict=True))), for_b
 
-    def _program(self, step: Step, made: Rows) -> bytes:
-        """Has the PCG share the bits that the first stage chose, and gives the second its roots."""
-        bits = np.zeros(step.blocks * BLOCK_BYTES // 8, np.uint64)
-        for region, block in ((Region.ROOT_BITS, 0), (Region.TABLE_BITS, step.root_blocks)):
-            bits[block * BLOCK_BYTES // 8 :][: made[region].size] = made[region].ravel()
-        corrections, nodes = self.expander.program(bits.view(np.uint8), step.root_blocks)
-        roots = made[Region.ROOT_NODES].ravel()
-        roots[:] = nodes.ravel()[: roots.size]
-        return corrections
+    def _program(self, step: Step, root_bits: Words, table_bits: Words, roots: Words) -> bytes:
+        """Has the PCG share those bits, and writes host A's outputs for the first to `roots`."""
+        bits = root_bits.tobytes().ljust(step.root_blocks * BLOCK_BYTES, b"\0")
+        bits = (bits + table_bits.tobytes()).ljust(step.blocks * BLOCK_BYTES, b"\0")
+        shown = roots[: step.root_blocks * BLOCK_OUTPUTS]
+        return self.expander.program(np.frombuffer(bits, np.uint8), shown)
 
 
 def dealt_wrongly(

@@ -13,6 +13,7 @@ import enum
 import hmac
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -21,16 +22,110 @@ from blindpair.base.errors import ClientFault, DealerFault, PartnerFault
 from blindpair.base.signing import Signer
 from blindpair.model.model import Model
 from blindpair.mpc import check
-from blindpair.mpc.agreement import CHUNKS_AHEAD, MAX_SEATS, Agreement
 from blindpair.mpc.attempt import Assignment, Attempt, Cohort, Outcome
+from blindpair.mpc.check import Conflict
 from blindpair.mpc.circuit import Form
 from blindpair.mpc.dealer import Chunk, SignedDigest
-from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Dropped, Event, Finished, Released
 from blindpair.mpc.job import Side
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES
-from blindpair.mpc.replay import Record
+from blindpair.mpc.replay import Evidence, Record
 from blindpair.mpc.schedule import Engine, engine_for
 from blindpair.mpc.transcript import Transcript
+
+
+@dataclass(frozen=True, repr=False)
+class Released:
+    """A masked token that the check has covered, with all that led to it."""
+
+    manifest: bytes
+    index: int
+    masked: int
+    transcript: Transcript
+
+
+@dataclass(frozen=True)
+class Finished:
+    manifest: bytes
+
+
+@dataclass(frozen=True)
+class Dropped:
+    """One of the hosts gave the request up."""
+
+    manifest: bytes
+
+
+@dataclass(frozen=True)
+class Disputed:
+    """The check failed, and `conflict` proves it. `evidence` lets a judge replay the partner."""
+
+    manifest: bytes
+    conflict: Conflict
+    evidence: Evidence
+
+
+@dataclass(frozen=True)
+class Aborted:
+    """The partner's coin or opening is false, unless both dealers lied. Nobody can be shown so."""
+
+    manifest: bytes
+
+
+@dataclass(frozen=True)
+class ChunksDiffer:
+    """The two dealers signed different chunks. Neither was used."""
+
+    manifest: bytes
+    signed_digests: tuple[SignedDigest, SignedDigest]  # by side
+
+
+Event = Released | Finished | Dropped | Disputed | Aborted | ChunksDiffer
+
+
+CHUNKS_AHEAD = 4
+"""How many chunks of one request a host holds, the one in use included."""
+
+MAX_SEATS = 1024
+
+
+class Agreement:
+    """Both hosts feed this the same notes, exchange by exchange, so both reach the same state."""
+
+    def __init__(self) -> None:
+        self._agreed: dict[bytes, int] = {}
+        self._unmatched: dict[bytes, tuple[list[SignedDigest], list[SignedDigest]]] = {}
+
+    def chunks_agreed(self, manifest: bytes) -> int:
+        return self._agreed.get(manifest, 0)
+
+    def offer(
+        self, side: Side, signed_digest: SignedDigest
+    ) -> tuple[SignedDigest, SignedDigest] | None:
+        """Note that `side` holds a chunk. Returns both signed digests, by side, if they differ."""
+        queues = self._unmatched.setdefault(signed_digest.manifest, ([], []))
+        agreed = self.chunks_agreed(signed_digest.manifest)
+        if signed_digest.index != agreed + len(queues[side]):
+            raise PartnerFault("preprocessing was offered out of order")
+        if len(queues[side]) >= CHUNKS_AHEAD or len(self._unmatched) > 2 * MAX_SEATS:
+            raise PartnerFault("more preprocessing was offered than a host may hold")
+        queues[side].append(signed_digest)
+        if not queues[side.other] or len(queues[side]) > 1:
+            return None
+        of_a, of_b = queues[Side.A][0], queues[Side.B][0]
+        if not _same_chunk(of_a, of_b):
+            return of_a, of_b
+        del queues[Side.A][0], queues[Side.B][0]
+        self._agreed[signed_digest.manifest] = agreed + 1
+        return None
+
+    def forget(self, manifest: bytes) -> None:
+        self._agreed.pop(manifest, None)
+        self._unmatched.pop(manifest, None)
+
+
+def _same_chunk(one: SignedDigest, other: SignedDigest) -> bool:
+    return one.digest == other.digest
+
 
 _IDLES_A_PASS = 8  # fewer than a token has exchanges
 

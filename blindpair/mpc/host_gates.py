@@ -107,10 +107,14 @@ class HostGates(Party):
     def round_to_one_hot(self, x: Masked, digits: Digits) -> tuple[Borrows, Shared]:
         borrows = Borrows([])
         top = self._borrows(x.words(digits.bits), digits.digits, borrows.nodes)
-        leaves = self._spread(top * 2 + 1, digits.top + 1, keys=1)[:, None]
-        following = concatenate([leaves[..., 2:], leaves[..., :2]], -1)
-        versions = leaves[..., 1::2] + following[..., ::2], leaves[..., ::2] + following[..., 1::2]
-        return borrows, Shared(concatenate(versions, 1))
+        leaves = self._spread(top * 2 + 1, digits.top + 1, keys=1)
+        versions = self.recorder.empty(2, 2, top.size, 2**digits.top)
+        for version in (0, 1):
+            out, own = versions[:, version], leaves[..., 1 - version :: 2]
+            others = leaves[..., version::2]  # each top adds the next one's, in a ring
+            self.recorder.each(Operation.ADD, out[..., :-1], own[..., :-1], others[..., 1:])
+            self.recorder.each(Operation.ADD, out[..., -1], own[..., -1], others[..., 0])
+        return borrows, Shared(versions)
 
     def round(
         self, x: Masked, digits: Digits, table: Operand, lanes: Masked | None = None, keys: int = 1
@@ -153,9 +157,10 @@ class HostGates(Party):
         key, roots, levels = self._read_dpf(1, bits, words=0)
         first = (word >> (bits - ROOT_BITS)).low(ROOT_BITS)
         is_above = self.recorder.cells(np.arange(ROOTS)) >= first + 1
-        total = self.recorder.take(Region.TABLE_NODES, 2, 1)
-        for root in range(ROOTS):
-            total = total ^ roots[0, root][:, None] * is_above[root]
+        above = roots[0].transpose(1, 0) * is_above
+        for half in 2 ** np.arange(ROOT_BITS)[::-1]:
+            above = above[:, :half] ^ above[:, half:]
+        total = above ^ self.recorder.take(Region.TABLE_NODES, 2, 1)
         node = roots.select(first)
         for level, bit in enumerate(reversed(range(bits - ROOT_BITS))):
             turn = (word >> bit).low(1)

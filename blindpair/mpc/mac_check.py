@@ -21,7 +21,8 @@ import numpy as np
 
 from blindpair.base.hashing import Buffer, digest, expand
 from blindpair.mpc.job import Side
-from blindpair.mpc.kernel.script import SUBSETS, Kernel, Words
+from blindpair.mpc.kernel.plain import Kernel
+from blindpair.mpc.kernel.script import SUBSETS, Words
 from blindpair.mpc.wires import LOGS, readable_bits
 
 COIN_BYTES = 16

@@ -1,4 +1,14 @@
-"""An attempt's supply of shared bits, for 0.79 bytes each. `kernel/pcg.py` says how one is made.
+"""The pseudorandom correlation generator (PCG): an attempt's shared bits, for 0.79 bytes each.
+
+A pair of *nodes*, 16 bytes at each host, shares a bit: they are equal, or they differ by the secret
+offset. Such sharings can be added, so a few make many. This is Ferret's expansion (Yang et al.
+2020). Outputs come in *blocks*, and each block has a small point-function tree of its own:
+
+    output i = leaf i of the block's tree  +  one node from each of the base's TAPS segments
+
+The nodes are chosen in public. So the bits that the outputs share are samples of LPN, whose noise
+is the tree's one marked leaf. They look random to each host, and the dealer may say in the clear
+which to *flip*, to leave the bits that it wants. A tree's level costs 128 bits, and a flip one.
 
 LPN is safe for only so many samples of one base. So blocks come in *rounds*, each with its own key,
 and the end of a round, its *renewal*, makes what the next one needs:
@@ -18,13 +28,14 @@ import numpy as np
 from blindpair.base.hashing import Buffer, expand
 from blindpair.mpc import seeds
 from blindpair.mpc.job import Side
-from blindpair.mpc.kernel.pcg import (
+from blindpair.mpc.kernel.native import aligned
+from blindpair.mpc.kernel.plain import Kernel
+from blindpair.mpc.kernel.script import (
     BASE_NODES,
     BLOCK_BYTES,
     BLOCK_LEVELS,
     BLOCK_OUTPUTS,
     Octets,
-    Pcg,
     Words,
 )
 
@@ -81,7 +92,7 @@ def correction_bytes(first_block: int, blocks: int) -> int:
 class _Nodes:
     """One host's state in the current round. A dealer keeps host A's."""
 
-    def __init__(self, kernel: Pcg, side: Side, seed: bytes, manifest: bytes) -> None:
+    def __init__(self, kernel: Kernel, side: Side, seed: bytes, manifest: bytes) -> None:
         self._kernel = kernel
         self._manifest = manifest
         self.offset = _offset_share(side, seed)
@@ -89,13 +100,17 @@ class _Nodes:
         self.base = _first_base(seed)
         self.starts = _roots(manifest, self.offset)
 
-    def outputs(self, first: int, levels: Words, flips: Octets) -> Words:
-        starts = self.starts[first : first + len(levels)]
-        return self._kernel.expand(self.key, first, self.offset, self.base, starts, levels, flips)
+    def expand(self, first: int, levels: Words, flips: Octets, out: Words) -> Words:
+        """Writes those blocks' outputs at the start of `out`, and returns the rest of it."""
+        starts, count = self.starts[first : first + len(levels)], len(levels) * BLOCK_OUTPUTS
+        state = self.offset, self.base, starts
+        self._kernel.expand(self.key, first, *state, levels, flips, out[:count])
+        return out[count:]
 
     def renew(self, run: Run, levels: Words, flips: Octets) -> None:
         unflipped = np.zeros(_BASE_BLOCKS * BLOCK_BYTES, np.uint8)
-        outputs = self.outputs(run.first, levels, np.concatenate([flips, unflipped]))
+        outputs = empty_nodes(len(levels))
+        self.expand(run.first, levels, np.concatenate([flips, unflipped]), outputs)
         self.key = _round_key(self._manifest, run.round + 1)
         self.base = outputs[-BASE_NODES:]
         self.starts = outputs[:-BASE_NODES].reshape(ROUND_BLOCKS, _START_NODES, 2)
@@ -104,7 +119,7 @@ class _Nodes:
 class HostExpander:
     """No output is handed out twice."""
 
-    def __init__(self, kernel: Pcg, side: Side, seed: bytes, manifest: bytes) -> None:
+    def __init__(self, kernel: Kernel, side: Side, seed: bytes, manifest: bytes) -> None:
         self._nodes = _Nodes(kernel, side, seed, manifest)
         self._consumed = 0
         self.offset = self._nodes.offset
@@ -116,7 +131,7 @@ class HostExpander:
     def expand(self, corrections: Buffer, blocks: int) -> Words:
         """(blocks * BLOCK_OUTPUTS, 2). `corrections` has the size that `correction_bytes` gives."""
         unread = np.frombuffer(corrections, np.uint8)
-        outputs = []
+        outputs = unwritten = empty_nodes(blocks)
         for run in runs(self._consumed, blocks):
             levels = unread[: run.level_bytes].view(np.uint64).reshape(run.end - run.first, -1, 2)
             flips = unread[run.level_bytes : run.size]
@@ -124,15 +139,15 @@ class HostExpander:
             if run.is_renewal:
                 self._nodes.renew(run, levels, flips)
             else:
-                outputs.append(self._nodes.outputs(run.first, levels, flips))
+                unwritten = self._nodes.expand(run.first, levels, flips, unwritten)
         self._consumed += blocks
-        return _joined(outputs)
+        return outputs
 
 
 class DealerExpander:
     """Follows host A's nodes, and knows where host B's differ."""
 
-    def __init__(self, kernel: Pcg, master: bytes, manifest: bytes) -> None:
+    def __init__(self, kernel: Kernel, master: bytes, manifest: bytes) -> None:
         seed_of_a, seed_of_b = (seeds.host_seed(master, side) for side in Side)
         self._kernel = kernel
         self._master = master
@@ -144,14 +159,13 @@ class DealerExpander:
         apart = np.unpackbits(base_bits, bitorder="little")[:, None] * self.offset
         self.base_correction: bytes = (self._of_a.base ^ _first_base(seed_of_b) ^ apart).tobytes()
 
-    def program(self, bits: Octets, shown_blocks: int) -> tuple[bytes, Words]:
+    def program(self, bits: Octets, shown: Words) -> bytes:
         """The corrections that make the next outputs differ just where the packed `bits` are 1.
 
-        With them come host A's outputs, but only of the first `shown_blocks`: bits cost far less.
+        Host A's first outputs go to `shown`, as many blocks as fill it. Mere bits cost far less.
         """
         blocks = len(bits) // BLOCK_BYTES
         corrections: list[Words | Octets] = []
-        shown = []
         for run in runs(self._consumed, blocks):
             levels = self._levels[run.first : run.end]
             samples = self._samples[run.first * BLOCK_BYTES : run.end * BLOCK_BYTES]
@@ -160,13 +174,12 @@ class DealerExpander:
             else:
                 flips = samples ^ bits[: len(samples)]
                 bits = bits[len(samples) :]
-                if count := min(shown_blocks, len(levels)):
+                if count := min(len(shown) // BLOCK_OUTPUTS, len(levels)):
                     their_flips = flips[: count * BLOCK_BYTES]
-                    shown.append(self._of_a.outputs(run.first, levels[:count], their_flips))
-                    shown_blocks -= count
+                    shown = self._of_a.expand(run.first, levels[:count], their_flips, shown)
             corrections += [levels, flips]
         self._consumed += blocks
-        return b"".join([part.tobytes() for part in corrections]), _joined(shown)
+        return b"".join([part.tobytes() for part in corrections])
 
     def _renew(self, run: Run, levels: Words, samples: Octets) -> Octets:
         noise = _noise(self._master, run.round + 1)
@@ -183,10 +196,8 @@ class DealerExpander:
         self._samples = self._kernel.samples(key, 0, base_bits, noise)
 
 
-def _joined(outputs: list[Words]) -> Words:
-    if len(outputs) == 1:
-        return outputs[0]
-    return np.concatenate([np.empty((0, 2), np.uint64), *outputs])
+def empty_nodes(blocks: int) -> Words:
+    return aligned(2 * blocks * BLOCK_OUTPUTS).reshape(-1, 2)
 
 
 def _as_nodes(data: Buffer, count: int) -> Words:

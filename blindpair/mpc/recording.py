@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from blindpair.mpc.kernel.plain.run import OPERATIONS
+from blindpair.mpc.kernel.plain import OPERATIONS
 from blindpair.mpc.kernel.script import AXES, Instruction, Operation, Region, Script, View, Words
 
 _LINE_WORDS = 8  # a vector that straddles two cache lines costs double

@@ -17,10 +17,9 @@ from blindpair.mpc.circuit import Circuit, Form, Row
 from blindpair.mpc.dealer_gates import DealerGates
 from blindpair.mpc.host_gates import HostGates
 from blindpair.mpc.job import DRAW_BYTES, Job, check_job
-from blindpair.mpc.kernel.native.pcg import NativePcg
-from blindpair.mpc.kernel.native.run import NativeKernel
-from blindpair.mpc.kernel.pcg import BLOCK_OUTPUTS, Pcg
-from blindpair.mpc.kernel.script import Kernel, Region, Script, Words
+from blindpair.mpc.kernel.native import NativeKernel
+from blindpair.mpc.kernel.plain import Kernel
+from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Region, Script, Words
 from blindpair.mpc.recording import Recorder
 from blindpair.mpc.wires import Masked, Party, Secrets
 
@@ -58,7 +57,6 @@ class Engine:
     def __init__(self, model: Model) -> None:
         self.model = model
         self.kernel: Kernel = NativeKernel()
-        self.pcg: Pcg = NativePcg()
         self._circuit = Circuit(model)
         self.chunks = lru_cache(maxsize=256)(self._cut)
         self.dealer_script = cache(partial(self._record, DealerGates))

@@ -2,8 +2,16 @@
 
 from blindpair.base.errors import DealerFault
 from blindpair.mpc.attempt import Assignment
-from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Dropped, Event, Finished, Released
-from blindpair.mpc.host import Host
+from blindpair.mpc.host import (
+    Aborted,
+    ChunksDiffer,
+    Disputed,
+    Dropped,
+    Event,
+    Finished,
+    Host,
+    Released,
+)
 from blindpair.mpc.job import Side
 from blindpair.mpc.replay import Record
 from blindpair.mpc.transcript import Transcript, joined

@@ -9,7 +9,7 @@ import os
 import time
 
 from blindpair.model.model import Model
-from blindpair.mpc.rerun import warm_up
+from blindpair.mpc.replay import warm_up
 from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol.config import Config, Role

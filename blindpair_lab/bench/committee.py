@@ -15,8 +15,7 @@ from blindpair.mpc import seeds
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Chunk, Dealer
-from blindpair.mpc.events import Event, Released
-from blindpair.mpc.host import Host
+from blindpair.mpc.host import Event, Host, Released
 from blindpair.mpc.job import Side
 
 

@@ -12,7 +12,7 @@ from blindpair.gateway.pace import START_S
 from blindpair.model import reference, tokenizer
 from blindpair.model.model import Model
 from blindpair.mpc.job import Job, Side
-from blindpair.mpc.kernel.native.library import choose_path
+from blindpair.mpc.kernel.native import supported_paths
 from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.config import Rules
 from blindpair_lab.bench.committee import Committee
@@ -59,7 +59,7 @@ def measure(
         "model": model.name,
         "batch": batch,
         "cold": cold,
-        "kernel": choose_path(),
+        "kernel": supported_paths()[0],
         "exact": [request.answer() for request in requests] == expected,
         "exchanges_per_token": round(committee.exchanges / answer_tokens, 3),
         "preprocessing_mb": round(max(committee.preprocessing_bytes) / 1e6 / batch, 3),

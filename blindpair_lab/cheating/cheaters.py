@@ -16,8 +16,16 @@ from blindpair.model.model import Model
 from blindpair.mpc import check
 from blindpair.mpc.attempt import Assignment, Cohort, Outcome
 from blindpair.mpc.dealer import Chunk, Dealer, sign_chunk
-from blindpair.mpc.events import Aborted, Disputed, Dropped, Event, Released
-from blindpair.mpc.host import Host, Round, decode_frame
+from blindpair.mpc.host import (
+    Aborted,
+    Disputed,
+    Dropped,
+    Event,
+    Host,
+    Released,
+    Round,
+    decode_frame,
+)
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
 from blindpair.protocol.dispatch import TagMismatch

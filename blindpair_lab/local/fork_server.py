@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from blindpair.model import catalogue
-from blindpair.mpc.rerun import warm_up
+from blindpair.mpc.replay import warm_up
 from blindpair_lab.local import helper
 from blindpair_lab.local.processes import Process, adopt_orphans, die_with
 

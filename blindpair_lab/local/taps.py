@@ -14,8 +14,7 @@ from blindpair.gateway.core import Core
 from blindpair.issuer.service import Issuer
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Dealer
-from blindpair.mpc.events import Released
-from blindpair.mpc.host import Host
+from blindpair.mpc.host import Host, Released
 from blindpair.mpc.job import Job
 from blindpair.net import http
 from blindpair.protocol.polls import Poll, Submit

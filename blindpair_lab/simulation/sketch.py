@@ -17,8 +17,7 @@ from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Chunk, Dealer
-from blindpair.mpc.events import Dropped, Event, Finished, Released
-from blindpair.mpc.host import Host
+from blindpair.mpc.host import Dropped, Event, Finished, Host, Released
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
 from blindpair.mpc.transcript import Transcript

@@ -12,23 +12,21 @@ import numpy as np
 from blindpair.model import catalogue
 from blindpair.model.model import Model
 from blindpair.mpc.job import Job, Side
-from blindpair.mpc.kernel.native import run as native
-from blindpair.mpc.kernel.native.library import supported_paths
-from blindpair.mpc.kernel.native.pcg import NativePcg
-from blindpair.mpc.kernel.plain.run import PlainKernel
+from blindpair.mpc.kernel import native
+from blindpair.mpc.kernel.native import NativeKernel, supported_paths
+from blindpair.mpc.kernel.plain import Kernel
 from blindpair.mpc.kernel.script import (
     AXES,
     ROOT_BITS,
     ROOTS,
     Instruction,
-    Kernel,
     Operation,
     Region,
     Script,
     View,
     Words,
 )
-from blindpair.mpc.pcg import USABLE_BLOCKS, DealerExpander
+from blindpair.mpc.pcg import USABLE_BLOCKS, DealerExpander, empty_nodes
 from blindpair.mpc.schedule import engine_for
 
 INPUT_WORDS = 12
@@ -153,13 +151,13 @@ def main(library: str, cases: str, short: str = "") -> None:
     scripts += real_scripts(catalogue.load("tiny"))
     kernels = [native.NativeKernel(path, Path(library)) for path in supported_paths()]
     for seed, script in enumerate(scripts):
-        expected = run_on_junk(PlainKernel(), script, 1), sum_junk(PlainKernel(), seed)
+        expected = run_on_junk(Kernel(), script, 1), sum_junk(Kernel(), seed)
         for kernel in kernels:
             assert (run_on_junk(kernel, script, 1), sum_junk(kernel, seed)) == expected
     for path in supported_paths():
-        dealer = DealerExpander(NativePcg(path, Path(library)), b"master", b"manifest")
+        dealer = DealerExpander(NativeKernel(path, Path(library)), b"master", b"manifest")
         for blocks in (3, USABLE_BLOCKS, 1):
-            dealer.program(np.zeros(32 * blocks, np.uint8), min(blocks, 5))
+            dealer.program(np.zeros(32 * blocks, np.uint8), empty_nodes(min(blocks, 5)))
 
 
 if __name__ == "__main__":

@@ -11,11 +11,18 @@ from pathlib import Path
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
-from blindpair.mpc.kernel.native import run as native
-from blindpair.mpc.kernel.pcg import BASE_NODES, BLOCK_BYTES, BLOCK_LEVELS
-from blindpair.mpc.kernel.plain.pcg import PlainPcg
-from blindpair.mpc.kernel.plain.run import PlainKernel
-from blindpair.mpc.kernel.script import Region, Script, View, Words
+from blindpair.mpc.kernel import native
+from blindpair.mpc.kernel.plain import Kernel
+from blindpair.mpc.kernel.script import (
+    BASE_NODES,
+    BLOCK_BYTES,
+    BLOCK_LEVELS,
+    Region,
+    Script,
+    View,
+    Words,
+)
+from blindpair.mpc.pcg import empty_nodes
 from tests.mpc.fuzz_kernel import KEY, POSITION, junk_rows
 
 _MEMORY_AT = 2**33
@@ -85,7 +92,7 @@ class Image:
             self.calls.append(("copy_public", copied))
 
         request = self.show(struct.pack(f"{1 + len(starts)}Q", 1, *starts))
-        encoded, plain = native._Encoded(script), PlainKernel().start(script, [given])
+        encoded, plain = native._Encoded(script), Kernel().start(script, [given])
         for stage, instructions in zip(script.stages, encoded.stages, strict=True):
             for instruction, its in zip(stage, instructions, strict=True):
                 for operand, moved in zip(instruction.operands, its.operands, strict=False):
@@ -102,12 +109,12 @@ class Image:
 
     def add_subset_sums(self) -> None:
         (key, key_at), (log, log_at) = self.draw(2), self.draw(2, 2, 21)
-        sums_at = self.output(PlainKernel().subset_sums(key.tobytes(), log))
+        sums_at = self.output(Kernel().subset_sums(key.tobytes(), log))
         self.call("subset_sums", key_at, *log.shape, log_at, sums_at)
 
     def add_pcg(self, blocks: int, level: int) -> None:
         """All is secret but the round's key and the blocks' numbers."""
-        plain, key, first = PlainPcg(), bytes(range(16)), 700
+        plain, key, first = Kernel(), bytes(range(16)), 700
         public = self.show(key), self.show(struct.pack("3Q", first, blocks, level))
         sizes = (2,), (BASE_NODES, 2), (blocks, 2**level, 2), (blocks, BLOCK_LEVELS - level, 2)
         words, places = zip(*(self.draw(*size) for size in sizes), strict=True)
@@ -116,7 +123,9 @@ class Image:
             for size in (blocks * BLOCK_BYTES, BASE_NODES // 8, blocks)
         )
         offset, base, starts, levels = words
-        outputs_at = self.output(plain.expand(key, first, offset, base, starts, levels, flips))
+        outputs = empty_nodes(blocks)
+        plain.expand(key, first, offset, base, starts, levels, flips, outputs)
+        outputs_at = self.output(outputs)
         self.call("pcg_expand", *public, *places, flips_at, outputs_at)
         levels_at = self.output(plain.deal_levels(key, offset, starts, noise))
         self.call("pcg_deal_levels", *public, places[0], places[2], noise_at, levels_at)
@@ -138,7 +147,10 @@ class Driver:
         self._program, self._table = folder / "driver", folder / "registers"
         self._command = [*runner, str(self._program)]
         usual = [] if tools else sysconfig.get_config_var("CFLAGS").split()
-        sources = [f"-I{Path(native.__file__).parent}", str(Path(__file__).with_suffix(".c"))]
+        sources = [
+            f"-I{Path(native.__file__).with_name('c')}",
+            str(Path(__file__).with_suffix(".c")),
+        ]
         compiler = [f"{tools}gcc", *usual, "-O3", "-g0", "-w", "-fPIC", "-no-pie", *flags]
         subprocess.run([*compiler, *sources, "-o", self._program], check=True)
         symbols = subprocess.check_output(

@@ -5,8 +5,7 @@ from msgspec.structs import replace
 from blindpair.base.hashing import Buffer, digest
 from blindpair.mpc import attempt, check
 from blindpair.mpc.check import Conflict, Opening, SignedStatement, Statement
-from blindpair.mpc.events import Disputed
-from blindpair.mpc.host import Round
+from blindpair.mpc.host import Disputed, Round
 from blindpair.mpc.job import Side
 from blindpair_lab.bench.committee import Committee
 from tests.support import engine

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from blindpair.model import catalogue
-from blindpair.mpc.kernel.native.library import supported_paths
+from blindpair.mpc.kernel.native import supported_paths
 from blindpair.mpc.kernel.script import Operation, Region, Script, View
 from tests.mpc.fuzz_kernel import random_script, real_scripts
 from tests.mpc.kernel_driver import Driver, Fill, Image

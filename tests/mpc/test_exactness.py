@@ -6,7 +6,7 @@ import pytest
 
 from blindpair.model import catalogue, reference, tokenizer
 from blindpair.model.model import Model
-from blindpair.mpc.events import Dropped, Finished
+from blindpair.mpc.host import Dropped, Finished
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
 from blindpair_lab.bench import engine_bench
 from blindpair_lab.bench.committee import Committee, Request

@@ -13,11 +13,9 @@ from blindpair.model.model import Wire
 from blindpair.mpc import dealer_gates, host_gates, mac_check, schedule, wires
 from blindpair.mpc.host_gates import HostGates
 from blindpair.mpc.job import Side
-from blindpair.mpc.kernel import pcg
-from blindpair.mpc.kernel.native.run import NativeKernel
-from blindpair.mpc.kernel.plain import pcg as plain_pcg
-from blindpair.mpc.kernel.plain import run as plain
-from blindpair.mpc.kernel.script import SUBSETS, Operation, Region, Words
+from blindpair.mpc.kernel import plain
+from blindpair.mpc.kernel.native import NativeKernel
+from blindpair.mpc.kernel.script import BASE_NODES, SEGMENT_NODES, SUBSETS, Operation, Region, Words
 from blindpair.mpc.recording import Cells
 from blindpair.mpc.wires import Borrows, CircuitError, Field, Masked, Party, Pending, Shared
 from blindpair_lab.bench.committee import Committee
@@ -348,7 +346,7 @@ def test_watching_which_entries_are_read(
 
     remove(Cells, "select", by_address)
     model = replace(models.model("one head, one slot"))  # a copy has scripts of its own
-    monkeypatch.setattr(schedule.engine_for(model), "kernel", plain.PlainKernel())
+    monkeypatch.setattr(schedule.engine_for(model), "kernel", plain.Kernel())
 
     def addresses(prompt: str, master: bytes) -> list[bytes]:
         committee = Committee(model, 1)
@@ -379,5 +377,5 @@ def _watching() -> Iterator[list[bytes]]:
 
 def test_finding_an_output_whose_taps_cancel(defended: bool) -> None:
     """Drawn from one pool, some would coincide. Each comes from a segment of its own."""
-    taps = plain_pcg.taps(bytes(16), 0, 64) % (pcg.BASE_NODES if defended else pcg.SEGMENT_NODES)
+    taps = plain.taps(bytes(16), 0, 64) % (BASE_NODES if defended else SEGMENT_NODES)
     assert np.diff(np.sort(taps)).all() == defended

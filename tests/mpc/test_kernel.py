@@ -10,10 +10,9 @@ import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from blindpair.model import catalogue
-from blindpair.mpc.kernel.native import run as native
-from blindpair.mpc.kernel.native.library import supported_paths
-from blindpair.mpc.kernel.plain.hashing import Hasher
-from blindpair.mpc.kernel.plain.run import PlainKernel
+from blindpair.mpc.kernel import native
+from blindpair.mpc.kernel.native import supported_paths
+from blindpair.mpc.kernel.plain import Hasher, Kernel
 from blindpair.mpc.kernel.script import Instruction, Operation, Region, Script, View, Words
 from tests.mpc import fuzz_kernel
 from tests.mpc.fuzz_kernel import random_script, real_scripts, run_on_junk, sum_junk
@@ -24,7 +23,7 @@ KERNELS = [native.NativeKernel(path) for path in supported_paths()]
 
 
 def _assert_all_equal(script: Script) -> None:
-    expected = run_on_junk(PlainKernel(), script, 2, 1)
+    expected = run_on_junk(Kernel(), script, 2, 1)
     for kernel in KERNELS:
         assert run_on_junk(kernel, script, 2, 1) == expected, kernel.path
 
@@ -44,7 +43,7 @@ def test_so_do_the_circuits_scripts(name: str) -> None:
 
 def test_so_do_the_checks_sums() -> None:
     for seed in range(100):
-        assert {sum_junk(kernel, seed) for kernel in KERNELS} == {sum_junk(PlainKernel(), seed)}
+        assert {sum_junk(kernel, seed) for kernel in KERNELS} == {sum_junk(Kernel(), seed)}
 
 
 def test_a_nodes_hash_is_the_published_one_in_another_basis() -> None:
@@ -125,7 +124,7 @@ def test_nor_do_rows_of_the_wrong_size() -> None:
 
 
 def test_the_kernel_is_clean_under_the_sanitisers(tmp_path: Path, at_scale: AtScale) -> None:
-    library, source = tmp_path / "kernel.so", Path(native.__file__).with_name("kernel.c")
+    library, source = tmp_path / "kernel.so", Path(native.__file__).with_name("c") / "kernel.c"
     # Some warnings need the optimiser, and with the sanitisers it would take most of a minute.
     warnings = ["-O1", "-Wall", "-Wextra", "-Werror"]
     sanitisers = ["-Og", "-fsanitize=address,undefined", "-fno-sanitize-recover=all"]

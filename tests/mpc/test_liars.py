@@ -12,8 +12,7 @@ from blindpair.model import reference
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment, Attempt
 from blindpair.mpc.dealer import Chunk, deal, sign_chunk
-from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Event, Finished
-from blindpair.mpc.host import Frame, Round
+from blindpair.mpc.host import Aborted, ChunksDiffer, Disputed, Event, Finished, Frame, Round
 from blindpair.mpc.host_gates import HostGates
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
 from blindpair.mpc.kernel.script import Region

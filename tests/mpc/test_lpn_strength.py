@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
-from blindpair.mpc.kernel.pcg import BASE_NODES, BLOCK_OUTPUTS, TAPS
-from blindpair.mpc.kernel.plain import pcg
+from blindpair.mpc.kernel.script import BASE_NODES, BLOCK_OUTPUTS, TAPS
+from blindpair.mpc.kernel import plain
 from blindpair.mpc.pcg import ROUND_BLOCKS
 
 MOST_DEGREE = 12
@@ -128,7 +128,7 @@ def test_a_round_is_well_beyond_128_bits(attack: Attack) -> None:
 
 
 def test_a_tap_in_each_segment_is_as_good_as_uniform_taps() -> None:
-    on_ours = sparse_decoding_bits(OURS, pcg.taps(bytes(16), 0, ROUND_BLOCKS))
+    on_ours = sparse_decoding_bits(OURS, plain.taps(bytes(16), 0, ROUND_BLOCKS))
     assert on_ours > max(FLOOR_BITS, sparse_decoding_bits(OURS) - 1)
 
 

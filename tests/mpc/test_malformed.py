@@ -13,8 +13,7 @@ from blindpair.base.errors import BadInput, ClientFault, DealerFault, PartnerFau
 from blindpair.model import reference
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.dealer import Dealer, SignedDigest, deal, sign_chunk
-from blindpair.mpc.events import Disputed
-from blindpair.mpc.host import Frame, Round, decode_frame
+from blindpair.mpc.host import Disputed, Frame, Round, decode_frame
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Job, Side
 from blindpair.mpc.mac_check import COIN_BYTES
 from blindpair.mpc.replay import BadEvidence, deviated

@@ -11,9 +11,9 @@ from hypothesis import strategies as st
 
 from blindpair.mpc import pcg, seeds
 from blindpair.mpc.job import Side
-from blindpair.mpc.kernel.native.library import supported_paths
-from blindpair.mpc.kernel.native.pcg import NativePcg
-from blindpair.mpc.kernel.pcg import (
+from blindpair.mpc.kernel import plain
+from blindpair.mpc.kernel.native import NativeKernel, supported_paths
+from blindpair.mpc.kernel.script import (
     BASE_NODES,
     BLOCK_BYTES,
     BLOCK_LEVELS,
@@ -21,13 +21,12 @@ from blindpair.mpc.kernel.pcg import (
     SEGMENT_NODES,
     TAPS,
     Octets,
-    Pcg,
     Words,
 )
-from blindpair.mpc.kernel.plain import pcg as plain
-from blindpair.mpc.pcg import ROUND_BLOCKS, USABLE_BLOCKS, DealerExpander, HostExpander
+from blindpair.mpc.pcg import ROUND_BLOCKS, USABLE_BLOCKS, DealerExpander, HostExpander, empty_nodes
 
 MASTER, MANIFEST = b"master", b"manifest"
+NONE = empty_nodes(0)
 STEPS = (1, 0, USABLE_BLOCKS - 1, 77, 2 * USABLE_BLOCKS + 5)
 """They end before a round's end, on it and after it, and one spans a whole round."""
 
@@ -36,7 +35,7 @@ def _bits(blocks: int) -> Octets:
     return np.random.default_rng(blocks).integers(256, size=blocks * BLOCK_BYTES, dtype=np.uint8)
 
 
-def _play(kernel: Pcg) -> tuple[bytes, Words]:
+def _play(kernel: plain.Kernel) -> tuple[bytes, Words]:
     """Checks every output. Returns all the corrections, and all host A's outputs."""
     dealer = DealerExpander(kernel, MASTER, MANIFEST)
     a = HostExpander(kernel, Side.A, seeds.host_seed(MASTER, Side.A), MANIFEST)
@@ -46,7 +45,8 @@ def _play(kernel: Pcg) -> tuple[bytes, Words]:
     assert np.array_equal(a.offset ^ b.offset, dealer.offset)
     sent, outputs, consumed = b"", [], 0
     for blocks in STEPS:
-        corrections, shown = dealer.program(_bits(blocks), blocks * 2 // 3)
+        shown = empty_nodes(blocks * 2 // 3)
+        corrections = dealer.program(_bits(blocks), shown)
         assert len(corrections) == pcg.correction_bytes(consumed, blocks)
         of_a, of_b = a.expand(corrections, blocks), b.expand(corrections, blocks)
         wanted = np.unpackbits(_bits(blocks), bitorder="little")
@@ -59,10 +59,10 @@ def _play(kernel: Pcg) -> tuple[bytes, Words]:
 
 
 def test_the_hosts_differ_just_where_the_dealer_says_on_every_path() -> None:
-    corrections, outputs = _play(plain.PlainPcg())
+    corrections, outputs = _play(plain.Kernel())
     assert np.diff(np.sort(outputs[:, 1])).all()
     for path in supported_paths():
-        native_corrections, native_outputs = _play(NativePcg(path))
+        native_corrections, native_outputs = _play(NativeKernel(path))
         assert native_corrections == corrections
         assert np.array_equal(native_outputs, outputs)
 
@@ -93,7 +93,7 @@ def test_taps_are_distinct_and_cover_the_base_evenly() -> None:
 
 def test_each_round_has_its_own_key_and_noise(monkeypatch: pytest.MonkeyPatch) -> None:
     """One hash tests a guess at the offset against all the levels of its key."""
-    kernel, dealt = NativePcg(), []
+    kernel, dealt = NativeKernel(), []
     deal_levels = kernel.deal_levels
 
     def record(key: bytes, offset: Words, starts: Words, noise: Octets) -> Words:
@@ -103,7 +103,7 @@ def test_each_round_has_its_own_key_and_noise(monkeypatch: pytest.MonkeyPatch) -
 
     monkeypatch.setattr(kernel, "deal_levels", record)
     for manifest in (MANIFEST, b"another"):
-        DealerExpander(kernel, MASTER + manifest, manifest).program(_bits(3 * USABLE_BLOCKS), 0)
+        DealerExpander(kernel, MASTER + manifest, manifest).program(_bits(3 * USABLE_BLOCKS), NONE)
     targets = Counter[bytes]()
     for key, _, levels in dealt:
         targets[key] += levels
@@ -115,18 +115,25 @@ def test_arrays_of_the_wrong_size_never_reach_the_kernel() -> None:
     def zeros(*shape: int) -> Words:
         return np.zeros((*shape, 2), np.uint64)
 
-    good: list[Any] = [zeros(), zeros(BASE_NODES), zeros(2, 32), zeros(2, 3), _bits(2)]
-    NativePcg().expand(bytes(16), 0, *good)
+    good: list[Any] = [
+        zeros(),
+        zeros(BASE_NODES),
+        zeros(2, 32),
+        zeros(2, 3),
+        _bits(2),
+        zeros(2 * BLOCK_OUTPUTS),
+    ]
+    NativeKernel().expand(bytes(16), 0, *good)
     for at, array in enumerate(good):
         for bad in (array[:-1], array[::-1], array.view(np.uint32)):
             with pytest.raises(ValueError, match=r"shape|end to end"):
-                NativePcg().expand(bytes(16), 0, *[*good[:at], bad, *good[at + 1 :]])
+                NativeKernel().expand(bytes(16), 0, *[*good[:at], bad, *good[at + 1 :]])
 
 
-def _seen(kernel: Pcg, bits: Octets) -> tuple[Words, Octets]:
+def _seen(kernel: plain.Kernel, bits: Octets) -> tuple[Words, Octets]:
     """What a host is sent in the first round: levels, and flips."""
     blocks = len(bits) // BLOCK_BYTES
-    corrections, _ = DealerExpander(kernel, MASTER, MANIFEST).program(bits, 0)
+    corrections = DealerExpander(kernel, MASTER, MANIFEST).program(bits, NONE)
     levels = np.frombuffer(corrections, np.uint64, blocks * BLOCK_LEVELS * 2).reshape(blocks, -1, 2)
     flips = np.frombuffer(corrections[levels.nbytes :], np.uint8)
     return levels, np.unpackbits(flips, bitorder="little")
@@ -146,7 +153,7 @@ def test_reading_the_bits_from_the_flips_with_a_known_base(
     guess = pcg._first_base_bits(seeds.host_seed(MASTER, Side.A))
     if not defended:
         monkeypatch.setattr(pcg, "_first_base_bits", lambda _: guess)
-    _, flips = _seen(NativePcg(), _bits(16))
+    _, flips = _seen(NativeKernel(), _bits(16))
     right = _share_read(flips, np.unpackbits(guess, bitorder="little"), _bits(16))
     assert abs(right - 0.5) < 0.04 if defended else right > 0.99
 
@@ -160,7 +167,7 @@ def test_solving_for_the_base_when_the_noise_is_known(
     if not defended:
         monkeypatch.setattr(pcg, "_noise", lambda *_: np.zeros(ROUND_BLOCKS, np.uint8))
     bits = _bits(32)
-    _, flips = _seen(plain.PlainPcg(), bits)
+    _, flips = _seen(plain.Kernel(), bits)
     flips[::BLOCK_OUTPUTS] ^= 1
     known = (flips ^ np.unpackbits(bits, bitorder="little"))[: len(flips) // 2]
     secret = _solve(plain.taps(pcg._round_key(MANIFEST, 0), 0, 16), known, TAPS * 256)
@@ -191,6 +198,6 @@ def test_reading_the_offset_from_two_trees_with_one_root(
     """Their first levels would differ by the offset, which opens every tree of the attempt."""
     if not defended:
         monkeypatch.setattr(pcg, "_roots", lambda _, share: np.tile(share, (ROUND_BLOCKS, 1, 1)))
-    levels, _ = _seen(NativePcg(), _bits(12))
-    offset = DealerExpander(NativePcg(), MASTER, MANIFEST).offset
+    levels, _ = _seen(NativeKernel(), _bits(12))
+    offset = DealerExpander(NativeKernel(), MASTER, MANIFEST).offset
     assert ((levels[:, 0] ^ levels[0, 0]) == offset).all(1).any() != defended

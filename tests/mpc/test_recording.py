@@ -3,11 +3,9 @@
 import numpy as np
 import pytest
 
-from blindpair.mpc.kernel.native.library import supported_paths
-from blindpair.mpc.kernel.native.run import NativeKernel
-from blindpair.mpc.kernel.plain.hashing import Hasher
-from blindpair.mpc.kernel.plain.run import PlainKernel
-from blindpair.mpc.kernel.script import Kernel, Region
+from blindpair.mpc.kernel.native import NativeKernel, supported_paths
+from blindpair.mpc.kernel.plain import Hasher, Kernel
+from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.recording import Recorder, concatenate, einsum
 from tests.mpc.fuzz_kernel import junk
 
@@ -55,4 +53,4 @@ def _check_arithmetic(kernel: Kernel, seed: int) -> None:
 @pytest.mark.parametrize("path", [None, *supported_paths()])
 def test_random_arithmetic_equals_numpy(path: str | None) -> None:
     for seed in range(100):
-        _check_arithmetic(NativeKernel(path) if path else PlainKernel(), seed)
+        _check_arithmetic(NativeKernel(path) if path else Kernel(), seed)

@@ -10,8 +10,7 @@ from blindpair.base.errors import DealerFault, PartnerFault
 from blindpair.base.signing import Signer
 from blindpair.model import reference
 from blindpair.mpc.dealer import Dealer, dealt_wrongly
-from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Finished
-from blindpair.mpc.host import Frame, Round
+from blindpair.mpc.host import Aborted, ChunksDiffer, Disputed, Finished, Frame, Round
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Job, Side
 from blindpair.mpc.mac_check import COIN_DIGESTS_BYTES
 from blindpair.mpc.replay import Record

@@ -20,16 +20,26 @@ from blindpair.base.hashing import Buffer, digest
 from blindpair.base.signing import Signer
 from blindpair.model import catalogue, reference
 from blindpair.model.tokenizer import PRINTABLE
-from blindpair.mpc import agreement, attempt, check, dealer, pcg, schedule, seeds, transcript
+from blindpair.mpc import attempt, check, dealer, pcg, schedule, seeds, transcript
+from blindpair.mpc import host as host_module
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.attempt import Assignment, Cohort
-from blindpair.mpc.events import Aborted, ChunksDiffer, Disputed, Dropped, Event, Finished
-from blindpair.mpc.host import Frame, Host, Round, decode_frame
+from blindpair.mpc.host import (
+    Aborted,
+    ChunksDiffer,
+    Disputed,
+    Dropped,
+    Event,
+    Finished,
+    Frame,
+    Host,
+    Round,
+    decode_frame,
+)
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, Job, Side
-from blindpair.mpc.kernel.native import run as native
-from blindpair.mpc.kernel.native.library import supported_paths
-from blindpair.mpc.kernel.pcg import BLOCK_BYTES, BLOCK_LEVELS
-from blindpair.mpc.kernel.script import Region
+from blindpair.mpc.kernel import native
+from blindpair.mpc.kernel.native import supported_paths
+from blindpair.mpc.kernel.script import BLOCK_BYTES, BLOCK_LEVELS, Region
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES, MacCheck
 from blindpair.mpc.replay import BadEvidence, Evidence, deviated
 from blindpair.protocol import envelopes
@@ -265,7 +275,7 @@ def test_sending_a_bad_frame_and_signing_the_good_one(defended: bool, remove: Re
 
 def test_learning_from_which_check_fails(defended: bool, remove: Remove) -> None:
     """The dealer spoils half of a borrow table, which some prompts read and others do not."""
-    remove(agreement, "_same_chunk", lambda one, other: True)
+    remove(host_module, "_same_chunk", lambda one, other: True)
     remove(
         check, "chain", lambda earlier, latest: check.EMPTY
     )  # statements compare preprocessing too

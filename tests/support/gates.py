@@ -10,8 +10,9 @@ from blindpair.mpc import mac_check
 from blindpair.mpc.dealer_gates import DealerGates
 from blindpair.mpc.host_gates import HostGates
 from blindpair.mpc.job import Side
-from blindpair.mpc.kernel.native.run import NativeKernel
-from blindpair.mpc.kernel.script import Kernel, Region, Rows, Run, Script, Words
+from blindpair.mpc.kernel.native import NativeKernel
+from blindpair.mpc.kernel.plain import Kernel, Run
+from blindpair.mpc.kernel.script import Region, Rows, Script, Words
 from blindpair.mpc.recording import Cells, Recorder
 from blindpair.mpc.wires import LOGS, RANDOM, Masked, Party, Secrets, Shared
 

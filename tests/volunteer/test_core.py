@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.mpc.agreement import CHUNKS_AHEAD
 from blindpair.mpc.dealer import Chunk, Dealer
+from blindpair.mpc.host import CHUNKS_AHEAD
 from blindpair.mpc.job import Side
 from blindpair.protocol.committee_messages import SILENCE_S, Ping, Preprocessing, Stop, Want
 from blindpair.protocol.dispatch import (

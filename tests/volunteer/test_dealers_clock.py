@@ -26,10 +26,9 @@ import uvloop
 from blindpair.model.model import Model
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Dealer
-from blindpair.mpc.events import Event
-from blindpair.mpc.host import Host
+from blindpair.mpc.host import Event, Host
 from blindpair.mpc.job import Side
-from blindpair.mpc.kernel.native.run import NativeKernel
+from blindpair.mpc.kernel.native import NativeKernel
 from blindpair.mpc.replay import Record
 from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.envelopes import Seat

@@ -1,8 +1,6 @@
-"""The engine's arithmetic, written twice: plainly in Python, and fast in C. Both agree bit for bit.
+"""What runs a script, and the PCG's loops.
 
-    what                    interface   specification   what runs
-    a script's operations   script.py   plain/run.py    native/{run,script,trees}.h
-    the PCG's expansion     pcg.py      plain/pcg.py    native/pcg.h
-
-Read the interfaces and `plain/` first. The C knows nothing of gates, masks or MACs.
+script.py   the instructions, and the sizes that all share
+plain.py    the interface, and what each operation means
+native.py   the same from the constant-time C in c/, which tests hold equal to plain.py
 """

@@ -6,14 +6,15 @@ one call for each exchange. A script has no branches, so it does the same work o
 """
 
 import enum
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import NamedTuple, Protocol
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 Words = NDArray[np.uint64]
+Octets = NDArray[np.uint8]
 
 AXES = 4
 
@@ -23,6 +24,14 @@ ROOTS = 2**ROOT_BITS
 
 SUBSETS = 41
 """A false opening is left out of all the check's random subsets, or cancels, with chance 2^-41."""
+
+# The shape of the PCG, which `mpc/pcg.py` explains.
+BLOCK_LEVELS = 8
+BLOCK_OUTPUTS = 1 << BLOCK_LEVELS
+BLOCK_BYTES = BLOCK_OUTPUTS // 8
+TAPS = 10
+SEGMENT_NODES = 13 * BLOCK_OUTPUTS
+BASE_NODES = TAPS * SEGMENT_NODES
 
 
 class Region(enum.IntEnum):
@@ -49,7 +58,7 @@ class Region(enum.IntEnum):
 
 
 class Operation(enum.IntEnum):
-    """Each writes its first operand, and reads the others. `plain/run.py` says exactly how."""
+    """Each writes its first operand, and reads the others. `plain.py` says exactly how."""
 
     # On strided operands of one shape, with `AXES` axes.
     COPY = 0
@@ -101,17 +110,3 @@ class Script:
 Rows = Mapping[Region, Words]
 """The regions that a caller brings for some rows of one request: (rows, words) each, but for the
 memory, which is (words,). A run makes the others."""
-
-
-class Run(Protocol):
-    made: dict[Region, Words]  # (rows, words), for all the requests in turn
-
-    def advance(self) -> None:
-        """Run the next stage for each row in turn."""
-
-
-class Kernel(Protocol):
-    def start(self, script: Script, requests: Sequence[Rows]) -> Run: ...
-
-    def subset_sums(self, key: bytes, log: Words) -> Words:
-        """Of `log`, (rows, columns, words), to (columns, SUBSETS). The `key` picks the subsets."""

@@ -1,5 +1,5 @@
-/* A script as `native/run.py` encodes it, and the operations that need no vectors.
- * `plain/run.py` says what each computes. */
+/* A script as `native.py` encodes it, and the operations that need no vectors.
+ * `plain.py` says what each computes. */
 
 enum { AXES = 4, OPERANDS = 6, REGIONS = 18, SUBSETS = 41 };
 enum { ROOT_BITS = 5, ROOTS = 1 << ROOT_BITS, MOST_LEAVES = 1 << 12 };
@@ -68,7 +68,7 @@ static void scatter(const uint32_t sizes[], uint64_t *table, const uint64_t *ent
         memcpy(table + at_most(places[i], last) * words, entries + i * words, 8 * words);
 }
 
-static void pack(const uint32_t sizes[], uint64_t *out, const uint64_t *fields) {
+ALWAYS_INLINE void pack(const uint32_t sizes[], uint64_t *out, const uint64_t *fields) {
     size_t count = sizes[0], bits = sizes[1], filled = sizes[2];
     uint64_t mask = UINT64_MAX >> (64 - bits);
     uint64_t word = filled ? *out & UINT64_MAX >> (64 - filled) : 0;
@@ -85,10 +85,16 @@ static void pack(const uint32_t sizes[], uint64_t *out, const uint64_t *fields) 
     if (filled) *out = word;
 }
 
-static void unpack(const uint32_t sizes[], uint64_t *out, const uint64_t *packed) {
+ALWAYS_INLINE void unpack(const uint32_t sizes[], uint64_t *out, const uint64_t *packed) {
     size_t count = sizes[0], bits = sizes[1], at = sizes[2];
     uint64_t mask = UINT64_MAX >> (64 - bits);
-    for (size_t i = 0; i < count; i++, at += bits) {
+    size_t i = 0, last_word = (at + count * bits - 1) / 64 * 64;
+    /* A narrow field lies in the eight bytes from its first, and we may read those until the end. */
+    for (uint64_t word; bits <= 57 && at < last_word; i++, at += bits) {
+        memcpy(&word, (const uint8_t *)packed + at / 8, sizeof word);
+        out[i] = word >> at % 8 & mask;
+    }
+    for (; i < count; i++, at += bits) {
         /* If the field lies within one word, both are that word, and the mask removes the copy. */
         uint64_t first = packed[at / 64], last = packed[(at + bits - 1) / 64];
         out[i] = (first >> at % 64 | last << 1 << (63 - at % 64)) & mask;

@@ -1,5 +1,5 @@
 /* The engine's hot spots: the PCG, point-function trees, and the loop that runs a script.
- * `plain/` is the readable statement of what this computes, and tests hold every *path* here to it
+ * `plain.py` is the readable statement of what this computes, and tests hold every *path* here to it
  * bit for bit. A path is one instruction set's build of the algorithms.
  *
  * The headers hold the algorithms, once. They are compiled for each vector width, and the caller

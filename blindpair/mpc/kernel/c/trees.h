@@ -1,5 +1,5 @@
 /* Operations on nodes: masked scans, the hash, and DPFs. Included once for each PATH, from
- * `path.h`; see `plain/run.py`. Places and shifts are secret, so they are only ever masks. */
+ * `path.h`; see `plain.py`. Places and shifts are secret, so they are only ever masks. */
 
 #define select_nodes ON_PATH(select_nodes)
 #define hash_nodes ON_PATH(hash_nodes)
@@ -16,9 +16,8 @@
 #define TREES_H
 /* Room before the leaves for a copy of the last few, so that a vector can be read across the end. */
 enum { WRAP = 4 };
-typedef struct {
-    _Alignas(64) block nodes[WRAP + MOST_LEAVES];
-} leaf_buffer;
+/* The PCG wrote its outputs a while ago, so they are fetched this many nodes before their use. */
+enum { AHEAD = 128 };
 #define SWAPPED(n, lo, hi) 4 * n + 1, 4 * n, 4 * n + 3, 4 * n + 2
 #endif
 
@@ -31,15 +30,14 @@ ENTRY void select_nodes(const uint32_t sizes[], uint64_t *out, const block *tabl
         uint32_t place = places[i] & (entries - 1);
         vector found = {0};
         size_t entry = 0;
-        for (; entry + WIDTH <= entries; entry += WIDTH)
+        for (; entry + WIDTH <= entries; entry += WIDTH) {
+            __builtin_prefetch(tables + entry + AHEAD);
             found ^= load(tables + entry) & (vector)(first + (uint32_t)entry == place);
-        block node = {0, 0};
-        for (int n = 0; n < WIDTH; n++) node.lo ^= found[2 * n], node.hi ^= found[2 * n + 1];
-        for (; entry < entries; entry++) {
-            uint64_t mask = -opaque(entry == place);
-            node.lo ^= tables[entry].lo & mask, node.hi ^= tables[entry].hi & mask;
         }
-        out[i] = node.lo, out[count + i] = node.hi;
+        pair node = {0};
+        UNROLLED for (int n = 0; n < WIDTH; n++) node ^= pair_at((block *)&found + n);
+        for (; entry < entries; entry++) node ^= pair_at(tables + entry) & -opaque(entry == place);
+        out[i] = node[0], out[count + i] = node[1];
     }
 }
 
@@ -89,12 +87,12 @@ INLINE const block *expand_tree(const cipher *c, const block *parents, const blo
 /* A barrel shifter: each bit of `shift` has a pass that moves all of the leaves or none. The passes
  * alternate between the buffers, starting with the one that `leaves` cannot be in. */
 INLINE const block *rotate_leaves(const block *leaves, size_t bits, uint64_t shift,
-                                  leaf_buffer buffers[2]) {
+                                  block *const buffers[2]) {
     size_t count = (size_t)1 << bits;
     for (size_t pass = 0; pass < bits; pass++) {
         size_t bit = bits - 1 - pass, step = (size_t)1 << bit;
         vector moves = (vector){0} - opaque(shift >> bit & 1);
-        block *to = buffers[~pass & 1].nodes + WRAP;
+        block *to = buffers[~pass & 1];
         for (size_t i = 0; i < count; i += WIDTH) {
             const block *from = step < WIDTH ? leaves + i - step : leaves + (i - step) % count;
             vector stays = load(leaves + i);
@@ -107,9 +105,9 @@ INLINE const block *rotate_leaves(const block *leaves, size_t bits, uint64_t shi
 }
 
 INLINE block total(vector x) {
-    block sum = {0, 0};
-    for (int n = 0; n < WIDTH; n++) sum.lo += x[2 * n], sum.hi += x[2 * n + 1];
-    return sum;
+    pair sum = {0};
+    UNROLLED for (int n = 0; n < WIDTH; n++) sum += pair_at((block *)&x + n);
+    return (block){sum[0], sum[1]};
 }
 
 /* A sum of products of whole words, for which few processors have an instruction. The products of a
@@ -160,11 +158,12 @@ ENTRY void run_trees(const cipher *c, const uint32_t sizes[], block *out, const 
                      const block *corrections, const uint64_t *shifts, const block *tables) {
     size_t trees = sizes[0], payloads = sizes[1], bits = sizes[2], side = sizes[3];
     size_t count = (size_t)1 << bits;
-    leaf_buffer buffers[2];
+    /* Side by side, so that they never compete for a place in the first cache. */
+    _Alignas(64) block room[2 * (WRAP + MOST_LEAVES)];
+    block *const buffers[2] = {room + WRAP, room + 2 * WRAP + count};
     for (size_t tree = 0; tree < trees; tree++, roots += ROOTS) {
-        if (tree + 1 < trees)
-            for (size_t i = 0; i < ROOTS; i += 4) __builtin_prefetch(roots + ROOTS + i);
-        const block *leaves = expand_tree(c, roots, corrections, count, buffers->nodes + WRAP);
+        for (size_t i = 0; i < ROOTS; i += 4) __builtin_prefetch(roots + AHEAD + i);
+        const block *leaves = expand_tree(c, roots, corrections, count, buffers[0]);
         leaves = rotate_leaves(leaves, bits, shifts[tree], buffers);
         corrections += bits - ROOT_BITS;
         for (size_t n = 0; n < payloads; n++, corrections++) {

@@ -1,11 +1,11 @@
-/* The PCG's expansion. Included once for each PATH, from `path.h`; see `plain/pcg.py`.
+/* The PCG's expansion. Included once for each PATH, from `path.h`; see `plain.py`.
  *
  * The taps are public, and are the only addresses that vary.
  */
 #ifndef PCG_H
 #define PCG_H
 
-/* These follow `kernel/pcg.py`. */
+/* These follow `script.py`. */
 enum { BLOCK_LEVELS = 8, BLOCK_OUTPUTS = 1 << BLOCK_LEVELS, BLOCK_BYTES = BLOCK_OUTPUTS / 8 };
 enum { TAPS = 10, SEGMENT_NODES = 13 * BLOCK_OUTPUTS, BASE_NODES = TAPS * SEGMENT_NODES };
 enum { TAP_HASHES = BLOCK_OUTPUTS / 8, TILE_BLOCKS = 128 };

@@ -102,7 +102,7 @@ INLINE void hash(const cipher *c, vector x[], size_t n) {
 #endif
 }
 
-/* From a node's hash to what its children are made of; `plain/hashing.py` says why. */
+/* From a node's hash to what its children are made of; `plain.py` says why. */
 INLINE vector mix(vector x) { return SHUFFLE(x, 1, 0) ^ (x & repeat((block){0, UINT64_MAX})); }
 
 /* The blocks of `x` where those of `nodes` end in 1, and zero elsewhere. */

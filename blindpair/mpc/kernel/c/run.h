@@ -1,4 +1,4 @@
-/* Runs a stage of a script. Included once for each PATH, from `path.h`; see `plain/run.py`. */
+/* Runs a stage of a script. Included once for each PATH, from `path.h`; see `plain.py`. */
 
 #define sum_matrix ON_PATH(sum_matrix)
 #define sum_line ON_PATH(sum_line)

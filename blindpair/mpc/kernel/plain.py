@@ -1,4 +1,4 @@
-"""Scripts in plain Python: the specification that the C kernel is tested against.
+"""The kernel in plain Python: its interface, and the specification that the C is tested against.
 
 A *node* is 128 bits, as two words. The two hosts' nodes are equal, or differ by a secret offset
 whose lowest bit is 1. Only results are specified here: unlike the C, this is not constant-time.
@@ -7,12 +7,18 @@ whose lowest bit is 1. Only results are specified here: unlike the C, this is no
 from collections.abc import Callable, Sequence
 
 import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.lib.stride_tricks import as_strided
+from numpy.typing import NDArray
 
-from blindpair.mpc.kernel.plain.hashing import Hasher
 from blindpair.mpc.kernel.script import (
+    BLOCK_LEVELS,
+    BLOCK_OUTPUTS,
     ROOT_BITS,
+    SEGMENT_NODES,
     SUBSETS,
+    TAPS,
+    Octets,
     Operation,
     Region,
     Rows,
@@ -22,12 +28,55 @@ from blindpair.mpc.kernel.script import (
 )
 
 
-class PlainKernel:
-    def start(self, script: Script, requests: Sequence[Rows]) -> "_Run":
-        return _Run(script, requests)
+class Hasher:
+    """AES under a public key. Blocks are arrays that end in (2,): a low word, then a high one."""
+
+    def __init__(self, key: bytes) -> None:
+        self._aes = Cipher(algorithms.AES(key), modes.ECB()).encryptor()
+
+    def hash(self, blocks: Words) -> Words:
+        """`AES(x) ^ x`"""
+        encrypted = np.frombuffer(self._aes.update(blocks.tobytes()), np.uint64)
+        return encrypted.reshape(blocks.shape) ^ blocks
+
+    def node(self, blocks: Words) -> Words:
+        """`s(AES(x) ^ x)`, where `s(low, high) = (high, low ^ high)`.
+
+        Guo et al. (2020) show `AES(s(x)) ^ s(x)` to be circular correlation robust. This is that
+        hash with every node, and the offset, kept as `s` of itself: so a payload needs no `s`.
+        """
+        low, high = np.moveaxis(self.hash(blocks), -1, 0)
+        return np.stack([high, low ^ high], -1)
+
+    def left_child(self, nodes: Words, correction: Words) -> Words:
+        """In a half-tree DPF (Guo et al. 2023). The right child is this XOR its parent."""
+        child: Words = self.node(nodes) ^ correction * (nodes[..., :1] & 1)
+        return child
+
+    def grow(self, nodes: Words, levels: Words) -> Words:
+        """Trees' `nodes`, (..., count, 2), after so many `levels`, (..., depth, 2)."""
+        for level in range(levels.shape[-2]):
+            left = self.left_child(nodes, levels[..., level, None, :])
+            nodes = np.concatenate([left, left ^ nodes], -2)
+        return nodes
+
+
+class Kernel:
+    """The PCG's methods work on consecutive blocks of one round, numbered from `first`.
+
+    A block's tree grows from its `starts`, (blocks, 2^n, 2): its nodes at level `n`. A leaf's
+    number, and a node's, is the turns that lead to it, the first turn lowest. Bits are packed
+    lowest first.
+    """
+
+    def start(self, script: Script, requests: Sequence[Rows]) -> "Run":
+        return Run(script, requests)
 
     def subset_sums(self, key: bytes, log: Words) -> Words:
-        """Hashing (n, row) gives two choices. Bit `s` of a word's says if it is in subset `s`."""
+        """Of `log`, (rows, columns, words), to (columns, SUBSETS).
+
+        Hashing (n, row) gives two choices. Bit `s` of a word's says whether it is in subset `s`.
+        """
         rows, _, count = log.shape
         row, pair = np.indices((rows, (count + 1) // 2), np.uint64)
         choices = Hasher(key).hash(np.stack([pair, row], -1)).reshape(rows, -1)[:, :count]
@@ -35,8 +84,59 @@ class PlainKernel:
         sums: Words = np.einsum("rcw,rws->cs", log, is_chosen)
         return sums
 
+    def expand(
+        self,
+        key: bytes,
+        first: int,
+        offset_share: Words,
+        base: Words,
+        starts: Words,
+        levels: Words,
+        flips: Octets,
+        out: Words,
+    ) -> None:
+        """A host's outputs, (blocks * BLOCK_OUTPUTS, 2). `levels` is (blocks, levels left, 2)."""
+        leaves = Hasher(key).grow(starts, levels).reshape(-1, 2)
+        tapped = np.bitwise_xor.reduce(base[taps(key, first, len(starts))], 1)
+        out[:] = leaves ^ tapped ^ np.unpackbits(flips, bitorder="little")[:, None] * offset_share
 
-class _Run:
+    def deal_levels(self, key: bytes, offset: Words, starts: Words, noise: Octets) -> Words:
+        """From host A's `starts`, the `levels` that mark each block's leaf number `noise`."""
+        hasher = Hasher(key)
+        leaves = noise.astype(np.uint64)
+        blocks, start_count, _ = starts.shape
+        of_a = starts[np.arange(blocks), leaves % start_count]
+        levels = []
+        for level in range(start_count.bit_length() - 1, BLOCK_LEVELS):
+            turn = (leaves >> level & 1)[:, None]
+            correction = hasher.node(of_a) ^ hasher.node(of_a ^ offset) ^ offset * (1 - turn)
+            of_a = hasher.left_child(of_a, correction) ^ of_a * turn
+            levels.append(correction)
+        return np.stack(levels, 1)
+
+    def samples(self, key: bytes, first: int, base_bits: Octets, noise: Octets) -> Octets:
+        """The bits that the outputs share before any flip."""
+        secret = np.unpackbits(base_bits, bitorder="little")
+        tapped = np.bitwise_xor.reduce(secret[taps(key, first, len(noise))], 1)
+        is_marked = np.arange(BLOCK_OUTPUTS) == noise[:, None]
+        return np.packbits(tapped ^ is_marked.ravel(), bitorder="little")
+
+
+def taps(key: bytes, first: int, blocks: int) -> NDArray[np.int64]:
+    """The public matrix: for each output, the TAPS nodes of the base that it adds.
+
+    Block `b` hashes (b, 1), (b, 2) and so on, and reads 16-bit fractions, segment by segment.
+    """
+    numbers, counters = np.indices((blocks, TAPS * BLOCK_OUTPUTS // 8), np.uint64)
+    stream = Hasher(key).hash(np.stack([first + numbers, 1 + counters], -1))
+    fractions = stream.view("<u2").astype(np.int64).reshape(blocks, TAPS, BLOCK_OUTPUTS)
+    places = (fractions * SEGMENT_NODES >> 16) + SEGMENT_NODES * np.arange(TAPS)[:, None]
+    return places.swapaxes(1, 2).reshape(-1, TAPS)
+
+
+class Run:
+    """`made` has the regions that the requests did not bring: (rows, words), for all in turn."""
+
     def __init__(self, script: Script, requests: Sequence[Rows]) -> None:
         self._stages = iter(script.stages)
         self._rows = [
@@ -51,6 +151,7 @@ class _Run:
         }
 
     def advance(self) -> None:
+        """Run the next stage for each row in turn."""
         stage = next(self._stages)
         for row, given in enumerate(self._rows):
             regions = given | {region: words[row] for region, words in self.made.items()}
@@ -113,10 +214,7 @@ def _spread(
     hasher = Hasher(key.tobytes())
     for tree, nodes in enumerate(roots):
         levels, payloads = np.split(corrections[tree], [bits - ROOT_BITS])
-        for correction in levels:
-            left = hasher.node(nodes) ^ correction * (nodes[:, :1] & 1)
-            nodes = np.concatenate([left, left ^ nodes])
-        leaves = np.roll(nodes, int(shifts[tree]) % len(nodes), axis=0)
+        leaves = np.roll(hasher.grow(nodes, levels), int(shifts[tree]) % 2**bits, axis=0)
         for number, correction in enumerate(payloads):
             # With the levels' own hash, a payload and a level's correction would show the path.
             tweak = np.array([0, 1 + number], np.uint64)

@@ -1,0 +1,293 @@
+"""The C kernel of `c/`, behind checks that keep it inside the arrays that it is given."""
+
+import ctypes
+import math
+import struct
+from collections.abc import Callable, Sequence
+from functools import cache, lru_cache
+from importlib.machinery import EXTENSION_SUFFIXES
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from blindpair.mpc.kernel.plain import Kernel, Run
+from blindpair.mpc.kernel.script import (
+    AXES,
+    BASE_NODES,
+    BLOCK_BYTES,
+    BLOCK_LEVELS,
+    BLOCK_OUTPUTS,
+    ROOT_BITS,
+    ROOTS,
+    SUBSETS,
+    Instruction,
+    Octets,
+    Operation,
+    Region,
+    Rows,
+    Script,
+    View,
+    Words,
+)
+
+LINE_WORDS = 8  # a vector that straddles two cache lines takes twice as long
+
+_BUILT = Path(__file__).with_name(f"_kernel{EXTENSION_SUFFIXES[0]}")
+_MOST_TREE_BITS = 12
+_DEEPEST_START = 6  # the C marks a start with one bit of a word
+_KEY_BYTES = 16
+_CONSTANT = len(Region)  # a region that starts at address zero
+_SHARED_BY_ROWS = (Region.MEMORY, Region.SCRATCH)
+_WORD, _OCTET = np.dtype(np.uint64), np.dtype(np.uint8)
+_ARGUMENTS = {"run": 5, "subset_sums": 6, "pcg_expand": 8, "pcg_deal_levels": 6, "pcg_samples": 5}
+
+_Shape = tuple[int, ...]
+_span = struct.Struct("3Q").pack  # the first block, how many, and the level of their starts
+_no_bytes_at: Callable[[Any], Any] = (ctypes.c_char * 0).from_buffer
+
+
+@cache
+def supported_paths() -> list[str]:
+    """The instruction sets that this processor can use, fastest first."""
+    names = ctypes.CDLL(str(_BUILT)).supported_paths
+    names.restype = ctypes.c_char_p
+    return str(names().decode()).split()
+
+
+class NativeKernel(Kernel):
+    """On the fastest path, or the one that is named. `file` names another build of the C."""
+
+    def __init__(self, path: str | None = None, file: Path = _BUILT) -> None:
+        self.path = path or supported_paths()[0]
+        if self.path not in supported_paths():
+            raise ValueError(f"this processor cannot run the {path} kernel")
+        library = ctypes.CDLL(str(file))
+        self._c = {name: library[f"{name}_{self.path}"] for name in _ARGUMENTS}
+        for name, function in self._c.items():  # a size is passed just as an address is
+            function.restype, function.argtypes = None, [ctypes.c_void_p] * _ARGUMENTS[name]
+
+    def start(self, script: Script, requests: Sequence[Rows]) -> Run:
+        return _Run(self._c["run"], _encode(script), requests)
+
+    def subset_sums(self, key: bytes, log: Words) -> Words:
+        rows, columns, count = log.shape
+        sums = np.zeros((columns, SUBSETS), _WORD)
+        addresses = address(log, log.shape), address(sums, sums.shape)
+        self._c["subset_sums"](_checked(key), rows, columns, count, *addresses)
+        return sums
+
+    def expand(
+        self,
+        key: bytes,
+        first: int,
+        offset_share: Words,
+        base: Words,
+        starts: Words,
+        levels: Words,
+        flips: Octets,
+        out: Words,
+    ) -> None:
+        blocks, level = len(starts), _level(starts)
+        self._c["pcg_expand"](
+            _checked(key),
+            _span(first, blocks, level),
+            address(offset_share, (2,)),
+            address(base, (BASE_NODES, 2)),
+            address(starts, (blocks, 2**level, 2)),
+            address(levels, (blocks, BLOCK_LEVELS - level, 2)),
+            address(flips, (blocks * BLOCK_BYTES,), _OCTET),
+            address(out, (blocks * BLOCK_OUTPUTS, 2)),
+        )
+
+    def deal_levels(self, key: bytes, offset: Words, starts: Words, noise: Octets) -> Words:
+        blocks, level = len(starts), _level(starts)
+        levels = np.empty((blocks, BLOCK_LEVELS - level, 2), _WORD)
+        given = address(offset, (2,)), address(starts, (blocks, 2**level, 2))
+        marks = address(noise, (blocks,), _OCTET), levels.ctypes.data
+        self._c["pcg_deal_levels"](_checked(key), _span(0, blocks, level), *given, *marks)
+        return levels
+
+    def samples(self, key: bytes, first: int, base_bits: Octets, noise: Octets) -> Octets:
+        blocks = len(noise)
+        bits = np.empty(blocks * BLOCK_BYTES, _OCTET)
+        given = address(base_bits, (BASE_NODES // 8,), _OCTET), address(noise, (blocks,), _OCTET)
+        self._c["pcg_samples"](_checked(key), _span(first, blocks, 0), *given, bits.ctypes.data)
+        return bits
+
+
+def _level(starts: Words) -> int:
+    return min((starts.shape[1] - 1).bit_length(), _DEEPEST_START)
+
+
+def _checked(key: bytes) -> bytes:
+    if len(key) != _KEY_BYTES:
+        raise ValueError(f"a key has {_KEY_BYTES} bytes")
+    return key
+
+
+def address(array: np.ndarray, shape: tuple[int, ...], kind: np.dtype = _WORD) -> int:
+    """Raises `ValueError` unless the kernel may take the array to be of that shape and kind."""
+    flags = array.flags
+    if not (flags.aligned and flags.c_contiguous and array.shape == shape and array.dtype == kind):
+        raise ValueError(f"expected aligned words of {kind}, of shape {shape}, end to end")
+    if flags.writeable:  # a third of the cost of `ctypes.data`
+        return ctypes.addressof(_no_bytes_at(array))
+    return array.ctypes.data
+
+
+def aligned(words: int) -> Words:
+    """An empty array that starts a cache line."""
+    whole = np.empty(words + LINE_WORDS, _WORD)
+    skipped = -ctypes.addressof(_no_bytes_at(whole)) // 8 % LINE_WORDS
+    return whole[skipped : skipped + words]
+
+
+class _Run(Run):
+    def __init__(
+        self, run: Callable[..., None], encoded: "_Encoded", requests: Sequence[Rows]
+    ) -> None:
+        words, counts = encoded.script.words, [len(given[Region.INPUT]) for given in requests]
+        shapes = {
+            region: (1 if region is Region.SCRATCH else sum(counts), count)
+            for region, count in words.items()
+            if region not in requests[0]
+        }
+        self.made, starts = _allocate(shapes)
+        table: list[int] = []
+        for given, rows in zip(requests, counts, strict=True):
+            if given.keys() != requests[0].keys():
+                raise ValueError("all requests must bring the same regions")
+            for region, array in given.items():
+                shape = (words[region],) if region is Region.MEMORY else (rows, words[region])
+                starts[region] = address(array, shape)
+            table += [rows, *starts]
+            starts = [
+                at + rows * apart for at, apart in zip(starts, encoded.row_bytes, strict=True)
+            ]
+        self._run, self._encoded = run, iter(encoded.stages)
+        self._arguments = struct.pack(f"{len(table)}Q", *table), len(requests), encoded.packed_bytes
+        self._alive = encoded, requests
+
+    def advance(self) -> None:
+        stage = next(self._encoded)
+        self._run(stage, len(stage), *self._arguments)
+
+
+def _allocate(shapes: dict[Region, tuple[int, int]]) -> tuple[dict[Region, Words], list[int]]:
+    """Arrays that each start a cache line, and their addresses by region."""
+    whole = aligned(sum(rows * words + LINE_WORDS for rows, words in shapes.values()))
+    first, arrays, starts, offset = address(whole, whole.shape), {}, [0] * len(Region), 0
+    for region, (rows, words) in shapes.items():
+        offset += -offset % LINE_WORDS
+        arrays[region] = np.ndarray((rows, words), np.uint64, whole, 8 * offset)
+        starts[region] = first + 8 * offset
+        offset += rows * words
+    return arrays, starts
+
+
+class _Operand(ctypes.Structure):
+    _fields_ = (
+        ("offset", ctypes.c_uint64),
+        ("region", ctypes.c_uint64),
+        ("strides", ctypes.c_int32 * AXES),
+    )
+
+
+class _Instruction(ctypes.Structure):
+    _fields_ = (
+        ("operation", ctypes.c_uint32),
+        ("operand_count", ctypes.c_uint32),
+        ("sizes", ctypes.c_uint32 * AXES),
+        ("operands", _Operand * 6),
+    )
+
+
+class _Encoded:
+    """A script as the kernel reads it. It keeps alive the constants that `stages` point into."""
+
+    def __init__(self, script: Script) -> None:
+        self.script = script
+        self.stages = [(_Instruction * len(s))(*map(self._encode, s)) for s in script.stages]
+        self.row_bytes = [0 if r in _SHARED_BY_ROWS else 8 * script.words[r] for r in Region]
+        self.packed_bytes = struct.pack(f"{len(Region)}Q", *self.row_bytes)
+
+    def _encode(self, instruction: Instruction) -> _Instruction:
+        sizes = _sizes(instruction)
+        operands = [self._operand(operand) for operand in instruction.operands]
+        if len(operands) < 3:  # the kernel's loops step through a third, even if they never read it
+            operands.append(operands[-1])
+        return _Instruction(instruction.operation, len(operands), sizes, tuple(operands))
+
+    def _operand(self, operand: View | Words) -> _Operand:
+        if not isinstance(operand, View):
+            if operand.dtype != np.uint64 or not operand.flags.aligned:
+                raise ValueError("a constant must be aligned words")
+            return _Operand(operand.ctypes.data // 8, _CONSTANT, _strides(operand)[:AXES])
+        reaches = [(n - 1) * step for n, step in zip(operand.shape, operand.strides, strict=True)]
+        first = operand.offset + sum(min(reach, 0) for reach in reaches)
+        last = operand.offset + sum(max(reach, 0) for reach in reaches)
+        if not 0 <= first <= last < self.script.words[operand.region]:
+            raise ValueError("an operand reaches beyond its region's words")
+        return _Operand(operand.offset, operand.region, operand.strides[:AXES])
+
+
+_encode = lru_cache(maxsize=256)(_Encoded)
+
+
+def _sizes(instruction: Instruction) -> _Shape:
+    """What the kernel loops over, once it is clear that every operand is of just that size."""
+    operation, operands, parameters = instruction
+    shapes = [operand.shape for operand in operands]
+    if operation >= Operation.GATHER:
+        sizes, due = _dense_sizes(operation, shapes, parameters)
+        if not all(map(_is_dense, operands)):
+            raise ValueError("these words must lie end to end")
+    else:
+        sizes = ((1,) * AXES + shapes[0])[-AXES:]
+        due = [sizes] * (2 if operation in (Operation.COPY, Operation.RUNNING_SUM) else 3)
+    if shapes != due or not all(map(math.prod, shapes)):
+        raise ValueError(f"{operation.name} expects words of shapes {due}, not {shapes}")
+    return sizes
+
+
+def _dense_sizes(
+    operation: Operation, shapes: list[_Shape], parameters: tuple[int, ...]
+) -> tuple[_Shape, list[_Shape]]:
+    """The sizes, and the shapes that they require."""
+    if operation in (Operation.GATHER, Operation.SCATTER):
+        order = 1 if operation is Operation.SCATTER else -1
+        table, count = shapes[:2][::order][0], shapes[2][0]
+        due = [*[table, (count, *table[1:])][::order], (count,)]
+        return (count, table[0], math.prod(table[1:])), due
+    if operation is Operation.SELECT:
+        count, entries = shapes[1][0], 2 ** (shapes[1][1].bit_length() - 1)
+        return (count, entries), [(2, count), (count, entries, 2), (count,)]
+    if operation is Operation.HASH:
+        count = shapes[0][-1]
+        return (count,), [(2, count), (2,), (2, count)]
+    if operation in (Operation.PACK, Operation.UNPACK):
+        order = 1 if operation is Operation.PACK else -1
+        (bits, first_bit), count = parameters, shapes[::order][1][0]
+        if not (1 <= bits <= 64 and 0 <= first_bit < 64):
+            raise ValueError("a field has 1 to 64 bits, and starts in the first word")
+        due = [(-(-(first_bit + count * bits) // 64),), (count,)]
+        return (count, bits, first_bit), due[::order]
+
+    (bits, side), (trees, corrections, _) = parameters, shapes[3]
+    if not (ROOT_BITS <= bits <= _MOST_TREE_BITS and side in (0, 1)):
+        raise ValueError(f"a tree has {ROOT_BITS} to {_MOST_TREE_BITS} bits, and one of two sides")
+    payloads = corrections - (bits - ROOT_BITS)
+    inputs = [(2,), (trees, ROOTS, 2), (trees, corrections, 2), (trees,)]
+    if operation is Operation.SPREAD:
+        return (trees, payloads, bits, side), [(trees, payloads, 2**bits, 2), *inputs]
+    return (trees, payloads, bits, side), [(trees, 2, payloads, 2), *inputs, (2, 2**bits, 2)]
+
+
+def _strides(operand: View | Words) -> _Shape:
+    return operand.strides if isinstance(operand, View) else tuple(s // 8 for s in operand.strides)
+
+
+def _is_dense(operand: View | Words) -> bool:
+    shape, strides = operand.shape, _strides(operand)
+    return all(n == 1 or strides[at] == math.prod(shape[at + 1 :]) for at, n in enumerate(shape))
