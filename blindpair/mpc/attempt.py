@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import islice, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +17,7 @@ from blindpair.mpc.dealer import SignedDigest, chunk_digest
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.kernel.script import BLOCK_OUTPUTS, Region, Rows, Words
 from blindpair.mpc.pcg import BASE_BYTES, HostExpander
-from blindpair.mpc.schedule import Engine, Step, inputs_by_position
+from blindpair.mpc.schedule import Engine, Step, cut_rows, inputs_by_position
 from blindpair.mpc.wires import LOGS, RANDOM
 
 _RESULTS = (Region.SENT, Region.RECEIVED, Region.PATH, Region.OUTPUT, *LOGS.values())
@@ -42,7 +43,7 @@ class Dealt(NamedTuple):
     chunk_digest: bytes
     pcg_corrections: memoryview
     coin_digests: memoryview
-    given: Rows  # what its script reads, but for the PCG's outputs
+    given: dict[Region, Words]  # what its script reads; `prepare` adds the PCG's outputs
     mac_corrections: memoryview  # host A has none
     check_pads: Words
 
@@ -137,7 +138,6 @@ class Attempt:
         self._pads = seeds.pads(assignment.seed)
         self._check_pads = seeds.check_pads(assignment.seed)
         self._memory = np.zeros(engine.host_script(side, Form()).words[Region.MEMORY], np.uint64)
-        self._prepared: Rows | None = None
         self._exchanged: list[_Exchanged] = []  # since the last token
         # A dealer knows every mask, so it could test guesses at the prompt against a bare hash.
         self._chains = (check.EMPTY, assignment.blinder, assignment.blinder)
@@ -169,7 +169,7 @@ class Attempt:
             self.waiting.append(Dealt(step, self.chunks_fed, of_chunk, *parts))
         self.chunks_fed += 1
 
-    def _given(self, step: Step, dpf_keys: memoryview) -> Rows:
+    def _given(self, step: Step, dpf_keys: memoryview) -> dict[Region, Words]:
         """Made for a whole chunk at once, since between two steps the caches go cold."""
         random = RANDOM[self.side]
         pad_words = self.engine.host_script(self.side, step.form).words[random]
@@ -192,24 +192,23 @@ class Attempt:
             return 0, 0
         return 0 if self.chunks_fed else BASE_BYTES, mac_check.CORRECTION_BYTES
 
-    def prepare(self) -> Rows:
-        """What the next step's script reads. It is made once, as early as it is asked for."""
-        self._prepared = self._prepared or self._expand(self.waiting[0])
-        return self._prepared
-
-    def _expand(self, dealt: Dealt) -> Rows:
-        step = dealt.step
+    def prepare(self) -> None:
+        """Expands the PCG's outputs for the next lot, if one is due. It is done only once."""
+        step, corrections = self.waiting[0].step, self.waiting[0].pcg_corrections
+        if not step.blocks or Region.ROOT_NODES in self.waiting[0].given:
+            return
         words = self.engine.host_script(self.side, step.form).words
-        rows = dict(dealt.given)
-        nodes = self._expander.expand(dealt.pcg_corrections, step.blocks)
+        nodes = self._expander.expand(corrections, step.blocks)
+        lot = [
+            self.waiting[0],
+            *takewhile(lambda it: not it.step.blocks, islice(self.waiting, 1, None)),
+        ]
         for region, block in ((Region.ROOT_NODES, 0), (Region.TABLE_NODES, step.root_blocks)):
-            own = nodes[block * BLOCK_OUTPUTS :].ravel()[: step.rows * words[region]]
-            rows[region] = own.reshape(step.rows, words[region])
-        return rows
-
-    def begin_step(self) -> tuple[Dealt, Rows]:
-        prepared, self._prepared = self.prepare(), None
-        return self.waiting.popleft(), prepared
+            rows = cut_rows(
+                nodes[block * BLOCK_OUTPUTS :].ravel(), len(lot) * step.rows, words[region]
+            )
+            for number, dealt in enumerate(lot):
+                dealt.given[region] = rows[number * step.rows :][: step.rows]
 
     def end_step(self, dealt: Dealt, openings: Sequence[slice], results: Rows) -> Outcome:
         number, engine = len(self.sent), self.engine
@@ -255,10 +254,11 @@ class Cohort:
         self.members: list[_Member] = []
         given, end = [], 0
         for attempt in attempts:
-            dealt, rows = attempt.begin_step()
+            attempt.prepare()
+            dealt = attempt.waiting.popleft()
             start, end = end, end + dealt.step.rows
             self.members.append(_Member(attempt, dealt, slice(start, end)))
-            given.append(rows)
+            given.append(dealt.given)
         self._run = engine.kernel.start(self._script, given)
         self._run.advance()
         self._openings = deque(self._script.openings)

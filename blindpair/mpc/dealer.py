@@ -4,7 +4,7 @@ same one.
 
 from collections.abc import Iterator, Sequence
 from functools import partial
-from itertools import chain, count, groupby, islice, starmap
+from itertools import chain, count, islice, pairwise, starmap
 
 import numpy as np
 
@@ -15,9 +15,9 @@ from blindpair.model.model import Model
 from blindpair.mpc import mac_check, seeds
 from blindpair.mpc.circuit import Form
 from blindpair.mpc.job import Job, Side
-from blindpair.mpc.kernel.script import BLOCK_BYTES, BLOCK_OUTPUTS, Region, Words
+from blindpair.mpc.kernel.script import BLOCK_BYTES, Region
 from blindpair.mpc.pcg import DealerExpander, empty_nodes
-from blindpair.mpc.schedule import Engine, Step, engine_for, inputs_by_position
+from blindpair.mpc.schedule import Engine, Step, cut_rows, engine_for, inputs_by_position
 from blindpair.mpc.wires import LOGS, RANDOM
 
 
@@ -109,8 +109,9 @@ def deal_in_parts(
     chunks = engine.chunks(job)
     steps = _Steps(engine, job, master, manifest)
     for number, chunk in enumerate(chunks):
-        alike = (list(group) for _, group in groupby(chunk, key=lambda step: step.form))
-        for_both, for_b = zip(*map(steps.deal, alike), strict=True)
+        firsts = [at for at, step in enumerate(chunk) if step.blocks]
+        lots = (chunk[first:end] for first, end in pairwise([*firsts, len(chunk)]))
+        for_both, for_b = zip(*map(steps.deal, lots), strict=True)
         base = b"" if number else steps.expander.base_correction
         yield b"".join(for_both), b"".join([base, *for_b])
 
@@ -131,40 +132,29 @@ class _Steps:
         self._memory = np.zeros(engine.dealer_script(Form()).words[Region.MEMORY], np.uint64)
 
     def deal(self, steps: Sequence[Step]) -> tuple[bytes, bytes]:
-        """Consecutive steps of one form, as one run of its script."""
+        """One lot, as one run of its script."""
         kernel, script = self._engine.kernel, self._engine.dealer_script(steps[0].form)
         first, words = steps[0].start, script.words
         inputs = self._inputs[first : steps[-1].positions.stop]
         given = {Region.INPUT: inputs, Region.MEMORY: self._memory}
         for region, source in zip((*RANDOM, Region.FLIPS), (*self._pads, self._flips), strict=True):
             given[region] = source.draw(len(inputs), words[region])
-        # The PCG writes whole blocks. A step's last may run on into the next, which overwrites it.
-        row_nodes = words[Region.ROOT_NODES] // 2
-        roots = empty_nodes(len(inputs) * row_nodes // BLOCK_OUTPUTS + 2)
-        given[Region.ROOT_NODES] = roots[: len(inputs) * row_nodes].reshape(len(inputs), -1)
+        roots = empty_nodes(steps[0].root_blocks)
+        given[Region.ROOT_NODES] = cut_rows(roots.ravel(), len(inputs), words[Region.ROOT_NODES])
         run = kernel.start(script, [given])
-        rows_of = [slice(step.start - first, step.start - first + step.rows) for step in steps]
 
         run.advance()  # which chooses the bits that the PCG must share
-        root_bits, table_bits = run.made[Region.ROOT_BITS], run.made[Region.TABLE_BITS]
-        corrections = [
-            self._program(step, root_bits[rows], table_bits[rows], roots[rows.start * row_nodes :])
-            for step, rows in zip(steps, rows_of, strict=True)
-        ]
+        chosen = (run.made[region].tobytes() for region in (Region.ROOT_BITS, Region.TABLE_BITS))
+        bits = b"".join(part + bytes(-len(part) % BLOCK_BYTES) for part in chosen)
+        corrections = self.expander.program(np.frombuffer(bits, np.uint8), roots)
         run.advance()  # which writes the DPFs that start from those roots
 
+        rows_of = [slice(step.start - first, step.start - first + step.rows) for step in steps]
         logs = [[run.made[region][rows, None] for region in LOGS.values()] for rows in rows_of]
         random = [pads.draw(len(steps), mac_check.RANDOM_WORDS) for pads in self._check_pads]
         coins, for_b = mac_check.deal(kernel, self._engine.model.ring, self._mac_keys, logs, random)
         dpf_keys = [run.made[Region.DPF_KEYS][rows].tobytes() for rows in rows_of]
-        return b"".join(chain(*zip(corrections, coins, dpf_keys, strict=True))), for_b
-
-    def _program(self, step: Step, root_bits: Words, table_bits: Words, roots: Words) -> bytes:
-        """Has the PCG share those bits, and writes host A's outputs for the first to `roots`."""
-        bits = root_bits.tobytes().ljust(step.root_blocks * BLOCK_BYTES, b"\0")
-        bits = (bits + table_bits.tobytes()).ljust(step.blocks * BLOCK_BYTES, b"\0")
-        shown = roots[: step.root_blocks * BLOCK_OUTPUTS]
-        return self.expander.program(np.frombuffer(bits, np.uint8), shown)
+        return b"".join([corrections, *chain(*zip(coins, dpf_keys, strict=True))]), for_b
 
 
 def dealt_wrongly(

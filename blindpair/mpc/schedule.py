@@ -24,7 +24,7 @@ from blindpair.mpc.recording import Recorder
 from blindpair.mpc.wires import Masked, Party, Secrets
 
 CHUNK_BYTES = 2**18
-"""A chunk holds as many steps as fit in this, and a step as many rows. Each has at least one."""
+"""A chunk holds as many lots as fit in this, and a lot as many rows. Each has at least one."""
 
 SLOT_MULTIPLE = 64
 """Dense attention grows by this many slots at a time, so that nearby positions share a form."""
@@ -36,6 +36,8 @@ class Step(NamedTuple):
     """Consecutive positions of one form, which run together and are checked together.
 
     Its preprocessing is the PCG's corrections, then the check's part, then each row's DPF keys.
+    Steps come in *lots*, whose first has the PCG's outputs for them all, and the others none. Each
+    use of the PCG sweeps the processor's caches, and so slows all that follows it.
     """
 
     form: Form
@@ -69,15 +71,16 @@ class Engine:
         check_job(job)
         chunks: list[list[Step]] = []
         room = 0
-        for step in self._steps(job):
-            if step.size > room:
+        for lot in self._lots(job):
+            size = sum(step.size for step in lot)
+            if size > room:
                 chunks.append([])
                 room = CHUNK_BYTES
-            chunks[-1].append(step)
-            room -= step.size
+            chunks[-1] += lot
+            room -= size
         return chunks
 
-    def _steps(self, job: Job) -> Iterator[Step]:
+    def _lots(self, job: Job) -> Iterator[list[Step]]:
         """A sampled token waits for the one before it. The client's tokens run many at once."""
         blocks_before = 0
         for form, group in groupby(self._rows(job), key=lambda row: row[0]):
@@ -85,15 +88,17 @@ class Engine:
             words = self.dealer_script(form).words
             key_bytes = 8 * words[Region.DPF_KEYS]
             outputs = [_WORD_BITS * words[part] for part in (Region.ROOT_BITS, Region.TABLE_BITS)]
-            fitting = CHUNK_BYTES // (key_bytes + sum(outputs) // 2)
-            most_rows = 1 if self.samples(form) else max(fitting, 1)
-            for start in positions[::most_rows]:
-                rows = min(most_rows, positions[-1] + 1 - start)
+            fitting = max(CHUNK_BYTES // (key_bytes + sum(outputs) // 2), 1)
+            for start in positions[::fitting]:
+                rows = min(fitting, positions[-1] + 1 - start)
                 root_blocks, table_blocks = (-(-rows * n // BLOCK_OUTPUTS) for n in outputs)
                 blocks = root_blocks + table_blocks
                 pcg_bytes = pcg.correction_bytes(blocks_before, blocks)
-                size = pcg_bytes + mac_check.COIN_DIGESTS_BYTES + rows * key_bytes
-                yield Step(form, start, rows, root_blocks, blocks, pcg_bytes, size)
+                each = 1 if self.samples(form) else rows
+                size = mac_check.COIN_DIGESTS_BYTES + each * key_bytes
+                first = Step(form, start, each, root_blocks, blocks, pcg_bytes, pcg_bytes + size)
+                later = range(start + each, start + rows)
+                yield [first, *(Step(form, position, 1, 0, 0, 0, size) for position in later)]
                 blocks_before += blocks
 
     def _rows(self, job: Job) -> Iterator[tuple[Form, int]]:
@@ -128,6 +133,10 @@ class Engine:
 
 
 engine_for = cache(Engine)
+
+
+def cut_rows(flat: Words, rows: int, words: int) -> Words:
+    return flat[: rows * words].reshape(rows, words)
 
 
 def inputs_by_position(

@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
-from blindpair.mpc.kernel.script import BASE_NODES, BLOCK_OUTPUTS, TAPS
 from blindpair.mpc.kernel import plain
+from blindpair.mpc.kernel.script import BASE_NODES, BLOCK_OUTPUTS, TAPS
 from blindpair.mpc.pcg import ROUND_BLOCKS
 
 MOST_DEGREE = 12
