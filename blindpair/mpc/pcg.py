@@ -10,14 +10,19 @@ The nodes are chosen in public. So the bits that the outputs share are samples o
 is the tree's one marked leaf. They look random to each host, and the dealer may say in the clear
 which to *flip*, to leave the bits that it wants. A tree's level costs 128 bits, and a flip one.
 
+We run two such generators, *twins*, with their own bases and noise but the same public choices.
+Their nodes lie side by side, so one load from memory serves both, and loads are what this costs.
+A block has 256 outputs of each.
+
 LPN is safe for only so many samples of one base. So blocks come in *rounds*, each with its own key,
 and the end of a round, its *renewal*, makes what the next one needs:
 
     766 blocks   are handed out, flipped to the bits that the dealer wants
-    128 blocks   are flipped to be level 5 of the next round's 1,024 trees, which saves five levels
+    128 blocks   are flipped to be level 5 of the next round's trees, which saves five levels
     130 blocks   are never flipped, so nobody sees their bits, and become the next round's base
 
-Only the first round's base, and its trees' first levels, are sent whole.
+Round 0 is nothing but a renewal. Its base and all its trees' levels must be sent whole, so to save
+bytes it has only the first twin, and twice the blocks. The kernel's second twin is thrown away.
 """
 
 from collections.abc import Iterator
@@ -35,6 +40,7 @@ from blindpair.mpc.kernel.script import (
     BLOCK_BYTES,
     BLOCK_LEVELS,
     BLOCK_OUTPUTS,
+    TWINS,
     Octets,
     Words,
 )
@@ -42,12 +48,15 @@ from blindpair.mpc.kernel.script import (
 ROUND_BLOCKS = 1024
 _START_LEVEL = 5
 _START_NODES = 1 << _START_LEVEL
-_START_BLOCKS = ROUND_BLOCKS * _START_NODES // BLOCK_OUTPUTS
+_START_BLOCKS = ROUND_BLOCKS * _START_NODES * TWINS // BLOCK_OUTPUTS
 _BASE_BLOCKS = BASE_NODES // BLOCK_OUTPUTS
-USABLE_BLOCKS = ROUND_BLOCKS - _START_BLOCKS - _BASE_BLOCKS
+_RENEWAL_BLOCKS = _START_BLOCKS + _BASE_BLOCKS
+USABLE_BLOCKS = ROUND_BLOCKS - _RENEWAL_BLOCKS
+_FIRST_BLOCKS = _RENEWAL_BLOCKS * TWINS
 
 _NODE_BYTES = 16
-BASE_BYTES = BASE_NODES * _NODE_BYTES
+_NODE = np.dtype((np.void, _NODE_BYTES))  # NumPy copies these far faster than pairs of words
+BASE_BYTES = BASE_NODES // TWINS * _NODE_BYTES
 
 
 class Run(NamedTuple):
@@ -59,12 +68,12 @@ class Run(NamedTuple):
 
     @property
     def is_renewal(self) -> bool:
-        return self.first == USABLE_BLOCKS
+        return self.round == 0 or self.first == USABLE_BLOCKS
 
     @property
     def level_bytes(self) -> int:
         levels = BLOCK_LEVELS - _START_LEVEL if self.round else BLOCK_LEVELS
-        return (self.end - self.first) * levels * _NODE_BYTES
+        return (self.end - self.first) * levels * TWINS * _NODE_BYTES
 
     @property
     def size(self) -> int:
@@ -76,10 +85,10 @@ def runs(first_block: int, blocks: int) -> Iterator[Run]:
     """What makes the next `blocks` usable ones. A round is renewed only when more is wanted."""
     while blocks:
         number, first = divmod(first_block, USABLE_BLOCKS)
-        if number and not first:
-            yield Run(number - 1, USABLE_BLOCKS, ROUND_BLOCKS)
+        if not first:
+            yield Run(number, USABLE_BLOCKS, ROUND_BLOCKS) if number else Run(0, 0, _RENEWAL_BLOCKS)
         taken = min(blocks, USABLE_BLOCKS - first)
-        yield Run(number, first, first + taken)
+        yield Run(number + 1, first, first + taken)
         first_block += taken
         blocks -= taken
 
@@ -97,7 +106,7 @@ class _Nodes:
         self._manifest = manifest
         self.offset = _offset_share(side, seed)
         self.key = _round_key(manifest, 0)
-        self.base = _first_base(seed)
+        self.base = _first_base(seed).repeat(TWINS, 0)
         self.starts = _roots(manifest, self.offset)
 
     def expand(self, first: int, levels: Words, flips: Octets, out: Words) -> Words:
@@ -108,12 +117,18 @@ class _Nodes:
         return out[count:]
 
     def renew(self, run: Run, levels: Words, flips: Octets) -> None:
-        unflipped = np.zeros(_BASE_BLOCKS * BLOCK_BYTES, np.uint8)
-        outputs = empty_nodes(len(levels))
-        self.expand(run.first, levels, np.concatenate([flips, unflipped]), outputs)
+        flips = np.concatenate([flips, np.zeros(_BASE_BLOCKS * BLOCK_BYTES, np.uint8)])
+        outputs = empty_nodes(_RENEWAL_BLOCKS)
+        if run.round:
+            self.expand(run.first, levels, flips, outputs)
+        else:
+            levels = levels.reshape(_FIRST_BLOCKS, -1, 1, 2).repeat(TWINS, 2)
+            flips = np.packbits(_unpacked(flips).repeat(TWINS), bitorder="little")
+            self.expand(0, levels, flips, both := empty_nodes(_FIRST_BLOCKS))
+            outputs.view(_NODE)[:] = both.view(_NODE)[::TWINS]
         self.key = _round_key(self._manifest, run.round + 1)
         self.base = outputs[-BASE_NODES:]
-        self.starts = outputs[:-BASE_NODES].reshape(ROUND_BLOCKS, _START_NODES, 2)
+        self.starts = outputs[:-BASE_NODES].reshape(ROUND_BLOCKS, _START_NODES, TWINS, 2)
 
 
 class HostExpander:
@@ -126,14 +141,15 @@ class HostExpander:
 
     def correct_base(self, correction: Buffer) -> None:
         """Host B must be given these `BASE_BYTES` before it expands anything."""
-        self._nodes.base = self._nodes.base ^ _as_nodes(correction, BASE_NODES)
+        self._nodes.base ^= _as_nodes(correction).repeat(TWINS, 0)
 
     def expand(self, corrections: Buffer, blocks: int) -> Words:
         """(blocks * BLOCK_OUTPUTS, 2). `corrections` has the size that `correction_bytes` gives."""
         unread = np.frombuffer(corrections, np.uint8)
         outputs = unwritten = empty_nodes(blocks)
         for run in runs(self._consumed, blocks):
-            levels = unread[: run.level_bytes].view(np.uint64).reshape(run.end - run.first, -1, 2)
+            levels = unread[: run.level_bytes].view(np.uint64)
+            levels = levels.reshape(run.end - run.first, -1, TWINS, 2)
             flips = unread[run.level_bytes : run.size]
             unread = unread[run.size :]
             if run.is_renewal:
@@ -156,8 +172,8 @@ class DealerExpander:
         self.offset: Words = self._of_a.offset ^ _offset_share(Side.B, seed_of_b)
         base_bits = _first_base_bits(master)
         self._deal_round(0, base_bits)
-        apart = np.unpackbits(base_bits, bitorder="little")[:, None] * self.offset
-        self.base_correction: bytes = (self._of_a.base ^ _first_base(seed_of_b) ^ apart).tobytes()
+        apart = np.outer(self.offset, _unpacked(base_bits)[::TWINS]).T
+        self.base_correction = (_first_base(seed_of_a) ^ _first_base(seed_of_b) ^ apart).tobytes()
 
     def program(self, bits: Octets, shown: Words) -> bytes:
         """The corrections that make the next outputs differ just where the packed `bits` are 1.
@@ -183,7 +199,8 @@ class DealerExpander:
 
     def _renew(self, run: Run, levels: Words, samples: Octets) -> Octets:
         noise = _noise(self._master, run.round + 1)
-        one_hot = np.uint32(1) << (noise & (_START_NODES - 1)).astype(np.uint32)
+        places = (noise & (_START_NODES - 1)) * TWINS + np.arange(TWINS, dtype=np.uint64)
+        one_hot = (np.uint64(1) << places).sum(1)  # a block's starts fill one word
         flips: Octets = samples[: one_hot.nbytes] ^ one_hot.view(np.uint8)
         self._of_a.renew(run, levels, flips)
         self._deal_round(run.round + 1, samples[one_hot.nbytes :])
@@ -191,17 +208,32 @@ class DealerExpander:
 
     def _deal_round(self, number: int, base_bits: Octets) -> None:
         """All that does not depend on the wanted bits. It is cheapest in one piece."""
-        key, noise = self._of_a.key, _noise(self._master, number)
+        key, noise = self._of_a.key, _noise(self._master, number)[: len(self._of_a.starts)]
         self._levels = self._kernel.deal_levels(key, self.offset, self._of_a.starts, noise)
         self._samples = self._kernel.samples(key, 0, base_bits, noise)
+        if number == 0:  # only the first twin's are sent, packed as densely as two twins' would be
+            self._levels = self._levels[:, :, 0].reshape(_RENEWAL_BLOCKS, -1, TWINS, 2)
+            self._samples = _even_bits(self._samples)
 
 
 def empty_nodes(blocks: int) -> Words:
     return aligned(2 * blocks * BLOCK_OUTPUTS).reshape(-1, 2)
 
 
-def _as_nodes(data: Buffer, count: int) -> Words:
-    return np.frombuffer(data, np.uint64).reshape(count, 2)
+def _unpacked(bits: Octets) -> Octets:
+    return np.unpackbits(bits, bitorder="little")
+
+
+def _even_bits(bits: Octets) -> Octets:
+    """By shifts and masks alone, since these bits are secret."""
+    kept = bits.view(np.uint16) & 0x5555
+    for shift, mask in ((1, 0x3333), (2, 0x0F0F), (4, 0x00FF)):
+        kept = (kept | kept >> shift) & mask
+    return kept.astype(np.uint8)
+
+
+def _as_nodes(data: Buffer) -> Words:
+    return np.frombuffer(data, np.uint64).reshape(-1, 2)
 
 
 def _round_key(manifest: bytes, number: int) -> bytes:
@@ -217,12 +249,12 @@ def _offset_share(side: Side, seed: bytes) -> Words:
 
 def _roots(manifest: bytes, offset_share: Words) -> Words:
     """Public salts keep them apart: two trees with one root would show the offset."""
-    salts = expand("pcg roots", manifest, size=ROUND_BLOCKS * _NODE_BYTES)
-    return (_as_nodes(salts, ROUND_BLOCKS) ^ offset_share).reshape(ROUND_BLOCKS, 1, 2)
+    salts = expand("pcg roots", manifest, size=_FIRST_BLOCKS * _NODE_BYTES)
+    return (_as_nodes(salts) ^ offset_share).reshape(-1, 1, 1, 2).repeat(TWINS, 2)
 
 
 def _first_base(seed: bytes) -> Words:
-    return _as_nodes(expand("pcg base", seed, size=BASE_BYTES), BASE_NODES)
+    return seeds.RandomWords("pcg base", seed).draw(BASE_NODES // TWINS, 2)
 
 
 def _first_base_bits(master: bytes) -> Octets:
@@ -231,6 +263,6 @@ def _first_base_bits(master: bytes) -> Octets:
 
 
 def _noise(master: bytes, number: int) -> Octets:
-    """Each block's marked leaf. A host that knew them could solve for LPN's secret."""
-    leaves = expand("pcg noise", master, number.to_bytes(4, "little"), size=ROUND_BLOCKS)
-    return np.frombuffer(leaves, np.uint8)
+    """Each tree's marked leaf. A host that knew them could solve for LPN's secret."""
+    leaves = expand("pcg noise", master, number.to_bytes(4, "little"), size=ROUND_BLOCKS * TWINS)
+    return np.frombuffer(leaves, np.uint8).reshape(ROUND_BLOCKS, TWINS)

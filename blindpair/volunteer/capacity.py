@@ -20,7 +20,7 @@ _REQUESTS_PER_CORE = 48
 _PREPROCESSING_MBIT_S = 1.0  # 8.2 MB in 65 s
 _FRAMES_MBIT_S = 0.4  # 3.1 MB each way
 _IDLE_MB = 100
-_SEAT_MB = 20  # one request hosted, one dealt for, and the record of one that has ended
+_SEAT_MB = 23  # one request hosted, one dealt for, and the record of one that has ended
 
 
 @dataclass(frozen=True)

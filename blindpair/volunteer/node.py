@@ -19,6 +19,7 @@ from blindpair.volunteer.core import Equipment
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.switchboard import Switchboard
 
+_OBJECTS_PER_COLLECTION = 20_000  # a pass makes thousands, and reference counting frees them all
 _TRIM_EVERY_S = 5.0
 _FAREWELL_S = 0.5  # for our last frame and tokens to be read before the links close
 
@@ -27,7 +28,7 @@ class Settings(MemberSettings, kw_only=True):
     """What the owner lends. With no `listen` and `address`, as behind NAT, it only deals."""
 
     cores: float = 1.0
-    memory_mb: int = 1300
+    memory_mb: int = 1500
     download_mbit_s: float = 500.0
     upload_mbit_s: float = 100.0
     seats: int = 0  # requests to host at once, and to deal for; it overrides the limits above
@@ -75,6 +76,7 @@ class Node:
         """Serve until cancelled, then drain. A second cancellation stops it at once."""
         await self._prepare(self.member.config)
         gc.freeze()  # or each full collection would stall a frame to walk the engine's scripts
+        gc.set_threshold(_OBJECTS_PER_COLLECTION)
         async with contextlib.AsyncExitStack() as stack:
             if listen := self._settings.listen:
                 serving = self.member.links.serve(listen, self._accept, self._switchboard.slots)

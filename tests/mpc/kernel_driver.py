@@ -17,6 +17,7 @@ from blindpair.mpc.kernel.script import (
     BASE_NODES,
     BLOCK_BYTES,
     BLOCK_LEVELS,
+    TWINS,
     Region,
     Script,
     View,
@@ -116,13 +117,15 @@ class Image:
         """All is secret but the round's key and the blocks' numbers."""
         plain, key, first = Kernel(), bytes(range(16)), 700
         public = self.show(key), self.show(struct.pack("3Q", first, blocks, level))
-        sizes = (2,), (BASE_NODES, 2), (blocks, 2**level, 2), (blocks, BLOCK_LEVELS - level, 2)
+        trees = [(blocks, nodes, TWINS, 2) for nodes in (2**level, BLOCK_LEVELS - level)]
+        sizes = (2,), (BASE_NODES, 2), *trees
         words, places = zip(*(self.draw(*size) for size in sizes), strict=True)
         (flips, flips_at), (bits, bits_at), (noise, noise_at) = (
             (octets := np.frombuffer(self._fill(size), np.uint8), self.hide(octets.tobytes()))
-            for size in (blocks * BLOCK_BYTES, BASE_NODES // 8, blocks)
+            for size in (blocks * BLOCK_BYTES, BASE_NODES // 8, blocks * TWINS)
         )
         offset, base, starts, levels = words
+        noise = noise.reshape(blocks, TWINS)
         outputs = empty_nodes(blocks)
         plain.expand(key, first, offset, base, starts, levels, flips, outputs)
         outputs_at = self.output(outputs)

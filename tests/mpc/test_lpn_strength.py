@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 from blindpair.mpc.kernel import plain
-from blindpair.mpc.kernel.script import BASE_NODES, BLOCK_OUTPUTS, TAPS
+from blindpair.mpc.kernel.script import BLOCK_LEAVES, SEGMENT_NODES, TAPS
 from blindpair.mpc.pcg import ROUND_BLOCKS
 
 MOST_DEGREE = 12
@@ -117,7 +117,7 @@ def _share_kept(rows: np.ndarray) -> float:
     return left / len(counts)
 
 
-OURS = Problem(BASE_NODES, ROUND_BLOCKS, BLOCK_OUTPUTS)
+OURS = Problem(TAPS * SEGMENT_NODES, ROUND_BLOCKS, BLOCK_LEAVES)  # each twin's
 FERRET_B9, FERRET_B12 = Problem(2**16, 2400, 2**9), Problem(2**19, 4200, 2**12)
 Attack = Callable[[Problem], float]
 

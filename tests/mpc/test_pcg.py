@@ -16,10 +16,12 @@ from blindpair.mpc.kernel.native import NativeKernel, supported_paths
 from blindpair.mpc.kernel.script import (
     BASE_NODES,
     BLOCK_BYTES,
+    BLOCK_LEAVES,
     BLOCK_LEVELS,
     BLOCK_OUTPUTS,
     SEGMENT_NODES,
     TAPS,
+    TWINS,
     Octets,
     Words,
 )
@@ -86,7 +88,7 @@ def test_taps_are_distinct_and_cover_the_base_evenly() -> None:
     """A node that was tapped twice would cancel, and leave a lighter row than LPN's estimate."""
     taps = plain.taps(bytes(16), 0, ROUND_BLOCKS)
     assert (taps // SEGMENT_NODES == np.arange(TAPS)).all()
-    counts = np.bincount(taps.ravel(), minlength=BASE_NODES)
+    counts = np.bincount(taps.ravel(), minlength=TAPS * SEGMENT_NODES)
     assert counts.min() > 35
     assert counts.var() < 1.15 * counts.mean()
 
@@ -107,7 +109,7 @@ def test_each_round_has_its_own_key_and_noise(monkeypatch: pytest.MonkeyPatch) -
     targets = Counter[bytes]()
     for key, _, levels in dealt:
         targets[key] += levels
-    assert max(targets.values()) == ROUND_BLOCKS * BLOCK_LEVELS
+    assert max(targets.values()) == pcg._FIRST_BLOCKS * BLOCK_LEVELS * TWINS  # half are never sent
     assert len({noise for _, noise, _ in dealt}) == len(dealt)
 
 
@@ -118,8 +120,8 @@ def test_arrays_of_the_wrong_size_never_reach_the_kernel() -> None:
     good: list[Any] = [
         zeros(),
         zeros(BASE_NODES),
-        zeros(2, 32),
-        zeros(2, 3),
+        zeros(2, 32, TWINS),
+        zeros(2, 3, TWINS),
         _bits(2),
         zeros(2 * BLOCK_OUTPUTS),
     ]
@@ -130,19 +132,20 @@ def test_arrays_of_the_wrong_size_never_reach_the_kernel() -> None:
                 NativeKernel().expand(bytes(16), 0, *[*good[:at], bad, *good[at + 1 :]])
 
 
-def _seen(kernel: plain.Kernel, bits: Octets) -> tuple[Words, Octets]:
-    """What a host is sent in the first round: levels, and flips."""
-    blocks = len(bits) // BLOCK_BYTES
-    corrections = DealerExpander(kernel, MASTER, MANIFEST).program(bits, NONE)
-    levels = np.frombuffer(corrections, np.uint64, blocks * BLOCK_LEVELS * 2).reshape(blocks, -1, 2)
-    flips = np.frombuffer(corrections[levels.nbytes :], np.uint8)
-    return levels, np.unpackbits(flips, bitorder="little")
+def _seen(kernel: plain.Kernel, blocks: int) -> tuple[Words, Octets, Octets]:
+    """What a host is sent in round 0: levels, and flips. Then the bits that those flips hide."""
+    corrections = DealerExpander(kernel, MASTER, MANIFEST).program(_bits(1), NONE)
+    run = next(pcg.runs(0, 1))
+    levels = np.frombuffer(corrections[: run.level_bytes], np.uint64).reshape(-1, BLOCK_LEVELS, 2)
+    flips = np.frombuffer(corrections[run.level_bytes : run.size], np.uint8)
+    hidden = np.arange(32)[:, None] == pcg._noise(MASTER, 1)[:, None] % 32
+    count = blocks * BLOCK_LEAVES
+    return levels[:blocks], pcg._unpacked(flips)[:count], hidden.ravel()[:count].astype(np.uint8)
 
 
 def _share_read(flips: Octets, secret: Octets, bits: Octets) -> float:
-    taps = plain.taps(pcg._round_key(MANIFEST, 0), 0, len(bits) // BLOCK_BYTES)
-    read = flips ^ np.bitwise_xor.reduce(secret[taps], 1)
-    return float(np.mean(read == np.unpackbits(bits, bitorder="little")))
+    taps = plain.taps(pcg._round_key(MANIFEST, 0), 0, len(bits) // BLOCK_LEAVES)
+    return float(np.mean(flips ^ np.bitwise_xor.reduce(secret[taps], 1) == bits))
 
 
 @pytest.mark.parametrize("defended", [True, False])
@@ -153,8 +156,8 @@ def test_reading_the_bits_from_the_flips_with_a_known_base(
     guess = pcg._first_base_bits(seeds.host_seed(MASTER, Side.A))
     if not defended:
         monkeypatch.setattr(pcg, "_first_base_bits", lambda _: guess)
-    _, flips = _seen(NativeKernel(), _bits(16))
-    right = _share_read(flips, np.unpackbits(guess, bitorder="little"), _bits(16))
+    _, flips, bits = _seen(NativeKernel(), 16)
+    right = _share_read(flips, pcg._unpacked(guess)[::TWINS], bits)
     assert abs(right - 0.5) < 0.04 if defended else right > 0.99
 
 
@@ -165,14 +168,36 @@ def test_solving_for_the_base_when_the_noise_is_known(
     """The host knows the first half of the bits, and wants the rest. The base is cut to 2,560."""
     monkeypatch.setattr(plain, "SEGMENT_NODES", 256)
     if not defended:
-        monkeypatch.setattr(pcg, "_noise", lambda *_: np.zeros(ROUND_BLOCKS, np.uint8))
-    bits = _bits(32)
-    _, flips = _seen(plain.Kernel(), bits)
-    flips[::BLOCK_OUTPUTS] ^= 1
-    known = (flips ^ np.unpackbits(bits, bitorder="little"))[: len(flips) // 2]
+        monkeypatch.setattr(pcg, "_noise", lambda *_: np.zeros((ROUND_BLOCKS, TWINS), np.uint8))
+    _, flips, bits = _seen(plain.Kernel(), 32)
+    flips[::BLOCK_LEAVES] ^= 1
+    known = (flips ^ bits)[: len(flips) // 2]
     secret = _solve(plain.taps(pcg._round_key(MANIFEST, 0), 0, 16), known, TAPS * 256)
     right = _share_read(flips, secret, bits)
     assert right < 0.9 if defended else right == 1
+
+
+@pytest.mark.parametrize("shared", [None, "base", "noise"])
+def test_comparing_the_twins_flips(shared: str | None, monkeypatch: pytest.MonkeyPatch) -> None:
+    """They have one matrix. With one base, their flips would differ as the wanted bits do. With one
+    noise, their difference would be equations without any. The base is cut as above.
+    """
+    monkeypatch.setattr(plain, "SEGMENT_NODES", 256)
+    kernel, bits = plain.Kernel(), _bits(32)
+    samples = kernel.samples
+
+    def alike(key: bytes, first: int, base_bits: Octets, noise: Octets) -> Octets:
+        base_bits = (base_bits & 0x55) * 3 if shared == "base" else base_bits
+        return samples(key, first, base_bits, noise[:, [0, 0]] if shared == "noise" else noise)
+
+    monkeypatch.setattr(kernel, "samples", alike)
+    flips = DealerExpander(kernel, MASTER, MANIFEST).program(bits, NONE)[-len(bits) :]
+    apart = np.bitwise_xor(*pcg._unpacked(np.frombuffer(flips, np.uint8) ^ bits).reshape(-1, 2).T)
+    taps, half = plain.taps(pcg._round_key(MANIFEST, 1), 0, 32), len(apart) // 2
+    solved = _solve(taps[:half], apart[:half], TAPS * 256)
+    guesses = (0, np.bitwise_xor.reduce(solved[taps[half:]], 1))
+    right = max(np.mean(apart[half:] == guess) for guess in guesses)
+    assert right > 0.98 if shared else right < 0.9
 
 
 def _solve(terms: np.ndarray, sums: Octets, unknowns: int) -> Octets:
@@ -197,7 +222,9 @@ def test_reading_the_offset_from_two_trees_with_one_root(
 ) -> None:
     """Their first levels would differ by the offset, which opens every tree of the attempt."""
     if not defended:
-        monkeypatch.setattr(pcg, "_roots", lambda _, share: np.tile(share, (ROUND_BLOCKS, 1, 1)))
-    levels, _ = _seen(NativeKernel(), _bits(12))
+        monkeypatch.setattr(
+            pcg, "_roots", lambda _, share: np.tile(share, (pcg._FIRST_BLOCKS, 1, TWINS, 1))
+        )
+    levels, *_ = _seen(NativeKernel(), 12)
     offset = DealerExpander(NativeKernel(), MASTER, MANIFEST).offset
     assert ((levels[:, 0] ^ levels[0, 0]) == offset).all(1).any() != defended

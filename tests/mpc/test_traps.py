@@ -39,7 +39,7 @@ from blindpair.mpc.host import (
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, Job, Side
 from blindpair.mpc.kernel import native
 from blindpair.mpc.kernel.native import supported_paths
-from blindpair.mpc.kernel.script import BLOCK_BYTES, BLOCK_LEVELS, Region
+from blindpair.mpc.kernel.script import BLOCK_BYTES, BLOCK_LEVELS, TWINS, Region
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES, MacCheck
 from blindpair.mpc.replay import BadEvidence, Evidence, deviated
 from blindpair.protocol import envelopes
@@ -361,7 +361,9 @@ def test_trying_one_guess_at_the_offset_on_the_whole_preprocessing(
     blocks, before = Counter[bytes](), 0
     for step in (step for chunk in tiny.chunks(job) for step in chunk):
         for run in pcg.runs(before, step.blocks):
-            blocks[pcg._round_key(MASTER, run.round)] += (run.end - run.first) * BLOCK_LEVELS
+            blocks[pcg._round_key(MASTER, run.round)] += (
+                (run.end - run.first) * BLOCK_LEVELS * TWINS
+            )
         before += step.blocks
         # Each node of a DPF's key is a hash that hides the offset, and so is each hidden pad.
         words = tiny.host_script(Side.A, step.form).words
@@ -481,8 +483,8 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
 @pytest.mark.parametrize(
     ("name", "path", "pinned"),
     [
-        *(("tiny", path, "13 05b0a5be035cc03a2a8028721cea5e52") for path in supported_paths()),
-        ("small", None, "13 16db9f4a953eb659657c9762499c6e2f"),
+        *(("tiny", path, "13 dab0383afa04fec6aaae88e093975a49") for path in supported_paths()),
+        ("small", None, "13 0ddc342461ed7d0f0d1e19215835348b"),
     ],
 )
 def test_preprocessing_and_shares_are_the_same_on_every_processor(

@@ -70,7 +70,7 @@ def test_the_wheel_installs_and_runs_with_no_compiler_and_no_clone(tmp_path: Pat
 _USE_KERNEL = """
 import blindpair.ops.status, blindpair.ops.supervisor
 from blindpair.model import catalogue
-from blindpair.mpc.rerun import warm_up
+from blindpair.mpc.replay import warm_up
 
 warm_up(catalogue.load("tiny"))
 print(next(line.split()[-1] for line in open("/proc/self/maps") if "_kernel." in line))

@@ -73,17 +73,17 @@ async def test_a_vanished_partner_is_reported(live: LiveCommittee) -> None:
 
 
 def test_each_limit_bounds_the_capacity() -> None:
-    ample = capacity_for(1, 1300, 1000, 1000)
-    assert capacity_for(0.25, 1300, 1000, 1000).hosting < ample.hosting
+    ample = capacity_for(1, 1500, 1000, 1000)
+    assert capacity_for(0.25, 1500, 1000, 1000).hosting < ample.hosting
     assert capacity_for(1, 300, 1000, 1000).hosting < ample.hosting
-    assert capacity_for(1, 1300, 50, 1000).hosting < ample.hosting
-    assert capacity_for(1, 1300, 1000, 20).dealing == 14
+    assert capacity_for(1, 1500, 50, 1000).hosting < ample.hosting
+    assert capacity_for(1, 1500, 1000, 20).dealing == 14
     with pytest.raises(BadInput):
         capacity_for(1, 100, 1000, 1000)
 
 
 def test_a_dealer_takes_no_more_than_its_line_can_start_in_time() -> None:
-    assert [capacity_for(1, 1300, 500, up).dealing for up in (2, 18, 100)] == [1, 12, 36]
+    assert [capacity_for(1, 1500, 500, up).dealing for up in (2, 18, 100)] == [1, 12, 36]
     with pytest.raises(BadInput):
         capacity_for(1, 1000, 500, 1.3)
 

@@ -5,7 +5,6 @@ import math
 import struct
 from collections.abc import Callable, Sequence
 from functools import cache, lru_cache
-from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +20,7 @@ from blindpair.mpc.kernel.script import (
     ROOT_BITS,
     ROOTS,
     SUBSETS,
+    TWINS,
     Instruction,
     Octets,
     Operation,
@@ -33,7 +33,7 @@ from blindpair.mpc.kernel.script import (
 
 LINE_WORDS = 8  # a vector that straddles two cache lines takes twice as long
 
-_BUILT = Path(__file__).with_name(f"_kernel{EXTENSION_SUFFIXES[0]}")
+_BUILT = Path(__file__).with_name("_kernel.abi3.so")
 _MOST_TREE_BITS = 12
 _DEEPEST_START = 6  # the C marks a start with one bit of a word
 _KEY_BYTES = 16
@@ -94,24 +94,27 @@ class NativeKernel(Kernel):
             _span(first, blocks, level),
             address(offset_share, (2,)),
             address(base, (BASE_NODES, 2)),
-            address(starts, (blocks, 2**level, 2)),
-            address(levels, (blocks, BLOCK_LEVELS - level, 2)),
+            address(starts, (blocks, 2**level, TWINS, 2)),
+            address(levels, (blocks, BLOCK_LEVELS - level, TWINS, 2)),
             address(flips, (blocks * BLOCK_BYTES,), _OCTET),
             address(out, (blocks * BLOCK_OUTPUTS, 2)),
         )
 
     def deal_levels(self, key: bytes, offset: Words, starts: Words, noise: Octets) -> Words:
         blocks, level = len(starts), _level(starts)
-        levels = np.empty((blocks, BLOCK_LEVELS - level, 2), _WORD)
-        given = address(offset, (2,)), address(starts, (blocks, 2**level, 2))
-        marks = address(noise, (blocks,), _OCTET), levels.ctypes.data
+        levels = np.empty((blocks, BLOCK_LEVELS - level, TWINS, 2), _WORD)
+        given = address(offset, (2,)), address(starts, (blocks, 2**level, TWINS, 2))
+        marks = address(noise, (blocks, TWINS), _OCTET), levels.ctypes.data
         self._c["pcg_deal_levels"](_checked(key), _span(0, blocks, level), *given, *marks)
         return levels
 
     def samples(self, key: bytes, first: int, base_bits: Octets, noise: Octets) -> Octets:
         blocks = len(noise)
         bits = np.empty(blocks * BLOCK_BYTES, _OCTET)
-        given = address(base_bits, (BASE_NODES // 8,), _OCTET), address(noise, (blocks,), _OCTET)
+        given = (
+            address(base_bits, (BASE_NODES // 8,), _OCTET),
+            address(noise, (blocks, TWINS), _OCTET),
+        )
         self._c["pcg_samples"](_checked(key), _span(first, blocks, 0), *given, bits.ctypes.data)
         return bits
 

@@ -12,12 +12,13 @@ from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
 from blindpair.mpc.kernel.script import (
+    BLOCK_LEAVES,
     BLOCK_LEVELS,
-    BLOCK_OUTPUTS,
     ROOT_BITS,
     SEGMENT_NODES,
     SUBSETS,
     TAPS,
+    TWINS,
     Octets,
     Operation,
     Region,
@@ -64,9 +65,9 @@ class Hasher:
 class Kernel:
     """The PCG's methods work on consecutive blocks of one round, numbered from `first`.
 
-    A block's tree grows from its `starts`, (blocks, 2^n, 2): its nodes at level `n`. A leaf's
-    number, and a node's, is the turns that lead to it, the first turn lowest. Bits are packed
-    lowest first.
+    A block's trees grow from its `starts`, (blocks, 2^n, TWINS, 2): their nodes at level `n`. A
+    leaf's number, and a node's, is the turns that lead to it, the first turn lowest. The twins
+    alternate in the base and in the outputs. Bits are packed lowest first.
     """
 
     def start(self, script: Script, requests: Sequence[Rows]) -> "Run":
@@ -95,20 +96,20 @@ class Kernel:
         flips: Octets,
         out: Words,
     ) -> None:
-        """A host's outputs, (blocks * BLOCK_OUTPUTS, 2). `levels` is (blocks, levels left, 2)."""
-        leaves = Hasher(key).grow(starts, levels).reshape(-1, 2)
-        tapped = np.bitwise_xor.reduce(base[taps(key, first, len(starts))], 1)
-        out[:] = leaves ^ tapped ^ np.unpackbits(flips, bitorder="little")[:, None] * offset_share
+        """A host's outputs, (outputs, 2). `levels` is (blocks, levels left, TWINS, 2)."""
+        leaves = Hasher(key).grow(starts.swapaxes(1, 2), levels.swapaxes(1, 2)).swapaxes(1, 2)
+        tapped = base.reshape(-1, TWINS, 2)[taps(key, first, len(starts))]
+        flipped = np.unpackbits(flips, bitorder="little")[:, None] * offset_share
+        out[:] = leaves.reshape(-1, 2) ^ np.bitwise_xor.reduce(tapped, 1).reshape(-1, 2) ^ flipped
 
     def deal_levels(self, key: bytes, offset: Words, starts: Words, noise: Octets) -> Words:
-        """From host A's `starts`, the `levels` that mark each block's leaf number `noise`."""
-        hasher = Hasher(key)
-        leaves = noise.astype(np.uint64)
-        blocks, start_count, _ = starts.shape
-        of_a = starts[np.arange(blocks), leaves % start_count]
+        """From host A's `starts`, the `levels` that mark the leaves in `noise`, (blocks, TWINS)."""
+        hasher, leaves, start_count = Hasher(key), noise.astype(np.uint64), starts.shape[1]
+        blocks, twins = np.indices(noise.shape)
+        of_a = starts[blocks, leaves % start_count, twins]
         levels = []
         for level in range(start_count.bit_length() - 1, BLOCK_LEVELS):
-            turn = (leaves >> level & 1)[:, None]
+            turn = (leaves >> level & 1)[..., None]
             correction = hasher.node(of_a) ^ hasher.node(of_a ^ offset) ^ offset * (1 - turn)
             of_a = hasher.left_child(of_a, correction) ^ of_a * turn
             levels.append(correction)
@@ -116,20 +117,20 @@ class Kernel:
 
     def samples(self, key: bytes, first: int, base_bits: Octets, noise: Octets) -> Octets:
         """The bits that the outputs share before any flip."""
-        secret = np.unpackbits(base_bits, bitorder="little")
+        secret = np.unpackbits(base_bits, bitorder="little").reshape(-1, TWINS)
         tapped = np.bitwise_xor.reduce(secret[taps(key, first, len(noise))], 1)
-        is_marked = np.arange(BLOCK_OUTPUTS) == noise[:, None]
-        return np.packbits(tapped ^ is_marked.ravel(), bitorder="little")
+        is_marked = np.arange(BLOCK_LEAVES)[:, None] == noise[:, None]
+        return np.packbits(tapped.ravel() ^ is_marked.ravel(), bitorder="little")
 
 
 def taps(key: bytes, first: int, blocks: int) -> NDArray[np.int64]:
-    """The public matrix: for each output, the TAPS nodes of the base that it adds.
+    """The public matrix: for each leaf, the TAPS nodes of its twin's base that it adds.
 
     Block `b` hashes (b, 1), (b, 2) and so on, and reads 16-bit fractions, segment by segment.
     """
-    numbers, counters = np.indices((blocks, TAPS * BLOCK_OUTPUTS // 8), np.uint64)
+    numbers, counters = np.indices((blocks, TAPS * BLOCK_LEAVES // 8), np.uint64)
     stream = Hasher(key).hash(np.stack([first + numbers, 1 + counters], -1))
-    fractions = stream.view("<u2").astype(np.int64).reshape(blocks, TAPS, BLOCK_OUTPUTS)
+    fractions = stream.view("<u2").astype(np.int64).reshape(blocks, TAPS, BLOCK_LEAVES)
     places = (fractions * SEGMENT_NODES >> 16) + SEGMENT_NODES * np.arange(TAPS)[:, None]
     return places.swapaxes(1, 2).reshape(-1, TAPS)
 

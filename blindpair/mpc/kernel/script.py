@@ -26,12 +26,14 @@ SUBSETS = 41
 """A false opening is left out of all the check's random subsets, or cancels, with chance 2^-41."""
 
 # The shape of the PCG, which `mpc/pcg.py` explains.
+TWINS = 2
 BLOCK_LEVELS = 8
-BLOCK_OUTPUTS = 1 << BLOCK_LEVELS
+BLOCK_LEAVES = 1 << BLOCK_LEVELS  # of each twin's tree
+BLOCK_OUTPUTS = BLOCK_LEAVES * TWINS
 BLOCK_BYTES = BLOCK_OUTPUTS // 8
 TAPS = 10
-SEGMENT_NODES = 13 * BLOCK_OUTPUTS
-BASE_NODES = TAPS * SEGMENT_NODES
+SEGMENT_NODES = 13 * BLOCK_LEAVES  # of each twin's base
+BASE_NODES = TAPS * SEGMENT_NODES * TWINS
 
 
 class Region(enum.IntEnum):

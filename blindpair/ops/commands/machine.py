@@ -28,7 +28,7 @@ def join(
         Path | None, typer.Argument(help="From your group. Needed only the first time.")
     ] = None,
     cores: Annotated[float | None, typer.Option(min=0.05, help="At most 1, the default.")] = None,
-    memory_mb: Annotated[int | None, typer.Option(help="By default 1300.")] = None,
+    memory_mb: Annotated[int | None, typer.Option(help="By default 1500.")] = None,
     download_mbit_s: Annotated[float | None, typer.Option(help="By default 500.")] = None,
     upload_mbit_s: Annotated[float | None, typer.Option(help="By default 100.")] = None,
     monthly_gb: Annotated[float | None, typer.Option(help="A data cap. 0 removes it.")] = None,

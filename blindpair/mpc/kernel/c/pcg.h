@@ -6,11 +6,12 @@
 #define PCG_H
 
 /* These follow `script.py`. */
-enum { BLOCK_LEVELS = 8, BLOCK_OUTPUTS = 1 << BLOCK_LEVELS, BLOCK_BYTES = BLOCK_OUTPUTS / 8 };
-enum { TAPS = 10, SEGMENT_NODES = 13 * BLOCK_OUTPUTS, BASE_NODES = TAPS * SEGMENT_NODES };
-enum { TAP_HASHES = BLOCK_OUTPUTS / 8, TILE_BLOCKS = 128 };
+enum { TWINS = 2, BLOCK_LEVELS = 8, BLOCK_LEAVES = 1 << BLOCK_LEVELS };
+enum { BLOCK_OUTPUTS = BLOCK_LEAVES * TWINS, BLOCK_BYTES = BLOCK_OUTPUTS / 8 };
+enum { TAPS = 10, SEGMENT_NODES = 13 * BLOCK_LEAVES, BASE_NODES = TAPS * SEGMENT_NODES * TWINS };
+enum { TAP_HASHES = BLOCK_LEAVES / 8, TILE_BLOCKS = 64, PASS_TAPS = 2 };
 
-typedef uint64_t two_blocks __attribute__((vector_size(32)));
+typedef uint64_t twins __attribute__((vector_size(16 * TWINS), aligned(8), may_alias));
 
 typedef struct {
     uint64_t first, blocks, start_level;
@@ -34,9 +35,9 @@ ALWAYS_INLINE block block_at(const void *from) {
 #define add_taps ON_PATH(add_taps)
 #define add_bits ON_PATH(add_bits)
 
-/* Where a block's outputs tap one segment, times `scale`. */
+/* Where a block's leaves tap one segment, times `scale`. */
 INLINE void draw_taps(const cipher *c, uint64_t number, size_t segment, uint16_t scale,
-                      uint16_t taps[BLOCK_OUTPUTS]) {
+                      uint16_t taps[BLOCK_LEAVES]) {
     vector counter = repeat((block){number, 1 + segment * TAP_HASHES});
     for (int i = 0; i < WIDTH; i++) counter[2 * i + 1] += i;
     for (size_t i = 0; i < TAP_HASHES; i += ABREAST * WIDTH) {
@@ -45,18 +46,21 @@ INLINE void draw_taps(const cipher *c, uint64_t number, size_t segment, uint16_t
         hash(c, x, ABREAST);
         EACH_VECTOR(j, ABREAST) store((block *)taps + i + j * WIDTH, x[j]);
     }
-    for (size_t i = 0; i < BLOCK_OUTPUTS; i++)
+    for (size_t i = 0; i < BLOCK_LEAVES; i++)
         taps[i] = (uint16_t)((uint32_t)taps[i] * SEGMENT_NODES >> 16) * scale;
 }
 
 /* A block's leaves, with the flips applied. */
 INLINE void grow_leaves(const cipher *c, size_t start_level, const block *starts,
                         const block *levels, const uint8_t *flips, vector share, block *out) {
-    size_t count = (size_t)1 << start_level;
+    size_t count = (size_t)TWINS << start_level;
     store(out, (vector){0});
     memcpy(out, starts, count * sizeof *out);
-    for (; count < BLOCK_OUTPUTS; count *= 2) {
-        vector correction = repeat(block_at(levels++));
+    for (; count < BLOCK_OUTPUTS; count *= 2, levels += TWINS) {
+        /* The twins' corrections in turn, for a vector that starts at an even node or an odd. */
+        block alternate[WIDTH + 1];
+        for (int i = 0; i <= WIDTH; i++) alternate[i] = block_at(levels + i % TWINS);
+        vector corrections[TWINS] = {load(alternate), load(alternate + (WIDTH == 1))};
         EACH_FLIGHT(i, n, count) {
             vector x[ABREAST];
             EACH_VECTOR(j, n) x[j] = load(out + i + j * WIDTH);
@@ -64,7 +68,7 @@ INLINE void grow_leaves(const cipher *c, size_t start_level, const block *starts
             /* On the first levels a vector is wider than the level, so the right is stored last. */
             EACH_VECTOR(j, n) {
                 block *at = out + i + j * WIDTH;
-                vector parent = load(at), left = mix(x[j]) ^ if_odd(parent, correction);
+                vector parent = load(at), left = mix(x[j]) ^ if_odd(parent, corrections[j % TWINS]);
                 store(at, left);
                 store(at + count, left ^ parent);
             }
@@ -81,29 +85,22 @@ INLINE void grow_leaves(const cipher *c, size_t start_level, const block *starts
     }
 }
 
-/* Loads are what this waits for, so taps are read, and outputs changed, two at a time. */
+/* Adds `PASS_TAPS` segments, from number `segment` on. Loads are what this waits for. */
 INLINE void add_taps(const cipher *c, uint64_t number, size_t segment, const block *base,
                      block *out) {
-    _Alignas(64) uint16_t taps[BLOCK_OUTPUTS]; /* in words: an address can scale by 8, not 16 */
-    draw_taps(c, number, segment, 2, taps);
-    const uint64_t *words = (const uint64_t *)(base + segment * SEGMENT_NODES);
-    _Pragma("GCC unroll 2") for (size_t i = 0; i < BLOCK_OUTPUTS; i += 2) {
-        uint32_t two;
-        memcpy(&two, taps + i, sizeof two);
-        pair tapped[2] = {pair_at(words + (uint16_t)two), pair_at(words + (two >> 16))};
-#if WIDTH == 1
-        for (int j = 0; j < 2; j++) store(out + i + j, load(out + i + j) ^ tapped[j]);
-#else
-        two_blocks sums;
-        memcpy(&sums, out + i, sizeof sums);
-        sums ^= __builtin_shufflevector(tapped[0], tapped[1], 0, 1, 2, 3);
-        memcpy(out + i, &sums, sizeof sums);
-#endif
+    _Alignas(64) uint16_t taps[PASS_TAPS][BLOCK_LEAVES]; /* in words: addresses scale by 8 at most */
+    for (size_t n = 0; n < PASS_TAPS; n++) draw_taps(c, number, segment + n, 2 * TWINS, taps[n]);
+    const uint64_t *words = (const uint64_t *)(base + segment * SEGMENT_NODES * TWINS);
+    _Pragma("GCC unroll 4") for (size_t i = 0; i < BLOCK_LEAVES; i++) {
+        twins sums = ((twins *)out)[i];
+        UNROLLED for (size_t n = 0; n < PASS_TAPS; n++)
+            sums ^= *(const twins *)(words + n * 2 * SEGMENT_NODES * TWINS + taps[n][i]);
+        ((twins *)out)[i] = sums;
     }
 }
 
-/* The base is as large as many processors' second cache, and is cold, since requests take turns.
- * So a tile of blocks takes one segment at a time, and meanwhile fetches the next. */
+/* The base is larger than most processors' second cache. So a tile of blocks takes it a few
+ * segments at a time, and meanwhile fetches the next. */
 TARGET void ON_PATH(pcg_expand)(const uint8_t *key, const pcg_span *span, const block *offset_share,
                                 const block *base, const block *starts, const block *levels,
                                 const uint8_t *flips, block *out) {
@@ -112,14 +109,14 @@ TARGET void ON_PATH(pcg_expand)(const uint8_t *key, const pcg_span *span, const 
     size_t level = span->start_level, tiles = (span->blocks + TILE_BLOCKS - 1) / TILE_BLOCKS;
     for (size_t tile = 0; tile < tiles; tile++) {
         size_t from = span->blocks * tile / tiles, to = span->blocks * (tile + 1) / tiles;
-        size_t fetched = SEGMENT_NODES / (to - from);
-        for (size_t segment = 0; segment < TAPS; segment++) {
-            const block *next = base + (segment + 1) % TAPS * SEGMENT_NODES;
+        size_t fetched = PASS_TAPS * SEGMENT_NODES * TWINS / (to - from);
+        for (size_t segment = 0; segment < TAPS; segment += PASS_TAPS) {
+            const block *next = base + (segment + PASS_TAPS) % TAPS * SEGMENT_NODES * TWINS;
             for (size_t b = from; b < to; b++, next += fetched) {
                 for (size_t i = 0; i < fetched; i += 4) __builtin_prefetch(next + i, 0, 2);
                 if (segment == 0)
-                    grow_leaves(&c, level, starts + (b << level),
-                                levels + b * (BLOCK_LEVELS - level), flips + b * BLOCK_BYTES,
+                    grow_leaves(&c, level, starts + (b * TWINS << level),
+                                levels + b * TWINS * (BLOCK_LEVELS - level), flips + b * BLOCK_BYTES,
                                 repeat(block_at(offset_share)), out + b * BLOCK_OUTPUTS);
                 add_taps(&c, span->first + b, segment, base, out + b * BLOCK_OUTPUTS);
             }
@@ -127,7 +124,7 @@ TARGET void ON_PATH(pcg_expand)(const uint8_t *key, const pcg_span *span, const 
     }
 }
 
-/* Each block takes two places of a flight: host A's node on the path, and host B's. */
+/* Each tree takes two places of a flight: host A's node on the path, and host B's. */
 TARGET void ON_PATH(pcg_deal_levels)(const uint8_t *key, const pcg_span *span, const block *offset,
                                      const block *starts, const uint8_t *noise, block *levels) {
     enum { AT_ONCE = ABREAST * WIDTH / 2 };
@@ -135,14 +132,15 @@ TARGET void ON_PATH(pcg_deal_levels)(const uint8_t *key, const pcg_span *span, c
     set_key(&c, key);
     size_t count = (size_t)1 << span->start_level, depth = BLOCK_LEVELS - span->start_level;
     vector apart = repeat(block_at(offset));
-    for (size_t from = 0; from < span->blocks; from += AT_ONCE) {
-        size_t blocks = span->blocks - from < AT_ONCE ? span->blocks - from : AT_ONCE;
+    for (size_t from = 0; from < span->blocks * TWINS; from += AT_ONCE) {
+        size_t trees = at_most(span->blocks * TWINS - from, AT_ONCE);
         block of_a[AT_ONCE] = {0}, leaves[AT_ONCE] = {0}, corrections[AT_ONCE];
-        for (size_t b = 0; b < blocks; b++) {
+        for (size_t b = 0; b < trees; b++) {
             uint64_t leaf = noise[from + b], marked = (uint64_t)1 << (leaf & (count - 1));
+            const block *own = starts + (from + b) / TWINS * count * TWINS + b % TWINS;
             pair kept = {0};
             for (size_t i = 0; i < count; i++, marked >>= 1)
-                kept ^= pair_at(starts + (from + b) * count + i) & -(marked & 1);
+                kept ^= pair_at(own + i * TWINS) & -(marked & 1);
             of_a[b] = (block){kept[0], kept[1]};
             leaves[b].lo = leaf;
         }
@@ -159,47 +157,52 @@ TARGET void ON_PATH(pcg_deal_levels)(const uint8_t *key, const pcg_span *span, c
                 store(of_a + j * WIDTH,
                       mix(x[2 * j]) ^ if_odd(node, correction) ^ if_odd(turn, node));
             }
-            for (size_t b = 0; b < blocks; b++)
-                memcpy(levels + (from + b) * depth + level, corrections + b, sizeof(block));
+            for (size_t b = 0; b < trees; b++)
+                memcpy(levels + ((from + b) / TWINS * depth + level) * TWINS + b % TWINS,
+                       corrections + b, sizeof(block));
         }
     }
 }
 
 #if WIDTH == 4
-/* A segment's bits fit in seven registers, and one instruction looks up 32 words in two of them.
- * That is several times as fast as reading them one by one. */
-INLINE void add_bits(const uint8_t *secret, const uint16_t *taps, uint32_t *bits) {
-    for (size_t segment = 0; segment < TAPS; segment++, secret += SEGMENT_NODES / 8) {
-        __m512i parts[7];
-        UNROLLED for (int i = 0; i < 6; i++) parts[i] = _mm512_loadu_si512(secret + 64 * i);
-        parts[6] = _mm512_maskz_loadu_epi16(0xffff, secret + 64 * 6);
-        UNROLLED for (size_t i = 0; i < BLOCK_OUTPUTS / 32; i++) {
-            __m512i tap = _mm512_loadu_si512(taps + segment * BLOCK_OUTPUTS + 32 * i);
+/* A segment's bits fit in 13 registers, and one instruction looks up 32 words in two of them. That
+ * is several times as fast as reading them one by one. */
+INLINE void add_bits(const uint8_t *secret, const uint16_t *taps, uint64_t *bits) {
+    __m512i sums[BLOCK_LEAVES / 32] = {0};
+    for (size_t segment = 0; segment < TAPS; segment++, secret += SEGMENT_NODES * TWINS / 8) {
+        __m512i parts[13];
+        UNROLLED for (int i = 0; i < 13; i++) parts[i] = _mm512_loadu_si512(secret + 64 * i);
+        UNROLLED for (size_t i = 0; i < BLOCK_LEAVES / 32; i++) {
+            __m512i tap = _mm512_loadu_si512(taps + segment * BLOCK_LEAVES + 32 * i);
             __m512i word = _mm512_srli_epi16(tap, 4);
-            __m512i found = _mm512_permutexvar_epi16(word, parts[6]);
-            UNROLLED for (int part = 4; part >= 0; part -= 2)
+            __m512i found = _mm512_permutexvar_epi16(word, parts[12]);
+            UNROLLED for (int part = 10; part >= 0; part -= 2)
                 found = _mm512_mask_mov_epi16(
                     found, _mm512_cmplt_epu16_mask(word, _mm512_set1_epi16(32 * (part + 2))),
                     _mm512_permutex2var_epi16(parts[part], word, parts[part + 1]));
-            found = _mm512_srlv_epi16(found, tap & _mm512_set1_epi16(15));
-            bits[i] ^= _mm512_test_epi16_mask(found, _mm512_set1_epi16(1));
+            sums[i] ^= _mm512_srlv_epi16(found, tap & _mm512_set1_epi16(15));
         }
+    }
+    /* Each twin's bit goes to a byte of its own. */
+    UNROLLED for (size_t i = 0; i < BLOCK_LEAVES / 32; i++) {
+        __m512i two = sums[i] & _mm512_set1_epi16(3);
+        bits[i] ^= _mm512_test_epi8_mask(two | _mm512_slli_epi16(two, 7), _mm512_set1_epi8(1));
     }
 }
 #else
-/* Here `secret` has a byte for each bit. */
-INLINE void add_bits(const uint8_t *secret, const uint16_t *taps, uint32_t *bits) {
-    for (size_t word = 0; word < BLOCK_OUTPUTS / 32; word++) {
-        uint32_t sums = 0;
+/* Here `secret` has a byte for each two twins' bits. */
+INLINE void add_bits(const uint8_t *secret, const uint16_t *taps, uint64_t *bits) {
+    for (size_t word = 0; word < BLOCK_LEAVES / 32; word++) {
+        uint64_t sums = 0;
         for (int i = 30; i >= 0; i -= 2) {
             uint8_t even = 0, odd = 0;
             UNROLLED for (size_t segment = 0; segment < TAPS; segment++) {
                 uint32_t two;
-                memcpy(&two, taps + segment * BLOCK_OUTPUTS + 32 * word + i, sizeof two);
+                memcpy(&two, taps + segment * BLOCK_LEAVES + 32 * word + i, sizeof two);
                 even ^= secret[segment * SEGMENT_NODES + (uint16_t)two];
                 odd ^= secret[segment * SEGMENT_NODES + (two >> 16)];
             }
-            sums = sums << 2 | odd << 1 | even;
+            sums = sums << 4 | odd << 2 | even;
         }
         bits[word] ^= sums;
     }
@@ -213,18 +216,22 @@ TARGET void ON_PATH(pcg_samples)(const uint8_t *key, const pcg_span *span, const
 #if WIDTH == 4
     const uint8_t *secret = base_bits;
 #else
-    uint8_t secret[BASE_NODES];
+    uint8_t secret[BASE_NODES / TWINS];
     for (size_t i = 0; i < BASE_NODES / 8; i++)
-        UNROLLED for (size_t bit = 0; bit < 8; bit++) secret[8 * i + bit] = base_bits[i] >> bit & 1;
+        UNROLLED for (size_t n = 0; n < 4; n++) secret[4 * i + n] = base_bits[i] >> 2 * n & 3;
 #endif
     for (size_t b = 0; b < span->blocks; b++) {
-        _Alignas(64) uint16_t taps[TAPS * BLOCK_OUTPUTS];
+        _Alignas(64) uint16_t taps[TAPS * BLOCK_LEAVES];
         for (size_t segment = 0; segment < TAPS; segment++)
-            draw_taps(&c, span->first + b, segment, 1, taps + segment * BLOCK_OUTPUTS);
-        uint32_t bits[BLOCK_OUTPUTS / 32];
-        uint32_t marked_word = 1u << noise[b] / 32, marked_bit = 1u << noise[b] % 32;
-        for (size_t i = 0; i < BLOCK_OUTPUTS / 32; i++)
-            bits[i] = marked_bit & -(marked_word >> i & 1);
+            draw_taps(&c, span->first + b, segment, WIDTH == 4 ? TWINS : 1,
+                      taps + segment * BLOCK_LEAVES);
+        uint64_t bits[BLOCK_OUTPUTS / 64] = {0};
+        for (size_t twin = 0; twin < TWINS; twin++) {
+            uint64_t marked = noise[b * TWINS + twin] * TWINS + twin, one = 1;
+            uint64_t marked_word = opaque(one << marked / 64), bit = opaque(one << marked % 64);
+            for (size_t i = 0; i < BLOCK_OUTPUTS / 64; i++)
+                bits[i] |= bit & -opaque(marked_word >> i & 1);
+        }
         add_bits(secret, taps, bits);
         memcpy(out + b * BLOCK_BYTES, bits, BLOCK_BYTES);
     }
