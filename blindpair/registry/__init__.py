@@ -1,7 +1,8 @@
 """Who is in the network: enrolment, liveness and the signed roster.
 
-its own view               attendance.py, suspension.py
-agreeing with the others   council.py, on the `agenda` and the `rolls`
-the shell                  node.py; desk.py for links, and board.py for the ledger
-what it keeps              archive.py for notices, and shelf.py for past rosters
+its own view               attendance.py, suspension.py, and watcher.py for the page's mirrors
+agreeing with the others   agreement.py, on the `agenda` and the `votes`; seat.py does its I/O
+serving the machines       server.py
+what it keeps              archive.py for notices and past rosters; amendments.py for the chain
+the process                node.py
 """

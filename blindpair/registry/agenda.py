@@ -7,6 +7,7 @@ on, and which holds the signed claims that justify it. So nobody leads, and nobo
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
+from statistics import median_high
 from typing import Generic, NamedTuple, TypeVar
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
@@ -28,7 +29,8 @@ class Changes(NamedTuple):
     separated: Couples
 
     def joined(self, other: "Changes") -> "Changes":
-        return Changes(_gravest(self.removals, other.removals), self.separated | other.separated)
+        both = sorted([*self.removals.items(), *other.removals.items()], key=_place_and_gravity)
+        return Changes(dict(both), self.separated | other.separated)  # The gravest comes last.
 
     def exceeds(self, earlier: "Changes") -> bool:
         return earlier != self == self.joined(earlier)
@@ -41,7 +43,8 @@ class Call(Message, tag="call"):
     """It is time for `epoch`: here is whom I see, and a commitment to my part of the randomness."""
 
     epoch: Count
-    roll_digest: Bytes32
+    at_s: Count  # Unix time, by the caller's clock
+    vote_digest: Bytes32
     commitment: Bytes32
     publication: Publication
 
@@ -72,20 +75,24 @@ class Statement(Message):
     call: Signed[Call] | None = None
     reveal: Signed[Reveal] | None = None
     opinion: Signed[Opinion] | None = None
-    vote: Certificate | None = None  # with this registry's signature alone
+    partial: Certificate | None = None  # with this registry's signature alone
 
 
 class Opening(Message):
     epoch: Count
-    at_s: Count  # Unix time
     calls: tuple[Signed[Call], ...]
+
+    @property
+    def at_s(self) -> int:
+        """The median of a majority's clocks, so that no one registry can misdate an epoch."""
+        return median_high(call.claim.at_s for call in self.calls)
 
     def digest(self) -> bytes:
         return digest("opening", encode(self))
 
 
 class Agenda(Message):
-    """An epoch is opened, then drawn by `reveals`, then amended by `opinions`."""
+    """An epoch is opened, then drawn by `reveals`, then revised by `opinions`."""
 
     opening: Opening
     reveals: tuple[Signed[Reveal], ...] = ()
@@ -165,37 +172,31 @@ def extends(config: Config, later: Agenda, earlier: Agenda) -> bool:
 
 
 def agreed_publication(config: Config, calls: Sequence[Signed[Call]]) -> Publication | None:
-    votes = Counter(call.claim.publication for call in calls)
-    return next((each for each, count in votes.items() if count >= config.majority), None)
+    counts = Counter(call.claim.publication for call in calls)
+    return next((each for each, count in counts.items() if count >= config.majority), None)
 
 
 def agreed_changes(config: Config, opinions: Sequence[Signed[Opinion]]) -> Changes:
-    votes = Counter(couple for opinion in opinions for couple in set(opinion.claim.separated))
-    separated = {couple for couple, count in votes.items() if count >= config.majority}
+    counts = Counter(couple for opinion in opinions for couple in set(opinion.claim.separated))
+    separated = {couple for couple, count in counts.items() if count >= config.majority}
     return Changes(_agreed_removals(config, opinions), separated)
 
 
 def _agreed_removals(config: Config, opinions: Sequence[Signed[Opinion]]) -> Removals:
     """For each machine, the gravest removal that a majority would at least give it."""
-    votes: dict[int, list[Removal]] = defaultdict(list)
+    counts: dict[int, list[Removal]] = defaultdict(list)
     for opinion in opinions:
         for position, removal in dict(opinion.claim.removals).items():
-            votes[position].append(removal)
+            counts[position].append(removal)
     return {
         position: sorted(removals, key=_GRAVITY.__getitem__)[-config.majority]
-        for position, removals in sorted(votes.items())
+        for position, removals in sorted(counts.items())
         if len(removals) >= config.majority
     }
 
 
-def _gravest(first: Removals, second: Removals) -> Removals:
-    return {
-        position: max(
-            (each[position] for each in (first, second) if position in each),
-            key=_GRAVITY.__getitem__,
-        )
-        for position in sorted(first.keys() | second.keys())
-    }
+def _place_and_gravity(removal: tuple[int, Removal]) -> tuple[int, int]:
+    return removal[0], _GRAVITY[removal[1]]
 
 
 def _genuine(config: Config, claims: Iterable[Signed[Claim] | None]) -> list[Signed[Claim]]:

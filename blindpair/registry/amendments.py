@@ -6,7 +6,6 @@ chain that it can find between its folder and the ledger, so losing either loses
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -16,7 +15,7 @@ from blindpair.ledger.store import ABSENT, Store
 from blindpair.net.folder import write_if_room
 from blindpair.protocol.amendments import decode_chain
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import Roster, decode_signed_roster
+from blindpair.protocol.roster import decode_signed_roster
 
 CHAIN_FILE = "chain"
 _LEDGER_KEY = "registry/chain"
@@ -60,9 +59,8 @@ async def _hand_over(store: Store, directory: Directory) -> None:
     for instance. A registry that is new, or has just restarted, can get that only from the others.
     """
     entry, epoch = await store.get(_HANDOVER_KEY), 0
-    with contextlib.suppress(PeerFault, Unavailable):
+    with contextlib.suppress(PeerFault):
         signed = decode_signed_roster(entry.value if entry else b"")
-        Roster(directory.latest, signed).check_fresh(time.time())
         directory.add_roster(signed)
         epoch = signed.certificate.version.epoch
     if directory.rosters and epoch < directory.newest.epoch:

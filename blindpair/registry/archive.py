@@ -1,9 +1,15 @@
-"""Takes in reports. They are kept in the ledger, and those that never lapse on disk too."""
+"""What a registry must not forget: the notices that it was given, and the rosters still honoured.
+
+Notices are kept in the ledger, and those that never lapse on disk too. Rosters are kept on disk,
+since the ledger has only the newest, and none during a draw. Without them, no question from such an
+epoch could go on after every registry had restarted.
+"""
 
 import asyncio
 import contextlib
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault, Unavailable
@@ -20,10 +26,12 @@ from blindpair.protocol.notices import (
     Verdict,
     check_notice,
 )
+from blindpair.protocol.roster import decode_signed_roster
 
 # A report goes to every registry, so reading the ledger is only for what we missed.
 REREAD_S = 30.0
 WRITE_S = 0.5
+_ROSTERS_S = 0.05
 
 HEARING_S = 12.0  # a conflict usually leads to a verdict well within this
 _LEDGER_WAIT_S = 1.0
@@ -44,7 +52,10 @@ class Archive:
     ) -> None:
         self._store, self._directory, self._announce = store, directory, announce
         self._verdicts = Folder(folder.path / "verdicts").path
+        self._rosters = Folder(folder.path / "rosters").path
+        self._kept_epochs: list[int] | None = None  # until those on disk have been restored
         self._unsaved: set[Notice] = set()
+        self.is_read = asyncio.Event()  # set once we have all the notices in the ledger
         for path in self._verdicts.glob("*.verdict"):
             self._restore(path.read_bytes())
 
@@ -61,7 +72,19 @@ class Archive:
                 path = self._verdicts / f"{notice.name.hex()}.verdict"
                 await asyncio.to_thread(write_if_room, path, encode(notice))
 
-    async def reread(self) -> None:
+    def restore_rosters(self) -> None:
+        """Call it once the newest is known, so that an old disk is never taken for the present."""
+        if self._kept_epochs is not None:
+            return
+        self._kept_epochs = []
+        for path in self._rosters.glob("*.roster"):
+            with contextlib.suppress(PeerFault, OSError):
+                signed = decode_signed_roster(path.read_bytes())
+                if signed.certificate.version.epoch < self._directory.newest.epoch:
+                    self._directory.add_roster(signed)
+        self._directory.forget(time.time())
+
+    async def _reread(self) -> None:
         entries = await self._store.list(PREFIX)
         directory = self._directory
         for key, entry in entries.items():
@@ -72,18 +95,29 @@ class Archive:
         lasting += directory.revocations.values()
         self._unsaved = {notice for notice in lasting if _key(notice) not in entries}
         self._announce()
+        self.is_read.set()
 
-    async def run(self) -> None:
-        reread_at_s = time.monotonic() + REREAD_S
+    async def keep_notices(self) -> None:
+        reread_at_s = 0.0
         while True:
-            await asyncio.sleep(WRITE_S)
             with contextlib.suppress(Unavailable):
                 if time.monotonic() > reread_at_s:
-                    await self.reread()
+                    await self._reread()
                     reread_at_s = time.monotonic() + REREAD_S
                 for notice in list(self._unsaved):
                     await self._store.compare_and_set(_key(notice), ABSENT, encode(notice))
                     self._unsaved.discard(notice)
+            await asyncio.sleep(WRITE_S)
+
+    async def keep_rosters(self) -> None:
+        """Each is written as its epoch begins, and again with its removals when that has ended."""
+        while True:
+            await asyncio.sleep(_ROSTERS_S)
+            rosters = self._directory.rosters
+            if self._kept_epochs not in (None, list(rosters)):
+                self._kept_epochs = list(rosters)
+                files = {f"{epoch}.roster": encode(each.signed) for epoch, each in rosters.items()}
+                await asyncio.to_thread(_mirror_into, self._rosters, files)
 
     def _restore(self, encoded: bytes) -> Notice | None:
         try:
@@ -137,6 +171,15 @@ class Archive:
                     version, turn = entry.version if entry else ABSENT, (notice.name, time.time())
                     await self._store.compare_and_set(key, version, encode(turn))
         return True
+
+
+def _mirror_into(folder: Path, files: dict[str, bytes]) -> None:
+    for path in list(folder.iterdir()):
+        if path.name not in files:
+            path.unlink()
+    for name, content in files.items():
+        if not (path := folder / name).exists() or path.read_bytes() != content:
+            write_if_room(path, content)
 
 
 def _key(notice: Notice) -> str:

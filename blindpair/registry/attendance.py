@@ -11,8 +11,8 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
 from blindpair.registry.agenda import Changes, Removals
-from blindpair.registry.rolls import Roll, by_position
 from blindpair.registry.suspension import separated, suspended
+from blindpair.registry.votes import Vote, by_position
 
 # Clients and volunteers find out for themselves that a service is down, and one that was removed
 # off for a restart would be missed until the next epoch.
@@ -42,7 +42,7 @@ class Attendance:
     """Its clock stops while this registry does, so that its own pause makes nobody look silent."""
 
     def __init__(self, directory: Directory, now_s: float) -> None:
-        self._directory = directory
+        self.directory = directory
         self._config, self._rules = directory.config, directory.config.rules
         self._presences: dict[bytes, Presence] = {}
         self._suspended: dict[bytes, float] = {}  # until when, whatever becomes of its accusers
@@ -50,10 +50,6 @@ class Attendance:
         self.lying_mirrors: set[str] = set()  # their operators, by this registry's own watcher
         self._ticked_s, self._clock_s, self._last_arrival_s = now_s, 0.0, 0.0
         self.has_heard_all = False  # since our start, every living machine has had time to find us
-
-    @property
-    def suspended(self) -> set[bytes]:
-        return set(self._suspended)
 
     def is_ready_for(self, config: Config) -> bool:
         linked = (presence for presence in self._presences.values() if presence.linked)
@@ -69,7 +65,8 @@ class Attendance:
     def knows(self, roster: Roster) -> bool:
         return all(m.key in self._presences for role in Role for m in roster.serving(role))
 
-    def tick(self, now_s: float) -> None:
+    def tick(self, now_s: float) -> set[bytes]:
+        """Returns the machines that we now suspend."""
         self._clock_s += min(now_s - self._ticked_s, MAX_STEP_S)
         self._ticked_s = now_s
         is_quiet = self._clock_s - self._last_arrival_s > QUIET_S
@@ -81,14 +78,15 @@ class Attendance:
         self._suspended = {
             key: at_s for key, at_s in self._suspended.items() if at_s > self._clock_s
         }
-        for key in suspended(self._directory, self._is_present, self._suspended.keys()):
-            self._suspended[key] = self._clock_s + self._rules.suspension_s
+        offenders = suspended(self.directory, self._is_present, self._suspended.keys())
+        self._suspended |= dict.fromkeys(offenders, self._clock_s + self._rules.suspension_s)
+        return offenders
 
     def join(self, peer: bytes, enrolment: Enrolment) -> Presence:
         machine = enrolment.machine
         if machine.key != peer:
             raise PeerFault("the enrolment is another machine's")
-        check_enrolment(self._directory.latest, enrolment)
+        check_enrolment(self.directory.latest, enrolment)
         self._require_invited(machine)
         self._make_room(enrolment)
         earlier = self._presences.get(peer)
@@ -100,9 +98,9 @@ class Attendance:
         self._presences[peer] = Presence(enrolment, self._clock_s, reachable)
         return self._presences[peer]
 
-    def recall_judges(self, roll: Roll) -> None:
-        """From any registry's roll, or after a restart we would forget a silent judge we need."""
-        for enrolment in (each for each in roll.enrolments if each.machine.role is Role.JUDGE):
+    def recall_judges(self, vote: Vote) -> None:
+        """From any registry's vote, or after a restart we would forget a silent judge we need."""
+        for enrolment in (each for each in vote.enrolments if each.machine.role is Role.JUDGE):
             known = {self._presences[key].enrolment.machine.operator for key in self._last_judges()}
             is_needed = len(known) < FEWEST_JUDGES
             if is_needed and enrolment.machine.operator not in known:
@@ -114,9 +112,9 @@ class Attendance:
         presence.heard_s, presence.draining = self._clock_s, draining
         presence.config_version = config_version
 
-    def roll(self) -> Roll:
-        fit, directory = list(filter(self._is_admitted, self._fit())), self._directory
-        return Roll(
+    def vote(self) -> Vote:
+        fit, directory = list(filter(self._is_admitted, self._fit())), self.directory
+        return Vote(
             tuple(presence.enrolment for presence in fit),
             tuple(presence.enrolment.machine.key for presence in fit if presence.reachable),
             directory.newest.pairs if directory.rosters else (),
@@ -124,7 +122,7 @@ class Attendance:
         )
 
     def changes(self, listing: Listing) -> Changes:
-        couples = by_position(listing, separated(self._directory, listing.epoch))
+        couples = by_position(listing, separated(self.directory, listing.epoch))
         return Changes(self.removals(listing.machines), couples)
 
     def removals(self, machines: tuple[Machine, ...]) -> Removals:
@@ -160,7 +158,7 @@ class Attendance:
         return bool(parted) and not has_committee(roster)
 
     def _recent_quarrels(self, epoch: int) -> set[frozenset[bytes]]:
-        accusations = (complaint.accusation for complaint in self._directory.complaints.values())
+        accusations = (complaint.accusation for complaint in self.directory.complaints.values())
         return {each.couple for each in accusations if epoch - each.epoch < _EPOCHS_LOOKED_BACK}
 
     def _last_judges(self) -> set[bytes]:
@@ -178,7 +176,7 @@ class Attendance:
             for key in self._suspended
             if (presence := self._presences.get(key))
         } | {
-            machine.operator for key in self._suspended if (machine := self._directory.machine(key))
+            machine.operator for key in self._suspended if (machine := self.directory.machine(key))
         }
         version = self._config.version  # a volunteer without its model would only decline work
         return [
@@ -186,7 +184,7 @@ class Attendance:
             for key, presence in self._presences.items()
             if presence.reachable is not None
             and not self._removal(machine := presence.enrolment.machine)
-            and (machine.operator not in watched or self._directory.machine(key))
+            and (machine.operator not in watched or self.directory.machine(key))
             and (machine.role is not Role.VOLUNTEER or presence.config_version >= version)
         ]
 
@@ -199,7 +197,7 @@ class Attendance:
         return True
 
     def _removal(self, machine: Machine) -> Removal | None:
-        if self._directory.verdict_on(machine):
+        if self.directory.verdict_on(machine):
             return Removal.EVICTED
         if machine.role is Role.MIRROR and machine.operator in self.lying_mirrors:
             return Removal.EVICTED
@@ -226,7 +224,7 @@ class Attendance:
 
     def _require_invited(self, machine: Machine) -> None:
         """A machine that we refuse to hear is soon removed, as any silent one is."""
-        if machine.operator in self._directory.revocations:
+        if machine.operator in self.directory.revocations:
             raise PeerFault("its group has withdrawn the invitation")
 
     def _make_room(self, enrolment: Enrolment) -> None:

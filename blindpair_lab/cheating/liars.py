@@ -21,12 +21,12 @@ from blindpair.net.http import Reply
 from blindpair.protocol import polls
 from blindpair.protocol.polls import Ask, Offer, Reason, Refusal
 from blindpair.protocol.roster import Certificate, Removal, sign_version
-from blindpair.registry.agenda import Changes
+from blindpair.registry.agenda import Call, Changes, sign_claim
+from blindpair.registry.agreement import Agreement
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.council import Council
-from blindpair.registry.desk import Feed
-from blindpair.registry.rolls import Roll
+from blindpair.registry.server import Feed
+from blindpair.registry.votes import Vote
 from blindpair.relay.service import Relay
 from blindpair_lab.cheating.cheaters import flipped
 
@@ -144,16 +144,16 @@ class Liar:
             self.on_lie("an opinion that evicts everyone")
             return Changes(dict.fromkeys(range(len(listing.machines)), Removal.EVICTED), set())
 
-        def see_nobody(*_: object) -> Roll:
-            self.on_lie("an empty roll")
-            return Roll((), (), ())
+        def see_nobody(*_: object) -> Vote:
+            self.on_lie("an empty vote")
+            return Vote((), (), ())
 
-        def misdate(agenda: Any, *_: object) -> Any:
-            if agenda is None:
-                return None
+        def misdate(signed: Any, agreement: Agreement, claim: Any) -> Any:
+            if not isinstance(claim, Call):
+                return signed
             self.on_lie("a draw at the wrong time")
-            opening = replace(agenda.opening, at_s=agenda.opening.at_s + _WRONG_TIME_S)
-            return replace(agenda, opening=opening)
+            claim = replace(claim, at_s=claim.at_s + _WRONG_TIME_S)
+            return sign_claim(agreement.config, agreement._signer, agreement.position, claim)
 
         def forge(update: Any, feed: Feed) -> Any:
             if not update or not update.certificates:
@@ -168,10 +168,10 @@ class Liar:
             return replace(update, certificates=(Certificate(version, signatures),))
 
         self._alter(Attendance.changes, Attendance, evict_all)
-        self._alter(Attendance.roll, Attendance, see_nobody)
-        self._alter(Council._open, Council, misdate)
+        self._alter(Attendance.vote, Attendance, see_nobody)
+        self._alter(Agreement._sign, Agreement, misdate)
         self._alter(Feed.take, Feed, forge)
-        self._skip(Council._reveal, Council, "a secret kept back")
+        self._skip(Agreement._reveal, Agreement, "a secret kept back")
         self._skip(Archive.take, Archive, "a report swallowed")
 
     def _alter(self, method: Callable[..., Any], owner: type, alter: Callable[..., Any]) -> None:

@@ -377,3 +377,23 @@ def test_the_alerts_and_the_dashboard_use_only_metrics_that_nodes_export(apart: 
             exported |= set(re.findall(r"# TYPE (\w+)", reply.read().decode()))
     assert len(metrics_in_use()) > 10
     assert metrics_in_use() <= exported
+
+
+def test_a_new_group_takes_over_a_registry_and_a_replica(apart: Apart) -> None:
+    apart.apply("maple", GROUPS["cedar"])
+    application, amendment = apart.root / "maple/maple.application", apart.root / "amendment"
+    apart.office("admit", application)
+    apart.accept("maple")
+    keys = _publication(apart).token_key_floor
+    shown = apart.amend("leave=cedar", f"join={application}")
+    assert "- registries: " in shown
+    assert "+ replicas: 'maple'" in shown
+    command("amendment", "publish", amendment, "--dir", apart.root / "maple")
+    apart.supervise("maple")
+    wait_until(lambda: "Serving" in apart.said("maple"))  # Only a replica that commits says so.
+    wait_until(lambda: apart.said("cedar").rpartition("RoleStarted")[2].count("RoleExited") >= 3)
+    roster = asyncio.run(Office(apart.root / "office").roster())
+    assert [each.operator for each in roster.config.replicas] == ["alder", "birch", "maple"]
+    assert roster.listing.publication.token_key_floor >= keys > 0
+    wait_until(lambda: not apart.status().problems)
+    _ask(apart)

@@ -17,7 +17,7 @@ from blindpair.protocol.notices import (
 )
 from blindpair.protocol.roster import Machine, Removal, Roster
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.rolls import Roll
+from blindpair.registry.votes import Vote
 from tests.support.amending import amended, roster_under
 from tests.support.federation import JUDGES, Federation
 
@@ -97,7 +97,7 @@ def test_an_operator_is_held_to_its_invitation_but_may_replace_a_machine() -> No
         attendance.join(second.machine.key, second)
     presence.linked = False
     attendance.join(second.machine.key, second)
-    assert attendance.roll().enrolments == (second,)
+    assert attendance.vote().enrolments == (second,)
 
 
 def test_a_wiped_sibling_returns_at_its_own_address_and_the_culprit_nowhere() -> None:
@@ -118,7 +118,7 @@ def test_an_address_holds_one_machine_of_an_operator() -> None:
     new = court.federation.add(Role.VOLUNTEER, old.operator, address=old.address)
     for machine in (old, new):
         attendance.join(machine.key, court.federation.enrolment(machine)).reachable = True
-    assert [enrolment.machine for enrolment in attendance.roll().enrolments] == [new]
+    assert [enrolment.machine for enrolment in attendance.vote().enrolments] == [new]
 
 
 @pytest.mark.parametrize("has_spare", [False, True])
@@ -134,7 +134,7 @@ def test_a_lost_judge_stays_listed_if_no_committee_could_be_drawn_without_it(
         for judge in others:
             attendance.join(judge.key, court.federation.enrolment(judge))
         attendance.tick(now_s)
-    listed = {enrolment.machine for enrolment in attendance.roll().enrolments}
+    listed = {enrolment.machine for enrolment in attendance.vote().enrolments}
     assert len(listed) == JUDGES
     assert (lost in listed) != has_spare
 
@@ -163,11 +163,11 @@ def test_a_pardon_lets_the_operator_back_but_never_the_key() -> None:
     assert court.directory.verdict_on(federation.add(Role.VOLUNTEER, "gate/v1"))
 
 
-def test_a_registry_that_has_restarted_recalls_a_dead_judge_from_anothers_roll() -> None:
+def test_a_registry_that_has_restarted_recalls_a_dead_judge_from_anothers_vote() -> None:
     court = Court()
     attendance = Attendance(court.directory, 0)
     enrolments = tuple(map(court.federation.enrolment, court.judges))
-    attendance.recall_judges(Roll(enrolments, (), ()))
+    attendance.recall_judges(Vote(enrolments, (), ()))
     for now_s in range(100):
         attendance.tick(now_s)
-    assert attendance.roll().enrolments == enrolments
+    assert attendance.vote().enrolments == enrolments

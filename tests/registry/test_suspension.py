@@ -146,7 +146,7 @@ def test_a_suspension_lasts_though_a_stall_that_led_to_it_is_later_forgiven() ->
             attendance.join(machine.key, town.federation.enrolment(machine))
         attendance.tick(now_s)
     assert town.suspended(dead=4) == set()
-    assert attendance.suspended == {town.keys[1]}
+    assert attendance._suspended.keys() == {town.keys[1]}
 
 
 def wants_new_epoch(town: Town, epoch: int = 1) -> bool:

@@ -13,7 +13,7 @@ from blindpair.judge import node as judge
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import ReplyKey, seal_tokens
 from blindpair.registry.agenda import Opening
-from blindpair.registry.council import Council
+from blindpair.registry.agreement import Agreement
 from blindpair.volunteer import host as hosting
 from blindpair_lab.cheating.cheaters import Cheater, flipped
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, Trick
@@ -173,7 +173,7 @@ def everything_loses_power_until_after_the_deadline(schedule: Schedule) -> Sched
 def everything_loses_power_as_an_epoch_is_drawn(schedule: Schedule) -> Schedule:
     """The ledger then has an unfinished draw, in place of the roster that the question names."""
     is_asked, is_cut = [], []
-    tick, cut, reveal = Core.tick, FaultPlayer._power_cut, Council._reveal
+    tick, cut, reveal = Core.tick, FaultPlayer._power_cut, Agreement._reveal
 
     def note_ask(core: Core, now_s: float) -> None:
         if core.in_flight:
@@ -184,13 +184,13 @@ def everything_loses_power_as_an_epoch_is_drawn(schedule: Schedule) -> Schedule:
         is_cut.append(True)
         await cut(faults, *arguments)
 
-    def dawdle(council: Council, opening: Opening) -> None:
+    def dawdle(agreement: Agreement, opening: Opening) -> None:
         if is_cut or not is_asked:
-            reveal(council, opening)
+            reveal(agreement, opening)
 
     substitute(Core, tick=note_ask)
     substitute(FaultPlayer, _power_cut=note_cut)
-    substitute(Council, _reveal=dawdle)
+    substitute(Agreement, _reveal=dawdle)
     return everything_loses_power(schedule)
 
 

@@ -9,6 +9,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.net.files import Files
+from blindpair.net.folder import Folder
 from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.member import background
 from blindpair.protocol import heartbeat, launching
@@ -29,25 +30,21 @@ _CONFIGS_ENDORSED = 5
 # Volunteers need a new epoch at once, but removals can wait: they only show them their own state.
 UPDATES_PER_S = 500
 
+TakeNotice = Callable[[Notice, bytes], Awaitable[None]]  # with its reporter's key
+
 
 class News:
-    """Wakes every link that waits for it."""
+    """Wakes the links that wait for it: all of them for a new epoch, and else those not resting."""
 
     def __init__(self) -> None:
-        self.count = 0
-        self._changed = asyncio.Event()
+        self.changed, self.new_epoch = asyncio.Event(), asyncio.Event()
 
-    def announce(self) -> None:
-        self.count += 1
-        self._changed.set()
-        self._changed = asyncio.Event()
-
-    async def is_past(self, count: int, wait_s: float) -> bool:
-        if self.count == count:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(wait_s):
-                    await self._changed.wait()
-        return self.count != count
+    def announce(self, is_new_epoch: bool = False) -> None:
+        self.changed.set()
+        self.changed = asyncio.Event()
+        if is_new_epoch:
+            self.new_epoch.set()
+            self.new_epoch = asyncio.Event()
 
 
 class Feed:
@@ -118,23 +115,14 @@ class Feed:
         return notices
 
 
-class Desk:
+class Server:
     def __init__(
-        self,
-        signer: Signer,
-        files: Files,
-        links: Links,
-        directory: Directory,
-        attendance: Attendance,
-        news: News,
-        new_epochs: News,
-        take_notice: Callable[[Notice, bytes], Awaitable[None]],
+        self, folder: Folder, links: Links, attendance: Attendance, news: News, take: TakeNotice
     ) -> None:
-        self._signer, self._files = signer, files
-        self._strangers_turn = asyncio.Lock()
-        self._downloads = asyncio.Semaphore(MAX_DOWNLOADS)
-        self._links, self._directory, self._attendance = links, directory, attendance
-        self._news, self._new_epochs, self._take_notice = news, new_epochs, take_notice
+        self._signer, self._files = folder.signer(), Files(folder.path)
+        self._links, self._directory, self._attendance = links, attendance.directory, attendance
+        self._news, self._take_notice = news, take
+        self._downloads, self._strangers_turn = asyncio.Semaphore(MAX_DOWNLOADS), asyncio.Lock()
         self._probes = asyncio.Semaphore(MAX_PROBES)
         self._sessions: dict[bytes, Link] = {}
 
@@ -196,19 +184,17 @@ class Desk:
     async def _tell(self, link: Link, presence: Presence) -> None:
         machine, clock = presence.enrolment.machine, asyncio.get_running_loop()
         feed = Feed(self._directory, machine, self._signer)
-        seen, due_s = -1, clock.time() + heartbeat.KEEPALIVE_S
+        due_s = clock.time() + heartbeat.KEEPALIVE_S
         while True:
-            update: heartbeat.Update | None = heartbeat.Update()
-            if await self._news.is_past(seen, due_s - clock.time()):
-                update = feed.take()
-                seen = -1 if update and update.notices else self._news.count
-            epochs = self._new_epochs.count
-            if update or clock.time() > due_s:
+            changed, new_epoch, update = self._news.changed, self._news.new_epoch, feed.take()
+            if update or clock.time() >= due_s:
                 await link.send(encode(update or heartbeat.Update()))
                 due_s = clock.time() + heartbeat.KEEPALIVE_S
             if machine.role is Role.VOLUNTEER:
-                rest_s = min(len(self._sessions) / UPDATES_PER_S, due_s - clock.time())
-                await self._new_epochs.is_past(epochs, rest_s)
+                rest_s = len(self._sessions) / UPDATES_PER_S
+                await _briefly(new_epoch, min(rest_s, due_s - clock.time()))
+            if not (update and update.notices):  # or else there may be more than one update holds
+                await _briefly(changed, due_s - clock.time())
 
     async def _probe(self, presence: Presence) -> None:
         """Only a volunteer that we have reached at its address may host."""
@@ -227,6 +213,13 @@ class Desk:
         except Unavailable:
             return False
         return True
+
+
+async def _briefly(event: asyncio.Event, limit_s: float) -> None:
+    if limit_s > 0:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(limit_s):
+                await event.wait()
 
 
 async def _receive(link: Link, rate_limit: RateLimit) -> heartbeat.Request:

@@ -1,9 +1,12 @@
-"""How the registries agree on each roster, as one of them takes part.
+"""How the registries agree on each roster, as one of them takes part. There is no I/O here.
 
-    call ──▶ open ──▶ reveal ──▶ draw ──▶ vote ──▶ (opine ──▶ amend ──▶ vote) ...
+    call ──▶ open ──▶ reveal ──▶ draw ──▶ sign ──▶ (opine ──▶ revise ──▶ sign) ...
 
-Calls, reveals, opinions and votes go in a registry's own statement. Opening, drawing and amending
-move the shared agenda on, by compare-and-set, so each (epoch, version) has one meaning.
+As among Tor's directory authorities, each registry publishes a *vote* on who is present, and all
+derive the same listing from a majority's votes. Commit-and-reveal gives the draw its randomness.
+
+Calls, reveals, opinions and signatures go in a registry's own statement. Opening, drawing and
+revising move the shared agenda on, by compare-and-set, so each (epoch, version) has one meaning.
 """
 
 from collections.abc import Callable, Sequence
@@ -38,20 +41,20 @@ from blindpair.registry.agenda import (
     Signed,
     Statement,
 )
-from blindpair.registry.rolls import Roll, carried_over, derive_listing
+from blindpair.registry.votes import Vote, carried_over, derive_listing
 
 STRAGGLER_S = 1.0  # how long a majority waits for the rest
 CALL_LIFE_S = 5.0
 GIVE_UP_S = 10.0  # on an agenda that gets no majority
 
-_is_version_signed = lru_cache(maxsize=32)(is_version_signed)  # every round reads the same votes
+_is_version_signed = lru_cache(maxsize=32)(is_version_signed)  # every round reads the same ones
 
 
 class Memory(Message):
     """Kept on disk as well as in the ledger, so that losing either makes us sign nothing twice."""
 
     agenda: Agenda | None = None
-    vote: Certificate | None = None
+    partial: Certificate | None = None
 
 
 decode_memory: Decoder[Memory] = Decoder(Memory)
@@ -65,75 +68,76 @@ class _Drawn(NamedTuple):
     changes: Changes  # of version 0
 
 
-class Council:
-    """Each round: `read`, supply the `wanted_rolls`, `speak`, then offer the `motion`, if any."""
+class Agreement:
+    """Each round: `read`, supply the `wanted_votes`, `speak`, then offer the `motion`, if any."""
 
     def __init__(self, config: Config, signer: Signer, memory: Memory) -> None:
-        self._config, self._signer = config, signer
+        self.config, self._signer = config, signer
         self.position = [registry.key for registry in config.registries].index(signer.public)
         is_ours = memory.agenda and memory.agenda.opening.epoch in config.epochs
         self.agenda = memory.agenda if is_ours else None
-        self.statement = Statement(vote=memory.vote)
-        self.rolls: dict[bytes, Roll | None] = {}  # by digest; None for one that is no good
+        self.statement = Statement(partial=memory.partial)
+        self.votes: dict[bytes, Vote | None] = {}  # by digest; None for one that is no good
         self._statements: Sequence[Statement] = ()
         self._secret: tuple[int, bytes] | None = None  # for which epoch; dropped once revealed
         self._drawn: _Drawn | None = None
-        self._settled: Agenda | None = None  # the last that we saw a majority vote for
+        self._settled: Agenda | None = None  # the last that we saw a majority sign
         self._since_s: dict[str, tuple[object, float]] = {}
         self._now_s = 0.0
 
     @property
     def memory(self) -> Memory:
-        return Memory(self.agenda, self.statement.vote)
+        return Memory(self.agenda, self.statement.partial)
 
     @property
     def next_epoch(self) -> int:
-        return self.agenda.opening.epoch + 1 if self.agenda else self._config.epochs.start
+        return self.agenda.opening.epoch + 1 if self.agenda else self.config.epochs.start
 
     def read(self, agenda: Agenda | None, statements: Sequence[Statement], now_s: float) -> None:
         """Take in the ledger's present state. `statements` are in the configuration's order."""
         self._statements, self._now_s = statements, now_s
-        if agenda and self._is_current(agenda) and agendas.is_justified(self._config, agenda):
+        if agenda and self._is_current(agenda) and agendas.is_justified(self.config, agenda):
             self.agenda = agenda
-        self._recall(statements[self.position].vote)
-        needed = {call.claim.roll_digest for call in self._calls_in_play()}
-        self.rolls = {digest: roll for digest, roll in self.rolls.items() if digest in needed}
+        self._recall(statements[self.position].partial)
+        needed = {call.claim.vote_digest for call in self._calls_in_play()}
+        self.votes = {digest: vote for digest, vote in self.votes.items() if digest in needed}
 
-    def wanted_rolls(self) -> list[Signed[Call]]:
-        return [call for call in self._calls_in_play() if call.claim.roll_digest not in self.rolls]
+    def wanted_votes(self) -> list[Signed[Call]]:
+        return [call for call in self._calls_in_play() if call.claim.vote_digest not in self.votes]
 
-    def own_rolls(self) -> set[bytes]:
+    def own_votes(self) -> set[bytes]:
         """The digests of those that others may still need."""
         calls = (*self._calls_in_play(), self.statement.call)
-        return {c.claim.roll_digest for c in calls if c and c.registry == self.position}
+        return {c.claim.vote_digest for c in calls if c and c.registry == self.position}
 
     def should_call(self, wants_new_epoch: bool) -> bool:
         """A minority cannot force a new draw, or it could go on until it liked one."""
         call = self.statement.call
         if call and call.claim.epoch == self.next_epoch and self._age_s("call", call) < CALL_LIFE_S:
             return False
-        if len(self._next_calls()) >= self._config.majority:
+        if len(self._next_calls()) >= self.config.majority:
             return True
         if self.agenda and not self.certified() and self.agenda != self._settled:
             return self._age_s("uncertified", self.agenda.progress) > GIVE_UP_S
         return wants_new_epoch
 
-    def call(self, roll_digest: bytes, publication: Publication, fresh_secret: bytes) -> None:
+    def call(self, vote_digest: bytes, publication: Publication, fresh_secret: bytes) -> None:
         epoch = self.next_epoch
         if not self._secret or self._secret[0] != epoch:
             self._secret = (epoch, fresh_secret)
-        call = self._sign(Call(epoch, roll_digest, agendas.commit_to(self._secret[1]), publication))
+        commitment = agendas.commit_to(self._secret[1])
+        call = self._sign(Call(epoch, int(self._now_s), vote_digest, commitment, publication))
         self.statement = replace(self.statement, call=call)
         self._since_s["call"] = (call, self._now_s)
 
     def speak(self, changes_from: Callable[[Listing], Changes]) -> None:
         """Bring our statement up to date. `changes_from` gives our own opinion of a listing."""
-        if not self.agenda or self._opened_rolls() is None:
+        if not self.agenda or self._opened_votes() is None:
             return
         self._reveal(self.agenda.opening)
         if version := self._version():
             assert self._drawn
-            self._vote(version)
+            self._sign_version(version)
             agreed = Changes(dict(version.removals), set(version.separated))
             changes = agreed.joined(changes_from(self._drawn.listing))
             opinion = self._sign(Opinion(self.agenda.opening.digest(), *changes.in_order()))
@@ -145,109 +149,109 @@ class Council:
             return opened
         if not self.agenda:
             return None
-        moved = self._amend(self.agenda) if self.agenda.reveals else self._draw(self.agenda)
+        moved = self._revise(self.agenda) if self.agenda.reveals else self._draw(self.agenda)
         return moved or self.agenda
 
     def certified(self) -> SignedRoster | None:
-        """The agenda's roster, once the ledger shows a majority's votes for it."""
+        """The agenda's roster, once the ledger shows a majority's signatures on it."""
         if not (version := self._version()):
             return None
         assert self._drawn
         signatures = tuple(
-            statement.vote.signatures[0]
+            statement.partial.signatures[0]
             for position, statement in enumerate(self._statements)
-            if statement.vote
-            and statement.vote.version == version
-            and self._is_vote_of(position, statement.vote)
+            if statement.partial
+            and statement.partial.version == version
+            and self._is_partial_of(position, statement.partial)
         )
-        if len(signatures) < self._config.majority:
+        if len(signatures) < self.config.majority:
             return None
         self._settled = self.agenda
         return SignedRoster(self._drawn.encoded, Certificate(version, signatures))
 
     def _is_current(self, agenda: Agenda) -> bool:
         """Whoever could undo a settled agenda would get the new draw that a stuck one brings."""
-        if self._settled and not agendas.extends(self._config, agenda, self._settled):
+        if self._settled and not agendas.extends(self.config, agenda, self._settled):
             return False
         return not self.agenda or agenda.progress >= self.agenda.progress
 
     def _open(self) -> Agenda | None:
-        calls = tuple(call for call in self._next_calls() if self.rolls.get(call.claim.roll_digest))
-        if agendas.agreed_publication(self._config, calls) is None:
+        calls = tuple(call for call in self._next_calls() if self.votes.get(call.claim.vote_digest))
+        if agendas.agreed_publication(self.config, calls) is None:
             return None
         if not self._has_waited("open", self.next_epoch, len(calls), len(self._statements)):
             return None
-        return Agenda(Opening(self.next_epoch, int(self._now_s), calls))
+        return Agenda(Opening(self.next_epoch, calls))
 
     def _reveal(self, opening: Opening) -> None:
         if not self._secret or abs(opening.at_s - self._now_s) > MAX_CLOCK_SKEW_S:
             return
         reveal = self._sign(Reveal(opening.digest(), self._secret[1]))
-        if agendas.reveals_for(self._config, opening, [reveal]):
+        if agendas.reveals_for(self.config, opening, [reveal]):
             self.statement, self._secret = replace(self.statement, reveal=reveal), None
 
     def _draw(self, agenda: Agenda) -> Agenda | None:
         said = (statement.reveal for statement in self._statements)
-        reveals = agendas.reveals_for(self._config, agenda.opening, said)
+        reveals = agendas.reveals_for(self.config, agenda.opening, said)
         if not self._has_waited("draw", agenda.opening, len(reveals), len(agenda.opening.calls)):
             return None
         return Agenda(agenda.opening, reveals)
 
-    def _vote(self, version: RosterVersion) -> None:
-        if not self.statement.vote or _follows(version, self.statement.vote.version):
-            signature = sign_version(self._config, self._signer, version)
-            vote = Certificate(version, ((self.position, signature),))
-            self.statement = replace(self.statement, vote=vote)
+    def _sign_version(self, version: RosterVersion) -> None:
+        if not self.statement.partial or _follows(version, self.statement.partial.version):
+            signature = sign_version(self.config, self._signer, version)
+            partial = Certificate(version, ((self.position, signature),))
+            self.statement = replace(self.statement, partial=partial)
 
-    def _amend(self, agenda: Agenda) -> Agenda | None:
+    def _revise(self, agenda: Agenda) -> Agenda | None:
         said = (statement.opinion for statement in self._statements)
-        opinions = agendas.opinions_for(self._config, agenda.opening, said)
-        before = agendas.agreed_changes(self._config, agenda.opinions)
-        after = agendas.agreed_changes(self._config, opinions)
+        opinions = agendas.opinions_for(self.config, agenda.opening, said)
+        before = agendas.agreed_changes(self.config, agenda.opinions)
+        after = agendas.agreed_changes(self.config, opinions)
         if not after.exceeds(before) or not self.certified():
             return None
         return Agenda(agenda.opening, agenda.reveals, agenda.version + 1, opinions)
 
     def _version(self) -> RosterVersion | None:
-        agenda, rolls = self.agenda, self._opened_rolls()
-        if not agenda or not agenda.reveals or rolls is None:
+        agenda, votes = self.agenda, self._opened_votes()
+        if not agenda or not agenda.reveals or votes is None:
             return None
         if not self._drawn or self._drawn.randomness != agenda.randomness():
-            listing = derive_listing(self._config, agenda, rolls)
+            listing = derive_listing(self.config, agenda, votes)
             encoded = encode(listing)
-            first = Changes({}, carried_over(self._config, listing, rolls))
+            first = Changes({}, carried_over(self.config, listing, votes))
             digest = listing_digest(encoded)
             self._drawn = _Drawn(agenda.randomness(), listing, encoded, digest, first)
-        agreed = agendas.agreed_changes(self._config, agenda.opinions)
+        agreed = agendas.agreed_changes(self.config, agenda.opinions)
         changes = agreed.joined(self._drawn.changes).in_order()
         return RosterVersion(agenda.opening.epoch, agenda.version, self._drawn.digest, *changes)
 
-    def _recall(self, vote: Certificate | None) -> None:
-        """After a wipe or a rewind, the ledger knows of a later vote of ours than we do."""
-        ours = self.statement.vote
-        is_later = vote and (not ours or _place(vote.version) > _place(ours.version))
-        if vote and is_later and self._is_vote_of(self.position, vote):
-            self.statement = replace(self.statement, vote=vote)
+    def _recall(self, partial: Certificate | None) -> None:
+        """After a wipe or a rewind, the ledger knows of a later partial of ours than we do."""
+        ours = self.statement.partial
+        is_later = partial and (not ours or _place(partial.version) > _place(ours.version))
+        if partial and is_later and self._is_partial_of(self.position, partial):
+            self.statement = replace(self.statement, partial=partial)
 
-    def _is_vote_of(self, position: int, vote: Certificate) -> bool:
-        return [signer for signer, _ in vote.signatures] == [position] and _is_version_signed(
-            self._config, position, vote.signatures[0][1], vote.version
+    def _is_partial_of(self, position: int, partial: Certificate) -> bool:
+        return [signer for signer, _ in partial.signatures] == [position] and _is_version_signed(
+            self.config, position, partial.signatures[0][1], partial.version
         )
 
     def _next_calls(self) -> tuple[Signed[Call], ...]:
         said = (statement.call for statement in self._statements)
-        return agendas.calls_for(self._config, self.next_epoch, said)
+        return agendas.calls_for(self.config, self.next_epoch, said)
 
     def _calls_in_play(self) -> tuple[Signed[Call], ...]:
         return (self.agenda.opening.calls if self.agenda else ()) + self._next_calls()
 
-    def _opened_rolls(self) -> list[Roll] | None:
+    def _opened_votes(self) -> list[Vote] | None:
         calls = self.agenda.opening.calls if self.agenda else ()
-        rolls = [roll for call in calls if (roll := self.rolls.get(call.claim.roll_digest))]
-        return rolls if len(rolls) == len(calls) else None
+        votes = [vote for call in calls if (vote := self.votes.get(call.claim.vote_digest))]
+        return votes if len(votes) == len(calls) else None
 
     def _has_waited(self, step: str, subject: object, count: int, everyone: int) -> bool:
-        if count < self._config.majority:
+        if count < self.config.majority:
             return False
         return count == everyone or self._age_s(step, subject) >= STRAGGLER_S
 
@@ -255,10 +259,10 @@ class Council:
         """The time since `timer` was first asked about `subject`."""
         if timer not in self._since_s or self._since_s[timer][0] != subject:
             self._since_s[timer] = (subject, self._now_s)
-        return self._now_s - self._since_s[timer][1]
+        return abs(self._now_s - self._since_s[timer][1])  # The clock may have been put back.
 
     def _sign(self, claim: Claim) -> Signed[Claim]:
-        return agendas.sign_claim(self._config, self._signer, self.position, claim)
+        return agendas.sign_claim(self.config, self._signer, self.position, claim)
 
 
 def _place(version: RosterVersion) -> tuple[int, int]:

@@ -1,4 +1,4 @@
-"""The real councils on a ledger in memory, with stale reads, wipes and a lying registry."""
+"""The real roster agreement on a ledger in memory, with stale reads, wipes and a lying registry."""
 
 import contextlib
 import itertools
@@ -15,8 +15,8 @@ from blindpair.base.errors import PeerFault
 from blindpair.protocol.roster import Publication, Removal, Roster, RosterVersion
 from blindpair.registry import agenda as agendas
 from blindpair.registry.agenda import Agenda, Changes, Couples, Opening, Removals, Statement
-from blindpair.registry.council import Council, Memory, decode_memory
-from blindpair.registry.rolls import Roll, open_roll, roll_digest
+from blindpair.registry.agreement import Agreement, Memory, decode_memory
+from blindpair.registry.votes import Vote, open_vote, vote_digest
 from blindpair_lab.local.plan import FEDERATION
 from tests.support.federation import Federation
 
@@ -26,41 +26,43 @@ class Chamber:
         self.federation = Federation([""] * size).populate(8)
         self.config, self.seats = self.federation.config, range(size)
         self.enrolments = tuple(map(self.federation.enrolment, self.federation.machines))
-        self.councils = [self.seat(index, Memory()) for index in self.seats]
+        self.agreements = [self.seat(index, Memory()) for index in self.seats]
         self.sees = [self.enrolments] * size
         self.removals: list[Removals] = [{} for _ in self.seats]
         self.separated: list[Couples] = [set() for _ in self.seats]
         self.lasting: list[tuple[tuple[bytes, bytes], ...]] = [()] * size
+        self.clock_error_s = [0] * size
         self.wants_epoch = [1] * size
         self.agenda: Agenda | None = None
         self.statements = [Statement()] * size
-        self.rolls: dict[bytes, bytes] = {}
-        self.votes: dict[tuple[int, int], set[RosterVersion]] = defaultdict(set)
+        self.votes: dict[bytes, bytes] = {}
+        self.signed: dict[tuple[int, int], set[RosterVersion]] = defaultdict(set)
         self.now_s, self.chance = 1000.0, random.Random(0)
 
-    def seat(self, index: int, memory: Memory) -> Council:
-        return Council(self.config, self.federation.registries[index], memory)
+    def seat(self, index: int, memory: Memory) -> Agreement:
+        return Agreement(self.config, self.federation.registries[index], memory)
 
-    def think(self, index: int) -> Council:
-        council = self.councils[index]
-        council.read(self.agenda, list(self.statements), self.now_s)
-        for call in council.wanted_rolls():
-            digest = call.claim.roll_digest
-            council.rolls[digest] = open_roll(self.config, self.rolls[digest], digest)
-        council.speak(lambda _: Changes(self.removals[index], self.separated[index]))
-        if council.should_call(council.next_epoch <= self.wants_epoch[index]):
+    def think(self, index: int) -> Agreement:
+        agreement = self.agreements[index]
+        now_s = self.now_s + self.clock_error_s[index]
+        agreement.read(self.agenda, list(self.statements), now_s)
+        for call in agreement.wanted_votes():
+            digest = call.claim.vote_digest
+            agreement.votes[digest] = open_vote(self.config, self.votes[digest], digest)
+        agreement.speak(lambda _: Changes(self.removals[index], self.separated[index]))
+        if agreement.should_call(agreement.next_epoch <= self.wants_epoch[index]):
             seen = self.sees[index]
-            roll = encode(
-                Roll(seen, tuple(each.machine.key for each in seen), (), self.lasting[index])
+            vote = encode(
+                Vote(seen, tuple(each.machine.key for each in seen), (), self.lasting[index])
             )
-            self.rolls[roll_digest(roll)] = roll
-            council.call(roll_digest(roll), Publication(), self.chance.randbytes(32))
-        return council
+            self.votes[vote_digest(vote)] = vote
+            agreement.call(vote_digest(vote), Publication(), self.chance.randbytes(32))
+        return agreement
 
     def say(self, index: int) -> None:
-        self.statements[index] = statement = self.councils[index].statement
-        if vote := statement.vote:
-            self.votes[vote.version.epoch, vote.version.number].add(vote.version)
+        self.statements[index] = statement = self.agreements[index].statement
+        if partial := statement.partial:
+            self.signed[partial.version.epoch, partial.version.number].add(partial.version)
 
     def sit(self, *indexes: int, rounds: int = 14) -> None:
         for _ in range(rounds):
@@ -70,9 +72,9 @@ class Chamber:
                 self.say(index)
 
     def roster(self, index: int = 1) -> Roster:
-        signed = self.think(index).certified()
-        assert signed
-        return Roster(self.config, signed)
+        certified = self.think(index).certified()
+        assert certified
+        return Roster(self.config, certified)
 
 
 @pytest.mark.parametrize(("size", "sitting"), [(3, (1, 2)), (4, (1, 2, 3)), (5, (1, 2, 4))])
@@ -106,7 +108,7 @@ def test_an_epochs_first_version_already_has_the_separations_that_a_majority_rem
     a, b, c = (machine.key for machine in chamber.federation.machines[-3:])
     chamber.lasting = [((a, b), (a, c), (c, a)), ((b, a),), ()]
     chamber.sit(0, 1, 2, rounds=60)
-    [first] = chamber.votes[1, 0]
+    [first] = chamber.signed[1, 0]
     assert len(first.separated) == 1
     assert chamber.roster().separated == {frozenset((a, b))}
 
@@ -123,14 +125,27 @@ def test_a_couple_is_separated_once_a_majority_say_so_and_stays_so() -> None:
     assert chamber.roster().signed.certificate.version.separated == ((6, 7),)
 
 
+@pytest.mark.parametrize("error_s", [-3600, -600, 600, 3600])
+def test_a_registry_with_a_wrong_clock_delays_no_epoch(error_s: int) -> None:
+    """It sits first, so it is the one that opens each epoch."""
+    chamber = Chamber(4)
+    chamber.clock_error_s[0] = error_s
+    for epoch in (1, 2, 3):
+        chamber.wants_epoch, due_s = [epoch] * 4, chamber.now_s
+        chamber.sit(rounds=10)
+        listing = chamber.roster().listing
+        assert listing.epoch == epoch
+        assert due_s - 1 <= listing.starts_at_s <= chamber.now_s
+
+
 def test_a_secret_is_revealed_for_one_opening_only() -> None:
     chamber = Chamber()
     while not chamber.statements[1].reveal:
         chamber.sit(rounds=1)
     assert chamber.agenda
     honest, reveal = chamber.agenda.opening, chamber.statements[1].reveal
-    ground = replace(honest, at_s=honest.at_s + 1)
-    chamber.councils[1].agenda = chamber.agenda = Agenda(ground)
+    ground = replace(honest, calls=honest.calls[1:])
+    chamber.agreements[1].agenda = chamber.agenda = Agenda(ground)
     assert chamber.think(1).statement.reveal == reveal
     assert not agendas.reveals_for(chamber.config, ground, [reveal])
 
@@ -144,7 +159,7 @@ def test_an_agenda_without_its_proof_is_put_right() -> None:
     liars = agendas.sign_claim(chamber.config, chamber.federation.registries[0], 0, opinion)
     for forged in (
         None,
-        Agenda(Opening(2, honest.opening.at_s, honest.opening.calls)),
+        Agenda(Opening(2, honest.opening.calls)),
         replace(honest, reveals=honest.reveals[:1]),
         replace(honest, reveals=honest.reveals[::-1]),
         replace(honest, version=1, opinions=(liars, liars)),
@@ -189,21 +204,21 @@ def test_a_registry_never_signs_a_second_roster_for_one_version(
     assert len(chamber.agenda.reveals) == 3
     # Two of the three reveals make another draw, which is just as well justified.
     chamber.agenda = replace(chamber.agenda, reveals=chamber.agenda.reveals[:2])
-    memory = chamber.councils[1].memory
+    memory = chamber.agreements[1].memory
     if loses == "its disk":
         memory = Memory()
     else:
         chamber.statements[1] = Statement()
-    chamber.councils[1] = chamber.seat(1, memory)
+    chamber.agreements[1] = chamber.seat(1, memory)
     if restart_together:  # so that nobody remembers the first draw as settled
-        chamber.councils[2] = chamber.seat(2, chamber.councils[2].memory)
+        chamber.agreements[2] = chamber.seat(2, chamber.agreements[2].memory)
     chamber.sit(1, 2, rounds=60)
-    assert all(len(versions) == 1 for versions in chamber.votes.values())
+    assert all(len(versions) == 1 for versions in chamber.signed.values())
     assert chamber.roster().epoch == (2 if restart_together else 1)
 
 
 def _most_rosters_of_one_version(size: int) -> int:
-    """Registry 0 shows each of the others either of two draws, hides their votes, and signs all."""
+    """Registry 0 shows each other one either of two draws, hides what they sign, and signs all."""
     most = 0
     for choices in itertools.product((0, 1), repeat=size - 1):
         chamber = Chamber(size)
@@ -215,16 +230,16 @@ def _most_rosters_of_one_version(size: int) -> int:
                 chamber.say(index)
         assert chamber.agenda
         opening, said = chamber.agenda.opening, (each.reveal for each in chamber.statements)
-        reveals, votes = (
+        reveals, signed = (
             agendas.reveals_for(chamber.config, opening, said),
             Counter[RosterVersion](),
         )
         for index, choice in enumerate(choices, 1):
             chamber.agenda = Agenda(opening, reveals[choice:])
-            vote = chamber.think(index).statement.vote
-            assert vote
-            votes[vote.version] += 1
-        most = max(most, sum(1 + count >= chamber.config.majority for count in votes.values()))
+            partial = chamber.think(index).statement.partial
+            assert partial
+            signed[partial.version] += 1
+        most = max(most, sum(1 + count >= chamber.config.majority for count in signed.values()))
     return most
 
 
@@ -241,9 +256,9 @@ def test_any_schedule_of_races_and_wipes_agrees_and_then_recovers(seed: int) -> 
         index, luck = chance.randrange(3), chance.random()
         chamber.now_s += chance.expovariate(5)
         if luck < 0.02:
-            chamber.councils[index] = chamber.seat(index, Memory())
+            chamber.agreements[index] = chamber.seat(index, Memory())
         elif luck < 0.06:
-            chamber.wants_epoch[index] = chamber.councils[index].next_epoch
+            chamber.wants_epoch[index] = chamber.agreements[index].next_epoch
         elif luck < 0.2:
             chamber.removals[index] = {chance.randrange(3, 6): chance.choice(list(Removal))}
             chamber.separated[index] = {(6, chance.randrange(7, 9))}
@@ -254,8 +269,8 @@ def test_any_schedule_of_races_and_wipes_agrees_and_then_recovers(seed: int) -> 
             motions[index] = (chamber.agenda, chamber.think(index).motion())
             chamber.say(index)
     chamber.sit(rounds=60)
-    assert len(chamber.votes) > 3
-    assert all(len(versions) == 1 for versions in chamber.votes.values())
+    assert len(chamber.signed) > 3
+    assert all(len(versions) == 1 for versions in chamber.signed.values())
     assert len({chamber.roster(index).signed.certificate.version for index in range(3)}) == 1
 
 
@@ -268,17 +283,17 @@ SAT.sit()
 def test_a_damaged_ledger_entry_or_file_raises_only_typed_errors(
     kind: int, place: float, cut: int, patch: bytes
 ) -> None:
-    roll = Roll(SAT.enrolments, (), ())
-    data = encode((SAT.agenda, SAT.statements[0], SAT.councils[0].memory, roll)[kind])
+    vote = Vote(SAT.enrolments, (), ())
+    data = encode((SAT.agenda, SAT.statements[0], SAT.agreements[0].memory, vote)[kind])
     at = int(place * len(data))
-    data, council = data[:at] + patch + data[at + cut :], SAT.seat(0, Memory())
+    data, agreement = data[:at] + patch + data[at + cut :], SAT.seat(0, Memory())
     with contextlib.suppress(PeerFault):
         if kind == 0:
-            council.read(agendas.decode_agenda(data), SAT.statements, 0)
+            agreement.read(agendas.decode_agenda(data), SAT.statements, 0)
         elif kind == 1:
-            council.read(SAT.agenda, [agendas.decode_statement(data)] * 3, 0)
+            agreement.read(SAT.agenda, [agendas.decode_statement(data)] * 3, 0)
         elif kind == 2:
             decode_memory(data)
         else:
-            open_roll(SAT.config, data, roll_digest(data))
-        council.motion()
+            open_vote(SAT.config, data, vote_digest(data))
+        agreement.motion()

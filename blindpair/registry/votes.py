@@ -1,4 +1,4 @@
-"""From each registry's roll of the machines it sees, to the one listing that all derive.
+"""From each registry's vote of the machines it sees, to the one listing that all derive.
 
 A machine is left out, or kept from hosting, only if a majority of registries say so. A liar can
 thus add a dead machine, which is removed at once, but cannot thin the roster to its friends.
@@ -19,39 +19,39 @@ from blindpair.protocol.roster import Listing, Machine
 from blindpair.registry.agenda import Agenda, Couples, agreed_publication
 
 
-class Roll(Message):
+class Vote(Message):
     enrolments: tuple[Enrolment, ...]
     reachable: tuple[Bytes32, ...]
     former_pairs: tuple[tuple[Bytes32, Bytes32], ...]
     separated: tuple[tuple[Bytes32, Bytes32], ...] = ()  # for longer than an epoch
 
 
-_decode_roll: Decoder[Roll] = Decoder(Roll)
+_decode_vote: Decoder[Vote] = Decoder(Vote)
 
 
-def roll_digest(encoded: bytes) -> bytes:
-    return digest("roll", encoded)
+def vote_digest(encoded: bytes) -> bytes:
+    return digest("vote", encoded)
 
 
-def open_roll(config: Config, encoded: bytes, expected_digest: bytes) -> Roll:
-    if roll_digest(encoded) != expected_digest:
-        raise PeerFault("the roll is not the one that was called")
-    roll = _decode_roll(encoded)
-    _check_distinct([enrolment.machine.key for enrolment in roll.enrolments])
-    _check_distinct(roll.reachable)
+def open_vote(config: Config, encoded: bytes, expected_digest: bytes) -> Vote:
+    if vote_digest(encoded) != expected_digest:
+        raise PeerFault("the vote is not the one that was called")
+    vote = _decode_vote(encoded)
+    _check_distinct([enrolment.machine.key for enrolment in vote.enrolments])
+    _check_distinct(vote.reachable)
     # With many former partners for one machine, a liar could choose its next.
-    _check_distinct([key for pair in roll.former_pairs for key in pair])
-    for enrolment in roll.enrolments:
+    _check_distinct([key for pair in vote.former_pairs for key in pair])
+    for enrolment in vote.enrolments:
         check_enrolment(config, enrolment)
-    return roll
+    return vote
 
 
-def derive_listing(config: Config, agenda: Agenda, rolls: Sequence[Roll]) -> Listing:
+def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Listing:
     rules, opening, randomness = config.rules, agenda.opening, agenda.randomness()
     publication = agreed_publication(config, opening.calls)
     assert publication, "the agenda was checked"
-    machines = _machines(rolls, needed=len(rolls) - config.majority + 1)
-    former = {frozenset(pair) for roll in rolls for pair in roll.former_pairs}
+    machines = _machines(votes, needed=len(votes) - config.majority + 1)
+    former = {frozenset(pair) for vote in votes for pair in vote.former_pairs}
     pairs, dealers = draw(rules, machines, randomness, former)
     expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
     return Listing(
@@ -59,10 +59,10 @@ def derive_listing(config: Config, agenda: Agenda, rolls: Sequence[Roll]) -> Lis
     )
 
 
-def carried_over(config: Config, listing: Listing, rolls: Sequence[Roll]) -> Couples:
+def carried_over(config: Config, listing: Listing, votes: Sequence[Vote]) -> Couples:
     """The separations with which an epoch begins, so that none lapses until the first amendment."""
-    votes = Counter(couple for roll in rolls for couple in set(map(frozenset, roll.separated)))
-    return by_position(listing, (couple for couple in votes if votes[couple] >= config.majority))
+    counts = Counter(couple for vote in votes for couple in set(map(frozenset, vote.separated)))
+    return by_position(listing, (couple for couple in counts if counts[couple] >= config.majority))
 
 
 def by_position(listing: Listing, couples: Iterable[frozenset[bytes]]) -> Couples:
@@ -72,13 +72,13 @@ def by_position(listing: Listing, couples: Iterable[frozenset[bytes]]) -> Couple
     return {(each[0], each[1]) for each in found if len(each) == 2}
 
 
-def _machines(rolls: Sequence[Roll], needed: int) -> tuple[Machine, ...]:
+def _machines(votes: Sequence[Vote], needed: int) -> tuple[Machine, ...]:
     sightings: dict[bytes, list[Enrolment]] = defaultdict(list)
-    for roll in rolls:
-        for enrolment in roll.enrolments:
+    for vote in votes:
+        for enrolment in vote.enrolments:
             sightings[enrolment.machine.key].append(enrolment)
     seen = [_likeliest(each) for _, each in sorted(sightings.items()) if len(each) >= needed]
-    reached = Counter(key for roll in rolls for key in roll.reachable)
+    reached = Counter(key for vote in votes for key in vote.reachable)
     return tuple(
         replace(machine, address="")
         if machine.role is Role.VOLUNTEER and reached[machine.key] < needed
@@ -105,4 +105,4 @@ def _within_limits(enrolments: Iterable[Enrolment]) -> Iterable[Machine]:
 
 def _check_distinct(keys: Sequence[bytes]) -> None:
     if len(set(keys)) != len(keys):
-        raise PeerFault("the roll repeats a machine")
+        raise PeerFault("the vote repeats a machine")

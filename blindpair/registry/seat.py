@@ -1,0 +1,175 @@
+"""A registry's seat under one configuration: it carries the roster agreement through the ledger.
+
+Nothing that is read from the ledger is believed without its signatures.
+"""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from blindpair.base.codec import Decoder, encode
+from blindpair.base.errors import BadInput, PeerFault, Unavailable
+from blindpair.ledger.store import ABSENT, Entry, Store
+from blindpair.net.folder import Folder, read_file, write_atomically
+from blindpair.protocol import rotation
+from blindpair.protocol.config import Config
+from blindpair.protocol.roster import Publication, Roster, SignedRoster
+from blindpair.registry.agenda import Statement, agreed_publication, decode_agenda, decode_statement
+from blindpair.registry.agreement import Agreement, Memory, decode_memory
+from blindpair.registry.attendance import Attendance
+from blindpair.registry.votes import open_vote, vote_digest
+
+T = TypeVar("T")
+
+# We look at the ledger often while something is being decided, and seldom otherwise.
+BUSY_ROUND_S = 0.05
+IDLE_ROUND_S = 0.5
+_PAGE_BYTES = 2**18  # etcd takes no value over 1.5 MB
+
+_decode_publication: Decoder[Publication] = Decoder(Publication, BadInput)
+
+
+class Seat:
+    """`first_keys` is the file that says where the token keys begin."""
+
+    def __init__(
+        self, config: Config, folder: Folder, store: Store, attendance: Attendance, first_keys: Path
+    ) -> None:
+        signer = folder.signer()
+        if signer.public not in [registry.key for registry in config.registries]:
+            raise BadInput(
+                f"the key in {folder.path} is not a registry's; unless an amendment has replaced "
+                "this registry, restore signing.key"
+            )
+        self._config, self._store, self._first_keys = config, store, first_keys
+        self._attendance, self._directory = attendance, attendance.directory
+        self._memory_file = path = folder.path / "memory"
+        self._saved = decode_memory(path.read_bytes()) if path.exists() else Memory()
+        self._agreement = Agreement(config, signer, self._saved)
+        self._weighed_s = 0.0
+        self._publication = _decode_publication(read_file(first_keys))
+
+    async def run(self, page_hash: bytes, publish: Callable[[SignedRoster], None]) -> None:
+        """Without the ledger nothing new is signed, and the server gives out what we have."""
+        # Each configuration has a table of its own, since registries change over one by one.
+        table = f"registry/table/{self._config.version}"
+        keys = [f"{table}/agenda", *(f"{table}/{at}" for at in range(len(self._config.registries)))]
+        last, changed_s = None, 0.0
+        while True:
+            with contextlib.suppress(Unavailable):
+                entries = await self._store.get_together(keys)
+                if write := await self._round(entries, page_hash, publish):
+                    at, value = write
+                    version = entry.version if (entry := entries[at]) else ABSENT
+                    await self._store.compare_and_set(keys[at], version, value)
+                if write or entries != last:
+                    last, changed_s = entries, time.monotonic()
+            is_busy = time.monotonic() - changed_s < IDLE_ROUND_S
+            await asyncio.sleep(BUSY_ROUND_S if is_busy else IDLE_ROUND_S)
+
+    async def _round(
+        self,
+        entries: Sequence[Entry | None],
+        page_hash: bytes,
+        publish: Callable[[SignedRoster], None],
+    ) -> tuple[int, bytes] | None:
+        """`entries` are the agenda and each statement. Returns which to replace, and with what."""
+        agreement = self._agreement
+        agenda = _parse(decode_agenda, entries[0])
+        statements = [_parse(decode_statement, entry) or Statement() for entry in entries[1:]]
+        agreement.read(agenda, statements, time.time())
+        await self._load_votes()
+        if signed := agreement.certified():
+            publish(signed)
+        agreement.speak(self._attendance.changes)
+        if self._may_call() and agreement.should_call(await self._wants_new_epoch()):
+            await self._call(page_hash)
+        if (memory := agreement.memory) != self._saved:  # before anyone can see what we signed
+            await asyncio.to_thread(write_atomically, self._memory_file, encode(memory))
+            self._saved = memory
+        if agreement.statement != statements[agreement.position]:
+            return 1 + agreement.position, encode(agreement.statement)
+        motion = agreement.motion()
+        return (0, encode(motion)) if motion and motion != agenda else None
+
+    def _may_call(self) -> bool:
+        """Just after a restart, our vote would leave out machines that are on their way back."""
+        if not self._directory.rosters:
+            return self._attendance.has_heard_all or self._agreement.next_epoch == 1
+        return self._attendance.has_heard_all or self._attendance.knows(self._directory.newest)
+
+    async def _wants_new_epoch(self) -> bool:
+        """The answer takes a pass over every machine, so we work it out only now and then."""
+        if time.monotonic() - self._weighed_s < IDLE_ROUND_S:
+            return False
+        self._weighed_s = time.monotonic()
+        roster = self._directory.newest if self._directory.rosters else None
+        if roster and await self._rotated(roster) != roster.listing.publication:
+            return True
+        return self._attendance.wants_new_epoch(roster, time.time())
+
+    async def _call(self, page_hash: bytes) -> None:
+        publication = await self._next_publication()
+        if page_hash:
+            publication = replace(publication, page_hash=page_hash)
+        vote = encode(self._attendance.vote())
+        await self._put_vote(vote)
+        self._agreement.call(vote_digest(vote), publication, os.urandom(32))
+
+    async def _next_publication(self) -> Publication:
+        """Token keys follow from the last epoch's. Our file says where they begin: at founding,
+        and again, from a higher floor, after the ledger has been restored."""
+        with contextlib.suppress(BadInput):  # The file is being replaced, or is damaged.
+            self._publication = _decode_publication(read_file(self._first_keys))
+        agenda, ours = self._agreement.agenda, self._publication
+        last = agenda and agreed_publication(self._config, agenda.opening.calls)
+        if self._directory.rosters:
+            newest = self._directory.newest
+            if last in (None, newest.listing.publication):  # None in a configuration's first epoch
+                last = await self._rotated(newest)
+        if not last or last.token_key_floor < ours.token_key_floor:
+            return ours
+        return replace(last, page_hash=ours.page_hash)
+
+    async def _rotated(self, roster: Roster) -> Publication:
+        """Its publication, with the next token key if the issuers have elected one."""
+        if rotation.due_key_epoch(roster) is None:
+            return roster.listing.publication
+        entries = (await self._store.list(rotation.BALLOTS)).values()
+        return rotation.rotated(roster, rotation.open_ballots(roster, (e.value for e in entries)))
+
+    async def _load_votes(self) -> None:
+        for call in self._agreement.wanted_votes():
+            digest, vote = call.claim.vote_digest, None
+            pages = await self._store.list(self._vote_prefix(call.registry) + digest.hex())
+            with contextlib.suppress(PeerFault):
+                encoded = b"".join(pages[key].value for key in sorted(pages))
+                vote = open_vote(self._config, encoded, digest)
+                self._attendance.recall_judges(vote)
+            self._agreement.votes[digest] = vote
+
+    async def _put_vote(self, vote: bytes) -> None:
+        """Also deletes our earlier votes, but for those that others may still need."""
+        prefix, digest = self._vote_prefix(self._agreement.position), vote_digest(vote)
+        kept = tuple(prefix + each.hex() for each in (digest, *self._agreement.own_votes()))
+        for key, entry in (await self._store.list(prefix)).items():
+            if not key.startswith(kept):
+                await self._store.compare_and_set(key, entry.version, None)
+        for start in range(0, len(vote), _PAGE_BYTES):
+            key = f"{prefix}{digest.hex()}/{start:010}"
+            await self._store.compare_and_set(key, ABSENT, vote[start : start + _PAGE_BYTES])
+
+    def _vote_prefix(self, position: int) -> str:
+        return f"registry/vote/{self._config.registries[position].operator}/"
+
+
+def _parse(decode: Decoder[T], entry: Entry | None) -> T | None:
+    with contextlib.suppress(PeerFault):
+        return decode(entry.value) if entry else None
+    return None
