@@ -198,7 +198,9 @@ class Follower:
     async def _heartbeat(self, session: Session) -> None:
         while True:
             session.link.post(encode(heartbeat.Heartbeat(self.draining, self.ready_version)))
-            await asyncio.sleep(self.directory.config.rules.heartbeat_s)
+            # The registries go by an amendment's rules a little before it is in force.
+            configs = (self.directory.config, self.directory.latest)
+            await asyncio.sleep(min(config.rules.heartbeat_s for config in configs))
 
     async def _listen(self, session: Session) -> None:
         while update := await session.next_update():

@@ -15,13 +15,14 @@ from msgspec.structs import asdict, replace
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.model import catalogue
+from blindpair.model.model import parse
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.ops import founding, page, sites
 from blindpair.ops.rules import amend_rules
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
-from blindpair.protocol.config import Config, Replica
+from blindpair.protocol.config import Config, Replica, with_model
 from blindpair.registry.amendments import CHAIN_FILE
 
 LIFETIME_S = 2 * 365 * 24 * 3600  # Any amendment, even an empty one, starts this afresh.
@@ -99,6 +100,7 @@ def describe(known: Config, amendment: Amendment) -> Iterator[str]:
         raise BadInput("that amendment does not follow the latest configuration")
     if config.expires_at_s < time.time() + LIFETIME_S / 2:
         raise BadInput("that amendment would expire within a year; propose it afresh")
+    _check_files(present, amendment)
     yield f"Version {config.version} of {config.name!r}: {amendments.lineage(config)[-1].hex()}"
     before, after = (asdict(each) | asdict(each.rules) for each in (present, config))
     for name, new in after.items():
@@ -141,17 +143,21 @@ def publish(copies: Sequence[Amendment], known: Config, registry: Path) -> Confi
     config = _open(known, chain)
     if config.version <= known.version:
         raise BadInput(f"the federation already has version {known.version} of its configuration")
+    _check_files(_open(known, first.earlier), first)
     for content in first.files:
         Files(registry).add(content)
-    # An amendment cannot be taken back, and without its files it could never take effect.
-    rules = config.rules
-    is_shipped = rules.model_digest.hex() in catalogue.SHIPPED.values()
-    if not all(
-        map(Files(registry).get, [config.page] if is_shipped else [config.page, rules.model_digest])
-    ):
-        raise BadInput("the amendment lacks the file of its page or its model")
     write_atomically(registry / CHAIN_FILE, encode(chain))
     return config
+
+
+def _check_files(present: Config, amendment: Amendment) -> None:
+    """An amendment cannot be taken back, and without its files it could never take effect."""
+    files = {hashlib.sha256(content).digest(): content for content in amendment.files}
+    config, rules = amendment.config, amendment.config.rules
+    if not {config.page, rules.model_digest} <= {present.page, present.rules.model_digest, *files}:
+        raise BadInput("the amendment lacks the file of its page or its model")
+    if rules.model_digest in files and with_model(rules, parse(files[rules.model_digest])) != rules:
+        raise BadInput("the amendment's rules misdescribe its model")
 
 
 def _with_group(config: Config, application: founding.Application) -> Config:

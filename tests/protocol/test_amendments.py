@@ -109,6 +109,8 @@ def test_a_group_sees_every_change_and_signs_one_amendment_of_a_version(tmp_path
     hasty = replace(amendment, config=replace(draft, expires_at_s=int(time.time()) + 3600))
     with pytest.raises(BadInput, match="expire"):
         list(ops.describe(GENESIS, hasty))
+    with pytest.raises(BadInput, match="lacks the file"):
+        list(ops.describe(GENESIS, replace(amendment, config=replace(draft, page=bytes(32)))))
     assert ops.sign_once(amendment, tmp_path) == ops.sign_once(amendment, tmp_path)
     with pytest.raises(BadInput, match="signed another"):
         ops.sign_once(hasty, tmp_path)
