@@ -15,6 +15,7 @@ import itertools
 import os
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from pathlib import Path
 from typing import Self
 
 from blindpair.base.errors import Refused
@@ -23,8 +24,8 @@ from blindpair.client.events import AnonymitySet, Event, Piece
 from blindpair.client.mirror import Mirror, follow
 from blindpair.client.poller import Poller
 from blindpair.client.question import Question
-from blindpair.client.settings import Settings
-from blindpair.client.wallet import MemberWallet, Wallet
+from blindpair.client.settings import WALLET_FILE, Settings
+from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol.config import decode_config, model_card
@@ -44,11 +45,9 @@ class Client:
     def __init__(
         self, mirror: Mirror, wallet: Wallet, caller: Caller, gateway: bytes = b""
     ) -> None:
-        self._mirror, self._wallet, self._caller, self._gateway = mirror, wallet, caller, gateway
+        self.mirror, self.wallet, self._caller, self._gateway = mirror, wallet, caller, gateway
         self._pollers: list[Poller] = []
-        self._unanswered: dict[
-            tuple[str, bytes], Question
-        ] = {}  # by prompt and model; oldest first
+        self._unanswered: dict[tuple[str, bytes], Question] = {}  # by prompt and model, in order
 
     async def __aenter__(self) -> Self:
         return self
@@ -74,7 +73,7 @@ class Client:
         """
         while True:
             try:
-                poller = Poller(self._mirror, self._caller, is_early=True)
+                poller = Poller(self.mirror, self._caller, is_early=True)
             except Refused as refusal:
                 await asyncio.sleep(refusal.retry_after_s)
                 continue
@@ -98,7 +97,7 @@ class Client:
             if time.monotonic() >= give_up_at_s:
                 raise Refused(f"fewer than {size} others are asking", _TOO_FEW_RETRY_S)
             self.idle()
-            await asyncio.sleep(self._mirror.config.rules.poll_period_s)
+            await asyncio.sleep(self.mirror.config.rules.poll_period_s)
 
     async def ask(
         self,
@@ -122,13 +121,11 @@ class Client:
 
         `expected` is for canaries alone: it opens the question to the judges if the answer differs.
         """
-        await self._mirror.require_fresh()
-        model = model_card(self._mirror.config.rules)
-        query, name = (
-            Query(model, prompt, seed, max_tokens, expected, temperature),
-            (prompt, model.digest),
-        )
-        question = self._unanswered.pop(name, None) or Question(self._mirror.roster, os.urandom)
+        await self.mirror.require_fresh()
+        model = model_card(self.mirror.config.rules)
+        query = Query(model, prompt, seed, max_tokens, expected, temperature)
+        name = (prompt, model.digest)
+        question = self._unanswered.pop(name, None) or Question(self.mirror.roster, os.urandom)
         question.prepare(query, 2 if second_opinion else 1)
         try:
             question.begin(await self._take_credits(question.credits_needed), time.monotonic())
@@ -137,7 +134,9 @@ class Client:
                     yield piece
         finally:
             if not question.is_answered:
-                self._remember(name, question)
+                self._unanswered[name] = question
+            if len(self._unanswered) > _UNANSWERED_MAX:
+                del self._unanswered[next(iter(self._unanswered))]
 
     async def _follow(
         self, question: Question, on_progress: Listener
@@ -171,26 +170,21 @@ class Client:
                 for each, request in itertools.product(self._pollers, question.requests):
                     each.drop(request)
             for credit in reversed(question.stop()):  # so that the wallet keeps its order
-                await self._wallet.give_back(credit)
+                await self.wallet.give_back(credit)
 
     async def _take_credits(self, count: int) -> list[Credit]:
         async with contextlib.AsyncExitStack() as undo:
             taken = []
             for _ in range(count):
-                taken.append(await self._wallet.take(self._mirror.roster))
-                undo.push_async_callback(self._wallet.give_back, taken[-1])
+                taken.append(await self.wallet.take(self.mirror.roster))
+                undo.push_async_callback(self.wallet.give_back, taken[-1])
             undo.pop_all()
         return taken
-
-    def _remember(self, name: tuple[str, bytes], question: Question) -> None:
-        self._unanswered[name] = question
-        if len(self._unanswered) > _UNANSWERED_MAX:
-            del self._unanswered[next(iter(self._unanswered))]
 
     def _free_poller(self, is_early: bool = False) -> Poller:
         self._pollers = [poller for poller in self._pollers if not poller.task.done()]
         if not any(poller.is_free for poller in self._pollers):
-            self._pollers.append(Poller(self._mirror, self._caller, self._gateway, is_early))
+            self._pollers.append(Poller(self.mirror, self._caller, self._gateway, is_early))
         return next(poller for poller in self._pollers if poller.is_free)
 
 
@@ -203,12 +197,10 @@ async def connect(
     `on_wait` is told for how long a question is held back, after tokens had to be drawn for it.
     """
     config = decode_config(read_file(settings.config))
-    async with (
-        Caller() as caller,
-        follow(config, settings.mirrors, caller, settings.config) as mirror,
-    ):
-        wallet = MemberWallet(settings, caller, on_wait, batch)
-        async with Client(mirror, wallet, caller) as client:
-            yield client
-        if await wallet.is_low():
-            await wallet.restock(mirror)
+    async with Caller() as caller:
+        wallet = Wallet(settings.code, caller, Path(settings.dir, WALLET_FILE), batch, on_wait)
+        async with follow(config, settings.mirrors, caller, settings.config) as mirror:
+            async with Client(mirror, wallet, caller) as client:
+                yield client
+            if await wallet.is_low():
+                await wallet.restock(mirror)

@@ -2,7 +2,6 @@
 
 import secrets
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import msgspec
@@ -10,6 +9,7 @@ import msgspec
 from blindpair.base.errors import BadInput
 from blindpair.model import tokenizer
 from blindpair.model.reference import SEED_BITS
+from blindpair.protocol.config import Rules
 from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 
 T = TypeVar("T")
@@ -65,60 +65,37 @@ class _StreamOptions(msgspec.Struct):
     include_usage: bool = False
 
 
-@dataclass(frozen=True, repr=False)
-class Order:
-    is_chat: bool
-    prompt: str
-    seed: int
-    max_tokens: int
-    temperature: float
-    is_streamed: bool
-    streams_usage: bool
-    stops: Sequence[str]
-    ignored: Sequence[str]
-    dropped_messages: int
-
-
-def read_order(body: bytes, model: str, *, is_chat: bool, has_temperature: bool = False) -> Order:
-    fields = _read_fields(body)
-    temperature = _field(fields, "temperature", float, 1) if has_temperature else 1
-    _refuse_the_rest(fields, _HONOURED[is_chat])
-    if _field(fields, "model", str, model) != model:
-        raise UnknownModel("model", f"must be {model}, the only one that this federation runs")
-    wanted = _max_tokens(fields)
-    room = tokenizer.CONTEXT_TOKENS - (USUAL_MAX_TOKENS if wanted is None else wanted)
-    prompt, dropped = _chat_prompt(fields, room) if is_chat else (_plain_prompt(fields), 0)
-    options = _field(fields, "stream_options", _StreamOptions, _StreamOptions())
-    seed = _field(fields, "seed", int, secrets.randbits(SEED_BITS))
-    is_streamed = _field(fields, "stream", bool, False)
-    usual = max(1, min(USUAL_MAX_TOKENS, tokenizer.CONTEXT_TOKENS - len(prompt.encode())))
-    max_tokens = usual if wanted is None else wanted
-    tokenizer.encode(prompt, max_tokens)
-    return Order(
-        is_chat=is_chat,
-        prompt=prompt,
-        seed=seed,
-        max_tokens=max_tokens,
-        temperature=temperature,
-        is_streamed=is_streamed,
-        streams_usage=options.include_usage,
-        stops=[stop for stop in _strings(fields, "stop") if stop],
-        ignored=sorted(fields.keys() & _IGNORED - ({"temperature"} if has_temperature else set())),
-        dropped_messages=dropped,
-    )
-
-
-@dataclass(repr=False)
 class Completion:
-    """An answer ends by its length, at the model's end token, or at a `stop`."""
+    """One request, read from its body, and the replies to it. Raises `BadInput`.
 
-    order: Order
-    name: str
-    model: str
-    created_s: int
-    is_stopped: bool = False
-    has_ended: bool = False
-    _held: str = ""  # It may turn out to begin a stop.
+    An answer ends by its length, at the model's end token, or at a `stop`.
+    """
+
+    def __init__(self, body: bytes, rules: Rules, now_s: float, *, is_chat: bool) -> None:
+        fields = _read_fields(body)
+        honoured = _HONOURED[is_chat] | ({"temperature"} if rules.has_temperature else set())
+        _refuse_the_rest(fields, honoured)
+        if _field(fields, "model", str, rules.model_name) != rules.model_name:
+            raise UnknownModel("model", f"must be {rules.model_name}, the federation's only one")
+        wanted = _max_tokens(fields)
+        room = tokenizer.CONTEXT_TOKENS - (USUAL_MAX_TOKENS if wanted is None else wanted)
+        self.prompt, dropped = _chat_prompt(fields, room) if is_chat else (_plain_prompt(fields), 0)
+        usual = max(1, min(USUAL_MAX_TOKENS, tokenizer.CONTEXT_TOKENS - len(self.prompt.encode())))
+        self.max_tokens = usual if wanted is None else wanted
+        tokenizer.encode(self.prompt, self.max_tokens)
+        self.seed = _field(fields, "seed", int, secrets.randbits(SEED_BITS))
+        self.temperature = _field(fields, "temperature", float, 1) if rules.has_temperature else 1
+        self.is_streamed = _field(fields, "stream", bool, False)
+        self.is_stopped = False
+        self.has_ended = False
+        self._is_chat = is_chat
+        self._options = _field(fields, "stream_options", _StreamOptions, _StreamOptions())
+        self._stops = [stop for stop in _strings(fields, "stop") if stop]
+        self._held = ""  # It may turn out to begin a stop.
+        name = f"cmpl-{secrets.token_hex(12)}"
+        self._head = {"id": name, "created": int(now_s), "model": rules.model_name}
+        ignored = sorted(fields.keys() & _IGNORED - honoured)
+        self._notes = {"ignored": ignored, "dropped_messages": dropped}
 
     def take(self, text: str) -> str:
         """Of the answer's next piece, and what was held back, the part that may now be given."""
@@ -127,7 +104,7 @@ class Completion:
             if self.is_stopped:
                 break
             self._held += letter
-            if ended := [stop for stop in self.order.stops if self._held.endswith(stop)]:
+            if ended := [stop for stop in self._stops if self._held.endswith(stop)]:
                 self._held = self._held.removesuffix(max(ended, key=len))
                 self.is_stopped = True
             while self._held and not self._may_yet_stop():
@@ -140,7 +117,7 @@ class Completion:
 
     def piece(self, text: str, *, is_first: bool) -> Json:
         choice = self._choice("delta", text, None)
-        if self.order.is_chat and not is_first:
+        if self._is_chat and not is_first:
             del choice["delta"]["role"]
         return self._with("chat.completion.chunk", choices=[choice])
 
@@ -148,32 +125,26 @@ class Completion:
         last = self.piece(self._held, is_first=False)
         last["choices"][0]["finish_reason"] = self._finish_reason()
         usage = self._with("chat.completion.chunk", choices=[], usage=self._usage())
-        return [last, usage] if self.order.streams_usage else [last]
+        return [last, usage] if self._options.include_usage else [last]
 
     def _may_yet_stop(self) -> bool:
-        return not self.is_stopped and any(s.startswith(self._held) for s in self.order.stops)
+        return not self.is_stopped and any(s.startswith(self._held) for s in self._stops)
 
     def _finish_reason(self) -> str:
         return "stop" if self.is_stopped or self.has_ended else "length"
 
     def _choice(self, chat_field: str, text: str, finish_reason: str | None) -> Json:
         chat = {chat_field: {"role": "assistant", "content": text}}
-        content = chat if self.order.is_chat else {"text": text}
+        content = chat if self._is_chat else {"text": text}
         return {"index": 0, **content, "logprobs": None, "finish_reason": finish_reason}
 
     def _with(self, chat_kind: str, **fields: object) -> Json:
-        kind = chat_kind if self.order.is_chat else "text_completion"
-        head = {"id": self.name, "object": kind, "created": self.created_s, "model": self.model}
-        notes = {"ignored": self.order.ignored, "dropped_messages": self.order.dropped_messages}
-        return {**head, **fields, "blindpair": notes}
+        kind = chat_kind if self._is_chat else "text_completion"
+        return {**self._head, "object": kind, **fields, "blindpair": self._notes}
 
     def _usage(self) -> Json:
-        asked, answered = len(self.order.prompt.encode()), self.order.max_tokens
-        return {
-            "prompt_tokens": asked,
-            "completion_tokens": answered,
-            "total_tokens": asked + answered,
-        }
+        usage = {"prompt_tokens": len(self.prompt.encode()), "completion_tokens": self.max_tokens}
+        return usage | {"total_tokens": sum(usage.values())}
 
 
 def _read_fields(body: bytes) -> Json:

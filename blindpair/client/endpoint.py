@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import logging
 import math
-import secrets
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from http import HTTPStatus
@@ -17,17 +16,15 @@ import msgspec
 from aiohttp import web
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
-from blindpair.client.client import Client
-from blindpair.client.completions import BadParameter, Completion, Json, UnknownModel, read_order
-from blindpair.client.events import BadToken, Piece, TooLong
-from blindpair.client.mirror import follow
+from blindpair.client.client import Client, connect
+from blindpair.client.completions import BadParameter, Completion, Json, UnknownModel
+from blindpair.client.events import BadToken, TooLong
 from blindpair.client.settings import Settings
-from blindpair.client.wallet import MemberWallet, OutOfCredit
-from blindpair.net.calls import Caller
-from blindpair.net.folder import read_file
+from blindpair.client.wallet import OutOfCredit
+from blindpair.net.links import listen_on
 from blindpair.net.logs import log_bug
 from blindpair.net.member import background
-from blindpair.protocol.config import Rules, decode_config
+from blindpair.protocol.config import Rules
 from blindpair.protocol.privacy_pass import BATCH_MAX
 
 ASKS_AT_ONCE = 64
@@ -66,14 +63,12 @@ class Endpoint:
         runner = web.ServerRunner(server, shutdown_timeout=0.1)
         await runner.setup()
         try:
-            await _start(web.TCPSite(runner, _LOOPBACK, port))
+            await web.SockSite(runner, listen_on(_LOOPBACK, port)).start()
             yield f"http://{_LOOPBACK}:{runner.addresses[0][1]}/v1"
         finally:
             await runner.cleanup()
 
     async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
-        if _is_from_a_page(request):
-            return _reply(HTTPStatus.FORBIDDEN, "forbidden", "web pages may not use this endpoint")
         try:
             return await self._route(request)
         except BlindpairError as error:
@@ -83,66 +78,48 @@ class Endpoint:
             return _reply(HTTPStatus.INTERNAL_SERVER_ERROR, "bug", "internal error")
 
     async def _route(self, request: web.BaseRequest) -> web.StreamResponse:
-        model = {
-            "id": self._rules().model_name,
-            "object": "model",
-            "created": 0,
-            "owned_by": "blindpair",
-        }
-        if (request.method, request.path) == ("GET", "/v1/models"):
-            return web.json_response({"object": "list", "data": [model]})
-        if (request.method, request.path) == ("GET", f"/v1/models/{model['id']}"):
-            return web.json_response(model)
+        name = self._rules().model_name
+        model = {"id": name, "object": "model", "created": 0, "owned_by": "blindpair"}
+        pages = {"/v1/models": {"object": "list", "data": [model]}, f"/v1/models/{name}": model}
+        if _is_from_a_page(request):
+            return _reply(HTTPStatus.FORBIDDEN, "forbidden", "web pages may not use this endpoint")
+        if request.method == "GET" and request.path in pages:
+            return web.json_response(pages[request.path])
         if request.method != "POST" or request.path not in _PATHS:
             return _reply(HTTPStatus.NOT_FOUND, "not_found", "there is no such resource")
         if self._room.locked():
             raise Refused("too many questions are under way", _BUSY_RETRY_S)
         async with self._room:
-            return await self._complete(request)
+            body = await _read_body(request)
+            completion = Completion(body, self._rules(), time.time(), is_chat=_PATHS[request.path])
+            async with contextlib.aclosing(self._ask(completion)) as texts:
+                if completion.is_streamed:
+                    return await _stream(request, completion, texts)
+                return web.json_response(completion.whole("".join([it async for it in texts])))
 
-    async def _complete(self, request: web.BaseRequest) -> web.StreamResponse:
-        body, is_chat = await _read_body(request), _PATHS[request.path]
-        rules = self._rules()
-        order = read_order(
-            body, rules.model_name, is_chat=is_chat, has_temperature=rules.has_temperature
-        )
-        name = f"cmpl-{secrets.token_hex(12)}"
-        completion = Completion(order, name, rules.model_name, int(time.time()))
+    async def _ask(self, it: Completion) -> AsyncGenerator[str, None]:
+        """What follows a stop is fetched all the same, or the gateway would learn where it was."""
         pieces = self._client.ask(
-            order.prompt,
-            seed=order.seed,
-            max_tokens=order.max_tokens,
-            temperature=order.temperature,
+            it.prompt, seed=it.seed, max_tokens=it.max_tokens, temperature=it.temperature
         )
-        async with contextlib.aclosing(_until_stop(completion, pieces)) as texts:
-            if order.is_streamed:
-                return await _stream(request, completion, texts)
-            return web.json_response(completion.whole("".join([text async for text in texts])))
+        async with contextlib.aclosing(pieces):
+            try:
+                async for piece in pieces:
+                    it.has_ended = piece.has_ended
+                    yield it.take(piece.text)
+            except BlindpairError:
+                if not it.is_stopped:
+                    raise
 
 
 async def serve(settings: Settings, port: int, say_ready: Callable[[str], None]) -> None:
-    config = decode_config(read_file(settings.config))
-    async with (
-        Caller() as caller,
-        follow(config, settings.mirrors, caller, settings.config) as mirror,
-    ):
-        wallet = MemberWallet(settings, caller, lambda _: None, BATCH_MAX)
-        await wallet.top_up(mirror.roster)
-        async with (
-            Client(mirror, wallet, caller) as client,
-            background(client.stay_online()),
-            Endpoint(client, lambda: mirror.config.rules).listen(port) as url,
-        ):
+    async with connect(settings, batch=BATCH_MAX) as client:
+        await client.wallet.top_up(client.mirror.roster)
+        endpoint = Endpoint(client, lambda: client.mirror.config.rules)
+        async with background(client.stay_online()), endpoint.listen(port) as url:
             say_ready(url)
             while True:
-                await wallet.restock(mirror)
-
-
-async def _start(site: web.TCPSite) -> None:
-    try:
-        await site.start()
-    except OSError:
-        raise BadInput("cannot listen on that port; is it in use?") from None
+                await client.wallet.restock(client.mirror)
 
 
 def _is_from_a_page(request: web.BaseRequest) -> bool:
@@ -161,45 +138,27 @@ async def _read_body(request: web.BaseRequest) -> bytes:
         raise BadInput("the request is far too long for this model") from None
 
 
-async def _until_stop(
-    completion: Completion, pieces: AsyncGenerator[Piece, None]
-) -> AsyncGenerator[str, None]:
-    """The rest is fetched all the same, or the gateway would learn where the stop was."""
-    async with contextlib.aclosing(pieces):
-        try:
-            async for piece in pieces:
-                completion.has_ended = piece.has_ended
-                yield completion.take(piece.text)
-        except BlindpairError:
-            if not completion.is_stopped:
-                raise
-
-
 async def _stream(
     request: web.BaseRequest, completion: Completion, texts: AsyncIterator[str]
 ) -> web.StreamResponse:
     first = await anext(texts)  # before the status goes out, so that a refusal can be a 429
     response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+
+    async def send(*events: Json) -> None:
+        for event in events:
+            await response.write(b"data: " + msgspec.json.encode(event) + b"\n\n")
+
     with contextlib.suppress(ConnectionError):
         await response.prepare(request)
-        async for event in _events(completion, first, texts):
-            await response.write(b"data: " + event + b"\n\n")
+        await send(completion.piece(first, is_first=True))
+        try:
+            async for text in texts:
+                await send(completion.piece(text, is_first=False))
+            await send(*completion.endings())
+            await response.write(b"data: [DONE]\n\n")
+        except BlindpairError as error:
+            await send(_error(HTTPStatus.BAD_GATEWAY, "failed", str(error)))
     return response
-
-
-async def _events(
-    completion: Completion, first: str, rest: AsyncIterator[str]
-) -> AsyncIterator[bytes]:
-    yield msgspec.json.encode(completion.piece(first, is_first=True))
-    try:
-        async for text in rest:
-            yield msgspec.json.encode(completion.piece(text, is_first=False))
-    except BlindpairError as error:
-        yield msgspec.json.encode(_error(HTTPStatus.BAD_GATEWAY, "failed", str(error)))
-        return
-    for ending in completion.endings():
-        yield msgspec.json.encode(ending)
-    yield b"[DONE]"
 
 
 def _failure(error: BlindpairError) -> web.Response:

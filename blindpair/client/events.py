@@ -1,30 +1,26 @@
 """What an ask gives its caller: pieces of the answer, news of its progress, or an error."""
 
-from dataclasses import dataclass, field
-
+from blindpair.base.codec import Message
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.protocol import lengths
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Reason, Refusal
 
 
-@dataclass(frozen=True)
-class Piece:
+class Piece(Message):
     """What the output tokens from `index` up to `stop` spell, which may be nothing."""
 
     index: int
     stop: int
-    text: str = field(repr=False)
-    has_ended: bool = field(default=False, repr=False)  # at an end token, here or before
+    text: str
+    has_ended: bool = False  # at an end token, here or before
 
 
-@dataclass(frozen=True)
-class Accepted:
+class Accepted(Message):
     """From now on the ask ends in an answer or in `Failed`."""
 
 
-@dataclass(frozen=True, repr=False)
-class Attempting:
+class Attempting(Message):
     """The question is sealed for a committee. Any `number` above 1 is a retry."""
 
     number: int
@@ -34,13 +30,11 @@ class Attempting:
     start: int  # the index of the first output token that it is to give
 
 
-@dataclass(frozen=True)
-class Reconnecting:
+class Reconnecting(Message):
     """The gateway fell silent or lost the ledger, and the request moves to another."""
 
 
-@dataclass(frozen=True)
-class AnonymitySet:
+class AnonymitySet(Message):
     """By the gateway's word, about `size` questions now set off together, cover included.
 
     `is_waiting` says that this is fewer than the asker wants, and nothing has been sent yet.

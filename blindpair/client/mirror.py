@@ -66,9 +66,8 @@ class Mirror:
 
     async def require_fresh(self) -> None:
         """A device that has slept may wake with a roster that has expired."""
-        if (
-            self._outdated
-        ):  # Questions that are under way go on, in the protocol that they began in.
+        # Questions that are under way go on, in the protocol that they began in.
+        if self._outdated:
             raise self._outdated
         if time.time() >= min(self.roster.listing.expires_at_s, self.config.expires_at_s):
             (await self.refresh()).check_fresh(time.time())

@@ -19,7 +19,6 @@ from msgspec.structs import replace
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.client.mirror import Mirror
-from blindpair.client.settings import WALLET_FILE, Settings
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.folder import write_atomically
 from blindpair.protocol import privacy_pass
@@ -94,10 +93,19 @@ async def _acquire(descriptor: int) -> None:
 
 
 class Wallet:
-    """With a `path`, any number of processes may use the same wallet at once."""
+    """With a `path`, any number of processes may use the same wallet at once.
+
+    A draw names the member to an issuer, so a person's question must not leave just after one.
+    With `on_wait`, a `take` that had to draw then waits for a random time, and says how long.
+    """
 
     def __init__(
-        self, code: str, caller: Caller, path: Path | None = None, batch: int = 16
+        self,
+        code: str,
+        caller: Caller,
+        path: Path | None = None,
+        batch: int = 16,
+        on_wait: Callable[[float], None] | None = None,
     ) -> None:
         if not (code.isascii() and code.isprintable() and 0 < len(code) <= _CODE_MAX_LENGTH):
             raise BadInput("that is not a member's code")
@@ -106,6 +114,7 @@ class Wallet:
         self._code = code
         self._caller = caller
         self._batch = batch
+        self._on_wait = on_wait
         self._purse = Purse(path)
 
     async def count(self) -> int:
@@ -128,11 +137,18 @@ class Wallet:
         # A round repeats only if others took all that it had just bought.
         while not (credit := await self._pop(_keyring(roster))):
             await self.draw_up_to(roster, 1)
-            await self._pause_after_draw()
+            if self._on_wait:
+                wait_s = random.SystemRandom().uniform(0, WAIT_AFTER_DRAW_MAX_S)
+                self._on_wait(wait_s)
+                await asyncio.sleep(wait_s)
         return credit
 
-    async def _pause_after_draw(self) -> None:
-        """Only a person has anything to hide from an issuer."""
+    async def restock(self, mirror: Mirror) -> None:
+        """Top up at a random moment of the next minutes, so that `take` seldom has to draw."""
+        await asyncio.sleep(random.SystemRandom().uniform(0, _RESTOCK_WITHIN_S))
+        with contextlib.suppress(BlindpairError):
+            await mirror.require_fresh()
+            await self.top_up(mirror.roster)
 
     async def give_back(self, credit: Credit) -> None:
         """Return a token that no gateway can have charged. It is the next to be taken."""
@@ -210,29 +226,6 @@ class Wallet:
             max_bytes=draw.count * privacy_pass.RESPONSE_BYTES,
             authorization=f"Bearer {self._code}",
         )
-
-
-class MemberWallet(Wallet):
-    """A person's. A draw names the member to an issuer, so none is made as a question leaves."""
-
-    def __init__(
-        self, settings: Settings, caller: Caller, on_wait: Callable[[float], None], batch: int = 32
-    ) -> None:
-        super().__init__(settings.code, caller, Path(settings.dir) / WALLET_FILE, batch)
-        self._on_wait = on_wait
-
-    async def _pause_after_draw(self) -> None:
-        """For a time that the issuer cannot know."""
-        wait_s = random.SystemRandom().uniform(0, WAIT_AFTER_DRAW_MAX_S)
-        self._on_wait(wait_s)
-        await asyncio.sleep(wait_s)
-
-    async def restock(self, mirror: Mirror) -> None:
-        """Top up at a random moment of the next minutes, so that `take` seldom has to draw."""
-        await asyncio.sleep(random.SystemRandom().uniform(0, _RESTOCK_WITHIN_S))
-        with contextlib.suppress(BlindpairError):
-            await mirror.require_fresh()
-            await self.top_up(mirror.roster)
 
 
 def _keyring(roster: Roster) -> Keyring:

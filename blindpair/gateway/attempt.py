@@ -193,7 +193,7 @@ class Attempt:
         self.idle_s = 0.0
         self._delivered_at_s = [now_s, now_s]
         for seat in Seat:
-            members[seat].book(self.manifest, seat, self.length)
+            members[seat].seats[self.manifest] = (seat, self.length)
 
     @property
     def tokens_left(self) -> int:
@@ -245,9 +245,7 @@ class Attempt:
 
     def vacate(self, seat: Seat) -> bool:
         """Whether that member still had its seat."""
-        if was_seated := self.manifest in self.members[seat].manifests:
-            self.members[seat].release(self.manifest, seat, self.length)
-        return was_seated
+        return self.members[seat].seats.pop(self.manifest, None) is not None
 
     def end(self, ending: Ending) -> list[Seat]:
         """Returns the seats of those who must be told to stop."""

@@ -174,11 +174,14 @@ class Accounts:
                 attempt.ordinal = len(result.entries)
                 attempt.short_for_s = 0.0
                 decided.append((attempt, None))
-            elif result is meter.Refusal.SHORT and _may_wait_for_recall(attempt):
+            elif result is not meter.Refusal.SHORT or attempt.state is State.ENDED:
+                del self.open[attempt]
+                decided.append((attempt, result))
+            elif attempt.short_for_s < _RECALL_WITHIN_S:
                 attempt.short_for_s += self.batch_s
             else:
                 del self.open[attempt]
-                decided.append((attempt, result))
+                decided.append((attempt, meter.Refusal.SPENT))
         return decided
 
     def _retire_the_ended(self) -> None:
@@ -200,10 +203,6 @@ def _next_write(attempt: Attempt) -> Write | None:
         closes = attempt.is_forgotten and attempt.limit == attempt.length
         return Settle(attempt.token, attempt.name, attempt.limit, closes)
     return None
-
-
-def _may_wait_for_recall(attempt: Attempt) -> bool:
-    return attempt.state is State.COUNTING and attempt.short_for_s < _RECALL_WITHIN_S
 
 
 def _awaits_output(attempt: Attempt) -> bool:

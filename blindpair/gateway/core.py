@@ -50,7 +50,7 @@ KEPT_AFTER_DEADLINE_S = 30.0
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
 _REASONS = {
     meter.Refusal.SPENT: Reason.TOKEN_SPENT,
-    meter.Refusal.SHORT: Reason.TOKEN_SPENT,
+    meter.Refusal.SHORT: Reason.STALE,
     meter.Refusal.SUPERSEDED: Reason.STALE,
     meter.Refusal.EXPIRED: Reason.TOKEN_EXPIRED,
 }
@@ -200,8 +200,7 @@ class Core:
         is_up = members is not None and self._directory.may_work(committee, ask.epoch)
         if members and is_up and self._fits(ask, members):
             return members
-        # PackedRemovals that leave no committee would strand the client, even if the machines came
-        # back.
+        # Removals that leave no committee would strand the client, even if the machines came back.
         is_news = ask.roster_version < roster.version and has_committee(roster)
         removals = polls.removals_for_reply(roster, roster.version) if is_news else None
         # A late heartbeat or an open circuit may pass in a moment, so it is no cause to give up.
@@ -306,7 +305,7 @@ class Core:
     def lose(self, volunteer: bytes, now_s: float) -> None:
         """Its link has dropped, and it gives up our work when that happens."""
         if lost := self.health.volunteers.pop(volunteer, None):
-            for manifest in list(lost.manifests):
+            for manifest in list(lost.seats):
                 self._fail(self.attempts[manifest], Ending.MEMBER_LOST, now_s)
 
     def _take_output(self, attempt: Attempt, seat: Seat, delivery: Delivery, now_s: float) -> None:
@@ -348,9 +347,9 @@ class Core:
         self._deferred = []
         self.accounts.tick()
         self.queue.gather(now_s)
-        self._dismiss_cheaters(now_s)
+        cheaters = self._cheaters()
         for attempt in list(self.in_flight):
-            self._review(attempt, now_s)
+            self._review(attempt, cheaters, now_s)
         self._forget(now_s)
         listed = self._directory.newest.working_pairs() if self._directory.rosters else []
         pairs = self.health.pairs(listed)
@@ -374,9 +373,7 @@ class Core:
     def saved(self, results: list[meter.Meter | meter.Refusal] | None, now_s: float) -> None:
         """The ledger's answer to a `Save`, or `None`. Those that it counted start together."""
         for attempt, refusal in self.accounts.saved(results):
-            if refusal is meter.Refusal.SHORT and attempt.state is State.ENDED:
-                self._refuse(attempt, Reason.STALE)  # It could not wait for the recall.
-            elif refusal and not attempt.ordinal:
+            if refusal and not attempt.ordinal:
                 self._refuse(attempt, _REASONS[refusal])
             elif refusal:
                 self._effects += self._withdraw(attempt, Ending.REPLACED)
@@ -392,17 +389,16 @@ class Core:
             if attempt and attempt.name.number < number and not attempt.is_settling:
                 self._effects += self._withdraw(attempt, Ending.REPLACED)
 
-    def _dismiss_cheaters(self, now_s: float) -> None:
-        """Each may have an accomplice in a committee, so its work moves as if it had crashed."""
+    def _cheaters(self) -> set[bytes]:
         removals = self._directory.newest.removals if self._directory.rosters else {}
-        barred = {key for key, removal in removals.items() if removal in _FOR_CHEATING}
-        barred.update(self._directory.verdicts)
-        for attempt in list(self.in_flight):
-            if not barred.isdisjoint(attempt.name.committee):
-                self._fail(attempt, Ending.MEMBER_LOST, now_s)
+        removed = {key for key, removal in removals.items() if removal in _FOR_CHEATING}
+        return removed.union(self._directory.verdicts)
 
-    def _review(self, attempt: Attempt, now_s: float) -> None:
-        if now_s >= attempt.deadline_s:
+    def _review(self, attempt: Attempt, cheaters: set[bytes], now_s: float) -> None:
+        if not cheaters.isdisjoint(attempt.seats):
+            # It may have an accomplice in the committee, so its work moves as if it had crashed.
+            self._fail(attempt, Ending.MEMBER_LOST, now_s)
+        elif now_s >= attempt.deadline_s:
             self._fail(attempt, Ending.LATE, now_s)
         elif attempt.state is State.QUEUED and self.accounts.lacks_ledger:
             self._refuse(attempt, Reason.STALE)

@@ -38,30 +38,17 @@ class Volunteer:
     earlier_nonce: bytes = b""  # a volunteer honours its last two
     renewed_at_s: float = -math.inf
     said_full: bool = False  # since its last heartbeat
-    manifests: dict[bytes, None] = field(default_factory=dict)  # of our attempts that it serves
-    hosted: int = 0  # how many of those it hosts
-    tokens: int = 0  # in the answers that it hosts
-
-    def book(self, manifest: bytes, seat: Seat, tokens: int) -> None:
-        self.manifests[manifest] = None
-        if seat.is_host:
-            self.hosted += 1
-            self.tokens += tokens
-
-    def release(self, manifest: bytes, seat: Seat, tokens: int) -> None:
-        del self.manifests[manifest]
-        if seat.is_host:
-            self.hosted -= 1
-            self.tokens -= tokens
+    # By manifest: the seats that our attempts hold here, each with its answer's length.
+    seats: dict[bytes, tuple[Seat, int]] = field(default_factory=dict)
 
     def has_room(self, seat: Seat, spare: int = 0) -> bool:
         """With `spare`, its capacity on the roster, a retry may use the seats kept for that."""
-        seats = self.heartbeat.hosting if seat.is_host else self.heartbeat.dealing
-        taken = self.hosted if seat.is_host else len(self.manifests) - self.hosted
+        offered = self.heartbeat.hosting if seat.is_host else self.heartbeat.dealing
+        taken = [length for each, length in self.seats.values() if each.is_host == seat.is_host]
         if spare:
-            return taken < seats + min(max(seats, spare), _MOST_SPARE_SEATS)
+            return len(taken) < offered + min(max(offered, spare), _MOST_SPARE_SEATS)
         most_tokens = self.heartbeat.tokens if seat.is_host else None
-        return taken < seats and (most_tokens is None or self.tokens < most_tokens)
+        return len(taken) < offered and (most_tokens is None or sum(taken) < most_tokens)
 
     def takes_work(self, now_s: float) -> bool:
         is_heard = now_s - self.heard_at_s < _SILENT_AFTER_S

@@ -15,7 +15,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.gateway import messages, workers
 from blindpair.gateway.batch import Save
-from blindpair.gateway.core import Core, Send
+from blindpair.gateway.core import Core
 from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.metrics import CoreCollector, LastHour
 from blindpair.gateway.server import Server
@@ -25,7 +25,7 @@ from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
 from blindpair.net.folder import Folder
-from blindpair.net.links import shared_listeners, split_address
+from blindpair.net.links import split_address
 from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.net.metrics import until_next
@@ -62,10 +62,14 @@ async def _serve(settings: Settings) -> None:
     async with Store(settings.store) as store, asyncio.TaskGroup() as tasks:
         gateway = Gateway(member, store, tasks)
         REGISTRY.register(CoreCollector(gateway.core))
+        if settings.workers:
+            setup = workers.Setup(settings.dir, settings.config, settings.tls)
+            addresses = (settings.http_listen, settings.listen)
+            serving = workers.running(gateway, setup, addresses, settings.workers)
+        else:
+            serving = _own_server(settings, gateway, member, key)
         async with (
-            _many_servers(settings, gateway)
-            if settings.workers
-            else _own_server(settings, gateway, member, key),
+            serving,
             belong(member, settings.metrics_listen),
             background(gateway.keep_ticking()),
         ):
@@ -87,22 +91,6 @@ async def _own_server(
         background(server.keep_pinging()),
     ):
         yield
-
-
-@contextlib.asynccontextmanager
-async def _many_servers(settings: Settings, gateway: "Gateway") -> AsyncIterator[None]:
-    http.server_tls(settings.tls)  # A bad file stops the gateway, and not each worker in turn.
-    with (
-        shared_listeners(*split_address(settings.http_listen), settings.workers) as for_polls,
-        shared_listeners(*split_address(settings.listen), settings.workers) as for_links,
-    ):
-        paths = (settings.dir, settings.config, settings.tls)
-        setups = [
-            workers.Setup(*paths, one.fileno(), other.fileno())
-            for one, other in zip(for_polls, for_links, strict=True)
-        ]
-        async with workers.running(gateway, setups):
-            yield
 
 
 class Gateway:
@@ -181,13 +169,9 @@ class Gateway:
                 self._tasks.create_task(self._save(effect))
             elif isinstance(effect, Prosecute):
                 self._tasks.create_task(self._prosecute(effect))
-            else:
-                self._send(effect)
-
-    def _send(self, send: Send) -> None:
-        if place := self._links.get(send.volunteer):
-            server, link = place
-            server(messages.Post(link, encode(send.message)))
+            elif place := self._links.get(effect.volunteer):
+                server, link = place
+                server(messages.Post(link, encode(effect.message)))
 
     async def _save(self, save: Save) -> None:
         results = None
@@ -208,9 +192,8 @@ class Gateway:
 
         async def consult(judge: bytes, canary: Canary) -> None:
             for conviction, attestation in await self._findings(judge, canary, case):
-                earlier = list(found[conviction])
                 found[conviction].append(attestation)
-                for other in earlier:
+                for other in found[conviction][:-1]:
                     await self._report(Verdict(conviction, (other, attestation)))
 
         async with self._canary_room:

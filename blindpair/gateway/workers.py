@@ -18,6 +18,7 @@ from typing import Generic, Protocol, Self, TypeVar
 
 import msgspec
 import uvloop
+from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import Unavailable
@@ -26,7 +27,7 @@ from blindpair.gateway.server import PING_S, REPLY_AFTER_S, Server
 from blindpair.net import http
 from blindpair.net.folder import Folder, read_file
 from blindpair.net.http import BURST_EVERY_S, work_in_bursts
-from blindpair.net.links import Links
+from blindpair.net.links import Links, shared_listeners, split_address
 from blindpair.net.logs import Event, log, log_bug
 from blindpair.net.member import background
 from blindpair.protocol.config import decode_config
@@ -62,13 +63,12 @@ class WorkerLost(Event):
 
 
 class Setup(msgspec.Struct, frozen=True):
-    """The paths in the gateway's settings, and the descriptors of two listening sockets."""
+    """The paths in the gateway's settings, and the sockets that a worker inherits."""
 
     dir: str
     config: str
     tls: str
-    polls: int
-    links: int
+    listeners: tuple[int, ...] = ()  # descriptors: for polls, and for links
 
 
 class Pipe(Generic[T]):
@@ -113,10 +113,18 @@ class Pipe(Generic[T]):
 
 
 @contextlib.asynccontextmanager
-async def running(scheduler: Scheduler, setups: list[Setup]) -> AsyncIterator[None]:
-    """One worker for each setup. It is entered once all of them have started."""
-    supervisors = [_Supervisor(scheduler, setup) for setup in setups]
-    async with background(*(each.run() for each in supervisors)):
+async def running(
+    scheduler: Scheduler, setup: Setup, addresses: tuple[str, str], count: int
+) -> AsyncIterator[None]:
+    """`addresses` are for polls and for links. It is entered once all workers have started."""
+    http.server_tls(setup.tls)  # A bad file stops the gateway, and not each worker in turn.
+    async with contextlib.AsyncExitStack() as stack:
+        shared = [
+            stack.enter_context(shared_listeners(*split_address(it), count)) for it in addresses
+        ]
+        listeners = [(polls.fileno(), links.fileno()) for polls, links in zip(*shared, strict=True)]
+        supervisors = [_Supervisor(scheduler, replace(setup, listeners=each)) for each in listeners]
+        await stack.enter_async_context(background(*(each.run() for each in supervisors)))
         try:
             async with asyncio.timeout(_START_S):
                 for each in supervisors:
@@ -176,7 +184,7 @@ def _process(setup: Setup, end: socket.socket) -> Iterator[subprocess.Popen[byte
         process = subprocess.Popen(
             (*COMMAND, msgspec.json.encode(setup).decode()),
             stdin=end.fileno(),
-            pass_fds=(setup.polls, setup.links),
+            pass_fds=setup.listeners,
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         )
     try:
@@ -206,9 +214,9 @@ async def _serve(setup: Setup, end: socket.socket) -> None:
     rules = decode_config(read_file(setup.config)).rules
     pipe = await Pipe[messages.ToServer].over(end, messages.ToServer, _GATHER_S)
     server = Server(rules, signer.public, GatewayKey(folder.secret("ohttp")), pipe.post)
-    for_polls = socket.socket(fileno=setup.polls)
+    for_polls, for_links = (socket.socket(fileno=each) for each in setup.listeners)
     async with (
-        Links(signer).serve(socket.socket(fileno=setup.links), server.serve_volunteer),
+        Links(signer).serve(for_links, server.serve_volunteer),
         http.serve_on(for_polls, server.routes(), http.server_tls(setup.tls)),
         background(server.keep_pinging(), work_in_bursts()),
     ):

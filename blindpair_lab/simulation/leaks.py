@@ -31,8 +31,7 @@ def _at_gateway(core: Core) -> dict[str, int]:
     return {
         "attempts in flight": len(core.in_flight),
         "meters to write": len(core.accounts.open),
-        "seats booked": sum(each.hosted + len(each.manifests) for each in volunteers),
-        "tokens booked": sum(each.tokens for each in volunteers),
+        "seats booked": sum(len(each.seats) for each in volunteers),
     }
 
 

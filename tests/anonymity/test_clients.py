@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.client import settings as client_settings
 from blindpair.client import wallet as wallets
-from blindpair.client.completions import read_order
+from blindpair.client.completions import Completion
 from blindpair.model import catalogue, reference
+from blindpair.protocol.config import Rules
 from tests.support.issuers import Issuers
 from tests.support.network import COMMAND, LocalNetwork, blindpair
 
@@ -41,7 +41,7 @@ def test_ask_takes_a_question_that_is_typed_at_a_terminal(network: LocalNetwork)
 
 def test_the_endpoint_draws_a_seed_unless_it_is_given_one() -> None:
     def seed_of(body: bytes) -> int:
-        return read_order(body, "tiny", is_chat=False).seed
+        return Completion(body, Rules("tiny", bytes(32)), 0, is_chat=False).seed
 
     seeds = {seed_of(b'{"prompt": "Hello?"}') for _ in range(100)}
     assert len(seeds) == 100
@@ -56,10 +56,9 @@ async def test_a_question_that_finds_no_token_waits_a_random_time_after_the_draw
 
     async def wait_s(number: int) -> float:
         told: list[tuple[float, float]] = []
-        folder = str(tmp_path / str(number))
-        settings = client_settings.Settings(config="", mirrors=[], code=issuers.code, dir=folder)
-        wallet = wallets.MemberWallet(
-            settings, issuers.caller, lambda wait_s: told.append((time.time(), wait_s)), batch=2
+        wallet = wallets.Wallet(
+            *(issuers.code, issuers.caller, tmp_path / str(number), 2),
+            on_wait=lambda wait_s: told.append((time.time(), wait_s)),
         )
         await wallet.take(issuers.roster)
         await wallet.take(issuers.roster)

@@ -18,7 +18,7 @@ from hypothesis import strategies as st
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client.client import Client
-from blindpair.client.completions import Completion, read_order
+from blindpair.client.completions import Completion
 from blindpair.client.endpoint import ASKS_AT_ONCE, Endpoint
 from blindpair.client.events import Failed, Piece, TooLong
 from blindpair.client.wallet import OutOfCredit
@@ -176,7 +176,7 @@ _TEXTS = st.text("ab", max_size=4)
 @given(st.lists(_TEXTS), st.lists(_TEXTS, max_size=3))
 def test_a_stop_is_found_however_the_answer_is_cut_up(pieces: list[str], stops: list[str]) -> None:
     body = msgspec.json.encode({"prompt": "Hi", "stop": stops})
-    completion = Completion(read_order(body, "tiny", is_chat=False), "", "", 0)
+    completion = Completion(body, RULES, 0, is_chat=False)
     [choice] = completion.whole("".join(map(completion.take, pieces)))["choices"]
     text = "".join(pieces)
     found = [(text.index(s) + len(s), text.index(s)) for s in stops if s and s in text]
@@ -296,4 +296,4 @@ _VALUES = st.recursive(
 @given(st.dictionaries(_NAMES, _VALUES).map(msgspec.json.encode) | st.binary(), st.booleans())
 def test_any_body_is_an_order_or_bad_input(body: bytes, is_chat: bool) -> None:
     with contextlib.suppress(BadInput):
-        assert read_order(body, "tiny", is_chat=is_chat).max_tokens > 0
+        assert Completion(body, RULES, 0, is_chat=is_chat).max_tokens > 0

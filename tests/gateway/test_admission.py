@@ -367,7 +367,7 @@ def test_memory_is_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
     assert len(world.core._refusals) == 5
     world.run(world.rules.deadline_s + core_module.KEPT_AFTER_DEADLINE_S)
     assert not any((world.core.attempts, world.core._newest, world.core._queued))
-    assert not any(each.manifests for each in world.core.health.volunteers.values())
+    assert not any(each.seats for each in world.core.health.volunteers.values())
 
 
 def test_a_newcomer_waits_out_a_spell_in_which_every_heartbeat_is_late() -> None:

@@ -123,11 +123,11 @@ def _alter_settlements(**changes: Any) -> None:
 def an_attempt_is_refused_after_its_debit_has_left(_: object) -> None:
     review = Core._review
 
-    def refuse(core: Core, attempt: at_gateway.Attempt, now_s: float) -> None:
+    def refuse(core: Core, attempt: at_gateway.Attempt, *rest: Any) -> None:
         if attempt.state is at_gateway.State.COUNTING:
             core._refuse(attempt, Reason.BUSY)
         else:
-            review(core, attempt, now_s)
+            review(core, attempt, *rest)
 
     substitute(Core, _review=refuse)
 
