@@ -12,7 +12,7 @@ from blindpair.model import catalogue, reference
 from blindpair.net.member import State, read_status
 from blindpair.ops.evidence import describe_evidence
 from blindpair.ops.office import Office
-from blindpair.protocol.assignment import Committee
+from blindpair.protocol.assignment import HEARERS, Committee
 from blindpair.protocol.envelopes import Seat
 from blindpair_lab.cheating.cheaters import framing_client
 from blindpair_lab.cheating.orders import Orders, Trick
@@ -76,7 +76,7 @@ async def test_a_client_cannot_frame_its_hosts(trial: Trial) -> None:
     cleared = trial.cleared_count()
     with framing_client():
         assert len(await trial.ask()) > 1
-    wait_until(lambda: trial.cleared_count() == cleared + 1)
+    wait_until(lambda: trial.cleared_count() == cleared + HEARERS)  # one acquittal is not final
     assert trial.evicted() == trial.guilty
 
 
