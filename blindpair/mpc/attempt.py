@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import islice, takewhile
+from itertools import takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -193,22 +193,17 @@ class Attempt:
         return 0 if self.chunks_fed else BASE_BYTES, mac_check.CORRECTION_BYTES
 
     def prepare(self) -> None:
-        """Expands the PCG's outputs for the next lot, if one is due. It is done only once."""
-        step, corrections = self.waiting[0].step, self.waiting[0].pcg_corrections
-        if not step.blocks or Region.ROOT_NODES in self.waiting[0].given:
+        """If the next step begins a lot, gives each step of it the PCG's outputs, but only once."""
+        first, step = self.waiting[0], self.waiting[0].step
+        if not step.blocks or Region.ROOT_NODES in first.given:
             return
+        lot = [first, *takewhile(lambda dealt: not dealt.step.blocks, [*self.waiting][1:])]
         words = self.engine.host_script(self.side, step.form).words
-        nodes = self._expander.expand(corrections, step.blocks)
-        lot = [
-            self.waiting[0],
-            *takewhile(lambda it: not it.step.blocks, islice(self.waiting, 1, None)),
-        ]
+        nodes = self._expander.expand(first.pcg_corrections, step.blocks)
         for region, block in ((Region.ROOT_NODES, 0), (Region.TABLE_NODES, step.root_blocks)):
-            rows = cut_rows(
-                nodes[block * BLOCK_OUTPUTS :].ravel(), len(lot) * step.rows, words[region]
-            )
-            for number, dealt in enumerate(lot):
-                dealt.given[region] = rows[number * step.rows :][: step.rows]
+            rows = cut_rows(nodes[block * BLOCK_OUTPUTS :], len(lot) * step.rows, words[region])
+            for dealt, own in zip(lot, np.split(rows, len(lot)), strict=True):
+                dealt.given[region] = own
 
     def end_step(self, dealt: Dealt, openings: Sequence[slice], results: Rows) -> Outcome:
         number, engine = len(self.sent), self.engine

@@ -280,9 +280,10 @@ class _Block:
         queries = versions.times("gjx,x->gj", layer.query)[:, :, None]
         (query,) = party.exchange(party.open_rounded(borrows, Field(queries, layer.score.bits)))
         self._query = query[:, 0]
-        self._top = borrows.pick(versions)
+        top = borrows.pick(versions)
+        self._residual = top.times("jx,x->j", layer.residual)  # now, so that `top` need not be kept
         self._shape = heads, width = layer.own_key.shape[1:]
-        projected = terms.of(self._top)
+        projected = terms.of(top)
         self._key, self._value = (
             projected[start:][: heads * width].reshape(heads, width) for start in (0, heads * width)
         )
@@ -326,8 +327,7 @@ class _Block:
         borrows, versions = party.round(biased.reshape(-1), layer.score, layer.weight, lanes)
         gelu_borrows, gelu = party.round(hidden.masked, layer.hidden, layer.gelu)
         (opened,) = party.exchange(
-            party.open_rounded(borrows, Field(versions, bits)),
-            party.open_rounded(gelu_borrows),
+            party.open_rounded(borrows, Field(versions, bits)), party.open_rounded(gelu_borrows)
         )
 
         weights = opened.reshape(heads, window.slots, 2) * window.is_present[:, None]
@@ -338,8 +338,7 @@ class _Block:
         borrows, looked_up = window.reciprocals(party, totals, y.mask(y_pad))
         x, b_x = looked_up[:, :, :1], looked_up[:, :, 1:]
         mlp = gelu_borrows.pick(gelu)[:, 0].times("i,ij->j", layer.down)
-        residual = self._top.times("jx,x->j", layer.residual)
-        rest = _add_to_first_head(-(a_y[None] + b_x), residual + mlp)
+        rest = _add_to_first_head(-(a_y[None] + b_x), self._residual + mlp)
         x_plus_a, opened_rest, y_plus_b = party.exchange(
             party.open_rounded(borrows, Field(x, bits, a), Field(rest, bits)),
             party.open(y, bits, y_pad),

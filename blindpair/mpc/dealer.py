@@ -140,7 +140,7 @@ class _Steps:
         for region, source in zip((*RANDOM, Region.FLIPS), (*self._pads, self._flips), strict=True):
             given[region] = source.draw(len(inputs), words[region])
         roots = empty_nodes(steps[0].root_blocks)
-        given[Region.ROOT_NODES] = cut_rows(roots.ravel(), len(inputs), words[Region.ROOT_NODES])
+        given[Region.ROOT_NODES] = cut_rows(roots, len(inputs), words[Region.ROOT_NODES])
         run = kernel.start(script, [given])
 
         run.advance()  # which chooses the bits that the PCG must share

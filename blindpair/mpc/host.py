@@ -391,9 +391,7 @@ class Host:
                     continue
                 if not differing[partner].is_from(attempt.assignment.dealer_keys[partner]):
                     raise PartnerFault("the partner offered a chunk that its dealer did not sign")
-                self._leaving.add(
-                    attempt.manifest
-                )  # the partner has seen the same two signed_digests
+                self._leaving.add(attempt.manifest)  # the partner has seen the same two digests
                 if not attempt.is_over:
                     events.append(self._fail(ChunksDiffer(attempt.manifest, differing)))
         return events
@@ -425,9 +423,7 @@ class Host:
             attempt.is_over = True
         self._records.pop(manifest, None)
         self._agreement.forget(manifest)
-        self._offers = [
-            signed_digest for signed_digest in self._offers if signed_digest.manifest != manifest
-        ]
+        self._offers = [offer for offer in self._offers if offer.manifest != manifest]
 
 
 def _take_transcript(outcome: Outcome) -> Transcript:

@@ -135,8 +135,9 @@ class Engine:
 engine_for = cache(Engine)
 
 
-def cut_rows(flat: Words, rows: int, words: int) -> Words:
-    return flat[: rows * words].reshape(rows, words)
+def cut_rows(nodes: Words, rows: int, words: int) -> Words:
+    """The PCG makes whole blocks, so a few nodes at the end are left over."""
+    return nodes.ravel()[: rows * words].reshape(rows, words)
 
 
 def inputs_by_position(

@@ -6,6 +6,7 @@ for the preprocessing. Whoever knows all of an attempt's secrets can then see wh
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import chain
 
 from blindpair.base.codec import Message
 from blindpair.base.hashing import expand, fingerprints
@@ -26,16 +27,9 @@ class Transcript(Message):
 
 
 def joined(transcripts: Sequence[Transcript]) -> Transcript:
-    return Transcript(
-        tuple(
-            round_hashes for transcript in transcripts for round_hashes in transcript.round_hashes
-        ),
-        tuple(
-            signed_digest
-            for transcript in transcripts
-            for signed_digest in transcript.signed_digests
-        ),
-    )
+    round_hashes = chain.from_iterable(each.round_hashes for each in transcripts)
+    signed_digests = chain.from_iterable(each.signed_digests for each in transcripts)
+    return Transcript(tuple(round_hashes), tuple(signed_digests))
 
 
 def hash_rounds(halves: Iterable[bytes], manifest: bytes, step: int) -> bytes:

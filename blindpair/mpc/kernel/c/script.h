@@ -57,8 +57,12 @@ static void gather(const uint32_t sizes[], uint64_t *out, const uint64_t *table,
         for (size_t i = 0; i < count; i++)
             memcpy(out + 2 * i, table + 2 * at_most(places[i], last), 16);
     else
-        for (size_t i = 0; i < count; i++)
+        for (size_t i = 0; i < count; i++) {
+            /* These are a request's history, which has gone cold since its last step. */
+            const uint64_t *next = table + at_most(places[at_most(i + 1, count - 1)], last) * words;
+            for (size_t n = 0; n < words; n += 8) __builtin_prefetch(next + n, 0, 2);
             memcpy(out + i * words, table + at_most(places[i], last) * words, 8 * words);
+        }
 }
 
 static void scatter(const uint32_t sizes[], uint64_t *table, const uint64_t *entries,
