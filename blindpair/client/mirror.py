@@ -80,18 +80,27 @@ class Mirror:
             await self.refresh()
 
     async def _fetch_from_any(self) -> None:
-        relays = self._roster.serving(Role.RELAY) if self._roster else []
-        urls = {*self._urls, *self.config.relays, *(relay.url for relay in relays)}
-        for url in random.sample(list(urls), min(len(urls), _MIRRORS_TRIED_MAX)):
+        """A client that starts afresh hears two relays.
+
+        One alone could give it the previous epoch, whose number would then mark its question.
+        """
+        is_current = self._roster and time.time() < self._roster.listing.expires_at_s
+        wanted, tried = 1 if is_current else 2, set[str]()
+        while wanted and len(tried) < _MIRRORS_TRIED_MAX and (urls := self._known_urls() - tried):
+            tried.add(url := random.choice(sorted(urls)))
             try:
                 if not await self._amend_from(url):
                     data = await self._get(url + MIRROR_PATH)
                     self._adopt(open_roster(self.config, data, time.time()))
-                return
+                wanted -= 1
             except Outdated as outdated:
                 self._outdated = outdated
             except BlindpairError:
                 continue
+
+    def _known_urls(self) -> set[str]:
+        relays = self._roster.serving(Role.RELAY) if self._roster else []
+        return {*self._urls, *self.config.relays, *(relay.url for relay in relays)}
 
     async def _amend_from(self, url: str) -> bool:
         """Whether the mirror's epoch is ours. Then its certificate is all that we lack."""

@@ -301,6 +301,20 @@ async def test_a_roster_without_a_majority_is_not_used(front: Front) -> None:
         await front.client(tokens=0)
 
 
+async def test_one_relay_cannot_start_a_client_in_the_previous_epoch(front: Front) -> None:
+    previous = front.signed()
+    front.epoch += 1
+
+    async def lie(request: http.Request) -> http.Reply:
+        asked = previous if request.path == MIRROR_PATH else previous.certificate
+        return http.Reply(encode(asked), "application/octet-stream")
+
+    routes = [http.Route("GET", path, lie) for path in (MIRROR_PATH, CERTIFICATE_PATH)]
+    async with http.serve("127.0.0.1", 0, routes) as port:
+        mirror = Mirror(front.federation.config, [f"http://127.0.0.1:{port}"], front.caller)
+        assert (await mirror.refresh()).epoch == front.epoch
+
+
 async def test_a_fast_clock_is_named(front: Front, monkeypatch: pytest.MonkeyPatch) -> None:
     front.signed()
     monkeypatch.setattr("blindpair.client.mirror.time.time", lambda now=time.time: now() + 3600)

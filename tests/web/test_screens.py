@@ -7,6 +7,7 @@ import asyncio
 import itertools
 import json
 import os
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ import pytest_asyncio
 
 from blindpair.model import catalogue, reference
 from blindpair.protocol import ohttp
+from blindpair.protocol.roster import CERTIFICATE_PATH
 from blindpair_lab.local import control
 from tests.support.browser import SEED, SKEWED_CLOCK
 from tests.support.drivers import Driver
@@ -164,6 +166,11 @@ async def test_hiding_and_stopping_change_nothing_that_the_relay_sees(
     assert await phone.evaluate("$('question').value + $('answer').textContent") == "a draft"
 
     calls, rules = await phone.evaluate("calls"), network.config().rules
+    # The roster is refreshed every 3 s by the clock. That too must go on unmoved, with none missed.
+    refreshed_s = [call["atMs"] / 1000 for call in calls if call["url"].endswith(CERTIFICATE_PATH)]
+    assert all(round(later - earlier) == 3 for earlier, later in pairwise(refreshed_s))
+    assert len(refreshed_s) >= (calls[-1]["atMs"] - calls[0]["atMs"]) // 3500
+    calls = [call for call in calls if not call["url"].endswith(CERTIFICATE_PATH)]
     assert all(ohttp.RELAY_PREFIX in call["url"] for call in calls)
     shapes = {(call["size"], call["headers"]) for call in calls}
     assert [size for size, _ in shapes] == [rules.poll_request_bytes]

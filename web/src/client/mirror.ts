@@ -68,14 +68,24 @@ export class Mirror {
     setInterval(() => this.refresh(), Math.min(periodS, MOST_PERIOD_S) * 1000);
   }
 
+  /**
+   * A client that starts afresh hears two relays. One alone could give it the previous epoch, whose
+   * number would then mark its question.
+   */
   async #fetchFromAny(): Promise<void> {
-    const relays = this.#roster?.serving("relay") ?? [];
-    const urls = new Set([...this.#urls, ...relays.map(({ url }) => url)]);
-    for (const url of shuffled(urls).slice(0, MIRRORS_TRIED_MAX)) {
+    let wanted = this.#roster && wallNowS() < this.#roster.listing.expiresAtS ? 1 : 2;
+    const tried = new Set<string>();
+    while (wanted && tried.size < MIRRORS_TRIED_MAX) {
+      const relays = this.#roster?.serving("relay") ?? [];
+      const urls = new Set([...this.#urls, ...relays.map(({ url }) => url)]);
+      const url = shuffled(urls).find((each) => !tried.has(each));
+      if (!url) return;
+      tried.add(url);
       try {
-        if (await this.#amendFrom(url)) return;
-        const data = await call(url + MIRROR_PATH, LIMITS);
-        return this.#adopt(openRoster(this.config, data, wallNowS()));
+        if (!(await this.#amendFrom(url))) {
+          this.#adopt(openRoster(this.config, await call(url + MIRROR_PATH, LIMITS), wallNowS()));
+        }
+        wanted--;
       } catch (error) {
         if (expected(error) instanceof Outdated) this.#outdated = error as Outdated;
       }
