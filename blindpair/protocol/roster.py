@@ -7,7 +7,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from enum import Enum
-from itertools import accumulate, combinations
+from itertools import accumulate, chain, combinations
 from statistics import median_low
 from typing import Annotated
 
@@ -123,14 +123,20 @@ class Lottery:
         self._bounds = list(accumulate(min(claim, median) for claim in claims))
 
     def winners(self, lots: Sequence[int]) -> Iterator[tuple[bytes, ...]]:
-        """The entry that each lot picks, and then all in turn, in case none of those will do."""
+        """The entry that each lot picks, and then all in turn, in case none of those will do.
+
+        None comes twice. A search for three seats that must fail would take the cube of the lots.
+        """
         if not self._entries:
             return
-        at = 0
+        seen, at = set(), 0
         for lot in lots:
             at = bisect_right(self._bounds, lot % self._bounds[-1])
-            yield self._entries[at]
-        yield from self._entries[at:] + self._entries[:at]
+            if at not in seen:
+                seen.add(at)
+                yield self._entries[at]
+        in_turn = chain(range(at, len(self._entries)), range(at))
+        yield from (self._entries[each] for each in in_turn if each not in seen)
 
 
 class Roster:

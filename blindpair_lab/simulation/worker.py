@@ -3,6 +3,7 @@
 A fork starts from the same state whatever ran before it, and takes what it replaced to its grave.
 """
 
+import faulthandler
 import gc
 import itertools
 import os
@@ -61,6 +62,7 @@ def _warm_up() -> None:
 
 def _play(order: Order, seed: int, folder: Path) -> NoReturn:
     gc.disable()  # otherwise a finaliser could run at a moment that the seed does not decide
+    faulthandler.register(signal.SIGPROF, chain=True)  # to say where it loops
     signal.setitimer(signal.ITIMER_PROF, _PROCESSOR_LIMIT_S)
     try:
         schedule = draw_schedule(seed)

@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from unittest import mock
 
 import pytest
 from hypothesis import given, settings
@@ -201,3 +202,16 @@ def numbered(operators: int, region: str) -> list[tuple[int, Machine]]:
 def test_a_roster_thinned_below_the_floor_has_no_committees(operators: int) -> None:
     roster = Federation(min_operators=12).populate(24, operators).roster()
     assert has_committee(roster) == (operators == 12)
+
+
+def test_a_search_that_must_fail_tries_each_machine_only_once_or_twice_for_a_seat() -> None:
+    """A client repeats it at every poll. With every lot tried anew, each took seconds."""
+    federation = Federation().populate(6)
+    listing = federation.listing()
+    whole = Roster(federation.config, federation.sign(listing))
+    kept = {*whole.pairs[0], whole.pairs[1][0]}
+    gone = {m.key: Removal.GONE for m in whole.listed(Role.VOLUNTEER) if m.key not in kept}
+    roster = Roster(federation.config, federation.sign(listing, gone))
+    with mock.patch.object(roster, "allows", wraps=roster.allows) as checks:
+        assert not has_committee(roster)
+    assert checks.call_count < 100

@@ -113,12 +113,11 @@ export class Lottery {
   *winners(lots: readonly number[]): Generator<readonly Machine[]> {
     const total = this.#bounds.at(-1);
     if (!total) return;
-    let at = 0;
-    for (const lot of lots) {
-      at = this.#bounds.findIndex((bound) => bound > lot % total);
-      yield item(this.#entries, at);
-    }
-    yield* [...this.#entries.slice(at), ...this.#entries.slice(0, at)];
+    const picks = lots.map((lot) => this.#bounds.findIndex((bound) => bound > lot % total));
+    const last = item(picks, picks.length - 1);
+    const inTurn = [...this.#entries.slice(last), ...this.#entries.slice(0, last)];
+    // None comes twice. A search for three seats that must fail would take the cube of the lots.
+    yield* new Set([...picks.map((at) => item(this.#entries, at)), ...inTurn]);
   }
 }
 
