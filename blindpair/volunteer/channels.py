@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple, Protocol
 
 from blindpair.base.codec import Message
@@ -198,13 +199,22 @@ class Request:
     def dealer_seat(self) -> Seat:
         return Seat(Seat.DEALER_A + self.seat.side)
 
-    def channel(self, seat: Seat) -> Channel:
-        """The link from our seat to another."""
-        key = self.terms.committee.members[seat]
-        if not self.seat.is_host:
-            return Channel(Peer.FED_HOST, key)
-        peers = {Seat.HOST_A: Peer.HOST_A, Seat.HOST_B: Peer.HOST_B}
-        return Channel(peers.get(seat, Peer.DEALER), key)
+    @cached_property
+    def feed(self) -> Channel:
+        """The link that carries the preprocessing, from whichever end we are."""
+        committee, side = self.terms.committee, self.seat.side
+        if self.seat.is_host:
+            return Channel(Peer.DEALER, committee.dealers[side])
+        return Channel(Peer.FED_HOST, committee.hosts[side])
+
+    @cached_property
+    def partner(self) -> Channel:
+        """Only a host has one."""
+        return Channel(PARTNERS[self.partner_seat], self.terms.committee.hosts[self.partner_seat])
+
+    @property
+    def channels(self) -> list[Channel]:
+        return [self.gateway, self.feed, *([self.partner] if self.seat.is_host else [])]
 
 
 class End(Protocol):

@@ -46,6 +46,10 @@ _OBJECTION_S = 5.0
 """A client reads its last tokens after the committee is done. If we had left, a liar would go free.
 """
 
+_LINGER_S = {Peer.FED_HOST: 5.0, Peer.DEALER: 10.0}
+"""A dealer's link outlives its last request, since a dial costs 4 ms at each end. The host waits
+the longer, so that it never hangs up just as the dealer starts a request."""
+
 _DECODERS: dict[Peer, Callable[[bytes], object]] = {
     Peer.GATEWAY: dispatch.decode_from_gateway,
     Peer.HOST_A: committee_messages.decode_from_partner,
@@ -96,6 +100,7 @@ class Volunteer:
         self._dealing = Dealing(context)
         self._advertiser = Advertiser(context, capacity, self._nonces, self._requests.values())
         self._standing: set[Channel] = set()
+        self._linger_until_s: dict[Channel, float] = {}
         self.finished: Counter[Seat] = Counter()
         self._needed_until_s = 0.0
 
@@ -108,8 +113,8 @@ class Volunteer:
 
     def channels(self) -> set[Channel]:
         """The links that the roster and the manifests call for. No other is dialled or let in."""
-        gateways = {request.gateway for request in self._requests.values()}
-        return self._standing | gateways | self._hosting.channels() | self._dealing.channels()
+        in_use = (request.channels for request in self._requests.values())
+        return self._standing.union(self._linger_until_s, *in_use)
 
     def read_directory(self) -> None:
         self._standing = set(_standing_channels(self._directory, self._own.signer.public))
@@ -160,7 +165,10 @@ class Volunteer:
 
     def tick(self) -> None:
         self._clock.tick()
-        self._nonces.tick(self._clock.now_s())
+        self._nonces.tick(now_s := self._clock.now_s())
+        lingering = {feed: at_s for feed, at_s in self._linger_until_s.items() if now_s < at_s}
+        feeds = (request.feed for request in self._requests.values())
+        self._linger_until_s = lingering | {feed: now_s + _LINGER_S[feed.peer] for feed in feeds}
         unwanted = set(self._watch.channels(*Peer)) - self.channels()
         for channel in {*self._watch.tick(), *unwanted}:
             self._cut(channel, Outcome.SILENT)

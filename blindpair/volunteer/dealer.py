@@ -8,9 +8,6 @@ from blindpair.protocol.committee_messages import Preprocessing, Ready, Stop, Wa
 from blindpair.protocol.dispatch import Outcome
 from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Request
 
-LINGER_S = 5.0
-"""A link outlives its last request by this long: a dial costs 4 ms at each end."""
-
 
 @dataclass(repr=False)
 class Deal:
@@ -30,18 +27,12 @@ class Dealing:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._deals: dict[bytes, Deal] = {}  # in the order of their turns
-        self._served_at_s: dict[Channel, float] = {}
-
-    def channels(self) -> set[Channel]:
-        return set(self._served_at_s)
 
     def start(self, request: Request, master: bytes) -> None:
-        context, host = self._context, request.channel(request.host_seat)
+        context, host = self._context, request.feed
         model, job = request.model, request.terms.job
         dealer = context.engine.make_dealer(model, job, master, request.id, context.signer)
-        chunks = dealer.chunks(request.seat.side)
-        self._deals[request.id] = Deal(request, host, chunks)
-        self._served_at_s[host] = context.clock.now_s()
+        self._deals[request.id] = Deal(request, host, dealer.chunks(request.seat.side))
         context.outbox.send(host, Ready(request.id))
 
     def stop(self, request: Request) -> None:
@@ -80,8 +71,6 @@ class Dealing:
     def tick(self) -> None:
         now_s = self._context.clock.now_s()
         for deal in list(self._deals.values()):
-            self._served_at_s[deal.host] = now_s
             is_overdue = now_s - deal.request.started_at_s > ARRIVAL_S
             if is_overdue and deal.host not in self._context.watch:
                 self._context.end(deal.request, Outcome.SILENT, deal.request.host_seat)
-        self._served_at_s = {h: s for h, s in self._served_at_s.items() if now_s - s < LINGER_S}

@@ -85,7 +85,7 @@ class Disputes:
     def take_contradiction(self, host: Channel, contradiction: Contradiction) -> None:
         """Raises `PeerFault` unless a dealer has provably lied. Nothing less opens the master."""
         part = self._parts.get(contradiction.manifest)
-        if isinstance(part, _Dealt) and part.request.channel(part.request.host_seat) == host:
+        if isinstance(part, _Dealt) and part.request.feed == host:
             charge = DealerCharge(part.request.manifest, contradiction.signed_digests)
             charge.check()
             self._submit(part, charge, lambda _: iter([encode(Seed(part.master))]))

@@ -41,7 +41,7 @@ class EvidenceSender:
     def report(self, notice: Complaint | ConflictNotice) -> None:
         self._start(self._reports, partial(self._report, notice))
 
-    def cancel(self) -> None:
+    def close(self) -> None:
         for task in self._submissions | self._reports:
             task.cancel()
 

@@ -27,7 +27,6 @@ from blindpair.protocol.dispatch import Draft, Outcome, Tokens
 from blindpair.protocol.envelopes import HostSecrets, Seat, reply_key, seal_tokens
 from blindpair.protocol.notices import ConflictNotice
 from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
-from blindpair.volunteer.dealer import LINGER_S
 from blindpair.volunteer.disputes import Complaints, Disputes
 
 # These are for a member that answers pings and does no work; a frozen one is caught far sooner.
@@ -43,9 +42,7 @@ class Hosted:
     def __init__(
         self, context: Context, request: Request, secrets: HostSecrets, record: Record
     ) -> None:
-        self.request = request
-        self.dealer = request.channel(request.dealer_seat)
-        self.partner = request.channel(request.partner_seat)
+        self.request, self.dealer, self.partner = request, request.feed, request.partner
         self._context, self.record = context, record
         self._reply_key = reply_key(request.id, secrets.seed, secrets.input_key)
         self._chunks_fed = self._chunks_asked = self._tokens_sent = 0
@@ -123,10 +120,6 @@ class Hosted:
         return None
 
 
-# Longer than the dealer's own, so that we never hang up just as it starts a request.
-_DEALER_LINGER_S = 2 * LINGER_S
-
-
 class Hosting:
     """An engine lives as long as one link to its partner, since both count that link's frames."""
 
@@ -137,13 +130,9 @@ class Hosting:
         self._disputes, self._complaints = disputes, complaints
         self.engines: dict[Channel, Host] = {}  # by partner
         self._hosted: dict[bytes, Hosted] = {}
-        self._dealer_needed_at_s: dict[Channel, float] = {}
-
-    def channels(self) -> set[Channel]:
-        return {*self._dealer_needed_at_s, *(hosted.partner for hosted in self._hosted.values())}
 
     def start(self, request: Request, secrets: HostSecrets) -> None:
-        engine = self._engine(request.channel(request.partner_seat))
+        engine = self._engine(request.partner)
         if len(engine) >= self._seats:  # dropped requests keep theirs until the partner has heard
             self._context.end(request, Outcome.FULL)
             return
@@ -155,7 +144,6 @@ class Hosting:
         hosted = self._hosted[request.id] = Hosted(self._context, request, secrets, record)
         hosted.want(engine.wanted(request.id))
         self._disputes.keep_hosted(request, secrets, record)
-        self._dealer_needed_at_s[hosted.dealer] = self._context.clock.now_s()
 
     def stop(self, request: Request) -> None:
         if not (hosted := self._hosted.pop(request.id, None)):
@@ -164,7 +152,8 @@ class Hosting:
         hosted.dismiss_dealer()
         if hosted.partner in self.engines:
             self.engines[hosted.partner].drop(request.id)
-            if hosted.partner not in self._context.watch and hosted.partner not in self.channels():
+            is_used = any(other.partner == hosted.partner for other in self._hosted.values())
+            if not (is_used or hosted.partner in self._context.watch):
                 del self.engines[hosted.partner]  # there is nobody to tell of the drops
 
     def send_frame(self, partner: Channel) -> None:
@@ -225,14 +214,9 @@ class Hosting:
                 self._give_up(hosted, outcome, hosted.request.dealer_seat)
 
     def tick(self) -> None:
-        now_s, needed_at_s = self._context.clock.now_s(), self._dealer_needed_at_s
         for hosted in list(self._hosted.values()):
-            needed_at_s[hosted.dealer] = now_s
             if (suspect := hosted.late_member()) is not None:
                 self._give_up(hosted, Outcome.SILENT, suspect)
-        self._dealer_needed_at_s = {
-            dealer: at_s for dealer, at_s in needed_at_s.items() if now_s - at_s < _DEALER_LINGER_S
-        }
 
     def _conclude(self, event: Event) -> None:
         """Blame is pursued even if the request has ended here, or a liar could sign and quit."""
@@ -245,14 +229,13 @@ class Hosting:
             case Dropped():
                 end(request, Outcome.ABANDONED, partner)
             case Aborted():
-                self._complaints.of_misconduct(request.terms, request.channel(partner).key)
+                self._complaints.of_misconduct(request.terms, request.partner.key)
                 end(request, Outcome.MISBEHAVED, partner)
             case Disputed():
                 outbox.report(ConflictNotice(request.manifest, event.conflict))
                 end(request, Outcome.DISPUTED, partner)
             case ChunksDiffer():
-                dealer = request.channel(request.dealer_seat)
-                outbox.send(dealer, Contradiction(request.id, event.signed_digests))
+                outbox.send(request.feed, Contradiction(request.id, event.signed_digests))
                 end(request, Outcome.CHUNKS_DIFFER)
 
     def _give_up(self, hosted: Hosted, outcome: Outcome, suspect: Seat) -> None:

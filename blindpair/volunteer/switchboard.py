@@ -88,20 +88,15 @@ class Switchboard:
         self._evidence.report(notice)
 
     async def run(self) -> None:
-        try:
-            await self._keep_links()
-        finally:
-            self._evidence.cancel()
-
-    async def _keep_links(self) -> None:
-        async with background(self._tick(), self._follow()), asyncio.TaskGroup() as diallers:
-            while True:
-                news = self._news
-                for channel in self.core.channels() - self._dialling:
-                    if channel.peer in DIALLED:
-                        self._dialling.add(channel)
-                        diallers.create_task(self._keep_dialling(channel))
-                await news.wait()
+        with contextlib.closing(self._evidence):
+            async with background(self._tick(), self._follow()), asyncio.TaskGroup() as diallers:
+                while True:
+                    news = self._news
+                    for channel in self.core.channels() - self._dialling:
+                        if channel.peer in DIALLED:
+                            self._dialling.add(channel)
+                            diallers.create_task(self._keep_dialling(channel))
+                    await news.wait()
 
     async def accept(self, link: Link) -> None:
         await self._member.follower.identify(link.peer)
