@@ -4,13 +4,19 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from itertools import chain
 
 from blindpair.base.errors import BadInput
+from blindpair.model import catalogue
+from blindpair.model.model import Model
+from blindpair.mpc.job import Job
+from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, NONCE_LIFE_S, AdvertisedCapacity
 from blindpair.protocol.envelopes import NONCE_BYTES, Seat
 from blindpair.volunteer.channels import TICK_S, Channel, Context, Peer, Request
 
 USUAL_ANSWER_TOKENS = 300
+_USUAL_JOB = Job(640, USUAL_ANSWER_TOKENS)
 
 _MOST_SPARE_SEATS = 24
 
@@ -40,19 +46,29 @@ def seats_for(capacity: int) -> int:
     return capacity + min(capacity, _MOST_SPARE_SEATS)
 
 
+def dearness(model: Model) -> float:
+    """How many requests on `tiny` one on `model` counts for. Its work, frames and memory all grow
+    about as its preprocessing does, which every machine can count alike.
+    """
+    engines = engine_for(model), engine_for(catalogue.load("tiny"))
+    size, usual = (sum(step.size for step in chain(*each.chunks(_USUAL_JOB))) for each in engines)
+    return max(1.0, size / usual)
+
+
 def capacity_for(
-    cores: float, memory_mb: int, download_mbit_s: float, upload_mbit_s: float
+    cores: float, memory_mb: int, download_mbit_s: float, upload_mbit_s: float, dearer: float = 1
 ) -> Capacity:
     # One process uses one core. To lend more, an operator runs more volunteers.
-    by_processor = min(cores, 1.0) * _REQUESTS_PER_CORE
-    seats = (memory_mb - _IDLE_MB) / _SEAT_MB
+    by_processor = min(cores, 1.0) * _REQUESTS_PER_CORE / dearer
+    seats = (memory_mb - _IDLE_MB) / _SEAT_MB / dearer
     by_memory = max(seats / 2, seats - _MOST_SPARE_SEATS)
     # Each seat receives one request's preprocessing and frames, and sends as much.
     by_line = min(download_mbit_s, upload_mbit_s) / (_PREPROCESSING_MBIT_S + _FRAMES_MBIT_S)
-    count = int(min(by_processor, by_memory, by_line))
-    if count < 1:
+    count = int(min(by_processor, by_memory, by_line / dearer))
+    # An amendment to a dearer model must not stop a machine. The throttle still holds its limits.
+    if count < 1 and dearer == 1:
         raise BadInput("these limits on cores, memory and bandwidth leave room for no request")
-    return Capacity(count, count)
+    return Capacity(max(count, 1), max(count, 1))
 
 
 MAX_USES = 2**16
@@ -107,7 +123,7 @@ class Advertiser:
         self, context: Context, capacity: Capacity, nonces: Nonces, requests: Iterable[Request]
     ) -> None:
         self._clock, self._watch = context.clock, context.watch
-        self._capacity, self._nonces, self._requests = capacity, nonces, requests
+        self.capacity, self._nonces, self._requests = capacity, nonces, requests
         self._sent: dict[Channel, tuple[AdvertisedCapacity, float]] = {}
         self._closes_at_s = math.inf
         # No room is kept for these gateways. The spare seats cover what they are offered.
@@ -122,7 +138,7 @@ class Advertiser:
         self._closes_at_s = self._clock.now_s() + PROMISE_S
 
     def has_room_for(self, seat: Seat) -> bool:
-        capacity = self._capacity.hosting if seat.is_host else self._capacity.dealing
+        capacity = self.capacity.hosting if seat.is_host else self.capacity.dealing
         taken = sum(request.seat.is_host == seat.is_host for request in self._requests)
         return taken < seats_for(capacity) and not self.is_closed
 
@@ -159,8 +175,8 @@ class Advertiser:
 
         return AdvertisedCapacity(
             self._nonces.current,
-            offer(self._capacity.hosting, hosted),
-            offer(self._capacity.dealing, dealt),
+            offer(self.capacity.hosting, hosted),
+            offer(self.capacity.dealing, dealt),
             self._watch.round_trip_ms(),
-            tokens=offer(self._capacity.tokens, tokens) if self._capacity.tokens else None,
+            tokens=offer(self.capacity.tokens, tokens) if self.capacity.tokens else None,
         )

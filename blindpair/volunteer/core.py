@@ -123,6 +123,10 @@ class Volunteer:
         for notice in self._disputes.read_directory():
             self._take_stale_conflict(notice.manifest.terms)
 
+    def limit_to(self, capacity: Capacity) -> None:
+        """For a dearer model. It may not be more than the equipment's."""
+        self._advertiser.capacity = capacity
+
     def drain(self) -> None:
         self._advertiser.withdraw()
         self._tell_gateways(at_once=True)

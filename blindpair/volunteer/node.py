@@ -13,7 +13,7 @@ from blindpair.mpc.replay import warm_up
 from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
 from blindpair.protocol.config import Config, Role
-from blindpair.volunteer.capacity import Capacity, capacity_for
+from blindpair.volunteer.capacity import Capacity, capacity_for, dearness
 from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.core import Equipment
 from blindpair.volunteer.limits import Throttle
@@ -34,10 +34,11 @@ class Settings(MemberSettings, kw_only=True):
     seats: int = 0  # requests to host at once, and to deal for; it overrides the limits above
     tokens: int = 0  # with `seats`: in all the answers hosted at once, so short ones count less
 
-    def capacity(self) -> Capacity:
+    def capacity(self, model: Model | None = None) -> Capacity:
         if self.seats > 0:
             return Capacity(self.seats, self.seats, self.tokens)
-        return capacity_for(self.cores, self.memory_mb, self.download_mbit_s, self.upload_mbit_s)
+        limits = (self.cores, self.memory_mb, self.download_mbit_s, self.upload_mbit_s)
+        return capacity_for(*limits, dearness(model) if model else 1)
 
     def throttle(self) -> Throttle:
         limits = (self.cores, self.download_mbit_s, self.upload_mbit_s)
@@ -94,6 +95,7 @@ class Node:
         """In a thread, since requests under the present model go on meanwhile."""
         model = await self.member.files.model(config, self.member.links)
         await asyncio.to_thread(warm_up, model)
+        self.core.limit_to(await asyncio.to_thread(self._settings.capacity, model))
         self._models[model.digest] = model
 
     async def _accept(self, link: Link) -> None:

@@ -8,11 +8,12 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.base.signing import Signer
+from blindpair.model import catalogue
 from blindpair.net.links import Links, split_address
 from blindpair.protocol.committee_messages import Frame, Hello
 from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Seat
-from blindpair.volunteer.capacity import Capacity, capacity_for
+from blindpair.volunteer.capacity import Capacity, capacity_for, dearness
 from tests.support.committee import LiveCommittee
 from tests.support.waiting import eventually
 
@@ -86,6 +87,15 @@ def test_a_dealer_takes_no_more_than_its_line_can_start_in_time() -> None:
     assert [capacity_for(1, 1500, 500, up).dealing for up in (2, 18, 100)] == [1, 12, 36]
     with pytest.raises(BadInput):
         capacity_for(1, 1000, 500, 1.3)
+
+
+def test_a_dearer_model_takes_more_of_each_limit() -> None:
+    assert dearness(catalogue.load("tiny")) == 1
+    assert 5 < dearness(catalogue.load("dictionary")) < 8
+    limits = [(0.25, 9000, 1000, 1000), (1, 1500, 1000, 1000), (1, 9000, 1000, 20)]
+    for each in limits:
+        assert 1 < capacity_for(*each, 4).hosting <= capacity_for(*each).hosting / 4
+    assert capacity_for(1, 1500, 500, 2, 4).hosting == 1
 
 
 def test_the_roster_is_told_of_usual_answers_not_of_short_ones() -> None:
