@@ -17,6 +17,8 @@ from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.recording import Cells, concatenate
 from blindpair.mpc.wires import Borrows, CircuitError, Field, Masked, Opened, Party, Pending, Shared
 
+_STRIP_WORDS = 32
+
 
 class Form(NamedTuple):
     """Rows of one form run the same gates.
@@ -115,7 +117,9 @@ class Circuit:
         order = np.array([*sampled, *(t for t in range(INPUT_TOKENS) if t not in sampled)])
         self._token_order = order
         in_order = first.weight[:, order][:, :, order]
-        self._first_weight = _words(in_order.swapaxes(0, 1))
+        # In strips of outputs, so that the kernel reads this large table from end to end.
+        strips = in_order.swapaxes(0, 1).reshape(INPUT_TOKENS, -1, _STRIP_WORDS)
+        self._first_weight = _words(strips.swapaxes(0, 1))
         self._first_value = _words(first.value[order])
         self._first_base = _words(first.base[order])
         self._terms = [_Terms(layer.terms) for layer in model.later]
@@ -172,8 +176,8 @@ class Circuit:
         # Read apart, since it outlasts an exchange, and would keep all of `past` with it.
         token = tokens.read(window.positions[:1])[0, :vocabulary]
         seen = past.times("su,hs->hu", window.is_present * layer.decay[:, : window.slots])
-        by_token = token.times("t,thu->hu", self._first_weight[:vocabulary])
-        weights = party.multiply("hu,hu->hu", by_token, seen)
+        by_token = token.times("t,stc->sc", self._first_weight[:, :vocabulary])
+        weights = party.multiply("hu,hu->hu", by_token.reshape(-1, INPUT_TOKENS), seen)
         *ridden, sums, totals = party.exchange(
             *riders,
             party.open(weights.times("hu,uhj->hj", self._first_value), layer.stream.bits),
