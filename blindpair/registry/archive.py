@@ -31,7 +31,6 @@ from blindpair.protocol.roster import decode_signed_roster
 # A report goes to every registry, so reading the ledger is only for what we missed.
 REREAD_S = 30.0
 WRITE_S = 0.5
-_ROSTERS_S = 0.05
 
 HEARING_S = 12.0  # a conflict usually leads to a verdict well within this
 _LEDGER_WAIT_S = 1.0
@@ -54,6 +53,7 @@ class Archive:
         self._verdicts = Folder(folder.path / "verdicts").path
         self._rosters = Folder(folder.path / "rosters").path
         self._kept_epochs: list[int] | None = None  # until those on disk have been restored
+        self._has_news = asyncio.Event()
         self._unsaved: set[Notice] = set()
         self.is_read = asyncio.Event()  # set once we have all the notices in the ledger
         for path in self._verdicts.glob("*.verdict"):
@@ -72,8 +72,9 @@ class Archive:
                 path = self._verdicts / f"{notice.name.hex()}.verdict"
                 await asyncio.to_thread(write_if_room, path, encode(notice))
 
-    def restore_rosters(self) -> None:
-        """Call it once the newest is known, so that an old disk is never taken for the present."""
+    def note_roster(self) -> None:
+        """The disk is read once the newest is known, so that an old disk never passes for new."""
+        self._has_news.set()
         if self._kept_epochs is not None:
             return
         self._kept_epochs = []
@@ -112,9 +113,10 @@ class Archive:
     async def keep_rosters(self) -> None:
         """Each is written as its epoch begins, and again with its removals when that has ended."""
         while True:
-            await asyncio.sleep(_ROSTERS_S)
+            await self._has_news.wait()
+            self._has_news.clear()
             rosters = self._directory.rosters
-            if self._kept_epochs not in (None, list(rosters)):
+            if self._kept_epochs != list(rosters):
                 self._kept_epochs = list(rosters)
                 files = {f"{epoch}.roster": encode(each.signed) for epoch, each in rosters.items()}
                 await asyncio.to_thread(_mirror_into, self._rosters, files)

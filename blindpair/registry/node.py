@@ -16,7 +16,7 @@ from blindpair.base.errors import PeerFault
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, add_page, write_if_room
-from blindpair.net.http import collect_seldom
+from blindpair.net.http import collect_seldom, work_in_bursts
 from blindpair.net.links import Links
 from blindpair.net.logs import Event, Key, log
 from blindpair.net.member import State, background, read_config, status_of, write_status
@@ -104,7 +104,9 @@ class Node:
             serve_metrics(self._settings.metrics_listen),
             self._links.serve(self._settings.listen, server.handle),
             background(self._keep_time(), self._watcher.run(), amendments),
-            background(self._archive.keep_notices(), self._archive.keep_rosters()),
+            background(
+                self._archive.keep_notices(), self._archive.keep_rosters(), work_in_bursts()
+            ),
         ):
             await self._archive.is_read.wait()  # Our first vote must leave out whoever was evicted.
             await self._keep_seat()
@@ -153,7 +155,7 @@ class Node:
         before = copy.copy(known)
         with contextlib.suppress(PeerFault):  # only a majority of liars can have signed such
             self._directory.add_roster(SignedRoster(signed.listing, signed.certificate, chain))
-            self._archive.restore_rosters()
+            self._archive.note_roster()
             self._news.announce(is_new_epoch=not known)
             self._log_change(before)
             self._write_status()

@@ -19,8 +19,14 @@ from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.protocol import rotation
 from blindpair.protocol.config import Config
-from blindpair.protocol.roster import Publication, Roster, SignedRoster
-from blindpair.registry.agenda import Statement, agreed_publication, decode_agenda, decode_statement
+from blindpair.protocol.roster import Listing, Publication, Roster, SignedRoster
+from blindpair.registry.agenda import (
+    Changes,
+    Statement,
+    agreed_publication,
+    decode_agenda,
+    decode_statement,
+)
 from blindpair.registry.agreement import Agreement, Memory, decode_memory
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.votes import open_vote, vote_digest
@@ -30,6 +36,7 @@ T = TypeVar("T")
 # We look at the ledger often while something is being decided, and seldom otherwise.
 BUSY_ROUND_S = 0.05
 IDLE_ROUND_S = 0.5
+_OPINION_S = 0.25
 _PAGE_BYTES = 2**18  # etcd takes no value over 1.5 MB
 
 _decode_publication: Decoder[Publication] = Decoder(Publication, BadInput)
@@ -53,6 +60,7 @@ class Seat:
         self._saved = decode_memory(path.read_bytes()) if path.exists() else Memory()
         self._agreement = Agreement(config, signer, self._saved)
         self._weighed_s = 0.0
+        self._opinion: tuple[float, Listing, Changes] | None = None  # and when we formed it
         self._publication = _decode_publication(read_file(first_keys))
 
     async def run(self, page_hash: bytes, publish: Callable[[SignedRoster], None]) -> None:
@@ -87,7 +95,7 @@ class Seat:
         await self._load_votes()
         if signed := agreement.certified():
             publish(signed)
-        agreement.speak(self._attendance.changes)
+        agreement.speak(self._changes)
         if self._may_call() and agreement.should_call(await self._wants_new_epoch()):
             await self._call(page_hash)
         if (memory := agreement.memory) != self._saved:  # before anyone can see what we signed
@@ -97,6 +105,13 @@ class Seat:
             return 1 + agreement.position, encode(agreement.statement)
         motion = agreement.motion()
         return (0, encode(motion)) if motion and motion != agenda else None
+
+    def _changes(self, listing: Listing) -> Changes:
+        """This takes a pass over every machine, which is too dear for each busy round."""
+        now_s, last = time.monotonic(), self._opinion
+        if not last or last[1] is not listing or now_s - last[0] >= _OPINION_S:
+            last = self._opinion = (now_s, listing, self._attendance.changes(listing))
+        return last[2]
 
     def _may_call(self) -> bool:
         """Just after a restart, our vote would leave out machines that are on their way back."""

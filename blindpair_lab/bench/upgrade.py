@@ -106,7 +106,8 @@ class Upgrade:
         network.nodes.remove(old)
 
     async def restart_every_node(self) -> None:
-        """The federation's machines go one at a time, and so do the volunteers beside them."""
+        """The federation's machines go one at a time. Meanwhile volunteers go a sixth at a time,
+        since each first finishes the answers that it has in hand."""
 
         async def in_turn(nodes: list[Node]) -> None:
             for node in nodes:
@@ -116,7 +117,9 @@ class Upgrade:
 
         volunteers = self._network.of_role("volunteer")
         others = [node for node in self._network.nodes if node not in volunteers]
-        await asyncio.gather(in_turn(volunteers), in_turn(others))
+        at_once = max(1, len(volunteers) // 6)
+        lines = [others, *(volunteers[first::at_once] for first in range(at_once))]
+        await asyncio.gather(*map(in_turn, lines))
 
     async def _amend(self, edit: amending.Edit, newcomer: Node | None = None) -> None:
         layout = self._network.layout
