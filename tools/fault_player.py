@@ -347,8 +347,9 @@ class Player:
         for burst in (event for event in self._schedule.events if isinstance(event, Burst)):
             for seed in (4, 5):
                 self._start_asker(seed, burst, self._setup.burst / 2)
-        self._wait_until(self._end_s - 25)
-        subprocess.run([*RECORD, "retire", str(office)], check=True)
+        for after_s, below in plan.RETIREMENTS:
+            self._wait_until(self._schedule.length_s + after_s)
+            subprocess.run([*RECORD, "retire", str(office), str(below)], check=True)
 
     def _start_asker(self, seed: int, span: Burst, rate: float, *options: str) -> None:
         self._wait_until(span.at_s)

@@ -307,6 +307,8 @@ def _has_stopped(record: Record, attempt: Line) -> bool:
 
 def earnings(record: Record) -> Iterator[str]:
     """Once a token key is retired, its records' debits are their committees' shares."""
+    if record.ledger.get("totals", [0])[0] < record.ledger.get("floor", 0):
+        yield "payout: the retired keys' records had not all been added up when the record ended"
     owed: Counter[str] = Counter()
     for key, stored in record.ledger.items():
         if key.startswith("token/") and _key_epoch(key) < record.ledger.get("floor", 0):

@@ -64,7 +64,6 @@ _LOOK_EVERY_S = 1.0
 _QUIT_AFTER_S = 0.02  # for its last message to leave
 _RECENT_TOKENS = 3  # so few that their meters are usually still open
 _SHORT_TOKENS = 100  # an answer that a used token's spare balance covers
-_EVERY_KEY = 3  # as many token keys as a run has time for
 _BOOTED_AT_S = time.time() - time.monotonic()
 _resealed: set[bytes] = set()  # the manifests that were sealed without an offer
 
@@ -260,12 +259,12 @@ def leads(office: Path, replica: str, at: float = 0.0) -> None:
 
 
 @app.command()
-def retire(office: Path) -> None:
-    """Retires every token key, so that the ledger adds up what each machine has earned."""
+def retire(office: Path, below: int) -> None:
+    """Retires the token keys below that number, so that the ledger adds up the earnings."""
 
     async def raise_floor() -> None:
         async with Office(office).store() as store:
-            await Accounts(store).raise_floor(_EVERY_KEY)
+            await Accounts(store).raise_floor(below)
 
     asyncio.run(raise_floor())
 

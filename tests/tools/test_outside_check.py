@@ -111,7 +111,9 @@ UNHEARD = {
 BEARABLE = {"is": "bearable", "at": 100, "until": 110}
 AGAIN = {"at": 192, "prompt": "why?", "again": True}
 STILL_OPEN = {"changed": ACCOUNTS | {"token/0/t1": WHOLE}}
-FOLDED = {"floor": 1, "token/0/t1": None} | {f"payout/{member}": 16 for member in COMMITTEE}
+FOLDED = {"floor": 1, "totals": [1], "token/0/t1": None} | {
+    f"payout/{member}": 16 for member in COMMITTEE
+}
 REPLAY = {"token 2": {"token": "t1"}, "end 2": {"at": 160, "outcome": "failed", "said": ""}}
 PUNCTUAL = {"is": "punctual", "at": 100, "until": 300, "epoch_s": 60}
 NEXT_EPOCH = {"is": "roster", "at": 185, **ROSTER, "version": [2, 0]}
@@ -177,6 +179,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("has 2 shares, and earned 16", {"reread": {"changed": FOLDED | {"payout/a": 2}}}),
     ("has 0 shares, and earned 16", {"reread": {"changed": FOLDED | {"payout/a": None}}}),
     ("has 1 shares, and earned 0", {"reread": {"changed": FOLDED | {"payout/e": 1}}}),
+    ("not all been added up", {"reread": {"changed": FOLDED | {"totals": [0]}}}),
     ("ask 1 failed", {"bearable": BEARABLE, "end": {"outcome": "failed"}}),
     ("nothing asked from 101", {"bearable": BEARABLE | {"at": 101}}),
     ("second token to continue", {"sent 2": AGAIN, "token 2": {"at": 193}, "end 2": {"at": 194}}),
