@@ -232,7 +232,7 @@ def _liars() -> Schedule:
 
 
 def _upgrade() -> Schedule:
-    """The groups change a rule and the page, while every node is restarted in turn."""
+    """The groups change a rule, the page and the model, while every node is restarted in turn."""
     roles = [f"{group}/{role}" for group, (_, roles) in GROUPS.items() for role in roles]
     roles.sort(key=lambda node: node.split("/")[::-1])
     volunteers = [volunteer(machine, number) for number in range(7) for machine in VOLUNTEERS]
@@ -240,7 +240,11 @@ def _upgrade() -> Schedule:
         *(Fault(10 + 4 * turn, "restart", node) for turn, node in enumerate(roles)),
         *(Fault(10 + 2 * turn, "restart", node) for turn, node in enumerate(volunteers)),
     ]
-    amendments = [Amendment(5, ("min_operators=5",)), Amendment(45, ("page=",))]
+    amendments = [
+        Amendment(5, ("min_operators=5",)),
+        Amendment(45, ("page=", "model=dictionary")),  # six times as dear, so this is overload too
+        Amendment(115, ("model=tiny",)),  # or the next act would meet few answers
+    ]
     return Schedule(140, [*amendments, *restarts, Span(0, "bearable", 120), Span(110, "search", 0)])
 
 

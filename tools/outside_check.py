@@ -43,7 +43,7 @@ EPOCHS_PER_CONFIGURATION = 2**20
 ROSTER_LAG_S = 5  # a gateway may show a client a removal before we read it from an issuer
 
 Line = dict[str, Any]
-Question = tuple[str, str, int, int]  # the model's digest, the prompt, the seed and the length
+Question = tuple[str, str, int, int, float]  # model's digest, prompt, seed, length, temperature
 Reference = Callable[[Question], str]
 
 
@@ -128,7 +128,8 @@ class Record:
     def questions(self, ask: Ask) -> list[Question]:
         """One, unless a second try came after a change of model, and so started afresh."""
         prompt, seed, length = (ask.sent[field] for field in ("prompt", "seed", "max_tokens"))
-        return [(model, prompt, seed, length) for model in self.models[prompt]]
+        temperature = ask.sent.get("temperature", 1)
+        return [(model, prompt, seed, length, temperature) for model in self.models[prompt]]
 
 
 def answers(record: Record, reference: Reference) -> Iterator[str]:
@@ -525,16 +526,17 @@ def epochs(record: Record) -> Iterator[str]:
 
 def amendments(record: Record) -> Iterator[str]:
     """Each comes into force within an epoch, and then new questions get its model."""
-    for amended in record.of["amended"]:
+    for amended, following in pairwise([*record.of["amended"], {"at": math.inf}]):
         first_epoch = (amended["version"] - 1) * EPOCHS_PER_CONFIGURATION
         seen = (line["at"] for line in record.of["roster"] if line["version"][0] > first_epoch)
         in_force_at = min(seen, default=math.inf)
         if in_force_at > amended["at"] + amended["epoch_s"] + LATE_EPOCH_S:
             yield f"amendment: version {amended['version']} was not in force in time"
         for ask in record.asks if amended["model"] else ():
-            is_new = ask.sent["at"] > in_force_at + REFRESH_S and not ask.sent.get("again")
+            is_under_it = in_force_at + REFRESH_S < ask.sent["at"] < following["at"]
+            is_new = is_under_it and not ask.sent.get("again")
             if is_new and record.models[ask.sent["prompt"]] - {amended["model"]}:
-                yield f"amendment: {ask.name} was answered by an earlier model"
+                yield f"amendment: {ask.name} was answered by another model"
 
 
 def mirrors(record: Record) -> Iterator[str]:
@@ -594,6 +596,7 @@ def figures(record: Record) -> dict[str, object]:
         "attempts_by_gateway": Counter(line["gateway"][:8] for line in record.of["attempt"]),
         "seen_evicted": len(evicted_at(record)),
         "work_in_hand_s": round(max(work_in_hand_s(record).values(), default=0), 1),
+        "ended_early": sum(map(_has_ended_early, record.asks)),
         "read_by_model": Counter(line["model"][:8] for line in record.of["read"]),
         "token_keys": sorted(
             {_key_epoch(key) for key in record.ledger if key.startswith("token/")}
@@ -607,6 +610,10 @@ def figures(record: Record) -> dict[str, object]:
     }
 
 
+def _has_ended_early(ask: Ask) -> bool:
+    return ask.outcome == "answered" and not ask.every("piece")[-1]["text"]
+
+
 def references(record: Record) -> Reference:
     """Worked out on every core, since there are thousands."""
     questions = list({each for ask in record.asks for each in record.questions(ask)})
@@ -615,8 +622,8 @@ def references(record: Record) -> Reference:
     return known.__getitem__
 
 
-def _reference(model: str, prompt: str, seed: int, length: int) -> str:
-    return answer(catalogue.find(bytes.fromhex(model), Path()), prompt, seed, length)
+def _reference(model: str, prompt: str, seed: int, length: int, temperature: float) -> str:
+    return answer(catalogue.find(bytes.fromhex(model), Path()), prompt, seed, length, temperature)
 
 
 def main(paths: list[str]) -> int:

@@ -59,6 +59,7 @@ from tools.fault_schedule import MARK
 
 _REPLAY_SHARE = 0.1
 _HANG_UP_SHARE = 0.05
+_TEMPERATURES = (1, 0.8, 0)
 _PATIENCE_S = 200
 _LOOK_EVERY_S = 1.0
 _QUIT_AFTER_S = 0.02  # for its last message to leave
@@ -106,12 +107,14 @@ class _Asker(Wallet):
         if is_replay:
             choices = random.choice([self.used, self.used[-_RECENT_TOKENS:]])
             self._replays[task] = random.choice(choices)
-        question = {
+        question: dict[str, Any] = {
             "prompt": f"{MARK} {random.randbytes(random.randint(1, 290)).hex()}",
             "seed": random.randrange(1 << 30),
             "max_tokens": random.randint(1, _SHORT_TOKENS if is_replay else 300),
             "second_opinion": self._asks_twice,
         }
+        if client.mirror.config.rules.has_temperature:
+            question["temperature"] = _TEMPERATURES[question["seed"] % len(_TEMPERATURES)]
         taken = self._taken[task] = []
         had = 0
         for is_again in (False, True):

@@ -227,7 +227,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("15.1 s late", {"punctual": PUNCTUAL, "next": NEXT_EPOCH | {"at": 185.1}}),
     ("still served", {"changed": CHANGED_PAGE | {"at": 54.9}, "next": NEXT_EPOCH}),
     ("not in force in time", {"amended": AMENDED, "next": AMENDED_EPOCH | {"at": 75.1}}),
-    ("by an earlier model", {"amended": AMENDED | {"model": "new"}, "next": AMENDED_EPOCH}),
+    ("by another model", {"amended": AMENDED | {"model": "new"}, "next": AMENDED_EPOCH}),
     ("v7-1 held the text", {"searched": SEARCHED | {"holders": ["asks-0", "v7-1"]}}),
     ("did not find prompts", {"searched": SEARCHED | {"holders": []}}),
     ("was not followed", {"mishap": {"is": "mishap", "at": 120, "said": "a wipe"}}),
