@@ -37,6 +37,7 @@ _BUILT = Path(__file__).with_name("_kernel.abi3.so")
 _MOST_TREE_BITS = 12
 _DEEPEST_START = 6  # the C marks a start with one bit of a word
 _KEY_BYTES = 16
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3  # from malloc.h
 _CONSTANT = len(Region)  # a region that starts at address zero
 _SHARED_BY_ROWS = (Region.MEMORY, Region.SCRATCH)
 _WORD, _OCTET = np.dtype(np.uint64), np.dtype(np.uint8)
@@ -66,6 +67,7 @@ class NativeKernel(Kernel):
         self._c = {name: library[f"{name}_{self.path}"] for name in _ARGUMENTS}
         for name, function in self._c.items():  # a size is passed just as an address is
             function.restype, function.argtypes = None, [ctypes.c_void_p] * _ARGUMENTS[name]
+        _keep_freed_memory()
 
     def start(self, script: Script, requests: Sequence[Rows]) -> Run:
         return _Run(self._c["run"], _encode(script), requests)
@@ -117,6 +119,15 @@ class NativeKernel(Kernel):
         )
         self._c["pcg_samples"](_checked(key), _span(first, blocks, 0), *given, bits.ctypes.data)
         return bits
+
+
+def _keep_freed_memory() -> None:
+    """Arrays of megabytes come and go with every lot. The GNU C library would hand each back to the
+    system, and fault it in again. A volunteer gives memory back itself, when its load falls.
+    """
+    if set_option := getattr(ctypes.CDLL(None), "mallopt", None):
+        set_option(_M_MMAP_THRESHOLD, 2**25)
+        set_option(_M_TRIM_THRESHOLD, 2**28)
 
 
 def _level(starts: Words) -> int:
