@@ -15,6 +15,7 @@ import uvloop
 
 from blindpair.base.errors import BadInput, BlindpairError
 from blindpair.net.logs import Event, log, log_bug
+from blindpair.net.member import background
 from blindpair.ops.sites import module_of, read_settings
 
 Run = Callable[[Any], Coroutine[Any, Any, None]]
@@ -39,7 +40,7 @@ def run_node(role: str, settings_file: Path, run: Run | None = None) -> None:
 def run_until_signalled(role: str, work: Coroutine[Any, Any, None], folder: Path = Path()) -> None:
     allow_many_files()
     try:
-        uvloop.run(_watching_disk(folder, work))
+        uvloop.run(_with_disk_warnings(folder, work))
     except BlindpairError:
         raise
     except OSError as error:
@@ -98,17 +99,14 @@ def is_disk_full(folder: Path) -> bool:
     return shutil.disk_usage(folder).free < _FULL_BELOW_BYTES
 
 
-async def _watching_disk(folder: Path, work: Coroutine[Any, Any, None]) -> None:
+async def _with_disk_warnings(folder: Path, work: Coroutine[Any, Any, None]) -> None:
     """A node does without many of its files, so no error need ever say that the disk is full."""
 
-    async def watch() -> None:
+    async def warn() -> None:
         while True:
             if is_disk_full(folder):
                 log(DiskFull(DISK_FULL))
             await asyncio.sleep(_DISK_EVERY_S)
 
-    watching = asyncio.create_task(watch())
-    try:
+    async with background(warn()):
         await until_signalled(work)
-    finally:
-        watching.cancel()
