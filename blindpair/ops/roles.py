@@ -41,14 +41,20 @@ def run_until_signalled(role: str, work: Coroutine[Any, Any, None], folder: Path
     allow_many_files()
     try:
         uvloop.run(_with_disk_warnings(folder, work))
-    except BlindpairError:
-        raise
-    except OSError as error:
-        reason = DISK_FULL if error.errno == errno.ENOSPC else error
-        raise BlindpairError(f"the {role} stopped: {reason}") from None
     except Exception as error:
-        log_bug(error)  # A traceback would print the message, which may quote a secret.
-        raise BlindpairError(f"the {role} stopped on a bug; its place is in the log") from None
+        raise _explain(role, error) from None
+
+
+def _explain(role: str, error: Exception) -> BlindpairError:
+    if isinstance(error, ExceptionGroup):  # The first task to fail brought the others down.
+        return _explain(role, error.exceptions[0])
+    if isinstance(error, BlindpairError):
+        return error
+    if isinstance(error, OSError):
+        reason = DISK_FULL if error.errno == errno.ENOSPC else error
+        return BlindpairError(f"the {role} stopped: {reason}")
+    log_bug(error)  # A traceback would print the message, which may quote a secret.
+    return BlindpairError(f"the {role} stopped on a bug; its place is in the log")
 
 
 async def until_signalled(work: Coroutine[Any, Any, None]) -> None:

@@ -73,11 +73,11 @@ def test_the_search_finds_the_decoders() -> None:
     assert len(DECODERS) >= 35
 
 
-# Chance seldom makes a lawful configuration. tests/ops/test_papers.py damages real ones instead.
+# Chance seldom makes a lawful configuration. tests/ops/test_bundle.py damages real ones instead.
 HOLDING_A_CONFIG = (
     "decode_amendment",
     "decode_config",
-    "_decode_welcome",
+    "_decode_bundle",
     "_decode_invitation",
     "_decode_card",
 )

@@ -1,5 +1,6 @@
 """A volunteer's hours and data cap, and what anyone is told of a full disk."""
 
+import asyncio
 from pathlib import Path
 
 import pytest
@@ -35,7 +36,8 @@ def test_a_full_disk_is_named_in_the_log_the_last_words_and_the_status(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:
     async def write() -> None:
-        Path("/dev/full").write_text("anything")  # noqa: ASYNC240
+        async with asyncio.TaskGroup(), asyncio.TaskGroup():  # as in the ledger's supervisor
+            Path("/dev/full").write_text("anything")  # noqa: ASYNC240
 
     monkeypatch.setattr(roles, "_FULL_BELOW_BYTES", 2**60)
     with pytest.raises(BlindpairError, match="the relay stopped: the disk is full"):
