@@ -215,7 +215,7 @@ def assess_cover(status: Status, config: Config, nodes: int, credit: int, drew_a
 
 
 def assess_answers(status: Status, reports: Sequence[HourlyReport]) -> None:
-    """Gateways count in tens, and cannot tell cover from people's questions."""
+    status.notes.append("Questions are counted in tens, and include cover.")
     totals = {
         kind: sum(getattr(each, kind) for each in reports) for kind in ("answered", *_TOLERABLE)
     }
