@@ -24,6 +24,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 - [The model's shape](model-shape.md): how few bits still make a transformer.
 - [The model as a file](the-model-as-a-file.md): tables and widths outside the code, and where the sampler is off.
+- [Training on the wires](training-on-the-wires.md): a trainer whose forward pass is the integer model.
+- [An end that nobody sees](an-end-that-nobody-sees.md): alphabets, an end token and a secret temperature.
 - [One equality test](one-equality-test.md): how an output token is checked.
 - [A PCG that starts its own trees](a-pcg-that-starts-its-own-trees.md): its loops, and LPN against the attacks of 2026.
 - [Constant time on every path](constant-time-on-every-path.md): bitsliced AES, ARM, and three ways to see a leak.
@@ -64,6 +66,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The other half](the-other-half.md) of an answer's cost: an account by role.
 - [Ordinary homes](ordinary-homes.md) and [a dealer's line](a-dealers-line.md): messages that queued behind preprocessing.
 - [Links](links.md): pinned TLS, and the cost of receiving.
+- [aiohttp's client is in, and pyhpke is not](pyhpke-and-aiohttp.md).
 - [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure.
 - **Overturned** by [one limit](one-limit.md): [slow pairs](slow-pairs.md), [aiming at 60 s](the-slowest-answers.md) and [a last resort](a-last-resort.md).
 - **Overturned** by [gateways that hold only attempts](gateways-hold-attempts.md): [stepping aside](stepping-aside.md).
@@ -85,7 +88,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The target](the-target.md), which the first engine carried too slowly, and [all that engine's figures](the-first-engine-measured.md).
 - [The second engine on a network](the-second-engine-on-a-network.md), and [the target again](the-target-again.md).
 - [Measuring the life cycle](measuring-the-life-cycle.md): starving every node, and six versions of admission.
-- [A shorter suite](a-shorter-suite.md): little to save, and a worker that only fills idle time.
+- [A shorter suite](a-shorter-suite.md), and [what would not shrink](what-would-not-shrink.md): lines, harnesses and minutes.
 
 ## Attacks and reviews
 
