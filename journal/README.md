@@ -75,7 +75,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
-- [Founding apart](founding-apart.md): where keys are made, and how a backup is restored.
+- [Founding in three commands](founding-in-three-commands.md), which **overturned** part of [founding apart](founding-apart.md).
+- [Rotating token keys](rotating-token-keys.md): an election among the issuers, which nobody can hasten.
 - **Overturned** by [the meter](the-meter.md): [admission and settlement](admission-and-settlement.md), [who pays](who-pays.md), and the holds of [the accounts](ledger-accounts.md).
 - **Overturned** by [the debit is the pay](the-debit-is-the-pay.md): [a gateway that was left](a-gateway-that-was-left.md), and paying when a record closes.
 
