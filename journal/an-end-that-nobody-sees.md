@@ -13,7 +13,11 @@ and the smallest trained model moves 74 MB for 570 characters, where `tiny` move
 - **A prompt is padded to the length of its bytes, not of its tokens.** How well it packs would tell its language, and tell cover's few phrases from people's. The price is that pieces do not lengthen the context.
 - **The configuration holds a copy of the alphabet,** so that a browser needs no model file. Volunteers and judges refuse a configuration that misdescribes its model.
 - **Inside a client an answer is tokens until it is shown.** Resuming, second opinions and canaries compare tokens, since two sequences can spell one text.
-- An alphabet of two tokens gave wrong results on shares, in a test of random alphabets. The sampler then draws no free pads. We did not pursue it: loading demands three.
+- An alphabet of two tokens gave wrong results on shares, in a test of random alphabets. At first we made loading demand three, which hid the cause.
+  The sampler then draws no free pads, and the recorder emitted no instruction for their empty sum, so the result was whatever an earlier temporary had left there.
+  An empty sum is now zero, and the recorder refuses a script that reads a temporary before any write to it. The scripts of `tiny` and `dictionary` did not change.
+- A wider search for such files found two more that loading accepted. A stride of 2^62 wrapped in the circuit's 64-bit positions and gave a wrong answer, and a layer with no neurons stopped its dealer.
+  Loading now demands that every number fit in 32 bits, and that no table be empty.
 
 ## The end
 

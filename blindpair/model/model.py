@@ -133,6 +133,7 @@ class Model:
     pivot: int | None
 
     def __post_init__(self) -> None:
+        _check_numbers(self)
         _check_wires(self)
         _check_shapes(self)
         _check_sums(self)
@@ -169,6 +170,19 @@ def _parts(model: Model) -> dict[str, object]:
         for field in fields(owner)
         if field.name not in ("first", "later")
     }
+
+
+def _check_numbers(model: Model) -> None:
+    """Positions and the checks below multiply these in 64 bits, and must not wrap."""
+    for name, part in _parts(model).items():
+        if isinstance(part, int | np.ndarray):
+            # Every gate works on at least one word. To do without an MLP, make `down` zero.
+            _require(np.size(part) > 0, f"the table {name} is empty")
+            _require(_fits(part, np.int32), f"{name} must fit in 32 bits")
+
+
+def _fits(numbers: int | Integers, kind: type[np.signedinteger[Any]]) -> bool:
+    return bool(np.iinfo(kind).min <= np.min(numbers) and np.max(numbers) <= np.iinfo(kind).max)
 
 
 def _check_wires(model: Model) -> None:
@@ -270,10 +284,8 @@ def save(model: Model) -> bytes:
 
 
 def _narrowest(table: Integers) -> NDArray[np.generic]:
-    for kind in (np.int8, np.int16, np.int32):
-        if np.array_equal(narrow := table.astype(kind, order="C"), table):
-            return narrow
-    raise ModelFault("a table's entries must fit in 32 bits")
+    kind = next(kind for kind in (np.int8, np.int16, np.int32) if _fits(table, kind))
+    return table.astype(kind, order="C")
 
 
 def parse(data: bytes) -> Model:

@@ -45,8 +45,9 @@ class Alphabet(Message, dict=True):
 
     def __post_init__(self) -> None:
         """A decoder turns these errors into the fault of whoever wrote the data."""
-        if not 3 <= len(set(self.tokens)) == len(self.tokens) == len(self.spellings):
-            raise ValueError("the alphabet needs three or more distinct tokens, each spelt")
+        # The sampler counts the boundaries between tokens that a draw passes, so it needs one.
+        if not 2 <= len(set(self.tokens)) == len(self.tokens) == len(self.spellings):
+            raise ValueError("the alphabet needs two or more distinct tokens, each spelt")
         if max(map(len, self.spellings)) > MOST_SPELLING_BYTES:
             raise ValueError(f"a token may spell at most {MOST_SPELLING_BYTES} bytes")
 

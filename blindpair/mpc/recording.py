@@ -48,8 +48,11 @@ class Cells:
 
     @property
     def is_zero(self) -> bool:
-        """Known to be so when the script is recorded, as most of a dealer's wires are."""
-        return not self.block and not self.places.any()
+        """Known to be so when the script is recorded, as most of a dealer's wires are.
+
+        An empty array counts, so that a sum of no words is zero, and needs no instruction.
+        """
+        return not self.size or not (self.block or self.places.any())
 
     def __getitem__(self, index: Any) -> "Cells":
         whole = index if isinstance(index, tuple) else (index,)
@@ -342,6 +345,8 @@ class Recorder:
                     lives.setdefault(block, []).append(number)
         placed: list[_Block] = []
         for block, uses in lives.items():
+            # Before its first write it holds what another temporary left there: some other secret.
+            assert not block.size or noted[uses[0]].operands[0].block is block, "read, not written"
             if noted[uses[0]].stage != noted[uses[-1]].stage:
                 block.region = Region.KEPT
             placed = [other for other in placed if lives[other][-1] >= uses[0]]

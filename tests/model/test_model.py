@@ -89,6 +89,11 @@ def test_an_unknown_model_is_bad_input(name: str) -> None:
         ({"first": replace(TINY.first, stride=0)}, "needs a stride"),
         ({"first": replace(TINY.first, stream=Wire((4, 4), 6))}, "not the stream before it"),
         ({"later": (replace(TINY.later[0], weight=-TINY.later[0].weight),)}, "negative"),
+        # On shares, four such strides would wrap to the position itself.
+        ({"first": replace(TINY.first, stride=2**62)}, "0.stride must fit in 32 bits"),
+        ({"pivot": 2**70}, "pivot must fit in 32 bits"),
+        ({"final": TINY.final << 32}, "final must fit in 32 bits"),
+        ({"later": (replace(TINY.later[0], down=TINY.later[0].down[:0]),)}, "1.down is empty"),
     ],
 )
 def test_an_unsound_model_is_refused(change: dict[str, Any], complaint: str) -> None:

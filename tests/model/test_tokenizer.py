@@ -44,7 +44,7 @@ def test_half_a_character_at_the_end_is_marked(tokens: str, is_last: bool) -> No
 
 @pytest.mark.parametrize(
     ("tokens", "spellings"),
-    [(b"ab", [b"a"] * 2), (b"aab", [b"a"] * 3), (b"abc", [b"a"] * 4), (b"abc", [bytes(17)] * 3)],
+    [(b"a", [b"a"]), (b"aab", [b"a"] * 3), (b"abc", [b"a"] * 4), (b"abc", [bytes(17)] * 3)],
 )
 def test_an_unsound_alphabet_is_refused(tokens: bytes, spellings: list[bytes]) -> None:
     with pytest.raises(msgspec.ValidationError, match="token"):

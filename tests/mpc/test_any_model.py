@@ -127,7 +127,7 @@ def _with_alphabet_and_pivot(model: Model, size: int, rng: random.Random) -> Mod
     )
 
 
-@pytest.mark.parametrize("size", [3, 77, 255, 256])
+@pytest.mark.parametrize("size", [2, 3, 77, 255, 256])
 def test_any_alphabet_is_exact_at_any_temperature(size: int, at_scale: AtScale) -> None:
     for seed in range(size, size + at_scale(1, 40)):
         rng = random.Random(seed)

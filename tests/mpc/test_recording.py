@@ -32,6 +32,7 @@ def _check_arithmetic(kernel: Kernel, seed: int) -> None:
         (a[..., ::step].running_sum(), x[..., ::step].cumsum(-1)),
         (a.dot(matrix.T), (x * matrix.T).sum(-1)),
         (a.sum(-2), x.sum(-2)),
+        (b[:, 0] - a[:, :0].sum(1), y[:, 0] - x[:, :0].sum(1)),
         (einsum("pij,jk->pik", a, matrix[:, ::step]), x @ matrix[:, ::step]),
         (einsum("pij,ij->ip", a, b[0]), np.einsum("pij,ij->ip", x, y[0])),
         (einsum("pi,pij->pj", a[..., 0], b), np.einsum("pi,pij->pj", x[..., 0], y)),
@@ -48,6 +49,13 @@ def _check_arithmetic(kernel: Kernel, seed: int) -> None:
     run.advance()
     run.advance()
     assert np.array_equal(run.made[Region.OUTPUT][0], np.hstack([due.ravel() for _, due in cases]))
+
+
+def test_no_script_reads_a_temporary_that_it_has_not_written() -> None:
+    recorder = Recorder()
+    recorder.take(Region.OUTPUT, 2)[:] = recorder.empty(2)
+    with pytest.raises(AssertionError, match="not written"):
+        recorder.script()
 
 
 @pytest.mark.parametrize("path", [None, *supported_paths()])
