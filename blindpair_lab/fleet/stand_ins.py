@@ -98,13 +98,13 @@ class SketchCover:
     program: Program
 
     def __call__(self) -> None:
-        real = reference.answer
+        real = reference.generate
 
-        def answer(model: Model, prompt: str, seed: int, max_tokens: int) -> str | None:
-            real(model, prompt, seed, max_tokens)
+        def generate(model: Model, prompt: str, seed: int, max_tokens: int, _: float) -> str | None:
+            list(real(model, prompt, seed, max_tokens))
             return reference_answer(Ask(prompt, max_tokens, seed, 0), max_tokens)
 
-        with patch.object(reference, "answer", answer):
+        with patch.object(reference, "generate", generate):
             self.program()
 
 
