@@ -56,7 +56,7 @@ class Reveal(Message, tag="reveal"):
     secret: Bytes32
 
 
-class Opinion(Message, tag="opinion"):
+class Opinion(Message, tag="opinion", cache_hash=True):
     opening_digest: Bytes32
     removals: tuple[tuple[Count, Removal], ...]
     separated: tuple[tuple[Count, Count], ...] = ()
@@ -176,7 +176,8 @@ def agreed_publication(config: Config, calls: Sequence[Signed[Call]]) -> Publica
     return next((each for each, count in counts.items() if count >= config.majority), None)
 
 
-def agreed_changes(config: Config, opinions: Sequence[Signed[Opinion]]) -> Changes:
+@lru_cache(maxsize=8)  # Each round asks several times, and a mass loss makes opinions long.
+def agreed_changes(config: Config, opinions: tuple[Signed[Opinion], ...]) -> Changes:
     counts = Counter(couple for opinion in opinions for couple in set(opinion.claim.separated))
     separated = {couple for couple, count in counts.items() if count >= config.majority}
     return Changes(_agreed_removals(config, opinions), separated)

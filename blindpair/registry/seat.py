@@ -68,16 +68,20 @@ class Seat:
         # Each configuration has a table of its own, since registries change over one by one.
         table = f"registry/table/{self._config.version}"
         keys = [f"{table}/agenda", *(f"{table}/{at}" for at in range(len(self._config.registries)))]
-        last, changed_s = None, 0.0
+        last, changed_s, thought_s = None, 0.0, 0.0
         while True:
             with contextlib.suppress(Unavailable):
                 entries = await self._store.get_together(keys)
-                if write := await self._round(entries, page_hash, publish):
-                    at, value = write
-                    version = entry.version if (entry := entries[at]) else ABSENT
-                    await self._store.compare_and_set(keys[at], version, value)
-                if write or entries != last:
+                if entries != last:
                     last, changed_s = entries, time.monotonic()
+                # While the table stands still, only time can give us something new to say.
+                if changed_s > thought_s or time.monotonic() - thought_s >= _OPINION_S:
+                    thought_s = time.monotonic()
+                    if write := await self._round(entries, page_hash, publish):
+                        at, value = write
+                        version = entry.version if (entry := entries[at]) else ABSENT
+                        await self._store.compare_and_set(keys[at], version, value)
+                        changed_s = time.monotonic()
             is_busy = time.monotonic() - changed_s < IDLE_ROUND_S
             await asyncio.sleep(BUSY_ROUND_S if is_busy else IDLE_ROUND_S)
 

@@ -53,6 +53,7 @@ async def measure(folder: Path, machines: int, operators: int) -> Report:
             await bench.restart_registry()
             async with background(bench.watch_peak("loss_peak_core_share")):
                 await bench.lose_crowd()
+                await asyncio.sleep(STEADY_S)  # for the early epoch that the loss brings
             bench.weigh_volunteer()
     return {name: round(value, 2) for name, value in bench.report.items()}
 

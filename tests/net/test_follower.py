@@ -6,14 +6,17 @@ import time
 from collections.abc import AsyncIterator
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import Outdated, Unavailable
 from blindpair.net.follower import Follower
 from blindpair.net.links import FRAMES_PER_S, Handler, Link, Links
+from blindpair.net.member import background
 from blindpair.protocol import heartbeat
 from blindpair.protocol.roster import SignedRoster
 from blindpair_lab.local.ports import LOOPBACK, Ports
+from tests.support.amending import amended
 from tests.support.federation import Federation
 
 PATIENCE_S = 60
@@ -106,3 +109,20 @@ async def test_a_registry_that_floods_us_is_read_at_a_set_rate(federation: Feder
         assert time.monotonic() - started_at_s > 0.9
         running.cancel()
         await asyncio.wait([running])
+
+
+async def test_a_node_that_is_too_old_stops_and_says_what_to_install(
+    federation: Federation,
+) -> None:
+    rules = replace(federation.config.rules, protocol_version=99)
+    _, chain = amended(federation.config, federation.groups.values(), rules=rules, release="9.0.0")
+
+    async def announce(link: Link) -> None:
+        await link.call(heartbeat.Ruling(), heartbeat.decode_request, PATIENCE_S)
+        link.post(encode(heartbeat.Update(chain=chain)))
+        await asyncio.Event().wait()
+
+    async with asyncio.timeout(PATIENCE_S), registry(federation, 0, announce):
+        with pytest.raises(Outdated, match=r"protocol 99.* install blindpair 9\.0\.0"):
+            async with background(follower_of(federation).run()):
+                await asyncio.Event().wait()
