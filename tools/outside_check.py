@@ -21,7 +21,7 @@ import os
 import sys
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
-from itertools import pairwise, takewhile
+from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -280,8 +280,7 @@ def wages(record: Record) -> Iterator[str]:
 
 def closed_in_time(record: Record) -> Iterator[str]:
     """A committee may fail in the padding, after the answer is whole, and then nothing closes."""
-    readings = takewhile(lambda line: not line["changed"].get("floor"), record.of["ledger"])
-    watched_until = max((line["began"] for line in readings), default=0)
+    watched_until = _watched_until(record)
     for token, asks in record.asks_by_token.items():
         meter, tried = record.meters.get(token), [ask for ask in asks if ask.every("attempt")]
         if not meter or meter.is_closed or [ask.outcome for ask in tried] != ["answered"]:
@@ -289,9 +288,24 @@ def closed_in_time(record: Record) -> Iterator[str]:
         newest = meter.entries[-1]
         named = _named(tried[0].every("attempt"), newest)
         is_whole = named["start"] + newest.debited >= meter.length
-        is_due = named["at"] + CLOSING_S <= watched_until
+        is_due = named["at"] + CLOSING_S <= watched_until[token]
         if is_whole and is_due and not _has_stopped(record, named):
             yield f"charge: token {token} was answered, and is still open"
+
+
+def _watched_until(record: Record) -> dict[str, float]:
+    """By token, the last reading before its own key was retired, which ends all writing."""
+    floor, last_at = 0, {}
+    for line in record.of["ledger"]:
+        floor = line["changed"].get("floor") or floor
+        last_at[floor] = line["began"]
+    return {
+        key.split("/")[-1]: max(
+            (at for below, at in last_at.items() if below <= _key_epoch(key)), default=0
+        )
+        for key in record.ledger
+        if key.startswith("token/")
+    }
 
 
 def _named(attempts: list[Line], entry: Entry) -> Line:

@@ -20,7 +20,7 @@ def leaks(world: World) -> Iterator[tuple[str, str]]:
 
 
 def memories(world: World) -> Iterator[tuple[str, str]]:
-    """Gateways keep ended attempts for two minutes, so only some schedules wait for this."""
+    """Gateways keep ended attempts for two minutes, and must then forget them."""
     for machine in world.living("gateway"):
         if (core := machine.gateway) and (core.attempts or core._newest or core._queued):
             yield machine.name, "attempts that it should have forgotten"

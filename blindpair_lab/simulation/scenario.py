@@ -41,7 +41,7 @@ _AMPLE_S = 75.0  # the deadline, less a gateway's last polls and the error of a 
 _SETTLE_S = checker.DEADLINE_S + 20
 _FORGOTTEN_S = checker.DEADLINE_S + 35
 _LAST_WRITES_S = 10.0
-_OUTWAITS_MEMORY_ONE_IN = 10
+_ALL_RUN_ON_ONE_IN = 10
 
 
 class _Log(io.StringIO):
@@ -100,10 +100,14 @@ class Scenario:
         await _until(lambda: not any(map(self._is_awaited, world.living("volunteer"))), _SETTLE_S)
         await _until(lambda: not any(leaks(world)), _SETTLE_S)
         self._leaks = list(leaks(world))
-        if self._schedule.seed % _OUTWAITS_MEMORY_ONE_IN == 0:
-            await _until(lambda: not any(memories(world)), _FORGOTTEN_S)
-            self._leaks += memories(world)
-            await asyncio.sleep(_LAST_WRITES_S)
+        if self._schedule.seed % _ALL_RUN_ON_ONE_IN:
+            # A gateway needs only the ledger to close its meters. The others' idling is dear.
+            for machine in world.machines.values():
+                if machine.role != "gateway":
+                    machine.process.pause()
+        await _until(lambda: not any(memories(world)), _FORGOTTEN_S)
+        self._leaks += memories(world)
+        await asyncio.sleep(_LAST_WRITES_S)
         self._ended_at_s = world.now_s
         self._read_books()
 
@@ -259,8 +263,8 @@ class Scenario:
 
 
 def _was_too_long(record: Record, ask: Ask) -> bool:
-    """For the pace of the first committee that gave it output. One that was refused gave none."""
-    began_at = record.pieces[0].at if record.pieces else math.inf
+    """For the pace that its first committee was seen to keep. A refused one does not count."""
+    began_at = math.inf if record.accepted_at is None else record.accepted_at
     replaced_at = min((it.at for it in record.attempts if it.at > began_at), default=math.inf)
     pieces = [piece for piece in record.pieces if piece.at <= replaced_at]
     if ask.max_tokens <= USUAL_TOKENS or not pieces[1:]:

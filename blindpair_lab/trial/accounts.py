@@ -7,13 +7,15 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from blindpair_lab.trial.history import Books, History, Meter, Record, attempt_of
+from blindpair_lab.trial.history import Attempt, Books, History, Meter, Record, attempt_of
 from blindpair_lab.trial.violations import Findings, Kind
 from blindpair_lab.workloads.workload import Ask
 
 SPARE_TOKENS = 128
 COMMITTEE_SIZE = 4
 CLOSED_WITHIN_S = 125.0  # of the counting of its last attempt
+_RECOVERS_WITHIN_S = 10.0
+_LOSES_MEMORY = ("kill", "leave", "restart", "wipe", "rewind")
 
 
 def check_token(history: History, record: Record) -> Findings:
@@ -105,7 +107,7 @@ def _check_settlement(history: History, record: Record) -> Findings:
         yield Kind.LOST_CHARGE, "was accepted, but not charged"
     elif is_unpaid(history, record):
         yield Kind.WRONG_PAYOUT, "got output for which the committee that made it is not paid"
-    elif meter and _is_left_open(history, record, meter):
+    elif _is_left_open(history, record):
         yield Kind.LEAK, "was answered, but its record was never closed"
 
 
@@ -129,27 +131,40 @@ def is_unpaid(history: History, record: Record) -> bool:
     return False
 
 
-def _is_left_open(history: History, record: Record, meter: Meter) -> bool:
-    """A fault of its gateway or of the ledger may put that off, and so may another question.
+def _is_left_open(history: History, record: Record) -> bool:
+    """Whether a reading found it open when it was overdue, before another question took it.
 
     An answer can be whole although its committee failed in the padding. Its record stays open.
     """
-    counts, newest = history.counts[record.ask], meter.entries[-1]
-    attempt = attempt_of(newest, record)
-    if (
-        meter.is_closed
-        or record.replays
-        or record.outcome != "finished"
-        or not (attempt and counts)
-    ):
+    if record.outcome != "finished":
         return False
-    is_disturbed = history.ledger_outages or any(
-        blow.fault.role in ("ledger", "ledger-leader") or attempt.gateway in blow.keys
-        for blow in history.blows
+    for books in history.books:
+        meter = books.meters.get(record.token or "")
+        counts = [each for each in history.counts[record.ask] if each.until_at <= books.until_at]
+        if not meter or meter.is_closed or not counts or counts[-1].asking is not record:
+            continue
+        newest = meter.entries[-1]
+        attempt = attempt_of(newest, record)
+        if attempt and (not newest.is_settled or attempt.start + newest.debited >= meter.length):
+            due_at = _closing_due_at(history, attempt, counts[-1].until_at)
+            if books.from_at > due_at:
+                return True
+    return False
+
+
+def _closing_due_at(history: History, attempt: Attempt, counted_at: float) -> float:
+    """An outage at that time puts it off. Only a gateway that stopped before then never closes."""
+    its_own = [blow for blow in history.blows if attempt.gateway in blow.keys]
+    of_ledger = [blow for blow in history.blows if blow.fault.role in ("ledger", "ledger-leader")]
+    outages = [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in (*its_own, *of_ledger)]
+    due_at = counted_at + CLOSED_WITHIN_S
+    for from_at, until_at in sorted([*outages, *history.ledger_outages]):
+        if from_at <= due_at:
+            due_at = max(due_at, until_at + _RECOVERS_WITHIN_S)
+    has_stopped = any(
+        blow.fault.do in _LOSES_MEMORY and attempt.at <= blow.at <= due_at for blow in its_own
     )
-    is_due = history.books[-1].from_at > counts[-1].until_at + CLOSED_WITHIN_S
-    is_whole = not newest.is_settled or attempt.start + newest.debited >= meter.length
-    return is_due and is_whole and not is_disturbed
+    return math.inf if has_stopped else due_at
 
 
 def check_ledger(history: History) -> Findings:

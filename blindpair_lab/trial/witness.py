@@ -21,7 +21,7 @@ from blindpair_lab.trial.history import Attempt, Books, Conduct, Corruption, Ent
 _LOOK_EVERY_S = 2.0
 _TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since that costs the ledger.
 _SETTLE_EVERY_S = 0.5
-_LAST_DEBIT_S = 4.0  # by then a question that was queued as its asker gave up has been charged
+_LAST_DEBIT_S = 10.0  # several batches, in which a gateway might charge an asker that has gone
 
 
 class Witness:
@@ -49,14 +49,16 @@ class Witness:
         self.batch_wait_max_s = max([self.batch_wait_max_s, *(wait_s or 0 for wait_s in waits_s)])
 
     async def settle(self, within_s: float) -> bool:
-        """Read the books once the last question has had its batch. False without a ledger."""
-        deadline_at = self._now() + within_s
-        await asyncio.sleep(min(within_s, _LAST_DEBIT_S))
-        while await self._read_books() is None:
-            if self._now() > deadline_at:
-                return False
-            await asyncio.sleep(_SETTLE_EVERY_S)
-        return True
+        """Wait for late charges, which an outage puts off. False without a ledger."""
+        deadline_at, missed_at = self._now() + within_s, self._now()
+        while self._now() <= deadline_at:
+            began_at = self._now()
+            if (books := await self._read_books()) is None:
+                missed_at = self._now()
+            elif began_at - missed_at >= _LAST_DEBIT_S:
+                return True
+            await asyncio.sleep(max(_SETTLE_EVERY_S, _reading_s(books)))
+        return await self._read_books() is not None
 
     async def _read_books(self) -> Books | None:
         async with self._reading:

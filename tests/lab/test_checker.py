@@ -243,15 +243,51 @@ def test_only_the_roster_earns_a_question_a_fourth_committee(
     assert (check(history) == []) == is_confirmed
 
 
-@pytest.mark.parametrize(("gateway", "is_excused"), [("g1", True), ("g0", False)])
-def test_a_fault_of_its_own_gateway_may_keep_a_record_open_but_no_committee_from_its_pay(
-    gateway: str, is_excused: bool
+@pytest.mark.parametrize(
+    ("at", "do", "gateway", "is_excused"),
+    [
+        (9, "kill", "g1", True),
+        (134.9, "kill", "g1", True),  # It was seen to be counted at 10 s.
+        (135.1, "kill", "g1", False),
+        (5, "restart", "g1", False),
+        (9, "kill", "g0", False),
+        (9, "cut", "g1", False),
+    ],
+)
+def test_a_stop_of_its_own_gateway_may_keep_a_record_open_but_no_committee_from_its_pay(
+    at: float, do: Action, gateway: str, is_excused: bool
 ) -> None:
-    history = replace(clean(), blows=[blow(9, "kill", "gateway", gateway)])
+    history = replace(clean(), blows=[blow(at, do, "gateway", gateway)])
     never_closed, _ = PLANTS["a record never closed"]
     never_paid, _ = PLANTS["a replaced committee not paid"]
     assert (check(never_closed(history)) == []) == is_excused
     assert check(never_paid(history))
+
+
+@pytest.mark.parametrize(("from_at", "is_excused"), [(134, True), (135.1, False), (20, False)])
+def test_closing_is_put_off_only_by_an_outage_when_it_was_due(
+    from_at: float, is_excused: bool
+) -> None:
+    never_closed, _ = PLANTS["a record never closed"]
+    history, cut = never_closed(clean()), blow(from_at, "cut", "gateway", "g1")
+    assert (check(replace(history, ledger_outages=[(from_at, from_at + 4)])) == []) == is_excused
+    assert (check(replace(history, blows=[cut])) == []) == is_excused
+
+
+@pytest.mark.parametrize(("counted_at", "is_excused"), [(20, True), (140, False), (None, False)])
+def test_or_by_another_question_that_the_ledger_counted_before_then(
+    counted_at: float | None, is_excused: bool
+) -> None:
+    at = counted_at or 20
+    history = record(0, replays=[Replay(at, [Attempt(at, "m9", COMMITTEE)])])(clean())
+    taken = (FIRST, SECOND, Entry(1, (*COMMITTEE,), 0))
+    readings = [
+        first_token(
+            read_at, entries=taken if counted_at and read_at > at else taken[:2], is_closed=False
+        )
+        for read_at in (9, 21, 136, 141)
+    ]
+    assert (check(books(*readings)(history)) == []) == is_excused
 
 
 @pytest.mark.parametrize(("debited", "is_whole"), [(13, False), (14, True)])

@@ -30,6 +30,7 @@ def test_fifty_askers_at_once_are_answered_whatever_others_do(tmp_path: Path) ->
     assert outcomes == expected
     assert of_racer in ("finished", "failed")
     assert all(record["replays"] for record in trial.history[6:8] + trial.history[-1:])
+    assert not any(replay["pieces"] for replay in trial.history[7]["replays"])  # once it is closed
     assert trial.report["core_s_per_answer"] > 0
     assert trial.report["mb_per_answer"] > 1
     assert trial.report["batch_wait_max_s"] > 0

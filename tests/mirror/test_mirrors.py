@@ -83,8 +83,8 @@ async def test_a_saved_launcher_runs_a_new_page_and_soon_refuses_the_old(
     template = page.template
     monkeypatch.setattr(page, "template", lambda name: template(name).replace("<h2", "<h2 new"))
     await asyncio.to_thread(apart.amend, "page=release")
-    proofs = [(await served(url, b"<h2 new"))[1] for url in urls(apart)]
     withdrawn_at_s = time.time()
+    proofs = [(await served(url, b"<h2 new"))[1] for url in urls(apart)]
 
     old_hash = msgspec.json.decode(old[1], type=Proof).endorsements[0].page
     endorsements = msgspec.json.decode(proofs[0], type=Proof).endorsements

@@ -29,6 +29,7 @@ from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, make_member
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
+from blindpair.protocol import lengths
 from blindpair.protocol.config import Role
 from blindpair.protocol.notices import Conviction, Verdict
 from blindpair.protocol.privacy_pass import keyring
@@ -268,7 +269,8 @@ def test_later_rotations_clear_the_first_keys_records(apart: Apart) -> None:
     wait_until(lambda: not _audit(apart).meters)
     after = _audit(apart)
     assert (after.charged, after.payouts) == (2, before.payouts)
-    assert after.payouts.total() == len(PEOPLE) * after.debited > 0
+    # The first records may have gone before this test began, so the totals are stated outright.
+    assert list(after.payouts.values()) == [2 * lengths.round_up(len(ANSWER))] * len(PEOPLE)
     assert after.violations() == []
 
 

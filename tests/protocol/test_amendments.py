@@ -1,10 +1,13 @@
 """The chain of amendments, as a node, a client and a signing group each check it."""
 
+import contextlib
 import json
 import time
 from pathlib import Path
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
@@ -114,3 +117,12 @@ def test_a_group_sees_every_change_and_signs_one_amendment_of_a_version(tmp_path
     assert ops.sign_once(amendment, tmp_path) == ops.sign_once(amendment, tmp_path)
     with pytest.raises(BadInput, match="signed another"):
         ops.sign_once(hasty, tmp_path)
+
+
+@given(st.floats(0, 1), st.integers(0, 4), st.binary(max_size=4))
+def test_a_damaged_amendment_is_read_or_refused(place: float, cut: int, patch: bytes) -> None:
+    sound = encode(ops.Amendment(extend(None, GENESIS, {}), SECOND, (b"a page",), {"a": "b"}))
+    assert ops.decode_amendment(sound).config == SECOND
+    at = int(place * len(sound))
+    with contextlib.suppress(BadInput):
+        ops.decode_amendment(sound[:at] + patch + sound[at + cut :])

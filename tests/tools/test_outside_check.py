@@ -175,6 +175,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("gave 17 and was paid for 16", {"fetched": {"count": 17}}),
     ("does not say which committee", {"fetched": None}),
     ("still open", {"read": STILL_OPEN}),
+    ("still open", {"read": {"changed": {"floor": 1, "token/1/t1": WHOLE}}}),
     ("still open", {"read": STILL_OPEN, "stop": {"is": "stopped", "at": 242.1, "gateway": "g"}}),
     ("has 2 shares, and earned 16", {"reread": {"changed": FOLDED | {"payout/a": 2}}}),
     ("has 0 shares, and earned 16", {"reread": {"changed": FOLDED | {"payout/a": None}}}),

@@ -142,10 +142,15 @@ async def test_hiding_and_stopping_change_nothing_that_the_relay_sees(
     async def poll_on() -> None:
         await phone.until(f"calls.length > {await phone.evaluate('calls.length')}")
 
+    async def await_a_refresh() -> None:
+        count = f"calls.filter((call) => call.url.endsWith('{CERTIFICATE_PATH}')).length"
+        await phone.until(f"{count} > {await phone.evaluate(count)}")
+
     await phone.enter()
     await phone.ask(LONG_QUESTION)
     await phone.until("$('status-text').dataset.text.match(/accepted|answering/)")
     await phone.evaluate("calls.length = 0")
+    await await_a_refresh()  # One before and one after, so that no change of rhythm goes unseen.
     await phone.picture("7-waiting")
     await phone.press("clear")
     assert not await phone.evaluate("$('question').value + $('asked').textContent")
@@ -163,13 +168,13 @@ async def test_hiding_and_stopping_change_nothing_that_the_relay_sees(
         await phone.picture("8-hidden")
         await phone.press("show")
     await poll_on()
+    await await_a_refresh()
     assert await phone.evaluate("$('question').value + $('answer').textContent") == "a draft"
 
     calls, rules = await phone.evaluate("calls"), network.config().rules
     # The roster is refreshed every 3 s by the clock. That too must go on unmoved, with none missed.
     refreshed_s = [call["atMs"] / 1000 for call in calls if call["url"].endswith(CERTIFICATE_PATH)]
     assert all(round(later - earlier) == 3 for earlier, later in pairwise(refreshed_s))
-    assert len(refreshed_s) >= (calls[-1]["atMs"] - calls[0]["atMs"]) // 3500
     calls = [call for call in calls if not call["url"].endswith(CERTIFICATE_PATH)]
     assert all(ohttp.RELAY_PREFIX in call["url"] for call in calls)
     shapes = {(call["size"], call["headers"]) for call in calls}
