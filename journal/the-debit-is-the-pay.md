@@ -41,3 +41,10 @@ old gateway is dead, the client is told after 20 s that its token buys no more. 
 - Reading a prompt earns nothing, and a dead gateway's last committees keep up to 64 shares that they did not earn.
 
 The toy in `tests/ledger/test_meter.py` checks in every state that no attempt has sent more than its own entry pays for. It catches 13 planted bugs.
+
+## Found on the way
+
+- **An epoch without a committee** refused a newcomer at once, though the registries draw another as soon as volunteers return. A client now idles for up to 25 s, and fetches a small roster every 3 s. That also shortens the wait of
+  a client whose epoch gets no more removals. A roster of 1,500 machines or more is still fetched every 15 s.
+- **Waiting exposed a slow search.** With too few dealers, a draw tried 32 lots for each of three seats, at every poll, and simulated seed 700341 did not end. No machine is now tried twice in one pass.
+  Whether this is what once hung a trial of any lengths we do not know: we did not reproduce that. An overdue trial now says what it awaits.
