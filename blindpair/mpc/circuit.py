@@ -97,7 +97,7 @@ class _Terms:
         columns = table.swapaxes(1, 2).reshape(-1, tops)
         is_negative = columns[np.arange(len(columns)), abs(columns).argmax(1)] < 0
         unsigned = np.where(is_negative[:, None], -columns, columns)
-        distinct, numbers = np.unique(unsigned, axis=0, return_inverse=True)
+        distinct, numbers = _distinct_rows(unsigned)
         distinct = np.pad(distinct, ((0, -len(distinct) % 8), (0, 0)))  # to whole vectors
         self._columns = _words(distinct.T)
         within_input = (numbers.ravel() + len(distinct) * is_negative).reshape(inputs, outputs)
@@ -106,6 +106,16 @@ class _Terms:
     def of(self, one_hot: Shared) -> Shared:
         terms = one_hot.times("jx,xc->jc", self._columns)
         return Shared.join([terms, -terms], axis=1).reshape(-1).take(self._places).sum(0)
+
+
+def _distinct_rows(rows: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """As `np.unique` by rows, with the inverse. That takes seconds, and stops all other threads."""
+    order = np.lexsort(rows.T[::-1])
+    in_order = rows[order]
+    is_new = np.append(True, (in_order[1:] != in_order[:-1]).any(axis=1))
+    numbers = np.empty_like(order)
+    numbers[order] = is_new.cumsum() - 1
+    return in_order[is_new], numbers
 
 
 class Circuit:

@@ -33,6 +33,7 @@ from blindpair.registry.server import News, Server
 from blindpair.registry.watcher import Watcher
 
 TICK_S = 0.25
+PREPARATION_S = 300.0  # for machines to fetch a new model and record its scripts
 
 SERVING = Gauge("blindpair_roster_serving", "Machines on the roster and not removed", ["role"])
 EPOCH = Gauge("blindpair_roster_epoch", "The newest roster's epoch")
@@ -120,17 +121,16 @@ class Node:
                 log(Suspended(key))
 
     async def _keep_seat(self) -> None:
-        """Sit under one configuration, until all machines are ready for the next. They have an
-        epoch's time to fetch its model, so that none can hold an amendment up."""
+        """Sit under one configuration, until all machines are ready for the next. We wait only
+        so long for that, or one machine could hold an amendment up."""
         config, chain, page_hash = await self._prepare(after_version=0)
         while True:
             first_keys = Path(self._settings.publication)
             seat = Seat(config, self._folder, self._store, self._attendance, first_keys)
             self._attendance.adopt(config)
             async with background(seat.run(page_hash, partial(self._publish, chain))):
-                patience_s = config.rules.epoch_s
                 config, chain, page_hash = await self._prepare(config.version)
-                due_s = time.monotonic() + patience_s
+                due_s = time.monotonic() + PREPARATION_S
                 while time.monotonic() < due_s and not self._attendance.is_ready_for(config):  # noqa: ASYNC110
                     await asyncio.sleep(TICK_S)
 

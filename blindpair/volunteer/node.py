@@ -6,7 +6,9 @@ import ctypes
 import gc
 import math
 import os
+import sys
 import time
+from collections.abc import Callable
 
 from blindpair.model.model import Model
 from blindpair.mpc.replay import warm_up
@@ -20,6 +22,8 @@ from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.switchboard import Switchboard
 
 _OBJECTS_PER_COLLECTION = 20_000  # a pass makes thousands, and reference counting frees them all
+_PREPARING_SHARE = 0.4  # of the processor that is lent
+_SLICE_S = 0.001  # the longest that preparing usually keeps the interpreter from the frames
 _TRIM_EVERY_S = 5.0
 _FAREWELL_S = 0.5  # for our last frame and tokens to be read before the links close
 
@@ -92,10 +96,16 @@ class Node:
                 await self._drain()
 
     async def _prepare(self, config: Config) -> None:
-        """In a thread, since requests under the present model go on meanwhile."""
+        """All volunteers prepare for an amendment at once, so each must go on serving meanwhile."""
         model = await self.member.files.model(config, self.member.links)
-        await asyncio.to_thread(warm_up, model)
-        self.core.limit_to(await asyncio.to_thread(self._settings.capacity, model))
+
+        def get_ready() -> Capacity:
+            warm_up(model)
+            return self._settings.capacity(model)
+
+        is_ahead = config.version > self.member.config.version
+        share = _PREPARING_SHARE * min(self._settings.cores, 1) if is_ahead else 1
+        self.core.limit_to(await asyncio.to_thread(_paced, get_ready, share))
         self._models[model.digest] = model
 
     async def _accept(self, link: Link) -> None:
@@ -123,6 +133,24 @@ class Node:
                 while not self._switchboard.is_drained:  # noqa: ASYNC110 (the core has no events)
                     await asyncio.sleep(TICK_S)
         await asyncio.sleep(_FAREWELL_S)
+
+
+def _paced(work: Callable[[], Capacity], share: float) -> Capacity:
+    """Does `work` in this thread on `share` of a core, by resting between its function calls."""
+    rested_at_s = time.monotonic()
+    used_s = time.thread_time()
+
+    def rest(*_: object) -> None:
+        nonlocal rested_at_s, used_s
+        if time.monotonic() - rested_at_s >= _SLICE_S:
+            time.sleep((time.thread_time() - used_s) * (1 / share - 1))
+            rested_at_s, used_s = time.monotonic(), time.thread_time()
+
+    sys.setprofile(rest if share < 1 else None)
+    try:
+        return work()
+    finally:
+        sys.setprofile(None)
 
 
 async def run(settings: Settings) -> None:

@@ -17,6 +17,7 @@ from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol.amendments import decode_chain, sign
 from blindpair.protocol.config import Config
 from blindpair.registry.amendments import CHAIN_FILE
+from blindpair.registry.node import PREPARATION_S
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.office import group_signer
 
@@ -64,7 +65,7 @@ async def until_in_force(layout: Layout, config: Config) -> None:
             await asyncio.sleep(_LOOK_EVERY_S)
 
     try:
-        await asyncio.wait_for(until(any), max(300, config.rules.epoch_s) + _MARGIN_S)
+        await asyncio.wait_for(until(any), PREPARATION_S + _MARGIN_S)
     except TimeoutError:
         raise Unavailable(f"the amendment did not take effect: see {layout.nodes}") from None
     with contextlib.suppress(TimeoutError):
