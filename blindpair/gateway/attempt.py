@@ -183,6 +183,7 @@ class Attempt:
         self.limit = self.length
         self.short_for_s = 0.0  # the balance has not covered it, while others' debits are recalled
         self.debited_for_s = 0.0  # it has been ended, with all its output debited
+        self.is_refused = False  # by the ledger, which will debit it no further
         self.is_settling = False
         self.is_forgotten = False
 

@@ -175,13 +175,17 @@ class Accounts:
                 attempt.short_for_s = 0.0
                 decided.append((attempt, None))
             elif result is not meter.Refusal.SHORT or attempt.state is State.ENDED:
-                del self.open[attempt]
                 decided.append((attempt, result))
             elif attempt.short_for_s < _RECALL_WITHIN_S:
                 attempt.short_for_s += self.batch_s
             else:
-                del self.open[attempt]
                 decided.append((attempt, meter.Refusal.SPENT))
+        for attempt, refusal in decided:
+            if refusal:
+                # Even a first debit may have been saved, unanswered, before a later attempt came.
+                attempt.is_refused = True
+                attempt.short_for_s = 0.0
+                self.settle(attempt, attempt.sent)
         return decided
 
     def _retire_the_ended(self) -> None:
@@ -197,7 +201,7 @@ class Accounts:
 def _next_write(attempt: Attempt) -> Write | None:
     total = meter.next_total(attempt.allowed, attempt.output.count, attempt.limit)
     # The first debit is repeated whatever has happened, since only an answer tells if it charged.
-    if total > attempt.allowed or not attempt.ordinal:
+    if total > attempt.allowed or not (attempt.ordinal or attempt.is_refused):
         return Debit(attempt.token, attempt.name, attempt.length, total, attempt.is_retry)
     if attempt.is_settling:
         closes = attempt.is_forgotten and attempt.limit == attempt.length

@@ -146,21 +146,32 @@ class Load:
         attempt, sent = self._attempt(number), 0
         wanted = 2 * LENGTH if random.random() < _GREEDY_SHARE else LENGTH
         is_stopped = random.random() < _STOPPED_SHARE
+        is_refused = False
         while (up_to := meter.next_total(sent, sent, wanted)) > sent:
             result = await gateway.write(Debit(token, attempt, LENGTH, up_to))
             if isinstance(result, Refusal):
-                self._yield(token, attempt, sent)
-                return
+                is_refused = True
+                break
             sent = result.entries[-1].debited
             if sent < up_to or is_stopped:
                 break
+        # As a gateway does, it settles after a refusal too: an earlier try may have been saved.
         most = sent // 2 if is_stopped else sent
-        result = await gateway.write(Settle(token, attempt, most, closes=not is_stopped))
+        result = await gateway.write(Settle(token, attempt, most, not (is_stopped or is_refused)))
         if isinstance(result, Refusal):
             raise BlindpairError("a record that was debited has gone")
-        # If the rival has closed the record meanwhile, nothing went back.
-        is_settled = Entry(attempt, most, is_settled=True) in result.entries
-        self._yield(token, attempt, most if is_settled else sent)
+        own = next((each for each in result.entries if each.attempt == attempt), Entry(attempt))
+        if own.is_settled or not result.is_closed:
+            self._yield(token, attempt, most, paid=most)
+        else:  # The rival closed the record first, so nothing went back, even of a debit in doubt.
+            self._yield(
+                token,
+                attempt,
+                sent,
+                paid=max(sent, min(own.debited, up_to)) if is_refused else sent,
+            )
+        if is_refused:
+            return
         if is_stopped:
             await self._answer(gateway, token, number + 2)
         elif result.is_closed and result.entries[-1].attempt == attempt:
@@ -169,10 +180,10 @@ class Load:
             self.history.closed[token] = attempt.committee
             self._recent.append(token)
 
-    def _yield(self, token: TokenId, attempt: Attempt, count: int) -> None:
+    def _yield(self, token: TokenId, attempt: Attempt, count: int, paid: int) -> None:
         if count:
             self.history.yielded[token] += count
-            self.history.earned.update(dict.fromkeys(attempt.committee, count))
+        self.history.earned.update(dict.fromkeys(attempt.committee, paid))
 
     async def _respend(self) -> None:
         """The newest closings are the ones that a bad recovery would forget."""

@@ -120,3 +120,19 @@ def test_a_client_is_told_if_the_gateway_died_before_it_could_give_anything_back
     world.finish()
     assert person.request.needs_credit
     assert person.took_s < 40
+
+
+def test_a_first_debit_that_was_saved_unanswered_and_then_superseded_goes_back() -> None:
+    world = Rehearsal(gateways=2)
+    person = world.ask()
+    world.run_until(lambda: world.core_of(person).in_flight)
+    world.ledger.loses_replies = True
+    world.run_until(lambda: world.ledger.meters)
+    world.ledger.loses_replies = False
+    world.without_ledger.add(first := world.core_of(person))
+    world.unreachable.add(first)
+    world.run_until(lambda: person.is_answered)
+    world.without_ledger.clear()
+    world.finish()
+    [meter] = world.ledger.meters.values()
+    assert [entry.debited for entry in meter.entries] == [0, 300]
