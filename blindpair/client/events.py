@@ -14,6 +14,7 @@ class Piece(Message):
     stop: int
     text: str
     has_ended: bool = False  # at an end token, here or before
+    tokens: str = ""  # a character for each, for those who check an answer against the reference
 
 
 class Accepted(Message):

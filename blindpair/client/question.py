@@ -61,7 +61,9 @@ class Question:
             self._given += len(tokens)
             self.is_answered = self._given == self._query.max_tokens
             text = self._speller.spell(tokens, self.is_answered)
-            return Piece(self._given - len(tokens), self._given, text, self._speller.has_ended)
+            return Piece(
+                self._given - len(tokens), self._given, text, self._speller.has_ended, tokens
+            )
         if all(texts):
             self._query = None  # neither answer is worth continuing
             raise Disagreed("the two committees disagree, so one of them is cheating")

@@ -52,6 +52,14 @@ def make_plan(
     return Plan(count, round_trip_ms, workers=workers, cover_floor=cover_floor)
 
 
+def locate_model(name: str) -> str:
+    """As nodes can find it from any folder. It is loaded, so that a bad file starts nothing."""
+    from blindpair.model import catalogue
+
+    catalogue.load(name)
+    return name if name in catalogue.SHIPPED else str(Path(name).resolve())
+
+
 def up(
     folder: Folder,
     volunteers: Volunteers = None,
@@ -63,12 +71,8 @@ def up(
     detach: Annotated[bool, typer.Option("--detach", help="Return once it is ready.")] = False,
 ) -> None:
     """Found a new federation on this machine, and start every node as its own process."""
-    from blindpair.model import catalogue
-
-    catalogue.load(model)  # so that a bad file starts nothing
     plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover, workers)
-    model = model if model in catalogue.SHIPPED else str(Path(model).resolve())
-    plan = dataclasses.replace(plan, model=model)
+    plan = dataclasses.replace(plan, model=locate_model(model))
     if detach:
         _up_in_background(folder, plan)
     else:

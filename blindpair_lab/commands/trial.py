@@ -6,13 +6,15 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from blindpair.base.errors import BlindpairError
+from blindpair.base.errors import BadInput, BlindpairError
+from blindpair.ops.commands.arguments import ModelName
 from blindpair_lab.commands.network import (
     CoverFloor,
     FullCover,
     RoundTrip,
     Volunteers,
     Workers,
+    locate_model,
     make_plan,
 )
 
@@ -59,6 +61,7 @@ def trial(
     cover_floor: CoverFloor = None,
     full_cover: FullCover = False,
     workers: Workers = None,
+    model: ModelName = "tiny",
     audit: Annotated[
         bool, typer.Option("--audit", help="Check privacy too, with a cover floor of 12.")
     ] = False,
@@ -71,11 +74,13 @@ def trial(
     from blindpair_lab.trial.run import most_lines, run_trial
     from blindpair_lab.workloads.workload import load
 
-    events = load(file)
+    if audit and model != "tiny":
+        raise BadInput("the audit knows only the forms that tiny's secrets take")
+    events, model = load(file), locate_model(model)
     workers = workers_for(most_lines(events)) if workers is None else workers
     plan = make_plan(volunteers, round_trip_ms, cover_floor, full_cover or audit, workers)
     plan = dataclasses.replace(
-        plan, seats=seats, uplink_mbit_s=uplink_mbit_s, audited=audit, curious=audit
+        plan, model=model, seats=seats, uplink_mbit_s=uplink_mbit_s, audited=audit, curious=audit
     )
     report = asyncio.run(run_trial(events, out, plan, lambda news: typer.echo(news, err=True)))
     conclude(report, out)

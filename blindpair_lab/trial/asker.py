@@ -11,6 +11,7 @@ from blindpair.client import events
 from blindpair.client.client import Client
 from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
+from blindpair.model.tokenizer import Alphabet
 from blindpair.net.calls import Caller
 from blindpair.net.logs import log_bug
 from blindpair.protocol.config import Role
@@ -21,6 +22,7 @@ from blindpair_lab.trial.accounts import CLOSED_WITHIN_S
 from blindpair_lab.trial.checker import DEADLINE_S
 from blindpair_lab.trial.history import Attempt, Outcome, Piece, Record, Replay
 from blindpair_lab.trial.people import Person
+from blindpair_lab.trial.references import spell
 from blindpair_lab.workloads.workload import Ask
 
 DRAW_AHEAD_S = 3.0
@@ -49,6 +51,7 @@ class Asker:
         self._ask, self._person, self._origin_s = ask, person, origin_s
         self.done = asyncio.Event()
         self._underway = asyncio.Event()
+        self._heard: list[events.Piece] = []
 
     async def play(self, mirror: Mirror, *, loads_page: bool = False) -> None:
         """Like any client, it polls on after it is done, until the boundary or until cancelled."""
@@ -62,6 +65,7 @@ class Asker:
                     await self._draw_ahead(wallet, mirror.roster)
                     gateway = self._any_gateway(mirror.roster)
                     await self._converse(client, partial(Client, mirror, wallet, caller, gateway))
+                    self._check_spelling(mirror.config.rules.alphabet)
                 finally:
                     self.record.token = wallet.credit.token.id.hex() if wallet.credit else None
                     self.done.set()
@@ -118,7 +122,8 @@ class Asker:
         )
         async with contextlib.aclosing(stream):
             async for piece in stream:
-                text = piece.text[: self._tokens_left()]
+                self._heard.append(piece)
+                text = piece.tokens[: self._tokens_left()]
                 self.record.pieces += [Piece(self._now(), piece.index, text)] if text else []
                 self._underway.set()
                 if self._tokens_left() == 0:
@@ -126,6 +131,14 @@ class Asker:
                     return "hung_up"
                 await asyncio.sleep(ask.read_delay_s * len(text))
         return "finished"
+
+    def _check_spelling(self, alphabet: Alphabet) -> None:
+        """The record holds only the tokens, so the checker cannot see what they were shown as."""
+        tokens = "".join(piece.tokens for piece in self._heard)
+        due = spell(alphabet, tokens, is_whole=len(tokens) == self._ask.max_tokens)
+        if "".join(piece.text for piece in self._heard) != due:
+            self.record.outcome, self.record.error = "dropped", "its tokens were misspelt"
+        self._heard.clear()
 
     def _tokens_left(self) -> int | None:
         """Before it hangs up, if it ever does."""
@@ -163,8 +176,8 @@ class Asker:
         try:
             with contextlib.suppress(BlindpairError):
                 async for piece in pieces:
-                    replay.pieces.append(Piece(self._now(), piece.index, piece.text))
-                    self.record.replay_tokens += len(piece.text)
+                    replay.pieces.append(Piece(self._now(), piece.index, piece.tokens))
+                    self.record.replay_tokens += len(piece.tokens)
         finally:
             twin.hang_up()
 

@@ -10,7 +10,6 @@ import uvloop
 from blindpair.base.errors import Unavailable
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror, follow
-from blindpair.model import catalogue
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.net.http import collect_seldom
@@ -52,6 +51,7 @@ class WorkOutAnswers:
     """Stop polling. Answered with the reference's answer to each ask, to so many tokens."""
 
     asks: list[tuple[Ask, int]]
+    model: str
 
 
 class _Crowd:
@@ -68,7 +68,7 @@ class _Crowd:
         if isinstance(request, Play):
             return await self._play(request)
         await self._disperse()
-        return [reference_answer(ask, tokens) for ask, tokens in request.asks]
+        return [reference_answer(ask, tokens, request.model) for ask, tokens in request.asks]
 
     async def _gather(self, request: Gather) -> None:
         if request.audited:
@@ -78,7 +78,6 @@ class _Crowd:
             plant_leaks(CLIENTS)
         settings = client_settings.load(request.client_file)
         config = decode_config(read_file(settings.config))
-        catalogue.load(config.rules.model_name)
         caller = await self._stack.enter_async_context(Caller())
         # On a fleet, the clock does not wait for the first roster.
         for _ in range(_ROSTER_TRIES):

@@ -18,7 +18,7 @@ Outcome = Literal["finished", "failed", "refused", "invalid", "hung_up", "droppe
 class Piece(msgspec.Struct, gc=False):
     at: float
     index: int
-    text: str
+    text: str  # a character for each output token, whatever it spells
 
 
 class Attempt(msgspec.Struct):

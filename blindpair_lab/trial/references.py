@@ -1,7 +1,8 @@
 """The answers that the askers should have got."""
 
+import codecs
 import contextlib
-from itertools import islice
+from itertools import islice, takewhile
 
 from blindpair.base.errors import BadInput
 from blindpair.model import catalogue, reference, tokenizer
@@ -15,9 +16,16 @@ def is_valid(ask: Ask) -> bool:
     return False
 
 
-def reference_answer(ask: Ask, tokens: int) -> str | None:
-    """The reference's answer, to so many tokens. None if the ask is invalid."""
+def reference_answer(ask: Ask, tokens: int, model: str = MODEL) -> str | None:
+    """The reference's first tokens, a character for each. None if the ask is invalid."""
     if not is_valid(ask):
         return None
-    answer = reference.generate(catalogue.load(MODEL), ask.prompt, ask.seed, ask.max_tokens)
+    answer = reference.generate(catalogue.load(model), ask.prompt, ask.seed, ask.max_tokens)
     return "".join(islice(answer, tokens))
+
+
+def spell(alphabet: tokenizer.Alphabet, tokens: str, is_whole: bool) -> str:
+    """What a client should show for these tokens. It does not use the client's own speller."""
+    spellings = list(takewhile(bool, (alphabet.spelling[ord(token)] for token in tokens)))
+    decoder = codecs.getincrementaldecoder("utf-8")("replace")
+    return decoder.decode(b"".join(spellings), final=is_whole or len(spellings) < len(tokens))

@@ -227,8 +227,8 @@ class _Trial:
 
     async def _references(self, records: list[Record]) -> list[str | None]:
         wanted = [(self._asks[record.ask][1], record.reach) for record in records]
-        count = len(self._crowds)
-        requests = [WorkOutAnswers(wanted[at::count]) for at in range(count)]
+        count, model = len(self._crowds), self._network.plan.model
+        requests = [WorkOutAnswers(wanted[at::count], model) for at in range(count)]
         shares = await asyncio.gather(*map(Helper.call, self._crowds, requests))
         return [shares[number % count][number // count] for number in range(len(wanted))]
 
