@@ -68,7 +68,7 @@ class Taps:
         self._saw_lengths(job)
         self._saw("master seed", master)
 
-    def _admitted(self, _: Host, assignment: Assignment, __: object) -> None:
+    def _admitted(self, _: Host, model: object, assignment: Assignment, __: object) -> None:
         self._saw("masked input", assignment.masked_input)
 
     def _received(self, _: Host, frame: bytes, events: list[object]) -> None:
