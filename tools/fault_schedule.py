@@ -35,10 +35,10 @@ GATEWAYS = ("gorse/gateway", "hazel/gateway")
 LEADER = "leader"  # stands for whichever ledger replica leads at the time
 MARK = "quince-lantern-47"  # every prompt begins with it and a space, for the searches to find
 FIRST_ASK_S = 22
-LAST_ANSWER_S = 160  # after the last act, by when its asks have ended and their meters have closed
+LAST_ANSWER_S = 180  # after the last act, by when its asks have ended and their meters have closed
 # When the ledger retires the token keys below each number, counted from the end of the last act.
-# It takes about 20 s to add up one key's records.
-RETIREMENTS = ((70, 1), (100, 3))
+# It takes up to 30 s to add up one key's records.
+RETIREMENTS = ((70, 1), (115, 2), (145, 3))
 
 
 def volunteer(machine: int, number: int) -> str:
