@@ -28,6 +28,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [An end that nobody sees](an-end-that-nobody-sees.md): alphabets, an end token and a secret temperature.
 - [One equality test](one-equality-test.md): how an output token is checked.
 - [A PCG that starts its own trees](a-pcg-that-starts-its-own-trees.md): its loops, and LPN against the attacks of 2026.
+- [Twin PCGs](twin-pcgs.md): two generators on one matrix, and a sixth less processor time.
 - [Constant time on every path](constant-time-on-every-path.md): bitsliced AES, ARM, and three ways to see a leak.
 - [The cost of an exchange](cost-of-an-exchange.md): recording the circuit once, and running it in C.
 - [One batch or several](few-batches-or-many.md): three lanes to a pair, built and taken out again.
@@ -52,6 +53,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Pairs that wear away](pairs-that-wear-away.md): a reserve, against six other cures.
 - [Suspending cheaters who never sign](suspension.md).
 - [Liars that quit](liars-that-quit.md): a race of 2 ms, and output that a gateway can compare.
+- [A lying judge](a-lying-judge.md): why only a verdict ends a case.
 - [Canaries](canaries.md): evidence against two colluders.
 - **Overturned** by [committees that nobody chooses](nobody-chooses.md): [sixteen candidates](candidate-crews.md) and [stranded asks](stranded-asks.md).
 - **Overturned** in part by [views on proof](views-on-proof.md): [judging](judging.md), [charges that wait](charges-that-wait.md) and [substitute judges](substitutes.md).
@@ -60,6 +62,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 - [A collapse of retries](a-collapse-of-retries.md): why restarts are paced.
 - [A cut is not overload](a-cut-is-not-overload.md): why 65 answers timed out on a network that had recovered.
+- [Where a loss spends its seconds](where-a-loss-spends-its-seconds.md): a lost gateway meets its goal, and a lost host cannot.
 - [After a total power loss](after-a-power-loss.md): the rosters that everyone forgot, and newcomers who went first.
 - [A gateway of many cores](a-gateway-of-many-cores.md), and [halving its work](half-a-gateway.md).
 - [A volunteer under load](a-volunteers-load.md), [keeping its owner's limits](keeping-a-volunteers-limits.md), and [its overhead](a-volunteers-overhead.md).
@@ -67,12 +70,13 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Ordinary homes](ordinary-homes.md) and [a dealer's line](a-dealers-line.md): messages that queued behind preprocessing.
 - [Links](links.md): pinned TLS, and the cost of receiving.
 - [aiohttp's client is in, and pyhpke is not](pyhpke-and-aiohttp.md).
-- [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure.
+- [The registries with 2,500 machines](registries-at-scale.md): a collapse, and its cure. Later, [a registry's clock and its peak](a-registrys-clock-and-peak.md).
 - **Overturned** by [one limit](one-limit.md): [slow pairs](slow-pairs.md), [aiming at 60 s](the-slowest-answers.md) and [a last resort](a-last-resort.md).
 - **Overturned** by [gateways that hold only attempts](gateways-hold-attempts.md): [stepping aside](stepping-aside.md).
 
 ## The ledger and the federation
 
+- [Amendments](amendments.md): a chain of roots that the groups sign, in force only with a roster.
 - [The supervisor](ledger-supervisor.md): no replica believes its own disk.
 - [A gate before etcd](a-gate-before-etcd.md): each role's keys, and why etcd's own roles could not keep them.
 - [Founding in three commands](founding-in-three-commands.md), which **overturned** part of [founding apart](founding-apart.md).
