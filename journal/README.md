@@ -102,5 +102,5 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [A dealer's clock](a-dealers-clock.md): timing a host to test a guessed prompt.
 - [Nodes that look](curious-nodes.md): a relay with a ledger certificate linked 108 of 112 askers.
 - [A review of the network](what-a-review-of-the-network-found.md), and [of its late changes](attacking-the-late-changes.md): one malicious machine in each role.
-- [Checking from outside](checking-from-outside.md), and [checking the meter from outside](checking-the-meter-from-outside.md).
+- The checks from outside: [the first five](checking-from-outside.md), [one of the meter](checking-the-meter-from-outside.md), and [liars in every role](liars-in-every-role.md).
 - Reviews of the tests, for checks that had grown weaker: [the first](a-review-of-the-tests.md), [the second](a-second-review-of-the-tests.md) and [the third](a-third-review-of-the-tests.md).
