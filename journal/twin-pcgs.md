@@ -62,3 +62,13 @@ from 24,000 an answer to 10,000, and time by 4%. At a batch of 8 we had seen no 
 **Wrong guesses.** We first measured the twins a token at a time, where their larger base makes them no faster, and dropped them. They pay only together with lots.
 We also expected the cost of an exchange to have a few hot spots. In a running volunteer no line of the shell but the system calls has more than 0.6%, so we left it. Among four requests a pair, a quarter to a third of a volunteer's time is outside the engine.
 Only fewer layers between the socket and the kernel would cut that, and we did not measure again what one machine carries.
+
+## An independent review
+
+It read both changes, and traced one attempt of 128 and 200 tokens, which had 16 rounds and 31 instances. It found no break.
+
+- No two of the secrets were correlated, and two instances marked the same leaf in 3.98 blocks of 1,024, where 4 are due. The sum of the twins' samples had no bias.
+- The 5.6 million labels that the steps were given, the trees' starts, their levels and the differences of adjacent labels had no repeat, even up to the offset. `test_no_output_serves_two_steps_or_two_uses` now keeps the labels so.
+- Round 0's second twin has the first one's roots, so its levels would show the offset. None of them is sent.
+
+It found one older fault. The dealer passed LPN's first secret to `np.unpackbits`, which uses each byte as an address in a table. The taint test sees only the C, and so had missed it. Shifts now do that work.

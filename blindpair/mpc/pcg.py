@@ -221,7 +221,8 @@ def empty_nodes(blocks: int) -> Words:
 
 
 def _unpacked(bits: Octets) -> Octets:
-    return np.unpackbits(bits, bitorder="little")
+    """`np.unpackbits` would use each byte as an address, and LPN's first secret comes this way."""
+    return (bits[:, None] >> np.arange(8, dtype=np.uint8) & 1).astype(np.uint8).ravel()
 
 
 def _even_bits(bits: Octets) -> Octets:

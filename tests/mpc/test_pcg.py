@@ -10,7 +10,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from blindpair.mpc import pcg, seeds
-from blindpair.mpc.job import Side
+from blindpair.mpc.attempt import Assignment, Attempt
+from blindpair.mpc.dealer import deal
+from blindpair.mpc.job import Job, Side, masked_input_bytes
 from blindpair.mpc.kernel import plain
 from blindpair.mpc.kernel.native import NativeKernel, supported_paths
 from blindpair.mpc.kernel.script import (
@@ -23,9 +25,12 @@ from blindpair.mpc.kernel.script import (
     TAPS,
     TWINS,
     Octets,
+    Region,
     Words,
 )
 from blindpair.mpc.pcg import ROUND_BLOCKS, USABLE_BLOCKS, DealerExpander, HostExpander, empty_nodes
+from blindpair.mpc.schedule import engine_for
+from tests.support.engine import TINY
 
 MASTER, MANIFEST = b"master", b"manifest"
 NONE = empty_nodes(0)
@@ -228,3 +233,34 @@ def test_reading_the_offset_from_two_trees_with_one_root(
     levels, *_ = _seen(NativeKernel(), 12)
     offset = DealerExpander(NativeKernel(), MASTER, MANIFEST).offset
     assert ((levels[:, 0] ^ levels[0, 0]) == offset).all(1).any() != defended
+
+
+def test_the_dealer_unpacks_no_secret_by_table(monkeypatch: pytest.MonkeyPatch) -> None:
+    """`np.unpackbits` looks each byte up in a table, and the taint test sees only the C."""
+    unpack, looked_up = np.unpackbits, []
+
+    def record(bits: Octets, **options: Any) -> Octets:
+        looked_up.append(bits.tobytes())
+        return unpack(bits, **options)
+
+    monkeypatch.setattr(np, "unpackbits", record)
+    sent = DealerExpander(NativeKernel(), MASTER, MANIFEST).program(_bits(1), NONE)
+    assert all(bits.rstrip(b"\0") in sent for bits in looked_up)
+
+
+def test_no_output_serves_two_steps_or_two_uses() -> None:
+    """Over several lots and rounds. Two labels that differ by the offset count as the same."""
+    engine, job = engine_for(TINY), Job(64, 30)
+    seed, masked_input = seeds.host_seed(MASTER, Side.A), bytes(masked_input_bytes(job))
+    view = Assignment(MANIFEST, job, seed, masked_input, b"blinder", (b"", b""))
+    attempt, given_out = Attempt(engine, Side.A, view), []
+    for chunk in deal(TINY, job, MASTER, MANIFEST):
+        attempt.add_dealt(chunk)
+        while attempt.waiting:
+            attempt.prepare()
+            regions = attempt.waiting.popleft().given
+            given_out += [regions[Region.ROOT_NODES], regions[Region.TABLE_NODES]]
+    low, high = np.concatenate([nodes.reshape(-1, 2) for nodes in given_out]).T
+    offset = DealerExpander(engine.kernel, MASTER, MANIFEST).offset
+    assert len(low) > 2 * USABLE_BLOCKS * BLOCK_OUTPUTS
+    assert np.diff(np.sort(high ^ (low & 1) * offset[1])).all()
