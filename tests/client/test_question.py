@@ -13,7 +13,7 @@ from blindpair.client.attempt import Query
 from blindpair.client.events import Accepted, Attempting, Disagreed, Event, Failed
 from blindpair.client.question import Question
 from blindpair.client.request import State
-from blindpair.client.shortlist import MEMORY_S
+from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.model import catalogue
 from blindpair.protocol import lengths
 from blindpair.protocol.assignment import Committee
@@ -391,6 +391,26 @@ def test_only_signed_removals_buy_more_committees_and_they_mark_no_other_questio
     assert person.ask(remove_five) is None
     assert removals.keys().isdisjoint(person.committees[0].members)
     assert not world.roster.removals
+
+
+def test_a_pair_may_be_drawn_again_but_never_with_the_dealer_it_is_separated_from() -> None:
+    """The separation takes the first committee off the shortlist, so its hosts count as new."""
+    world, returns = World(volunteers=14, operators=14), 0
+    for number in range(40):
+        shortlist = Shortlist(world.roster, bytes([number]))
+        first, second = (shortlist.choose(place, set(), 0) for place in (0, 1))
+        assert first
+        assert second
+        assert second.committee.hosts != first.committee.hosts
+        couple = first.committee.hosts[0], first.committee.dealers[0]
+        signed = world.federation.sign(world.listing, separated=[couple])
+        shortlist.follow(Roster(world.config, signed))
+        for place in (2, 3, 4):  # the last goes round
+            later = shortlist.choose(place, set(), 0)
+            assert later
+            assert not set(couple) <= set(later.committee.members)
+            returns += later.committee.hosts == first.committee.hosts
+    assert returns
 
 
 def test_nothing_is_sealed_for_a_committee_that_the_client_knows_to_be_removed(

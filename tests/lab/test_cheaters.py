@@ -100,7 +100,8 @@ async def test_a_member_that_never_signs_its_lie_is_separated_from_its_victim(
     trial: Trial, seat: Seat, trick: Trick, victim: Seat
 ) -> None:
     first, *retries = await trial.ask(seat, trick)
-    assert retries[-1].hosts != first.hosts
+    # A lying dealer's pair stays on the roster, and may be drawn again, but not with that dealer.
+    assert retries[-1].hosts != first.hosts or first.members[seat] not in retries[-1].members
     couple = sorted(first.members[each].hex()[:8] for each in (seat, victim))
     log = trial.network.layout.log(trial.network.nodes("registry")[0].name)
     wait_until(lambda: '"machine": "{}", "partner": "{}"'.format(*couple) in log.read_text())
