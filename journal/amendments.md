@@ -54,11 +54,13 @@ machines less often", on 28 cores shared with other work, with 24 volunteers and
 | From proposing each amendment until it was in force at every node | 5.8 s, 3.1 s and 2.3 s |
 | Restarting all 50 nodes | 61 s |
 
-That is one run. Two others reached their time limit while volunteers were draining or the last answers were due, and reported nothing: 12 volunteers one at a time,
-and 24 at 6 asks a second. The machine's load was 35 to 70 during both.
+That is one run. **At 6 asks a second, 3 of 1,374 accepted asks failed,** by missing the 90 s deadline (ec378da, "Prepare a new model without stalling the answers under way, and
+record how amendments were designed"). None was wrong. The machine, at a load of about 30 on 26 cores, was past its capacity: 195 more were refused, 499 answers needed a retry,
+and p99 was 69.2 s. The benchmark does not record when an ask failed, so we do not know which step was to blame.
+Two earlier runs reached their time limit and reported nothing: 12 volunteers restarted one at a time, and 24 at 6 asks a second, at loads of 35 to 70.
 
 `tests/lab/test_upgrade.py` does the same with 8 volunteers and short answers, and then opens a saved launcher and offers forged and replayed amendments.
-Held to two cores that it shared with other work, at a load near 100, it failed: 15 of 138 accepted asks timed out, and none was wrong. Epochs of 5 s then took up to 30 s.
+It passes on two cores in 162 s. Once, when it shared those two with other work at a load near 100, 15 of 138 accepted asks timed out. Epochs of 5 s then took up to 30 s.
 
 ## Left as it is
 
