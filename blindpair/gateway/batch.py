@@ -20,12 +20,10 @@ from blindpair.protocol.config import Rules
 from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
 
 _NO_LEDGER_AFTER_S = 3.0
-_RECALL_WITHIN_S = (
-    20.0  # A gateway that has the ledger needs three batches. A dead one never answers.
-)
-_OBJECTIONS_WITHIN_S = (
-    9.0  # of the last debit, for a client that finds a wrong tag in the last output
-)
+# A gateway that has the ledger needs three batches to answer a recall. A dead one never does.
+_RECALL_WITHIN_S = 20.0
+# For so long after its last debit, a client may find a wrong tag in the last output.
+_OBJECTIONS_WITHIN_S = 9.0
 _OWN_PAUSE_S = 1.0
 _POLL_JITTER_S = 0.05
 _FEWEST_PLACES = 4  # for restarts, at each volunteer

@@ -50,13 +50,6 @@ class Settings(MemberSettings, kw_only=True):
 
 
 async def run(settings: Settings) -> None:
-    try:
-        await _serve(settings)
-    except ExceptionGroup as errors:
-        raise errors.exceptions[0] from None
-
-
-async def _serve(settings: Settings) -> None:
     key = ohttp.GatewayKey(Folder(settings.dir).secret("ohttp"))
     member = make_member(settings, Role.GATEWAY, url=settings.url, ohttp_config=key.config.encode())
     async with Store(settings.store) as store, asyncio.TaskGroup() as tasks:
