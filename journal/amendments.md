@@ -34,8 +34,15 @@ attaches its own copy. The review also saw that a proposer could slip in an expi
 
 A rehearsal of the outside check then changed the model to `dictionary`, and all output stopped for 70 s on a crowded machine. Every volunteer recorded the new model's scripts at the
 same moment, in a thread that held the interpreter and used up its processor allowance. Our own tests had changed only to cheap models. Half of that work was one `np.unique`,
-and without it a warm-up takes 2.3 core-s. It is now also paced to 40% of what the volunteer lends: on a whole core it takes 12 s and 4.8 core-s, and makes a
+and without it a warm-up takes 2.3 core-s. It was then also paced to 40% of what the volunteer lends: on a whole core it takes 12 s and 4.8 core-s, and makes a
 sleeping thread late by 0.8 ms at p99, against 33 ms unpaced. The registries had waited one epoch for that, which a short `epoch_s` would have turned into an empty roster.
+
+The next rehearsal restarted the registries while volunteers prepared. Each came back under the latest configuration, which it had saved, and three of them put it
+in force with no volunteer ready. Output stopped for 17 s. Volunteers that lent 0.4 core then stayed paced at 0.16, and took 60 to 120 s. Now a registry comes back under the
+configuration of the last roster on its disk or in the ledger, and moves on when machines are ready or a majority has moved. Its five minutes begin again.
+Pacing ends once the amendment is in force, and until then allows 0.4 core, or three quarters of what is lent if that is less. We did not allow all that is lent, since the throttle
+would then stop the frames. At 0.3 core, on a shared machine and with no answers under way, `dictionary` took 34 s and 10.4 core-s, and made a sleeping thread late by 4 ms at p99.
+Unpaced it took 3.8 core-s and 115 ms. Resting in a trace hook instead of a profile hook saved only an eighth.
 
 We had also missed that token keys follow from the last epoch's, which a new registry has never seen. The registries now leave the last roster in the ledger while an amendment is pending.
 

@@ -46,7 +46,7 @@ async def spread(
                 version = entry.version if entry else ABSENT
                 await store.compare_and_set(_LEDGER_KEY, version, encode(directory.chain))
             if directory.latest.previous and not _is_in_force(directory):
-                await _hand_over(store, directory)
+                await hand_over(store, directory)
         await asyncio.sleep(_EVERY_S)
 
 
@@ -54,7 +54,7 @@ def _is_in_force(directory: Directory) -> bool:
     return bool(directory.rosters) and directory.config == directory.latest
 
 
-async def _hand_over(store: Store, directory: Directory) -> None:
+async def hand_over(store: Store, directory: Directory) -> None:
     """The first epoch under an amendment carries on from the last before it: from its token keys,
     for instance. A registry that is new, or has just restarted, can get that only from the others.
     """

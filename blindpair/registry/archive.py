@@ -26,7 +26,7 @@ from blindpair.protocol.notices import (
     Verdict,
     check_notice,
 )
-from blindpair.protocol.roster import decode_signed_roster
+from blindpair.protocol.roster import Roster, decode_signed_roster
 
 # A report goes to every registry, so reading the ledger is only for what we missed.
 REREAD_S = 30.0
@@ -78,12 +78,19 @@ class Archive:
         if self._kept_epochs is not None:
             return
         self._kept_epochs = []
+        for roster in self.saved_rosters():
+            if roster.epoch < self._directory.newest.epoch:
+                self._directory.add_roster(roster.signed)
+        self._directory.forget(time.time())
+
+    def saved_rosters(self) -> list[Roster]:
+        rosters = []
         for path in self._rosters.glob("*.roster"):
             with contextlib.suppress(PeerFault, OSError):
                 signed = decode_signed_roster(path.read_bytes())
-                if signed.certificate.version.epoch < self._directory.newest.epoch:
-                    self._directory.add_roster(signed)
-        self._directory.forget(time.time())
+                if signed.chain:
+                    rosters.append(Roster(self._directory.latest, signed))
+        return rosters
 
     async def _reread(self) -> None:
         entries = await self._store.list(PREFIX)

@@ -52,6 +52,10 @@ class Attendance:
         self.has_heard_all = False  # since our start, every living machine has had time to find us
 
     def is_ready_for(self, config: Config) -> bool:
+        """Just after a restart, those that are not ready may not have found us yet."""
+        directory = self.directory
+        if not (self.has_heard_all or (directory.rosters and self.knows(directory.newest))):
+            return False
         linked = (presence for presence in self._presences.values() if presence.linked)
         return all(presence.config_version >= config.version for presence in linked)
 

@@ -12,7 +12,7 @@ import msgspec
 from prometheus_client import Gauge
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import PeerFault
+from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, add_page, write_if_room
@@ -25,10 +25,10 @@ from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Removal, Roster, SignedRoster
-from blindpair.registry.amendments import spread
+from blindpair.registry.amendments import hand_over, spread
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.seat import Seat
+from blindpair.registry.seat import Seat, has_opened
 from blindpair.registry.server import News, Server
 from blindpair.registry.watcher import Watcher
 
@@ -123,29 +123,55 @@ class Node:
     async def _keep_seat(self) -> None:
         """Sit under one configuration, until all machines are ready for the next. We wait only
         so long for that, or one machine could hold an amendment up."""
-        config, chain, page_hash = await self._prepare(after_version=0)
+        config, chain = await self._first_seat()
+        page_hash = await self._fetch_files(config)
         while True:
             first_keys = Path(self._settings.publication)
             seat = Seat(config, self._folder, self._store, self._attendance, first_keys)
             self._attendance.adopt(config)
             async with background(seat.run(page_hash, partial(self._publish, chain))):
-                config, chain, page_hash = await self._prepare(config.version)
+                config, chain = await self._latest(config.version)
+                page_hash = await self._fetch_files(config)
                 due_s = time.monotonic() + PREPARATION_S
-                while time.monotonic() < due_s and not self._attendance.is_ready_for(config):  # noqa: ASYNC110
+                while time.monotonic() < due_s and not await self._may_move_to(config):  # noqa: ASYNC110
                     await asyncio.sleep(TICK_S)
 
-    async def _prepare(self, after_version: int) -> tuple[Config, Chain, bytes]:
-        """Waits for a later configuration, and fetches its files. Gives its page's hash too."""
-        directory, files = self._directory, Files(self._folder.path)
+    async def _first_seat(self) -> tuple[Config, Chain]:
+        """The configuration in force. Our file has the latest, for which nobody may be ready."""
+        while True:
+            with contextlib.suppress(Unavailable):
+                await hand_over(self._store, self._directory)
+                latest, chain = await self._latest(after_version=0)
+                rosters = (*self._directory.rosters.values(), *self._archive.saved_rosters())
+                last = max(rosters, key=lambda roster: roster.epoch, default=None)
+                if not last or await has_opened(self._store, latest):
+                    return latest, chain
+                is_ours = any(each.key == self._key for each in last.config.registries)
+                return (last.config, last.signed.chain or chain) if is_ours else (latest, chain)
+            await asyncio.sleep(TICK_S)
+
+    async def _may_move_to(self, config: Config) -> bool:
+        with contextlib.suppress(Unavailable):
+            return self._attendance.is_ready_for(config) or await has_opened(self._store, config)
+        return False
+
+    async def _latest(self, after_version: int) -> tuple[Config, Chain]:
+        """Waits for a later configuration, and saves it so that no restart can forget it."""
+        directory = self._directory
         while not directory.chain or directory.latest.version <= after_version:
             await self._news.changed.wait()
         config, chain = directory.latest, directory.chain
         await asyncio.to_thread(write_if_room, Path(self._settings.config), encode(config))
+        return config, chain
+
+    async def _fetch_files(self, config: Config) -> bytes:
+        """Gives its page's hash."""
+        files = Files(self._folder.path)
         await files.model(config, self._links)
         if not config.page:
-            return config, chain, b""
+            return b""
         add_page(self._folder.path, page := await files.page(config, self._links))
-        return config, chain, hashlib.sha256(page).digest()
+        return hashlib.sha256(page).digest()
 
     def _publish(self, chain: Chain, signed: SignedRoster) -> None:
         version = signed.certificate.version

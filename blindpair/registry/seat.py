@@ -26,6 +26,7 @@ from blindpair.registry.agenda import (
     agreed_publication,
     decode_agenda,
     decode_statement,
+    is_justified,
 )
 from blindpair.registry.agreement import Agreement, Memory, decode_memory
 from blindpair.registry.attendance import Attendance
@@ -65,8 +66,7 @@ class Seat:
 
     async def run(self, page_hash: bytes, publish: Callable[[SignedRoster], None]) -> None:
         """Without the ledger nothing new is signed, and the server gives out what we have."""
-        # Each configuration has a table of its own, since registries change over one by one.
-        table = f"registry/table/{self._config.version}"
+        table = _table(self._config)
         keys = [f"{table}/agenda", *(f"{table}/{at}" for at in range(len(self._config.registries)))]
         last, changed_s, thought_s = None, 0.0, 0.0
         while True:
@@ -186,6 +186,17 @@ class Seat:
 
     def _vote_prefix(self, position: int) -> str:
         return f"registry/vote/{self._config.registries[position].operator}/"
+
+
+async def has_opened(store: Store, config: Config) -> bool:
+    """Whether a majority of its registries have called for an epoch under it."""
+    agenda = _parse(decode_agenda, await store.get(f"{_table(config)}/agenda"))
+    return agenda is not None and is_justified(config, agenda)
+
+
+def _table(config: Config) -> str:
+    """Each configuration has its own, since registries change over one by one."""
+    return f"registry/table/{config.version}"
 
 
 def _parse(decode: Decoder[T], entry: Entry | None) -> T | None:

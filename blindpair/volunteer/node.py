@@ -18,11 +18,12 @@ from blindpair.protocol.config import Config, Role
 from blindpair.volunteer.capacity import Capacity, capacity_for, dearness
 from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.core import Equipment
-from blindpair.volunteer.limits import Throttle
+from blindpair.volunteer.limits import Budget, Throttle
 from blindpair.volunteer.switchboard import Switchboard
 
 _OBJECTS_PER_COLLECTION = 20_000  # a pass makes thousands, and reference counting frees them all
-_PREPARING_SHARE = 0.4  # of the processor that is lent
+_PREPARING_CORES = 0.4
+_PREPARING_SHARE = 0.75  # of what is lent, at most: with all of it, the throttle would stop frames
 _SLICE_S = 0.001  # the longest that preparing usually keeps the interpreter from the frames
 _TRIM_EVERY_S = 5.0
 _FAREWELL_S = 0.5  # for our last frame and tokens to be read before the links close
@@ -103,9 +104,14 @@ class Node:
             warm_up(model)
             return self._settings.capacity(model)
 
-        is_ahead = config.version > self.member.config.version
-        share = _PREPARING_SHARE * min(self._settings.cores, 1) if is_ahead else 1
-        self.core.limit_to(await asyncio.to_thread(_paced, get_ready, share))
+        def is_ahead() -> bool:
+            return config.version > self.member.config.version
+
+        cores = min(_PREPARING_CORES, _PREPARING_SHARE * self._settings.cores)
+        capacity = await asyncio.to_thread(_paced, get_ready, cores, is_ahead)
+        # After a restart, the model in force may be prepared after the one that will replace it.
+        if config.version >= self.member.follower.ready_version:
+            self.core.limit_to(capacity)
         self._models[model.digest] = model
 
     async def _accept(self, link: Link) -> None:
@@ -135,18 +141,23 @@ class Node:
         await asyncio.sleep(_FAREWELL_S)
 
 
-def _paced(work: Callable[[], Capacity], share: float) -> Capacity:
-    """Does `work` in this thread on `share` of a core, by resting between its function calls."""
-    rested_at_s = time.monotonic()
-    used_s = time.thread_time()
+def _paced(work: Callable[[], Capacity], cores: float, can_wait: Callable[[], bool]) -> Capacity:
+    """Does `work` in this thread. While it can wait, it rests between its function calls."""
+    budget = Budget(cores, time.monotonic)  # so that waiting for the interpreter counts as rest
+    due_s, used_s = 0.0, time.thread_time()
 
     def rest(*_: object) -> None:
-        nonlocal rested_at_s, used_s
-        if time.monotonic() - rested_at_s >= _SLICE_S:
-            time.sleep((time.thread_time() - used_s) * (1 / share - 1))
-            rested_at_s, used_s = time.monotonic(), time.thread_time()
+        nonlocal due_s, used_s
+        if time.monotonic() < due_s:
+            return
+        if not can_wait():
+            sys.setprofile(None)
+        before_s, used_s = used_s, time.thread_time()
+        budget.spend(used_s - before_s)
+        time.sleep(budget.debt_s())
+        due_s = time.monotonic() + _SLICE_S
 
-    sys.setprofile(rest if share < 1 else None)
+    sys.setprofile(rest)
     try:
         return work()
     finally:

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
@@ -15,12 +16,13 @@ from blindpair.ledger.store import Store
 from blindpair.mpc.job import Side
 from blindpair.net.links import Link, Links
 from blindpair.net.member import Member, State, read_status
-from blindpair.protocol import heartbeat
+from blindpair.protocol import amendments, heartbeat
 from blindpair.protocol.assignment import check_committee, draw_committee
-from blindpair.protocol.config import Role
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.dispatch import TokenConflict, Tokens
 from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, Verdict, convict
 from blindpair.protocol.roster import Publication, Removal, Roster
+from blindpair.registry.amendments import CHAIN_FILE
 from tests.support.asking import Asking
 from tests.support.federation import JUDGES
 from tests.support.ledger import LocalLedger, ledger
@@ -273,6 +275,48 @@ async def test_a_publication_counts_once_a_majority_hold_it(world: World) -> Non
     await world.until_later_epoch()
     await world.until_later_epoch()
     assert world.roster.listing.publication == agreed
+
+
+async def test_restarted_registries_still_wait_until_machines_are_ready_for_an_amendment(
+    world: World, tmp_path: Path
+) -> None:
+    registries, genesis, is_ready = world.registries, world.gateway.config, asyncio.Event()
+
+    async def prepare(config: Config) -> None:
+        if config != genesis:
+            await is_ready.wait()
+
+    registries.prepare = prepare
+    slow = registries.join(Role.VOLUNTEER, "gate/slow")
+    await world.until_serving(slow)
+    amended = replace(genesis, previous=amendments.lineage(genesis))
+    signatures: dict[str, str] = {}
+    for group in registries.federation.groups.values():
+        signatures |= amendments.sign(group, amended)
+    chain = amendments.extend(world.directory.chain, amended, signatures)
+    (tmp_path / "registry-0" / CHAIN_FILE).write_bytes(encode(chain))
+    copies = [tmp_path / f"registry-{index}" / CHAIN_FILE for index in range(3)]
+    await world.until(lambda: all(each.read_bytes() == encode(chain) for each in copies))
+
+    registries.prepare = None
+    await registries.stop(0, 1, 2)
+    registries.start(0, 1, 2)
+    await world.until_later_epoch()
+    assert world.roster.config == genesis
+    assert world.roster.is_serving(key(slow))
+
+    is_ready.set()
+    await world.until(lambda: world.roster.config == amended)
+    await world.until_serving(slow, *world.volunteers)
+
+    # One that is never ready must not send restarted registries back to the old configuration.
+    registries.prepare = lambda _: asyncio.Event().wait()
+    registries.join(Role.VOLUNTEER, "gate/stuck")
+    registries.prepare = None
+    await registries.wipe(0, 1, 2)
+    registries.start(0, 1, 2)
+    await world.until_later_epoch()
+    assert world.roster.config == amended
 
 
 async def test_strangers_and_forgers_get_nothing(world: World) -> None:

@@ -11,7 +11,7 @@ from blindpair.base.codec import encode
 from blindpair.ledger.store import StoreSettings
 from blindpair.net.folder import Folder
 from blindpair.net.links import Link
-from blindpair.net.member import Member, MemberSettings, belong, make_member
+from blindpair.net.member import Member, MemberSettings, Prepare, belong, make_member
 from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Publication
 from blindpair.registry import node
@@ -27,6 +27,7 @@ class Registries:
         self.federation = Federation([self._address() for _ in range(3)], **rules)
         self._tasks: dict[object, asyncio.Task[None]] = {}
         self._members = 0
+        self.prepare: Prepare | None = None  # for the members that join from now on
         (folder / "config").write_bytes(encode(self.federation.config))
         self.publish(Publication(), 0, 1, 2)
 
@@ -81,7 +82,8 @@ class Registries:
             address=address,
         )
         member = make_member(settings, role)
-        self._spawn(member.signer.public, _belong(member, address if listening else "127.0.0.1:0"))
+        listen = address if listening else "127.0.0.1:0"
+        self._spawn(member.signer.public, _belong(member, listen, self.prepare))
         return member
 
     async def until(self, holds: Callable[[], object], limit_s: float = PATIENCE_S) -> None:
@@ -99,9 +101,9 @@ class Registries:
         return f"{LOOPBACK}:{self._ports.reserve()}"
 
 
-async def _belong(member: Member, listen: str) -> None:
+async def _belong(member: Member, listen: str, prepare: Prepare | None) -> None:
     async def hang_up(_: Link) -> None:
         pass
 
-    async with member.links.serve(listen, hang_up), belong(member):
+    async with member.links.serve(listen, hang_up), belong(member, prepare=prepare):
         await asyncio.Event().wait()
