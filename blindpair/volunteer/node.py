@@ -105,7 +105,9 @@ class Node:
             return self._settings.capacity(model)
 
         def is_ahead() -> bool:
-            return config.version > self.member.config.version
+            # One that has just restarted serves nothing yet, so it has no answers to spare.
+            in_force = self.member.config.version
+            return config.version > in_force and self.member.follower.ready_version >= in_force
 
         cores = min(_PREPARING_CORES, _PREPARING_SHARE * self._settings.cores)
         capacity = await asyncio.to_thread(_paced, get_ready, cores, is_ahead)
