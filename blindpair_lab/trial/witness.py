@@ -57,7 +57,8 @@ class Witness:
                 missed_at = self._now()
             elif began_at - missed_at >= _LAST_DEBIT_S:
                 return True
-            await asyncio.sleep(max(_SETTLE_EVERY_S, _reading_s(books)))
+            # At the target's size, the usual wait between readings would be over four minutes.
+            await asyncio.sleep(max(_SETTLE_EVERY_S, min(_reading_s(books), _LAST_DEBIT_S)))
         return await self._read_books() is not None
 
     async def _read_books(self) -> Books | None:
