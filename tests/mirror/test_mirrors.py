@@ -17,7 +17,7 @@ from blindpair.ops.founding import urls_of
 from blindpair.ops.office import Office
 from blindpair.protocol.config import Role
 from blindpair.protocol.launching import PROOF_PATH, Proof
-from blindpair.protocol.roster import Roster
+from blindpair.protocol.roster import Roster, decode_signed_roster
 from blindpair.registry.watcher import visit
 from tests.support.apart import GROUPS, Apart
 from tests.support.drivers import chromium
@@ -66,6 +66,19 @@ async def roster_after(apart: Apart, epochs: int) -> Roster:
             await asyncio.sleep(0.2)
 
 
+async def first_amended_roster(apart: Apart) -> Roster:
+    """From the registries' disks, since a relay serves only the newest."""
+    genesis = Office(apart.root / "office").config
+
+    def saved() -> list[Path]:
+        paths = apart.root.glob("*/registry/rosters/*.roster")
+        return [path for path in paths if int(path.stem) >= genesis.epochs.stop]
+
+    await eventually(saved)
+    first = min(saved(), key=lambda path: int(path.stem))
+    return Roster(genesis, decode_signed_roster(first.read_bytes()))
+
+
 def mirrors_of(roster: Roster) -> set[str]:
     return {mirror.operator for mirror in roster.serving(Role.MIRROR)}
 
@@ -83,7 +96,9 @@ async def test_a_saved_launcher_runs_a_new_page_and_soon_refuses_the_old(
     template = page.template
     monkeypatch.setattr(page, "template", lambda name: template(name).replace("<h2", "<h2 new"))
     await asyncio.to_thread(apart.amend, "page=release")
-    withdrawn_at_s = time.time()
+    # An amendment takes effect with a roster. We wait less than the five minutes promised for it.
+    withdrawn_at_s = (await first_amended_roster(apart)).listing.starts_at_s
+    assert withdrawn_at_s <= time.time()
     proofs = [(await served(url, b"<h2 new"))[1] for url in urls(apart)]
 
     old_hash = msgspec.json.decode(old[1], type=Proof).endorsements[0].page
