@@ -394,9 +394,16 @@ class Core:
         removed = {key for key, removal in removals.items() if removal in _FOR_CHEATING}
         return removed.union(self._directory.verdicts)
 
+    def _has_lost_member(self, attempt: Attempt) -> bool:
+        removals = self._directory.newest.removals if self._directory.rosters else {}
+        return Removal.GONE in map(removals.get, attempt.seats)
+
     def _review(self, attempt: Attempt, cheaters: set[bytes], now_s: float) -> None:
         if not cheaters.isdisjoint(attempt.seats):
             # It may have an accomplice in the committee, so its work moves as if it had crashed.
+            self._fail(attempt, Ending.MEMBER_LOST, now_s)
+        elif attempt.is_stalled and self._has_lost_member(attempt):
+            # Its silence would pass for the network's pace, and bar retries until its deadline.
             self._fail(attempt, Ending.MEMBER_LOST, now_s)
         elif now_s >= attempt.deadline_s:
             self._fail(attempt, Ending.LATE, now_s)

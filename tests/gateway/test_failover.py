@@ -219,16 +219,45 @@ def test_a_stranger_cannot_end_an_attempt() -> None:
     assert len(person.attempts) == 1
 
 
+def test_attempts_that_stalled_on_removed_machines_do_not_bar_their_own_retries() -> None:
+    world = Rehearsal(volunteers=16)
+    people = [world.ask() for _ in range(12)]
+    world.run_until(lambda: all(person.text for person in people))
+    lost = [world.volunteers[key] for pair in world.roster.pairs[2:] for key in pair]
+    for volunteer in lost:
+        volunteer.is_awake = False  # Its link stays up, and no neighbour reports it.
+    world.remove(*lost)
+    world.finish()
+    assert all(person.is_answered for person in people)
+
+
 @pytest.mark.parametrize("lie", ["garbles", "alters_a_token"])
 @pytest.mark.parametrize("seed", range(6))
 def test_under_random_faults_all_that_is_accepted_ends_in_time_and_is_charged_once(
     seed: int, lie: str
 ) -> None:
+    """The schedule differs from run to run, and now and then leaves no honest pair to answer."""
     world, dice = Rehearsal(volunteers=16, gateways=3), Random(seed)
-    volunteers = list(world.volunteers.values())
+    _ask_under_faults(world, list(world.volunteers.values()), lie, dice, drops=dice)
+
+
+@pytest.mark.parametrize("lie", ["garbles", "alters_a_token"])
+@pytest.mark.parametrize("seed", range(6))
+def test_under_repeatable_faults_most_are_answered(seed: int, lie: str) -> None:
+    """Here the seed alone decides which pairs break, and when. Keys and lost replies do not."""
+    world = Rehearsal(volunteers=16, gateways=3)
+    by_pair = [world.volunteers[key] for pair in world.roster.pairs for key in pair]
+    _ask_under_faults(world, by_pair, lie, Random(seed), drops=Random(seed))
+    assert sum(person.is_answered for person in world.people) > 12
+
+
+def _ask_under_faults(
+    world: Rehearsal, volunteers: list[Volunteer], lie: str, dice: Random, drops: Random
+) -> None:
+    """Checks what is promised however few volunteers are left."""
     for second in range(25):
         person = world.ask(dice.randint(1, 200))
-        person.alter_reply = lambda reply: reply if dice.random() > 0.2 else Reply()
+        person.alter_reply = lambda reply: reply if drops.random() > 0.2 else Reply()
         victim = dice.choice(volunteers)
         victim.is_awake = dice.random() > 0.3
         setattr(victim, lie, dice.random() < 0.1)
@@ -241,7 +270,6 @@ def test_under_random_faults_all_that_is_accepted_ends_in_time_and_is_charged_on
     world.remove(*(each for each in volunteers if not each.is_awake))
     world.finish()
     meters = {token.digest: meter for token, meter in world.ledger.meters.items()}
-    assert sum(person.is_answered for person in world.people) > 12
     for person in world.people:
         meter = meters.get(person.request.credit.token.id)
         assert person.took_s < world.rules.deadline_s
