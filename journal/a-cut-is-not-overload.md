@@ -58,3 +58,9 @@ moved for silence only after twice the time expected for a prompt, which is that
 The same act on 16 machines then failed 15 asks, not 65 (29d5fb2). An independent review traced them. The gateway had counted its own cut as a stall of every pair, and
 opened every circuit for 10 s; a silence that most pairs share now opens none. And volunteers gave up a gateway's work after 10 s without an acknowledgement, though TCP's next
 retransmission after an 8 s cut comes at about 13 s. They now wait 15 s, and so deliver all that they computed meanwhile.
+
+## Newcomers ahead of restarts
+
+The outside check of 9470e52 timed out 5 answers after both gateways were killed under overload. A restarted gateway knows no pace, and accepted 218 newcomers while it held
+about 430 restarts back for want of places. Refusing newcomers whenever a restart waits failed an existing test: a few clients can steer their retries to a friend that sits on
+them, and so shut everyone out. Newcomers are now refused only while restarts wait and most of the network's places for them are taken, which a few machines cannot bring about.

@@ -56,6 +56,7 @@ class Queue:
         self._held_back: list[Attempt] = []
         self._restarting: list[Attempt] = []
         self._batch_sizes: list[int] = []
+        self.is_jammed = False  # Restarts are waiting, and most places for them are taken.
         self.usual_size = 0
         self.longest_wait_s = 0.0
 
@@ -102,6 +103,8 @@ class Queue:
                 taken.update(attempt.committee.members)
                 self._restarting.append(attempt)
                 leaving.append(attempt)
+        # A few machines that sit on restarts can hold those back, but cannot fill most places.
+        self.is_jammed = bool(self._held_back) and 2 * taken.total() > places * volunteers
         return leaving
 
     def _count(self, size: int) -> None:

@@ -178,7 +178,8 @@ class Core:
             hosts = ask.committee.hosts
             is_admitted = self.admission.admits_retry(hosts, ask.answer_length, ask.left_s)
             return None if is_admitted else self._refusal(Reason.BUSY)
-        if load >= self.admission.limit:
+        # Retries go first. A newcomer needs no place, so it would start ahead of those that wait.
+        if load >= self.admission.limit or self.queue.is_jammed:
             return self._refusal(Reason.BUSY)
         if ask.answer_length > (fits := self.admission.longest_answer(ask.left_s)):
             return self._refusal(Reason.TOO_LONG, int(fits))

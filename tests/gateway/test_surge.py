@@ -283,3 +283,18 @@ def test_a_gateway_blames_no_pair_for_its_own_cut() -> None:
     world.run(2)
     committees = [person.attempts[0].committee for person in people]
     assert all(world.core.health.members(each, world.now_s) for each in committees)
+
+
+def test_no_newcomer_starts_ahead_of_restarts_that_wait_for_a_place() -> None:
+    """On 16 machines, a restarted gateway took 218 newcomers while it held 430 restarts back."""
+    world = Rehearsal(volunteers=8, seats=200, gateways=2)
+    first, *_ = people = crowd(world, count=160, tokens=32, pace_s=0.5)
+    for volunteer in world.volunteers.values():
+        volunteer.first_token_s = 8
+    world.down.add(dead := world.core_of(first))
+    [survivor] = set(world.cores.values()) - {dead}
+    world.run_until(lambda: survivor.queue._held_back)
+    newcomer = world.ask(16)
+    world.finish()
+    assert newcomer.is_refused
+    assert all(person.is_answered for person in people)
