@@ -201,6 +201,7 @@ async def test_a_reader_that_stops_holds_up_nothing(network: LocalNetwork) -> No
         pieces = client.ask(PROMPT, seed=3, max_tokens=100)
         first = await anext(pieces)
         await network.audit(lambda audit: audit.debited >= before.debited + 100)
+        await asyncio.sleep(10)  # The last block is debited before it is made, or fetched.
         assert first.text + (await anext(pieces)).text == expected(3, 100)
 
 
