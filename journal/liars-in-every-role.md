@@ -32,8 +32,11 @@ Epochs must be punctual while only one registry is at fault, and a mirror that l
 |---|---|---|---|---|---|---|
 | 29d5fb2 | 6,589 | 4,904 | 244 | 1,170 | 271 | **15 failures** of 3,038 accepted asks in those spans, and 48 short payouts |
 | 47757b2 | 6,590 | 5,232 | 255 | 942 | 161 | nothing |
+| 9470e52 | 6,587 | 4,534 | 225 | 1,658 | 170 | **5 failures** of 2,746 |
+| 351cea6 | 6,588 | 4,395 | 221 | 1,806 | 166 | **5 failures** of 2,647, and 2 tries that needed a second credit token |
 
-The first run had the old meter, and no amendments. The second had two rotations of the token key, and amendments of a rule and of the page.
+The first run had the old meter, and no amendments. The second had two rotations of the token key, and amendments of a rule and of the page. The last two also changed the model to `dictionary`, and back.
+**The last run did not pass.** In no run was any output wrong or out of order, any honest machine evicted, or any ask unended 86 s after its acceptance. No signing cheater had work 16 s after its first lie.
 
 **The short payouts were the driver's fault.** The record ended 20 s after the key was retired, when the ledger had added up 4,768 of its 5,319 records. Keys are now retired earlier, and the checker says so if the sum is unfinished.
 In the second run we retired them by hand, at the times that the schedule now has.
@@ -46,6 +49,28 @@ In the second run we retired them by hand, at the times that the schedule now ha
 | The other took its own cut for a stall of every pair, and opened all their circuits. Retries came 10 s after the cut had healed, just too late for the ledger | 659fd43, "Open no circuit for a stall when most pairs are silent" |
 | TCP's backoff made a cut of 8 s outlast the volunteers' limit of 10 s, so they dropped their work after it had healed | 25c0196, "Keep a cut-off gateway's work through TCP's next retransmission", which came after the second run |
 | Newcomers were admitted beside the late retries, partly by the other gateway, and slowed them | None: a gateway cannot know of another's late answers |
+
+**The third run's 5** were sent while the ledger had no majority, and then met the death of both gateways under overload, and the power cut. The restarted gateway accepted 218 newcomers while it held their restarts back.
+After 351cea6, "Refuse newcomers while restarts wait and most places for them are taken", it accepted 18. So the second run had passed narrowly.
+
+**The last run's 5 are not cured.**
+
+- Two took the same course, and ended 4 and 23 output tokens short. They had waited 19 and 43 s to be accepted, and a client counts its 90 s from sending.
+- Three were under way when the change of model was published, and got nothing for 50 s or more. Volunteers that lend 0.4 of a core give three quarters of it to preparing the model, and output fell to about a quarter.
+  We take that for the cause, with the rolling restart, but did not trace these three. In both runs nearly every newcomer was refused for those 50 s.
+- The two second tries came after that change, and so started afresh. [The promises](../docs/PROMISES.md) now state this exception. We did not teach it to the checker, having met it only as a failure.
+
+## A change of model, in rehearsal
+
+These ran in network namespaces on one shared machine, at 2 asks a second.
+
+| What we saw | Cure |
+|---|---|
+| Every volunteer prepared the model at once, for 8.6 core-seconds. On a crowded machine all output stopped for 70 s, and the checker named 34 failures | ec378da, "Prepare a new model without stalling the answers under way, and record how amendments were designed" |
+| Restarted registries put the amendment in force with no volunteer ready, and nothing was answered for about 17 s | 4d44fca, "Keep a restarted registry under the configuration in force, and prepare a new model sooner" |
+| Restarted volunteers prepared slowly while off the roster, and the amendment was not in force after 90 s | 9470e52, "Prepare a pending model at full speed after a restart, when there are no answers to spare" |
+
+The first cure made registries wait up to five minutes. The checker keeps its earlier limit of 75 s, and both later runs met it.
 
 ## The attacks
 
