@@ -27,3 +27,6 @@ Before the large run we played 68bf59e and f190163 side by side on four virtual 
 | 4 | 49.2, 49.2 | 2.80, 3.35 |
 
 So the machines differ by as much as the runs did, and the two versions do not. The 18% that [the twin generators](twin-pcgs.md) save in `bench engine` does not show here either.
+
+Afterwards we ran c2e55cf, the commit of the earlier runs, and 18bf196 at the same time on the same 20 machines, each with 140 volunteers at 17 requests a second over a real network.
+Both finished all 1,870. Their medians were 39 s and 38 s, both had a p99 of 52 s, and an answer cost 2.47 and 2.16 core-seconds in the steady window. So we put the slower run down to its machines.
