@@ -321,6 +321,11 @@ def _convert(name: str, part: object, kind: object) -> object:
         _require(isinstance(part, np.ndarray), f"{name} must be a tensor")
         return part
     try:
-        return msgspec.convert(part, kind)
+        value = msgspec.convert(part, kind)
     except msgspec.ValidationError as error:
         raise ModelFault(f"the model file's {name} is wrong: {error}") from None
+    # Base64 has spare bits, in which damage would otherwise go unnoticed.
+    if isinstance(value, Alphabet):
+        is_canonical = msgspec.json.encode(value) == msgspec.json.encode(part)
+        _require(is_canonical, "the model file's alphabet is not in canonical base64")
+    return value

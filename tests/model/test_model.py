@@ -128,3 +128,8 @@ def test_any_damage_is_refused_or_changes_the_hash(at: int, junk: bytes, truncat
     except ModelFault:
         return
     assert model.digest != TINY.digest or damaged[2000:] == FILE[2000:]
+
+
+def test_damage_to_the_spare_bits_of_base64_is_refused() -> None:
+    with pytest.raises(ModelFault, match="canonical"):
+        parse(FILE.replace(b'"bw=="', b'"b/=="'))
