@@ -104,3 +104,8 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [A review of the network](what-a-review-of-the-network-found.md), and [of its late changes](attacking-the-late-changes.md): one malicious machine in each role.
 - The checks from outside: [the first five](checking-from-outside.md), [one of the meter](checking-the-meter-from-outside.md), and [liars in every role](liars-in-every-role.md).
 - Reviews of the tests, for checks that had grown weaker: [the first](a-review-of-the-tests.md), [the second](a-second-review-of-the-tests.md) and [the third](a-third-review-of-the-tests.md).
+
+## The bugs of 0.2.0
+
+Independent reviews of 58be72e named each bug with a letter and a number. Their tests are in `tests/bugs/`.
+

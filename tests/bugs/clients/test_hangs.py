@@ -1,0 +1,59 @@
+"""Errors that `serve` and `ask` sit on in silence, while they wait for their polls to end."""
+
+import asyncio
+import os
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from blindpair.client.detach import stop_detached
+from blindpair.client.settings import WALLET_FILE
+from blindpair.client.wallet import Wallet
+from tests.bugs.clients.conftest import Stage
+from tests.client.test_client import signed_in
+from tests.support.known_bugs import known_bug
+from tests.support.network import COMMAND, LocalNetwork
+from tests.support.tokens import mint
+from tests.support.waiting import eventually
+
+
+@known_bug("C8", "")
+def test_serve_says_that_its_port_is_in_use(network: LocalNetwork) -> None:
+    """It prints nothing for an hour, while programs send their questions to whoever has the
+    port.
+    """
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        command = [*COMMAND, "serve", f"--dir={network.root}", f"--port={taken.getsockname()[1]}"]
+        try:
+            ended = subprocess.run(command, capture_output=True, text=True, timeout=150)
+        except subprocess.TimeoutExpired as late:
+            pytest.fail(f"after 150 s it still runs, and has said {late.stderr!r}")
+    assert "in use" in ended.stderr
+
+
+@known_bug("C8", "")
+async def test_ask_says_that_its_wallet_cannot_be_written(stage: Stage, tmp_path: Path) -> None:
+    """As on a full or read-only disk. The poller closes a copy of its socket, and keeps fd 0."""
+    stage.set_rules(poll_period_s=1.0, deadline_s=90.0, poll_boundary_s=15.0)
+    signed_in(stage, tmp_path)
+    await Wallet("code", stage.caller, tmp_path / WALLET_FILE).give_back(
+        mint(stage.world.issuer_key)
+    )
+    (lock := tmp_path / "wallet.edit.lock").unlink()
+    lock.mkdir()  # Unlike permissions, this stops root too.
+    keyboard, terminal = os.openpty()
+    asker = await asyncio.create_subprocess_exec(
+        *COMMAND, "ask", f"--dir={tmp_path}", "-", stdin=terminal
+    )
+    try:
+        await eventually(lambda: len(stage.seen) > 1)
+        os.write(keyboard, b"why\n\x04")
+        try:
+            assert await asyncio.wait_for(asker.wait(), 100)
+        except TimeoutError:
+            asker.kill()
+            pytest.fail("after 100 s there is neither an answer nor an error")
+    finally:
+        stop_detached(tmp_path)

@@ -1,0 +1,115 @@
+"""The page, in Chromium."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+import pytest
+from playwright.async_api import Error, Page
+
+from blindpair.net import http
+from blindpair.protocol.polls import Ask, Poll, Reason, Refusal, Reply
+from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, MIRROR_PATH
+from blindpair_lab.local import control
+from tests.bugs.clients.conftest import Stage
+from tests.support.browser import PROMPT, Meddler, expected, visiting
+from tests.support.known_bugs import known_bug
+from tests.support.network import LocalNetwork
+
+
+async def enter(tab: Page, url: str, keep: bool = False) -> None:
+    await tab.goto(url)
+    await tab.fill("#code", "code")
+    if keep:
+        await tab.check("#keep")
+    await tab.click("#enter")
+
+
+@known_bug("C1", "")
+async def test_one_gateway_cannot_cut_an_answer_that_is_then_called_finished(
+    tab: Page, network: LocalNetwork
+) -> None:
+    """It says once that only 16 tokens would fit. The page asks for 16, and tells nobody."""
+
+    def say_too_long(poll: Poll) -> Reply | None:
+        is_long = isinstance(poll.step, Ask) and poll.step.answer_length > 16 and not poll.fetch
+        return Reply(None, Refusal(Reason.TOO_LONG, 1, 16)) if is_long else None
+
+    async with visiting(tab.context.browser, network) as visit:  # type: ignore[arg-type]
+        await visit.page.goto(visit.launcher)
+        meddler = await Meddler(visit).start()
+        meddler.instead = say_too_long
+        await visit.enter()
+        await visit.ask(PROMPT, length=300)
+        await visit.page.wait_for_selector("[data-mood=done], [data-mood=failed]")
+        status = await visit.page.text_content("#status")
+        answer = await visit.page.text_content("#answer")
+    if "Finished" in status:  # type: ignore[operator]
+        assert answer == expected(300), f"{len(answer)} of 300 letters, under {status!r}"  # type: ignore[arg-type]
+
+
+@known_bug("C6", "")
+async def test_one_relay_cannot_crash_the_page(stage: Stage, tab: Page, tmp_path: Path) -> None:
+    """Its roster is 2,000 nested array headers, for each of which the decoder sets 16 MB aside."""
+    size = MAX_ROSTER_BYTES - 1
+    bomb = ((b"\xdd" + size.to_bytes(4)) * 2000).ljust(size, b"\xc0")
+
+    async def lie(_: http.Request) -> http.Reply:
+        return http.Reply(bomb, "application/octet-stream")
+
+    crashed = asyncio.Event()
+    tab.on("crash", lambda _: crashed.set())
+    routes = [http.Route("GET", path, lie) for path in (MIRROR_PATH, CERTIFICATE_PATH)]
+    async with http.serve("127.0.0.1", 0, routes) as port:
+        stage.name_relays(stage.url, f"http://127.0.0.1:{port}")  # The first is honest.
+        await enter(tab, stage.launcher(tmp_path))
+        try:
+            await tab.wait_for_selector("#question:focus", timeout=120_000)
+        except Exception as error:
+            pytest.fail(f"crashed: {crashed.is_set()}; {str(error).splitlines()[0]}")
+
+
+@known_bug("C7", "")
+async def test_a_full_storage_costs_one_credit_at_most(stage: Stage, tab: Page) -> None:
+    """With "Remember me", a write that fails is undone by the next read, so it draws for ever."""
+    await enter(tab, stage.url, keep=True)
+    await tab.fill("#question", "why")
+    await tab.click("#options summary")
+    await tab.select_option("#length", "100")
+    await tab.uncheck("#take-time")
+    await tab.evaluate("skewMs += 30_000")
+    await tab.click("#ask")
+    await tab.wait_for_selector("[data-mood=done]")
+    await tab.evaluate("""
+        for (let size = 2 ** 22, n = 0; size; )
+            try { localStorage.setItem(n++, "x".repeat(size)); } catch { size >>= 1; }""")
+    before = len(stage.draws)
+    await tab.reload()
+    await asyncio.sleep(15)
+    assert len(stage.draws) - before <= 1, f"{len(stage.draws) - before} credits drawn in 15 s"
+
+
+@known_bug("C10", "")
+async def test_a_cleared_question_cannot_be_brought_back(
+    stage: Stage, tab: Page, tmp_path: Path
+) -> None:
+    """The guide says that Clear erases it. Whoever has the device next presses Undo, then Redo."""
+    await enter(tab, stage.launcher(tmp_path))
+    await tab.wait_for_selector("#question:focus")
+    await tab.keyboard.insert_text("He hits me")  # as a phone's keyboard, or pasting, does
+    await tab.click("#ask")
+    await tab.click("#clear")
+    assert await tab.input_value("#question") == ""
+    await tab.keyboard.press("Control+z")
+    await tab.keyboard.press("Control+y")
+    assert "hits" not in await tab.input_value("#question")
+
+
+@known_bug("C9", "")
+async def test_a_mirrors_address_opens_no_page_that_takes_a_code(
+    tab: Page, network: LocalNetwork
+) -> None:
+    """While that way in works, a lying mirror looks like an honest one, and reads the question."""
+    with contextlib.suppress(Error):  # A download is no page.
+        await tab.goto(control.status(network.layout).page_url)  # type: ignore[arg-type]
+    assert not await tab.is_visible("#code")

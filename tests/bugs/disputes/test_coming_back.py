@@ -1,0 +1,129 @@
+"""Machines that were put out get new work again, and some that cheat are never put out."""
+
+import time
+
+from msgspec.structs import replace
+
+from blindpair.base.signing import Signer
+from blindpair.protocol.config import Role
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.notices import Accusation, Complaint, Verdict, attest, convict, siblings
+from blindpair.protocol.roster import Machine
+from blindpair.registry.attendance import Attendance
+from blindpair.registry.suspension import suspended
+from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
+
+
+class Town:
+    def __init__(self) -> None:
+        self.federation = Federation().populate(0)
+        add = self.federation.add
+        self.volunteers = [add(Role.VOLUNTEER, f"gate/v{n}", address=f"v{n}:1") for n in range(30)]
+        self.sibling = add(Role.VOLUNTEER, "gate/v0", address="v0:2")
+        self.directory = Directory(self.federation.config)
+        self.directory.add_roster(self.federation.roster().signed)
+        self.now_s = int(time.time())
+
+    def complain(self, by: Machine, of: Machine, *, is_partner: bool) -> None:
+        self.now_s += 5
+        accusation = Accusation(1, self.now_s, by.key, of.key, is_partner, True)
+        signer, enrolment = self.federation.signers[by.key], self.federation.enrolment(by)
+        complaint = Complaint(accusation, attest(signer, enrolment, accusation))
+        assert self.directory.add_notice(complaint, self.now_s)
+
+    def evict(self, machine: Machine, spared: tuple[bytes, ...] | None = None) -> None:
+        roster, federation = self.directory.newest, self.federation
+        spared = siblings(machine, [roster]) if spared is None else spared
+        conviction = convict(roster, machine.key, bytes(32), spared)
+        first, second = (
+            attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
+            for judge in federation.machines[:2]
+        )
+        assert self.directory.add_notice(Verdict(conviction, (first, second)), 0)
+
+    def join(self, attendance: Attendance, machine: Machine) -> None:
+        attendance.join(machine.key, self.federation.enrolment(machine)).reachable = True
+
+    def fit(self, attendance: Attendance, operator: str) -> list[Machine]:
+        machines = (enrolment.machine for enrolment in attendance.vote().enrolments)
+        return [machine for machine in machines if machine.operator == operator]
+
+
+@known_bug("D12", "")
+def test_an_evicted_machine_does_not_return_by_taking_its_siblings_port() -> None:
+    """ "A verdict evicts the machine for good, and bars its operator from adding others."
+
+    A sibling is spared by its key *or* its address, so it can move, and leave the other half.
+    """
+    town = Town()
+    town.evict(town.volunteers[0])
+    attendance = Attendance(town.directory, 0)
+    town.join(attendance, replace(town.sibling, address="v0:3"))
+    town.join(attendance, town.federation.add(Role.VOLUNTEER, "gate/v0", address="v0:2"))
+    assert len(town.fit(attendance, "gate/v0")) <= 1
+
+
+@known_bug("D12", "")
+def test_one_judge_cannot_spare_the_cheaters_future_keys() -> None:
+    """The seconder signs whatever `Referral.spared` says, as `judge.Node._hear` does here."""
+    town, future = Town(), Signer.generate()
+    town.evict(town.volunteers[1], spared=(future.public,))
+    again = town.federation.add(Role.VOLUNTEER, "gate/v1", future, address="v1:1")
+    assert town.directory.verdict_on(again)
+
+
+@known_bug("D9", "")
+def test_a_suspended_machine_does_not_return_under_a_new_key_within_its_hour() -> None:
+    """Its operator is watched only while the old key is linked, or on a roster that is kept."""
+    town = Town()
+    cheater, federation = town.volunteers[1], town.federation
+    attendance = Attendance(town.directory, 0)
+    town.join(attendance, cheater)
+    for victim in town.volunteers[2:5]:
+        town.complain(victim, cheater, is_partner=True)
+    assert attendance.tick(1) == {cheater.key}
+
+    federation.machines.remove(cheater)
+    listing = federation.listing(2)  # the next epoch leaves it out
+    town.directory.add_roster(federation.sign(listing))
+    again = federation.add(Role.VOLUNTEER, cheater.operator, address=cheater.address)
+    for elapsed_s in range(2, 600):
+        town.directory.forget(listing.starts_at_s + elapsed_s)
+        town.join(attendance, again)
+        attendance.tick(elapsed_s)
+        assert not town.fit(attendance, cheater.operator), f"back after {elapsed_s} s of 3600"
+
+
+@known_bug("D9", "")
+def test_a_cheater_that_changes_its_key_is_suspended_all_the_same() -> None:
+    """Points and separations go by key, and a new key is free."""
+    town = Town()
+    keys = []
+    for number, victim in enumerate(town.volunteers[2:26]):
+        if number % 2 == 0:
+            cheater = town.federation.add(Role.VOLUNTEER, "gate/cheat", address="c:1")
+            town.directory.add_roster(town.federation.roster(2 + number).signed)
+            keys.append(cheater.key)
+        town.complain(victim, cheater, is_partner=True)
+    assert suspended(town.directory, lambda _: True), "24 partners complained of one operator"
+
+
+@known_bug("D9", "")
+def test_six_lying_dealers_do_not_suspend_the_honest_host_that_they_wrong() -> None:
+    """Each complaint counts against its maker. The liars have a point each, or none."""
+    town = Town()
+    host, *liars = town.volunteers[1:8]
+    for liar in liars:
+        town.complain(host, liar, is_partner=False)
+    out = suspended(town.directory, lambda _: True)
+    assert out != {host.key}, "the victim alone is suspended"
+
+
+@known_bug("D9", "")
+def test_a_host_that_sends_an_invalid_message_is_out_within_30_s() -> None:
+    """The brief. Today it loses only that partner, and can have two new ones every hour."""
+    town = Town()
+    victim, cheater = (town.directory.newest[key] for key in town.directory.newest.pairs[0])
+    town.complain(victim, cheater, is_partner=True)
+    assert cheater.key in suspended(town.directory, lambda _: True)

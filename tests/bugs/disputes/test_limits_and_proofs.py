@@ -1,0 +1,107 @@
+"""Memory that a volunteer never gives back, and signed lies or verdicts that come to nothing."""
+
+import asyncio
+import gc
+import weakref
+from itertools import chain
+from pathlib import Path
+
+import pytest
+
+from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.model import catalogue
+from blindpair.mpc.job import Job, Side
+from blindpair.mpc.kernel.script import Region
+from blindpair.mpc.schedule import engine_for
+from blindpair.mpc.transcript import Transcript
+from blindpair.net import follower
+from blindpair.protocol.assignment import View
+from blindpair.protocol.dispatch import MAX_PROOF_PART_BYTES, TokenConflict, Tokens
+from blindpair.protocol.evidence import MAX_VIEWED_BYTES
+from blindpair.protocol.notices import Notice, Verdict
+from blindpair_lab.cheating.cheaters import flipped
+from blindpair_lab.cheating.orders import Orders, Trick
+from tests.support.committee import LiveCommittee
+from tests.support.known_bugs import known_bug
+from tests.support.rig import Rig
+from tests.support.waiting import eventually
+
+
+@known_bug("D13", "")
+def test_a_volunteer_that_pauses_keeps_nothing_of_its_shift(tmp_path: Path) -> None:
+    """`--hours` and `--monthly-gb` make a new node for each shift. `gc.freeze` has put the last one
+    beyond the collector, with its rosters, and the seeds and transcripts of its last attempts."""
+
+    async def shift() -> list[weakref.ref[object]]:
+        async with LiveCommittee(tmp_path).running() as live:
+            askings = [live.ask(length=300) for _ in range(4)]
+            await eventually(lambda: all(asking.is_answered() for asking in askings), 120)
+        return [weakref.ref(node.core) for node in live.nodes.values()]
+
+    cores = asyncio.run(shift())
+    gc.collect()
+    parts = [part for core in cores if core() for part in core()._disputes._parts.values()]  # type: ignore[attr-defined]
+    kept = sum(sum(map(len, part.record._sent)) for part in parts if hasattr(part, "record"))
+    assert not any(core() for core in cores), f"{len(parts)} secrets and {kept / 1e6:.0f} MB stay"
+
+
+@known_bug("D11", "")
+def test_a_verdict_outlasts_three_minutes_without_registries(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Both judges try 90 times, 2 s apart, and never again, though it is on their disks. Each
+    then closes every later charge against that host unheard, since it holds a verdict."""
+    monkeypatch.setattr(follower, "REPORT_PAUSE_S", 0.02)  # so three minutes pass in two seconds
+    told: list[Verdict] = []
+    are_back = False
+
+    async def tell(notice: Notice) -> None:
+        if not are_back:
+            raise Unavailable("too few registries took the report")
+        assert isinstance(notice, Verdict)
+        told.append(notice)
+
+    async def play() -> None:
+        nonlocal are_back
+        async with LiveCommittee(tmp_path).running() as live:
+            committee = live.committee()
+            for judge in live.judges.values():
+                judge.member.follower.tell = tell  # type: ignore[method-assign]
+            first = live.judges[committee.judges[View.HOST_A]].member.follower.directory
+            live.orders[committee.hosts[0]] = Orders(1, (Trick.OPENING,))
+            live.ask()
+            await eventually(lambda: first.verdicts)
+            await asyncio.sleep(12)
+            are_back = True
+            live.ask()  # and it lies again
+            await asyncio.sleep(30)
+            assert told, "the convict has lied again, and no registry has heard of any verdict"
+
+    asyncio.run(play())
+
+
+@known_bug("D15b", "")
+def test_false_round_hashes_are_proof_however_the_liar_pads_them() -> None:
+    """SECURITY.md lists this. The gateway sees the conflict, and what it sends on is no proof."""
+    rig = Rig()
+    asking = rig.ask()
+    rig.until(asking.is_answered)
+    of_a, of_b = (asking.tokens[side][0] for side in Side)
+    padded = Transcript((flipped(of_b.round_hashes()[0], 0), bytes(MAX_PROOF_PART_BYTES)))
+    signer = rig.federation.signers[asking.committee.hosts[Side.B]]
+    lie = Tokens.signed(signer, asking.id, 0, of_b.sealed, padded)
+    try:
+        TokenConflict((of_a.as_proof(), lie.as_proof())).check(asking.sealed.question.manifest)
+    except PeerFault as fault:
+        pytest.fail(str(fault))
+
+
+@pytest.mark.parametrize(
+    "name", ["tiny", "dictionary", pytest.param("small", marks=known_bug("D8", ""))]
+)
+def test_a_judge_takes_the_transcript_of_a_usual_answer(name: str) -> None:
+    """On `small` it is 211 MB, so no lie that is told after the prompt can be judged."""
+    engine = engine_for(catalogue.load(name))
+    steps = chain(*engine.chunks(Job(640, 300)))
+    words = (step.rows * engine.host_script(Side.A, step.form).words[Region.SENT] for step in steps)
+    assert 8 * sum(words) <= MAX_VIEWED_BYTES

@@ -1,0 +1,85 @@
+"""Two dealers, with a member's code, have every honest host suspended, at no cost to themselves.
+
+They alter the digests of the check's coins alike. Each honest host then finds its partner's coin
+false, and complains of deliberate misconduct. A client may seat its dealers beside any pair.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.mpc.dealer import Chunk, Dealer, sign_chunk
+from blindpair.mpc.job import Job, Side
+from blindpair.mpc.mac_check import COIN_BYTES
+from blindpair.mpc.schedule import engine_for
+from blindpair.protocol.envelopes import Seat
+from blindpair.protocol.roster import Removal
+from blindpair.volunteer.channels import Engine
+from blindpair_lab.cheating import cheaters
+from blindpair_lab.cheating.cheaters import flipped
+from tests.bugs.disputes.test_escapes import running
+from tests.support.asking import MODEL
+from tests.support.known_bugs import known_bug
+from tests.support.rig import Rig
+from tests.support.waiting import eventually
+
+_COINS_AT = engine_for(MODEL).chunks(Job(64, 8))[0][0].pcg_bytes
+
+
+class FalseCoins(Dealer):
+    def chunks(self, side: Side) -> Iterator[Chunk]:
+        true = Dealer.chunks(self, side)
+        first = next(true)
+        spoilt = flipped(flipped(first.preprocessing, _COINS_AT), _COINS_AT + COIN_BYTES)
+        yield sign_chunk(self._signer, self._manifest, 0, spoilt, first.corrections)
+        yield from true
+
+
+@known_bug("D1", "")
+def test_two_dealers_cannot_make_honest_hosts_accuse_each_other() -> None:
+    rig = Rig()
+    dealers = rig.committee().dealers
+    for dealer in dealers:
+        rig.restart(dealer, Engine(make_dealer=FalseCoins))
+    honest_pairs = [at for at, pair in enumerate(rig.roster.pairs) if pair != dealers]
+    askings = [rig.ask(rig.committee(pair)) for pair in honest_pairs]
+    rig.until(lambda: all(Seat.HOST_A in each.ended for each in askings))
+    rig.wait(10)
+
+    made = [each.accusation for machine in rig.machines.values() for each in machine.complaints]
+    framed = {each.accused for each in made if each.is_deliberate} - set(dealers)
+    blamed = {each.accused for each in made} & set(dealers)
+    assert not framed, f"{len(framed)} of 6 honest hosts are accused, and {len(blamed)} dealers"
+
+
+@known_bug("D1", "")
+def test_two_dealers_cannot_have_honest_hosts_suspended(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """With real registries, who draw a new epoch whenever a quarter of the pairs are separated."""
+    monkeypatch.setattr(cheaters._CheatingDealer, "chunks", FalseCoins.chunks)  # only two deal
+
+    async def play() -> None:
+        async with running(tmp_path, size=14) as (world, _):
+            liars, directory, attempts = world.committee.dealers, world.directory, 0
+            suspended: set[bytes] = set()
+            for _ in range(8):
+                world.roster = roster = directory.newest
+                for pair in (each for each in roster.working_pairs() if not set(each) & set(liars)):
+                    world.committee = replace(world.committee, hosts=pair)
+                    attempts += bool(world.ask(8))
+                with contextlib.suppress(TimeoutError):
+                    await eventually(lambda: directory.newest.epoch > roster.epoch, 10)  # noqa: B023
+                await asyncio.sleep(5)
+                suspended |= {k for k, r in roster.removals.items() if r is Removal.SUSPENDED}
+                suspended |= {k for k in world.nodes if not directory.newest.machine(k)}
+            assert not suspended - set(liars), (
+                f"{len(suspended - set(liars))} of 12 honest machines are out after {attempts} "
+                f"attempts, and {len(suspended & set(liars))} of the dealers"
+            )
+
+    asyncio.run(play())

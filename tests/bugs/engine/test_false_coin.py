@@ -1,0 +1,71 @@
+"""Two dealers make honest hosts accuse each other of deliberate misconduct.
+
+Both dealers misstate the digests of the hosts' coins in the first step. Each host then takes its
+partner's true coin for a false one, and signs a deliberate complaint. The dealers sign nothing that
+anyone can hold against them, and a dishonest client can seat them beside any pair.
+"""
+
+from collections.abc import Iterator
+
+from blindpair.mpc.dealer import Chunk, Dealer, sign_chunk
+from blindpair.mpc.job import Job, Side
+from blindpair.mpc.mac_check import COIN_DIGESTS_BYTES
+from blindpair.mpc.schedule import engine_for
+from blindpair.protocol.assignment import Committee
+from blindpair.protocol.config import Role
+from blindpair.registry.suspension import separated, suspended
+from blindpair.volunteer.channels import Engine
+from tests.support.asking import MODEL
+from tests.support.known_bugs import known_bug
+from tests.support.rig import Rig
+
+
+class FalseCoins(Dealer):
+    def chunks(self, side: Side) -> Iterator[Chunk]:
+        honest = super().chunks(side)
+        first = next(honest)
+        at = engine_for(MODEL).chunks(Job(64, 8))[0][0].pcg_bytes
+        spoilt = bytearray(first.preprocessing)
+        spoilt[at : at + COIN_DIGESTS_BYTES] = bytes(COIN_DIGESTS_BYTES)
+        yield sign_chunk(self._signer, self._manifest, 0, bytes(spoilt), first.corrections)
+        yield from honest
+
+
+def _two_lying_dealers() -> tuple[Rig, tuple[bytes, bytes]]:
+    rig = Rig()
+    liars = rig.roster.pairs[0]
+    for key in liars:
+        rig.restart(key, Engine(make_dealer=FalseCoins))
+    rig.wait(1)
+    return rig, liars
+
+
+def _ask_every_honest_pair(rig: Rig, liars: tuple[bytes, bytes]) -> list[tuple[bytes, bytes]]:
+    judges = tuple(judge.key for judge in rig.roster.listed(Role.JUDGE)[:3])
+    pairs = [pair for pair in rig.roster.pairs if not set(pair) & set(liars)]
+    for pair in pairs:
+        rig.ask(Committee(pair, liars, judges), length=8)
+        rig.wait(2)
+    return pairs
+
+
+@known_bug("E1", "")
+def test_two_dealers_cannot_break_up_every_honest_pair() -> None:
+    rig, liars = _two_lying_dealers()
+    pairs = _ask_every_honest_pair(rig, liars)
+    broken = separated(rig.directory) & set(map(frozenset, pairs))
+    assert not broken, f"{len(broken)} of {len(pairs)} honest pairs are separated for an hour"
+
+
+@known_bug("E1", "")
+def test_two_dealers_cannot_have_honest_hosts_suspended() -> None:
+    rig, liars = _two_lying_dealers()
+    for epoch in range(2, 10):
+        _ask_every_honest_pair(rig, liars)
+        rig.directory.add_roster(rig.federation.roster(epoch).signed)
+        rig.roster = rig.directory.newest
+        rig.pass_on()
+        rig.wait(6)
+    out = suspended(rig.directory, lambda key: True)
+    honest = out - set(liars)
+    assert not honest, f"suspended: {len(honest)} honest hosts, {len(out) - len(honest)} liars"

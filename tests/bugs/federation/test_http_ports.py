@@ -1,0 +1,67 @@
+"""One stranger at one address against a relay's HTTP port, on loopback."""
+
+import asyncio
+import contextlib
+import gc
+import socket
+from pathlib import Path
+
+from blindpair.base.errors import BlindpairError
+from blindpair.net import http
+from blindpair.net.calls import Caller
+from blindpair.ops.roles import allow_many_files
+from blindpair.protocol.roster import MAX_ROSTER_BYTES
+from blindpair.relay.service import Relay
+from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
+
+
+def resident_mb() -> int:
+    return int(Path("/proc/self/statm").read_text().split()[1]) * 4096 // 10**6
+
+
+async def connect(stack: contextlib.ExitStack, port: int) -> socket.socket:
+    caller = stack.enter_context(socket.socket())
+    caller.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+    caller.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
+    caller.setblocking(False)
+    await asyncio.get_running_loop().sock_connect(caller, ("127.0.0.1", port))
+    return caller
+
+
+@known_bug("F14", "")
+async def test_callers_that_ask_for_the_roster_and_never_read_cost_little() -> None:
+    """Each gets a copy of its own, for 30 s, and 32,768 are let in."""
+    allow_many_files()
+    roster = Federation().populate(2500).roster()
+    async with (
+        Caller() as caller,
+        http.serve("127.0.0.1", 0, Relay(caller, lambda: roster).routes()) as port,
+    ):
+        gc.collect()
+        before_mb = resident_mb()
+        with contextlib.ExitStack() as stack:
+            for _ in range(2000):
+                (await connect(stack, port)).send(b"GET /roster HTTP/1.1\r\nHost: x\r\n\r\n")
+            await asyncio.sleep(3)
+            grown_mb = resident_mb() - before_mb
+    assert grown_mb < 100
+
+
+@known_bug("F14", "")
+async def test_one_address_cannot_take_every_connection() -> None:
+    """The limit is lowered from 32,768 only to make the test quick."""
+    roster, limits = Federation().populate(8).roster(), http.Limits(connections=500)
+    async with (
+        Caller("127.0.0.2") as member,
+        http.serve("127.0.0.1", 0, Relay(member, lambda: roster).routes(), None, limits) as port,
+    ):
+        with contextlib.ExitStack() as stack:
+            for _ in range(limits.connections):
+                await connect(stack, port)
+            await asyncio.sleep(1)
+            served = False
+            with contextlib.suppress(BlindpairError):
+                url = f"http://127.0.0.1:{port}/roster"
+                served = bool(await member.get(url, timeout_s=5, max_bytes=MAX_ROSTER_BYTES))
+    assert served

@@ -1,0 +1,156 @@
+"""SECURITY promises protection against any one group. These are on paper, with the real enrolment
+check, draw and committees."""
+
+import os
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import PeerFault
+from blindpair.base.signing import Signer
+from blindpair.client import wallet
+from blindpair.client.session import Session
+from blindpair.protocol.assignment import draw_committee
+from blindpair.protocol.config import Group, Role
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.enrolment import check_enrolment, enrol
+from blindpair.protocol.roster import MAX_ROSTER_BYTES, Publication, Removal, Roster
+from blindpair.registry import agenda as agendas
+from blindpair.registry.attendance import Attendance
+from blindpair.registry.votes import Vote, derive_listing, open_vote, vote_digest
+from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
+
+
+def with_groups(federation: Federation, **groups: tuple[Role, ...]) -> Federation:
+    federation.groups |= {name: Signer.generate() for name in groups}
+    more = (Group(name, federation.groups[name].public, roles) for name, roles in groups.items())
+    federation.config = replace(federation.config, groups=(*federation.config.groups, *more))
+    return federation
+
+
+def agreed(federation: Federation) -> Roster:
+    """What three honest registries derive, if all hear every machine whose enrolment is sound."""
+    config, heard = federation.config, []
+    for machine in federation.machines:
+        enrolment = enrol(
+            federation.credential(machine.operator, 10**6), federation.signers[machine.key], machine
+        )
+        try:
+            check_enrolment(config, enrolment)
+            heard.append(enrolment)
+        except PeerFault:
+            pass
+    encoded = encode(
+        Vote(tuple(heard), tuple(e.machine.key for e in heard if e.machine.address), ())
+    )
+    call = agendas.Call(1, 1000, vote_digest(encoded), bytes(32), Publication())
+    calls = (agendas.sign_claim(config, s, at, call) for at, s in enumerate(federation.registries))
+    agenda = agendas.Agenda(agendas.Opening(1, tuple(calls)))
+    listing = derive_listing(config, agenda, [open_vote(config, encoded, vote_digest(encoded))] * 3)
+    return Roster(config, federation.sign(listing))
+
+
+def share_read_by(roster: Roster, group: str) -> float:
+    """Both hosts, or a host and a dealer."""
+    drawn = [draw_committee(roster, os.urandom(32)) for _ in range(2000)]
+    ours = [[roster[key].group == group for key in each.members] for each in drawn]
+    return sum(any(seats[:2]) and sum(seats) > 1 for seats in ours) / len(ours)
+
+
+@known_bug("F3", "")
+def test_a_group_that_sees_who_asks_cannot_enrol_volunteers() -> None:
+    """Only the `group invite` command refuses this. Registries and clients take it."""
+    federation = Federation().populate(8)
+    federation.add(Role.RELAY, "front", url="https://front.example.org")
+    host = federation.add(Role.VOLUNTEER, "front/ana", address="front.example.org:7440")
+    assert agreed(federation).machine(host.key) is None, "the relay's own server is a volunteer"
+
+
+@known_bug("F3", "")
+def test_one_group_reads_nothing_in_the_guides_federation() -> None:
+    """Of the guide's eight groups six may invite, so owners are never groups, but made-up names."""
+    names = ("alder", "birch", "cedar", "gorse", "hazel", "larch")
+    federation = with_groups(Federation(min_operators=100), **dict.fromkeys(names, ())).populate(0)
+    for at in range(120):
+        federation.add(Role.VOLUNTEER, f"{names[at % 6]}/v{at}", address="x:1")
+    for at in range(100):
+        federation.add(Role.VOLUNTEER, f"larch/fake{at}", address="x:1")
+    assert share_read_by(agreed(federation), "larch") == 0
+
+
+@known_bug("F3", "")
+def test_a_pair_never_has_two_hosts_of_one_owner() -> None:
+    """With 20 groups owners are groups. But the pairing counts only groups that can be reached."""
+    names = [f"g{at}" for at in range(20)]
+    federation = with_groups(Federation(), **dict.fromkeys(names, ())).populate(0)
+    for at in range(400):  # Most are behind NAT.
+        federation.add(Role.VOLUNTEER, f"g{at % 20}/v{at}", address="x:1" if at % 20 < 6 else "")
+    roster = agreed(federation)
+    assert roster.has_many_groups
+    kin = [pair for pair in roster.pairs if len(set(map(roster.owner, pair))) == 1]
+    assert not len(kin), f"{len(kin)} of {len(roster.pairs)} pairs"
+
+
+def crowded(role: Role, count: int) -> Roster:
+    """`front` is honest. `rogue` may run the same role, and enrols it `count` times."""
+    federation = with_groups(Federation(), rogue=(role,)).populate(8)
+    federation.add(Role.GATEWAY, "gate", url="https://gate.example.org")
+    for each in (Role.RELAY, Role.ISSUER):
+        federation.add(each, "front", url="https://front.example.org")
+    for at in range(count):
+        federation.add(role, "rogue", url=f"https://rogue.example.org/{at}")
+    return agreed(federation)
+
+
+@known_bug("F7", "")
+def test_one_issuing_group_cannot_hide_the_honest_issuer() -> None:
+    roster = crowded(Role.ISSUER, 500)
+    tries = [wallet._issuer_urls(roster) for _ in range(1000)]
+    assert sum("https://front.example.org" in each for each in tries) / len(tries) == 1
+
+
+@known_bug("F7", "")
+def test_one_of_two_relaying_groups_gets_about_half_of_the_clients() -> None:
+    roster, chance = crowded(Role.RELAY, 500), random.Random(1)
+    relays = [Session(roster, chance, 0).route.relay.operator for _ in range(1000)]
+    assert relays.count("rogue") / len(relays) < 0.6
+
+
+@known_bug("F7", "")
+def test_one_group_cannot_make_the_roster_too_large_to_send() -> None:
+    """A volunteer has no use for `url` or `ohttp_config`, and `url` is bounded in characters."""
+    federation = with_groups(Federation(), rogue=()).populate(8)
+    fat = {"url": "https://" + "\U0001f600" * 192, "ohttp_config": bytes(256), "region": "r" * 64}
+    for at in range(3500):
+        federation.add(Role.VOLUNTEER, f"rogue/{at:058}", **fat)  # type: ignore[arg-type]
+    assert len(encode(agreed(federation).signed)) <= MAX_ROSTER_BYTES
+
+
+@known_bug("F15", "")
+def test_a_service_cannot_point_others_at_their_own_loopback() -> None:
+    """Relays POST to a gateway's URL and return the reply, and registries GET a mirror's."""
+    federation = Federation(["registry.example.org:7404"] * 3)
+    gateway = federation.add(Role.GATEWAY, "gate", url="http://127.0.0.1:9090/-/quit?")
+    with pytest.raises(PeerFault):
+        check_enrolment(federation.config, federation.enrolment(gateway))
+
+
+@known_bug("F7", "")
+def test_one_group_cannot_have_the_draw_repeated_at_will() -> None:
+    """The guide has one mirror. Each time it comes back under a new key, the registries draw
+    anew.
+    """
+    federation = with_groups(Federation(), holly=(Role.MIRROR,)).populate(100)
+    federation.add(Role.MIRROR, "holly", url="https://holly.example.org")
+    listing, directory = federation.listing(), Directory(federation.config)
+    directory.add_roster(federation.sign(listing, {federation.machines[-1].key: Removal.DRAINING}))
+    attendance = Attendance(directory, 0)
+    for second in range(100):
+        attendance.tick(second)
+    again = federation.add(Role.MIRROR, "holly", url="https://holly.example.org")
+    attendance.join(again.key, federation.enrolment(again))
+    is_wanted = attendance.wants_new_epoch(directory.newest, listing.starts_at_s + 2)
+    assert not is_wanted

@@ -1,0 +1,86 @@
+"""One group with a registry puts every honest volunteer out, and then reads and alters the answers.
+
+Registries take complaints from the ledger without asking whether their maker was ever a host. The
+liar uses only its own group's key and its own registry's ledger certificate."""
+
+import asyncio
+import contextlib
+import os
+import time
+from pathlib import Path
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError
+from blindpair.base.signing import Signer
+from blindpair.client import settings as client_settings
+from blindpair.client.client import Client
+from blindpair.client.mirror import follow
+from blindpair.client.wallet import Wallet
+from blindpair.ledger.store import Store, StoreSettings
+from blindpair.model import catalogue, reference
+from blindpair.net.calls import Caller
+from blindpair.protocol.config import Role
+from blindpair.protocol.enrolment import enrol, invite
+from blindpair.protocol.notices import Accusation, Complaint, attest
+from blindpair.protocol.roster import Machine
+from blindpair.registry import archive
+from blindpair_lab.cheating.colluders import Coalition, Ring
+from blindpair_lab.local.network import launch
+from blindpair_lab.local.office import group_signer
+from blindpair_lab.local.plan import Plan
+from tests.support.known_bugs import known_bug
+
+
+def made_up_complaint(group: Signer, name: str, victim: bytes, ago_s: int) -> Complaint:
+    """By a machine that has never run."""
+    signer = Signer.generate()
+    machine = Machine(
+        signer.public, os.urandom(32), f"{name}/{signer.public.hex()[:8]}", Role.VOLUNTEER
+    )
+    enrolment = enrol(invite(group, machine.operator, 1), signer, machine)
+    accusation = Accusation(1, int(time.time()) - ago_s, signer.public, victim, True, True)
+    return Complaint(accusation, attest(signer, enrolment, accusation))
+
+
+@known_bug("F1", "")
+async def test_one_registrys_group_cannot_take_every_seat(tmp_path: Path) -> None:
+    async with launch(tmp_path, Plan(volunteers=12, colluding=True)) as network, Caller() as caller:
+        liar, office = network.of_role("registry")[0].site, network.office
+        for at in range(4):
+            office.invite(operator := f"{liar.operator}/made-up-{at}", 1)
+            await network.start(await network.add("volunteer", operator))
+        volunteers = (await office.roster()).listed(Role.VOLUNTEER)
+        victims = [each.key for each in volunteers if each.group != liar.operator]
+        replicas = tuple(each.client for each in office.config.replicas)
+        async with Store(StoreSettings(replicas, str(liar.folder))) as store:
+            group = group_signer(office.path, liar.operator)
+            for victim, ago_s in ((victim, ago_s) for victim in victims for ago_s in (0, 10, 20)):
+                complaint = made_up_complaint(group, liar.operator, victim, ago_s)
+                await store.put(archive.PREFIX + os.urandom(8).hex(), encode(complaint))
+
+        await asyncio.sleep(archive.REREAD_S + 15)
+        roster = await office.roster()
+        serving = sorted({each.group for each in roster.serving(Role.VOLUNTEER)})
+        if serving == [liar.operator]:
+            Ring(network.layout.ring).recruit(Coalition.HOSTS, roster.working_pairs()[0])
+
+        settings, shown = client_settings.load(network.layout.client_file), []  # type: ignore[var-annotated]
+
+        async def ask() -> None:
+            async with Client(mirror, Wallet(settings.code, caller, batch=1), caller) as client:
+                with contextlib.suppress(BlindpairError):
+                    shown.append(
+                        "".join([p.text async for p in client.ask("why", seed=1, max_tokens=16)])
+                    )
+                client.hang_up()
+
+        async with follow(office.config, settings.mirrors, caller) as mirror:
+            await asyncio.gather(*(ask() for _ in range(8)))
+        wrong = sum(
+            each != reference.answer(catalogue.load("tiny"), "why", 1, 16) for each in shown
+        )
+        out = sum(not roster.is_serving(key) for key in victims)
+        assert (out, wrong) == (0, 0), (
+            f"{out} of {len(victims)} honest volunteers are out; groups in service: {serving}; "
+            f"{wrong} of {len(shown)} answers shown were wrong"
+        )

@@ -1,0 +1,134 @@
+"""What docs/guides/upgrading.md and runbook.md say can be done, by their own commands."""
+
+import asyncio
+import contextlib
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from blindpair.base.errors import BadInput, BlindpairError
+from blindpair.ops import amendments
+from blindpair.ops.group import GroupFolder
+from blindpair.ops.supervisor import Supervisor
+from blindpair.protocol.amendments import extend
+from blindpair.protocol.launching import render_page
+from tests.support.apart import GROUPS, Apart, command
+from tests.support.known_bugs import known_bug
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def apart(tmp_path: Path) -> Iterator[Apart]:
+    with contextlib.closing(Apart(tmp_path)) as apart:
+        for group, roles in GROUPS.items():
+            apart.apply(group, roles)
+        apart.found("--rule=min_operators=4", "--rule=epoch_s=5", "--rule=cover_floor=0")
+        for group in GROUPS:
+            apart.accept(group)
+        yield apart
+
+
+def proposed(apart: Apart, *changes: str) -> amendments.Amendment:
+    config = GroupFolder(apart.root / "alder").config
+    return amendments.propose(config, extend(None, config, {}), changes)
+
+
+def readmit(apart: Apart, folder: str, group: str) -> None:
+    apart.office("admit", apart.root / folder / f"{group}.application")
+    apart.accept(folder)
+
+
+@known_bug("F16", "")
+def test_a_group_can_change_its_host(apart: Apart) -> None:
+    """Its roles go on enrolling the old address, since their settings are written only once."""
+    apart.apply("holly", "mirror", host := apart.new_host())
+    readmit(apart, "holly", "holly")
+    assert f'url = "http://{host}:7410"' in (apart.root / "holly/mirror/settings.toml").read_text()
+
+
+@known_bug("F16", "")
+def test_a_founding_group_can_change_its_keys(apart: Apart) -> None:
+    """`accept` compares them with the genesis, so it refuses every bundle for ever."""
+    apart.group("hazel-anew", "apply", "hazel", "--run", "judge", "--host", apart.new_host())
+    readmit(apart, "hazel-anew", "hazel")
+
+
+@known_bug("C16", "")
+def test_a_group_that_leaves_is_no_longer_called_by_every_client(apart: Apart) -> None:
+    apart.apply("maple", GROUPS["dunes"])
+    (theirs,) = GroupFolder(apart.root / "alder").config.relays
+    join = f"join={apart.root / 'maple/maple.application'}"
+    assert theirs not in proposed(apart, join, "leave=dunes").config.relays
+
+
+@known_bug("F13", "")
+def test_a_mistyped_relay_is_refused_or_harmless(apart: Apart) -> None:
+    """Every registry and mirror renders the page, and so exits, again at every start."""
+    with contextlib.suppress(BadInput):
+        render_page(b"", proposed(apart, "relays=https://[2001:db8::1:7409").config)
+
+
+@known_bug("F16", "")
+async def test_a_tls_file_that_cannot_be_read_stops_only_the_roles_that_use_it(
+    apart: Apart,
+) -> None:
+    """As after a renewal by root. A folder stands in for that, since root can read any file."""
+    (tls := apart.root / "tls.pem").mkdir()
+    record = apart.root / "alder/group.json"
+    record.write_text(record.read_text().replace('"tls":""', f'"tls":"{tls}"'))
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(10):
+            await Supervisor(apart.root / "alder").run()
+
+
+def start(apart: Apart) -> None:
+    apart.supervise(*GROUPS)
+    wait_until(lambda: apart.status().problems.keys() <= {"volunteers"})
+
+
+@known_bug("F11", "")
+def test_the_only_relays_group_can_be_replaced_after_it_has_gone(apart: Apart) -> None:
+    """The newcomer starts its relay once it has the amendment, which it can get only from a
+    relay.
+    """
+    start(apart)
+    apart.apply("maple", GROUPS["dunes"])
+    readmit(apart, "maple", "maple")
+    apart.supervise("maple")
+    apart.stop("dunes")
+    apart.amend(f"join={apart.root / 'maple/maple.application'}", "leave=dunes")
+    wait_until(lambda: '"config_version":2' in (apart.root / "alder/judge/status.json").read_text())
+    time.sleep(45)
+    assert "roster" not in apart.status().problems
+
+
+@known_bug("F10", "")
+def test_the_only_issuer_comes_back_from_its_copy_or_the_status_says_why_not(apart: Apart) -> None:
+    """The copy predates the token key. No new one is due for 30 days, and nobody can draw till
+    then.
+    """
+    shutil.copytree(apart.root / "dunes", apart.root / "copy")
+    start(apart)
+    apart.office("grant", "alder", 100)
+    code = apart.office("codes", "alder").strip()
+    apart.stop("dunes")
+    shutil.rmtree(apart.root / "dunes")
+    (apart.root / "copy").rename(apart.root / "dunes")
+    apart.supervise("dunes")
+    time.sleep(45)
+    try:
+        command(
+            "sign-in",
+            apart.root / "alder/federation.card",
+            "--dir",
+            apart.root / "me",
+            "--code",
+            code,
+        )
+    except BlindpairError as error:
+        assert apart.status().problems.keys() - {"volunteers"}, (  # noqa: PT017
+            f"the status is silent, but: {error}"
+        )

@@ -1,0 +1,191 @@
+"""Answers that fail, and refusals that are charged, although the network could have served them."""
+
+import os
+from collections import Counter
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.client.attempt import Attempt, Query
+from blindpair.client.events import Accepted
+from blindpair.client.session import Session
+from blindpair.client.shortlist import Choice
+from blindpair.gateway import core as core_module
+from blindpair.gateway.core import Core, Send
+from blindpair.protocol.assignment import in_order, open_count
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.dispatch import Run
+from blindpair.protocol.polls import Offer, Poll, Submit
+from blindpair.protocol.roster import Roster
+from tests.support.amending import amended, roster_under
+from tests.support.known_bugs import known_bug
+from tests.support.rehearsal import Rehearsal, issuer_key, midway
+from tests.support.stand_ins import round_trip_ms_for
+from tests.support.tokens import mint
+
+
+@known_bug("G4", "")
+def test_an_answer_goes_on_if_its_gateway_alone_has_lost_the_volunteers() -> None:
+    """Its status says nothing of that, so no client ever leaves it for the well one."""
+    world = Rehearsal(gateways=2)
+    person = midway(world)
+    cut_off, tell = world.core_of(person), world.tell
+    world.tell = lambda core, *said: None if core is cut_off else tell(core, *said)  # type: ignore[method-assign]
+    for key in world.volunteers:
+        cut_off.lose(key, world.now_s)
+    world.finish()
+    assert person.is_answered, f"{person.request.error}; the gateway said {cut_off.status}"
+
+
+@known_bug("G4", "")
+def test_clients_leave_a_gateway_that_alone_has_lost_the_registries() -> None:
+    """It has not heard of the new epoch, so it calls itself busy to all, while the other idles."""
+    world = Rehearsal(gateways=2)
+    stale = Directory(world.federation.config)
+    stale.add_roster(world.roster.signed)
+    world.cores[in_order(world.roster)[0].key] = Core(stale, world.random)
+    world.roster = world.federation.roster(2)
+    world.directory.add_roster(world.roster.signed)
+    world.run(60)
+    people = [world.ask(16) for _ in range(5)]
+    world.finish()
+    assert all(each.is_answered for each in people), {str(each.request.error) for each in people}
+
+
+@known_bug("G11", "")
+def test_on_a_quiet_day_a_retry_is_moved_off_a_slow_pair_too() -> None:
+    """`is_blind` forbids it, although this retry followed a lost host and has tried no other."""
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.1, round_trip_ms_for(0.1))
+    person = midway(world)
+    world.core.lose(world.committee_of(person)[0].key, world.now_s)
+    world.run(6)
+    world.slow_down(person, 0.5)
+    world.finish()
+    assert person.is_answered, f"{person.request.error}, after {len(person.attempts)} attempts"
+
+
+@known_bug("G8", "")
+def test_an_amendment_that_shortens_the_deadline_fails_no_answer_under_way() -> None:
+    """The client keeps its first deadline. A retry in the new epoch is then called malformed."""
+    world = Rehearsal()
+    world.set_pace(0.1)
+    person = midway(world)
+    federation, rules = world.federation, replace(world.rules, deadline_s=60.0)
+    later = amended(federation.config, federation.groups.values(), rules=rules)
+    signed = roster_under(*later, world.listing, federation.registries)
+    world.directory.add_roster(signed)
+    world.roster = Roster(federation.config, signed)
+    for attempts in (2, 3):  # The third committee is the first to be drawn in the new epoch.
+        world.core.lose(world.committee_of(person)[0].key, world.now_s)
+        world.run_until(lambda: len(person.attempts) >= attempts or person.request.is_over)  # noqa: B023
+        world.run(3)
+    world.finish()
+    assert person.is_answered, f"{person.request.error}, after {person.took_s} s"
+
+
+@known_bug("G7", "")
+def test_a_refusal_stays_free_however_many_others_follow(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A relay holds one copy of a submission back, and pushes its refusal out of the table.
+
+    One token will do for that. The table is made smaller here only to save time.
+    """
+    monkeypatch.setattr(core_module, "MAX_REFUSALS", 50, raising=False)
+    world = Rehearsal()
+    person = world.ask()
+    world.run_until(lambda: person.replies)
+    for seats in (0, 4):
+        for volunteer in world.volunteers.values():
+            volunteer.seats = seats
+            world.tell(world.core, volunteer, volunteer.advertise())
+        world.finish()
+    assert person.is_refused
+    credit, choice = mint(issuer_key()), Choice(0, world.draw_committee(), world.roster, 0)
+    query, stale = Query(world.model, "x", 1, 16), Offer((b"obsolete",) * 4)
+    for _ in range(60):
+        question = Attempt(query, "", choice, stale, credit.holder, os.urandom(32)).question
+        step = Submit(credit.token, 1, question, 88, False)
+        world.core.poll(credit.holder.public, Poll(step=step), world.now_s)
+    for _, poll in person.said:
+        world.say(poll)
+    world.finish()
+    assert not world.ledger.meters, "the client was told that it was refused, and is charged"
+
+
+@known_bug("O4", "")
+def test_a_wait_for_the_ledger_does_not_use_up_the_time_of_an_accepted_answer() -> None:
+    """The answer takes 50 s. It is accepted after 43 s, and given up 45 s later."""
+    world = Rehearsal()
+    world.set_pace(0.16)
+    person = world.ask()
+    world.run_until(lambda: world.core.in_flight)
+    world.ledger.is_up = False
+    world.run(41)
+    world.ledger.is_up = True
+    world.run_until(lambda: Accepted() in person.events)
+    accepted_at_s = world.now_s
+    world.finish()
+    had_s = person.ended_at_s - accepted_at_s  # type: ignore[operator]
+    assert person.is_answered, f"it had {had_s} s from its acceptance, and got {len(person.text)}"
+
+
+@known_bug("K(e)", "")
+def test_the_clients_of_a_dead_gateway_go_to_the_one_that_stands_by() -> None:
+    """Otherwise the open ones carry its load, for the minute that it stays on the roster."""
+    roster = Rehearsal(gateways=4, seats_per_gateway=8).roster
+    dead, *_, standby = in_order(roster)
+    assert open_count(roster) == 3
+    moved = Counter[bytes]()
+    for seed in range(100):
+        session = Session(roster, Random(seed), 0, dead.key)
+        for _ in range(8):
+            for route in filter(None, session.depart(roster, session.next_at_s)):
+                if route.gateway != dead:
+                    session.answered(route)
+        moved[session.route.gateway.key] += 1
+    assert moved[standby.key] > 0, f"the two open ones took {sorted(moved.values())}"
+
+
+@known_bug("H7", "")
+def test_a_long_answer_is_not_admitted_on_a_guess_that_was_just_seen_to_be_wrong() -> None:
+    """As seed 402209. Fewer than a third of the pairs have been measured, so all that is ignored.
+
+    That is every ordinary day. The asker is charged, waits 88 s, and fails.
+    """
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.2, round_trip_ms_for(0.1))
+    for _ in range(5):  # canaries, say
+        world.ask(32)
+        world.run(20)
+    person = world.ask(500)
+    world.finish()
+    assert person.is_answered or person.is_refused, person.request.error
+
+
+@pytest.mark.parametrize("write_s", [0.75, 1.75])
+@known_bug("G9", "")
+def test_the_reported_wait_for_a_batch_is_the_wait_until_the_committee_starts(
+    write_s: float,
+) -> None:
+    """Trials judge "at most 2 s" by a gauge that stops at the first boundary, and so cannot fail.
+
+    The attempt then waits for its debit, and for another boundary if a write is still under way.
+    """
+    world = Rehearsal(seats=20)
+    save, slow = world._save, []
+    world._save = lambda core, batch: slow.append((world.now_s + write_s, core, batch))  # type: ignore[assignment, method-assign]
+    waits_s = {}
+    for step in range(200):
+        if step % 5 == 0 and step < 150:
+            world.ask(16)
+        world.run(0.25)
+        while slow and slow[0][0] <= world.now_s:
+            save(*slow.pop(0)[1:])
+            world.carry_out(world.core)
+    for at_s, sent in world.sent:
+        if isinstance(sent, Send) and isinstance(sent.message, Run):
+            attempt = world.core.attempts[sent.message.part.manifest.id()]
+            waits_s[attempt] = at_s - attempt.queued_at_s
+    longest_s, reported_s = max(waits_s.values()), world.core.queue.longest_wait_s
+    assert reported_s == pytest.approx(longest_s)

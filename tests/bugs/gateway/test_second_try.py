@@ -1,0 +1,64 @@
+"""A second try must go on with the credit token that the first was charged on."""
+
+from typing import Any
+
+import pytest
+import pytest_asyncio
+from msgspec.structs import replace
+
+from blindpair.base.errors import BlindpairError, Refused
+from blindpair.client.events import Failed
+from blindpair.protocol.config import Role
+from blindpair.protocol.polls import Reply
+from blindpair.protocol.roster import Roster
+from tests.client import test_client
+from tests.client.test_client import ANSWER, Front, answer
+from tests.support.amending import amended, roster_under
+from tests.support.known_bugs import known_bug
+
+front = pytest_asyncio.fixture(test_client.front.__wrapped__)  # type: ignore[attr-defined]
+
+
+async def fail_once(front: Front) -> Any:
+    front.set_rules(deadline_s=4.0)
+    front.say = lambda poll: Reply() if poll.fetch and poll.fetch.index else front.honest.say(poll)
+    client = await front.client(tokens=2)
+    with pytest.raises(Failed, match="did not finish"):
+        await answer(client, [])
+    front.say, front.honest.lost = front.honest.say, {*front.honest.accepted}
+    return client
+
+
+@pytest.mark.asyncio
+@known_bug("O2", "")
+async def test_after_a_change_of_model(front: Front) -> None:
+    async with await fail_once(front) as client:
+        federation = front.federation
+        rules = replace(federation.config.rules, model_digest=bytes(32))
+        later = amended(federation.config, federation.groups.values(), rules=rules)
+        signed = roster_under(*later, front.listings[1], federation.registries)
+        client.mirror._adopt(Roster(federation.config, signed))
+        await answer(client, [])
+        client.hang_up()
+    assert front.honest.charges == 1
+
+
+@pytest.mark.asyncio
+@known_bug("G6", "")
+async def test_after_a_try_that_found_no_gateway_on_the_roster(front: Front) -> None:
+    """That try forgets the question and its charged token, and calls this a free refusal."""
+    async with await fail_once(front) as client:
+        for poller in client._pollers:
+            await poller.task
+        whole = front.listings[1]
+        others = tuple(each for each in whole.machines if each.role is not Role.GATEWAY)
+        front.listings[2] = replace(whole, epoch=2, machines=others, pairs=(), dealers=())
+        front.epoch = 2
+        await client.mirror._fetch_from_any()
+        with pytest.raises(BlindpairError, match="no gateway is online") as told:
+            await answer(client, [])
+        front.epoch = 3
+        await client.mirror._fetch_from_any()
+        assert await answer(client, []) == ANSWER
+        client.hang_up()
+    assert (front.honest.charges, isinstance(told.value, Refused)) == (1, False)

@@ -1,0 +1,195 @@
+"""The office's commands, as the guides give them, on three real replicas."""
+
+import asyncio
+import contextlib
+import os
+import re
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.issuer.members import code_hash
+from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.codes import Codes
+from blindpair.ledger.meter import Attempt, Debit, Meter, Refusal
+from blindpair.ledger.metering import write_batch
+from blindpair.ledger.records import TokenId
+from blindpair.ops.office import Office
+from tests.support.apart import GROUPS, Apart, command
+from tests.support.known_bugs import known_bug
+from tests.support.waiting import wait_until
+
+KEEPERS = ("alder", "birch", "cedar")
+REPLICAS = tuple(f"{group}/ledger" for group in KEEPERS)
+
+
+@pytest.fixture
+def apart(tmp_path: Path) -> Iterator[Apart]:
+    with contextlib.closing(Apart(tmp_path)) as apart:
+        for group, roles in GROUPS.items():
+            apart.apply(group, roles)
+        apart.found()
+        start_replicas(apart)
+        apart.office("grant", "alder", 1000)
+        yield apart
+
+
+def start_replicas(apart: Apart) -> None:
+    def answers() -> bool:
+        with contextlib.suppress(Unavailable):
+            return bool(apart.office("balances"))
+        return False
+
+    for group in KEEPERS:
+        apart.accept(group)
+    apart.start(*REPLICAS)
+    wait_until(answers)
+
+
+def begin_restoring(apart: Apart) -> None:
+    """The runbook's steps 1 and 2. They need three groups, so step 3 may be a day later."""
+    apart.office("new-ledger", "--yes")
+    apart.stop(*REPLICAS)
+    start_replicas(apart)
+
+
+def left(apart: Apart) -> int:
+    return int(re.search(r"alder +\d+ +\d+ +(\d+)", apart.office("balances"))[1])  # type: ignore[index]
+
+
+@known_bug("L2", "")
+def test_the_daily_backup_does_not_destroy_the_one_that_is_being_restored(apart: Apart) -> None:
+    apart.office("backup", file := apart.root / "accounts.backup")
+    begin_restoring(apart)
+    with contextlib.suppress(BlindpairError):
+        apart.office("backup", file)  # "Saved", of an empty ledger, over the only copy
+    apart.office("restore", file)
+    assert left(apart) == 1000
+
+
+@known_bug("L2", "")
+def test_a_grant_made_just_before_the_restore_is_refused_or_kept(apart: Apart) -> None:
+    """The restore overwrites the balance and keeps the grant's record, so a repeat adds nothing."""
+    apart.office("backup", file := apart.root / "accounts.backup")
+    begin_restoring(apart)
+    with contextlib.suppress(BlindpairError):
+        apart.office("grant", "alder", 500, "--reference", "june")
+    apart.office("restore", file)
+    apart.office("grant", "alder", 500, "--reference", "june")  # as the runbook says
+    assert left(apart) == 1500
+
+
+@known_bug("L2", "")
+def test_a_code_revoked_just_before_the_restore_stays_revoked(apart: Apart) -> None:
+    """The issuers cannot reach the new ledger yet, so they never hear of it either."""
+    code = apart.office("codes", "alder").strip()
+    apart.office("backup", file := apart.root / "accounts.backup")
+    begin_restoring(apart)
+    try:
+        apart.office("revoke", code)
+    except BlindpairError as error:
+        if "barred now" not in str(error):
+            return
+    apart.office("restore", file)
+
+    async def payer() -> str:
+        async with Office(apart.root / "office").store() as store:
+            return (await Codes(store).list())[code_hash(code)]
+
+    assert asyncio.run(payer()) == ""
+
+
+@known_bug("L15", "")
+def test_a_restore_voids_a_token_key_of_any_number(apart: Apart) -> None:
+    """The new floor is the office's clock. A key's number can be above that: `token_key_floor` may
+    be amended up to 2^32, and an earlier restore may have been made by a clock that was ahead."""
+    office, token = Office(apart.root / "office"), TokenId(2_000_000_000, bytes(32))
+
+    async def spend() -> Meter | Refusal:
+        attempt = Attempt(1, os.urandom(8), (bytes(32),) * 4)
+        async with office.store() as store:
+            await Accounts(store).raise_floor(token.epoch)
+            return (await write_batch(store, [Debit(token, attempt, 16, 16)]))[0]
+
+    assert isinstance(asyncio.run(spend()), Meter)
+    apart.office("backup", file := apart.root / "accounts.backup")
+    begin_restoring(apart)
+    apart.office("restore", file)
+    assert asyncio.run(spend()) is Refusal.EXPIRED
+
+
+@known_bug("L13", "")
+def test_a_grant_that_was_reported_as_failed_is_not_doubled(
+    apart: Apart, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The ledger goes away just after it has saved the grant. The error does not say so, and the
+    guide's command has no reference, so whoever gives it again grants twice."""
+
+    async def no_majority(*_: object) -> int:
+        raise Unavailable("the ledger has no majority")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Accounts, "balance", no_majority)
+        try:
+            apart.office("grant", "alder", 500)
+        except Unavailable as error:
+            reference = re.search(r"--reference (\S+)", str(error))
+            patch.undo()
+            apart.office("grant", "alder", 500, *(reference[0].split() if reference else ()))
+    assert left(apart) == 1500
+
+
+@known_bug("L9", "")
+def test_a_restore_does_not_certify_a_replica_that_an_amendment_took_away(tmp_path: Path) -> None:
+    """The guide's cure for a distrusted former replica is a restore. If its group stayed, by
+    `join=` with a new application, the office still has the old one, and certifies its old key
+    afresh.
+    """
+    apart = Apart(tmp_path)
+    for group, roles in GROUPS.items():
+        apart.apply(group, roles)
+    apart.found()
+    office = Office(tmp_path / "office")
+    alder, birch, cedar = office.config.replicas
+    amended = replace(office.config, replicas=(alder, birch, replace(cedar, operator="hazel")))
+    (office.path / "config").write_bytes(encode(amended))
+    apart.office("new-ledger", "--yes")
+    assert "cedar/ledger" not in office.bundle().certificates
+
+
+@known_bug("L8", "")
+def test_a_backup_can_be_restored_while_one_group_is_gone_for_good(apart: Apart) -> None:
+    """A new ledger needs all three groups, and replacing one needs a ledger for the amendment."""
+    apart.office("backup", file := apart.root / "accounts.backup")
+    apart.office("new-ledger", "--yes")
+    apart.stop(*REPLICAS)
+    for group in ("alder", "birch"):
+        apart.accept(group)
+        with contextlib.chdir(apart.root):
+            command("write-off", apart.root / group / "ledger/settings.toml", 2)
+        apart.start(f"{group}/ledger")
+    time.sleep(20)
+    apart.office("restore", file)
+
+
+@known_bug("L9", "")
+def test_a_group_that_has_left_can_no_longer_draw_on_the_cover_account(apart: Apart) -> None:
+    """`revoke` wants the code, of which the office has only the hash. Each grant to the cover
+    account writes that hash again, and a restore brings it back."""
+    office = Office(apart.root / "office")
+    (theirs,) = (each.cover_code_hash for each in office.applications() if each.name == "dunes")
+    apart.office("grant", "federation/cover", 1000)
+    groups = tuple(each for each in office.config.groups if each.name != "dunes")
+    (office.path / "config").write_bytes(encode(replace(office.config, groups=groups)))
+    apart.office("grant", "federation/cover", 1000)
+
+    async def payer() -> str | None:
+        async with office.store() as store:
+            return (await Codes(store).list()).get(theirs)
+
+    assert not asyncio.run(payer())

@@ -1,0 +1,125 @@
+"""Accepted answers that are lost to faults which may cost only time. Real cores, a made-up
+clock.
+"""
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.client.events import Accepted
+from blindpair.model import catalogue
+from blindpair.protocol.dispatch import Outcome
+from blindpair.protocol.draw import draw
+from blindpair.protocol.roster import Roster
+from tests.support.amending import amended, roster_under
+from tests.support.known_bugs import known_bug
+from tests.support.rehearsal import Rehearsal, midway
+
+
+def amend(world: Rehearsal, without: set[bytes], **rules: object) -> None:
+    """An amendment comes into force, with a first roster that leaves those machines out."""
+    federation = world.federation
+    config, chain = amended(
+        federation.config, federation.groups.values(), rules=replace(world.rules, **rules)
+    )
+    machines = [each for each in federation.machines if each.key not in without]
+    pairs, dealers = draw(config.rules, machines, bytes(32))
+    listing = replace(world.listing, machines=tuple(machines), pairs=pairs, dealers=dealers)
+    signed = roster_under(config, chain, listing, federation.registries)
+    world.directory.add_roster(signed)
+    world.roster = Roster(federation.config, signed)
+
+
+@pytest.mark.parametrize("change", ["a rule", pytest.param("the model", marks=known_bug("O5", ""))])
+def test_an_answer_outlives_three_volunteers_that_leave_at_an_amendment(change: str) -> None:
+    """After a change of model the shortlist hears of no removal, so it is never drawn again."""
+    world = Rehearsal(volunteers=40, min_operators=4)
+    person = midway(world)
+    choices = [person.request._shortlist.choose(at, set(), world.now_s) for at in range(3)]
+    gone = {choice.committee.dealers[0] for choice in choices}  # type: ignore[union-attr]
+    small = {"model_name": "small", "model_digest": catalogue.load("small").digest}
+    amend(world, gone, **(small if change == "the model" else {"min_operators": 5}))
+    for key in gone:
+        world.kill(world.volunteers[key])
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@known_bug("O4", "")
+def test_an_accepted_request_gets_its_90_seconds() -> None:
+    """The client counts from sending, so the wait for admission is taken from the answer's time."""
+    world = Rehearsal()
+    world.set_pace(0.05)
+    world.ledger.is_up = False
+    world.run(5)
+    person = world.ask()
+    world.run(20)
+    world.ledger.is_up = True
+    world.run_until(lambda: Accepted() in person.events)
+    accepted_at_s = world.now_s
+    world.run_until(lambda: len(person.text) > 250)
+    world.down.add(world.core)
+    world.run(52)
+    world.cores = {key: world.new_core() for key in world.cores}
+    world.finish()
+    assert person.is_answered, f"given up {person.ended_at_s - accepted_at_s} s after acceptance"  # type: ignore[operator]
+
+
+@pytest.mark.parametrize("away_s", [6, 9])
+@known_bug("O1", "")
+def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_cut_off(away_s: int) -> None:
+    """What was debited and never fetched is not given back, and soon exceeds the spare tokens."""
+    world = Rehearsal(gateways=2)
+    world.set_pace(0.05)
+    person = midway(world)
+    person.is_cut_off = True
+    world.run(away_s)
+    world.down.add(world.core_of(person))
+    person.is_cut_off = False
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@known_bug("O1", "")
+def test_an_answer_outlives_three_restarts_of_its_gateway() -> None:
+    """The client misses no poll. Each death loses the debit ahead, and the losses add up."""
+    world = Rehearsal()
+    world.set_pace(0.035)
+    person = world.ask()
+    world.run_until(lambda: world.ledger.meters)
+    for wait_s in (3.5, 5.5, 5.5):
+        world.run(wait_s)
+        world.cores = {key: world.new_core() for key in world.cores}
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@known_bug("O7", "")
+def test_a_request_that_nobody_accepted_is_told_when_to_come_back() -> None:
+    """Its gateway died before deciding. The next is busy, and the client hides that for 88 s."""
+    world = Rehearsal(gateways=2)
+    person = world.ask()
+    world.run_until(lambda: world.core_of(person).in_flight)
+    world.down.add(first := world.core_of(person))
+    [other] = (core for core in world.cores.values() if core is not first)
+    other.admission.longest_answer = lambda _, load=None: 1000 if load is None else 0  # type: ignore[assignment, method-assign]
+    world.finish()
+    assert not world.ledger.meters
+    assert Accepted() not in person.events
+    error = person.request.error
+    assert getattr(error, "retry_after_s", 0) > 0, (error, person.took_s)
+
+
+@known_bug("O6", "")
+def test_attempts_that_members_decline_do_not_use_up_the_credit_token() -> None:
+    """A volunteer whose clock is fast declines so, having dropped the last epoch. Each counts."""
+    world = Rehearsal(volunteers=40)
+    person = world.ask()
+    choices = [person.request._shortlist.choose(at, set(), world.now_s) for at in range(3)]
+    decliners = [world.volunteers[choice.committee.dealers[0]] for choice in choices]  # type: ignore[union-attr]
+    for each in decliners:
+        each.excuse = Outcome.DECLINED
+    world.run(45)
+    for each in decliners:
+        each.excuse = None
+    world.finish()
+    assert person.is_answered, (person.request.error, person.took_s)

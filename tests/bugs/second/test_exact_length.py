@@ -1,0 +1,59 @@
+"""Claim 1: no single party learns anything "beyond their padded lengths". But a client that has
+its whole answer gives up the padding at any decision, and one that lacks a token does not. So a
+gateway that hands over one token a poll, each with a harmless refusal, reads off the exact
+`max_tokens`. `serve` derives that from the prompt when a program names none, so it is the
+prompt's exact length.
+"""
+
+import os
+
+import msgspec
+import pytest
+
+from blindpair.client.attempt import Query
+from blindpair.client.completions import Completion
+from blindpair.client.request import Request
+from blindpair.client.shortlist import Shortlist
+from blindpair.protocol import polls
+from blindpair.protocol.config import Role, model_card
+from blindpair.protocol.polls import Reason, Refusal, Reply, Submit
+from tests.support import stand_ins
+from tests.support.known_bugs import known_bug
+from tests.support.tokens import mint
+from tests.web.world import World
+
+
+def seen_by_the_gateway(prompt_bytes: int) -> tuple[tuple[int, int], int]:
+    """The padded lengths, and how many tokens the client took before it fell silent."""
+    world = World(volunteers=40, operators=40)
+    roster, body = world.federation.roster(), msgspec.json.encode({"prompt": "x" * prompt_bytes})
+    it = Completion(body, roster.config.rules, 0, is_chat=False)
+    query = Query(model_card(roster.config.rules), it.prompt, it.seed, it.max_tokens)
+    request = Request(query, mint(world.issuer_key), Shortlist(roster, bytes(32)), 0, os.urandom)
+    gateway, key = (
+        stand_ins.Gateway(world.sealing_secrets, "y" * query.length),
+        roster.listed(Role.GATEWAY)[0].key,
+    )
+    handed = 0
+    for second in range(88):
+        if not (signed := request.poll(key, roster, second)):
+            break
+        poll = polls.decode_poll(signed.poll)
+        if isinstance(poll.step, Submit):
+            job = poll.step.question.manifest.terms.job
+        gateway.pace = max(1, min(96, job.answer_length - 50 - handed)) if poll.fetch else 0
+        reply = gateway.say(poll)
+        if reply.stream:
+            handed = poll.fetch.index + gateway.pace  # type: ignore[union-attr]
+            reply = Reply(reply.stream, Refusal(Reason.STALE))
+        request.hear(request.turn, reply, second)
+    assert request.is_whole
+    return (job.input_length, job.answer_length), handed
+
+
+@pytest.mark.parametrize("other", [731, 757])
+@known_bug("S3", "")
+def test_a_gateway_cannot_tell_two_prompts_of_one_padded_length_apart(other: int) -> None:
+    (padded, handed), (padded_other, handed_other) = map(seen_by_the_gateway, (730, other))
+    assert padded == padded_other
+    assert handed == handed_other, f"it reads {1024 - handed} and {1024 - handed_other} bytes"
