@@ -75,8 +75,8 @@ def propose(known: Config, earlier: Chain | None, changes: Sequence[str]) -> Ame
             config = replace(config, page=hashlib.sha256(files[-1]).digest())
         elif name == "join":
             config = _with_group(config, founding.read_application(Path(value)))
-        elif name == "relays":
-            config = replace(config, relays=tuple(value.split(",")))
+        elif name in ("relays", "mirrors"):
+            config = _with_urls(config, name.removesuffix("s"), value)
         elif name == "leave":
             config = _without_group(config, value)
         elif name == "pardon":
@@ -163,7 +163,7 @@ def _check_files(present: Config, amendment: Amendment) -> None:
 def _with_group(config: Config, application: founding.Application) -> Config:
     """A group that is a member already keeps its place, and takes its new roles, host or key."""
     founding.check_machines([application], config.rules)
-    group, registries, replicas, relays = founding.entries_of(application)
+    group, registries, replicas = founding.entries_of(application)
     groups = {each.name: each for each in (*config.groups, group)}
     others = _without_group(config, group.name) if config.group(group.name) else config
     return replace(
@@ -171,8 +171,17 @@ def _with_group(config: Config, application: founding.Application) -> Config:
         groups=tuple(groups.values()),
         registries=others.registries + registries,
         replicas=others.replicas + replicas,
-        relays=tuple(dict.fromkeys(config.relays + relays)),
     )
+
+
+def _with_urls(config: Config, role: str, text: str) -> Config:
+    """`text` is "GROUP=URL,GROUP=URL". Other groups keep the URLs that they have."""
+    groups = {group.name: group for group in config.groups}
+    for name, _, url in (each.partition("=") for each in text.split(",")):
+        if name not in groups or not url:
+            raise BadInput(f"name each {role} by its group, as in {role}s=GROUP=URL")
+        groups[name] = replace(groups[name], **{f"{role}_url": url})
+    return replace(config, groups=tuple(groups.values()))
 
 
 def _without_group(config: Config, name: str) -> Config:

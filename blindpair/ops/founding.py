@@ -124,23 +124,22 @@ def urls_of(applications: Sequence[Application], role: str) -> list[str]:
     return [each.url(role) for each in running(applications, role)]
 
 
-def entries_of(
-    application: Application,
-) -> tuple[Group, tuple[Registry, ...], tuple[Replica, ...], tuple[str, ...]]:
-    """What one group adds to a configuration: itself, and any registry, replica or relay's URL."""
+def entries_of(application: Application) -> tuple[Group, tuple[Registry, ...], tuple[Replica, ...]]:
+    """What one group adds to a configuration: itself, and any registry or replica."""
     name, key = application.name, application.registry_key
     roles = tuple(role for role in Role if role.value in application.roles)
     registries = (Registry(key, application.addresses("registry")["links"], name),) if key else ()
     replicas = (
         sites.replica_at(name, a.addresses("ledger")) for a in running([application], "ledger")
     )
-    relays = urls_of([application], "relay")
-    return Group(name, application.key, roles), registries, tuple(replicas), tuple(relays)
+    relay_url = application.url("relay") if Role.RELAY in roles else ""
+    mirror_url = application.url("mirror") if Role.MIRROR in roles else ""
+    return Group(name, application.key, roles, relay_url, mirror_url), registries, tuple(replicas)
 
 
 def config_of(name: str, applications: Sequence[Application], rules: Rules) -> Config:
-    groups, registries, replicas, relays = zip(*map(entries_of, applications), strict=True)
-    return Config(name, sum(registries, ()), groups, rules, sum(replicas, ()), sum(relays, ()))
+    groups, registries, replicas = zip(*map(entries_of, applications), strict=True)
+    return Config(name, sum(registries, ()), groups, rules, sum(replicas, ()))
 
 
 def check_name(name: str) -> str:

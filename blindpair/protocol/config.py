@@ -3,9 +3,11 @@
 Founding writes the first, called the genesis. `amendments.py` says how one follows another.
 """
 
+import re
 from enum import Enum
 from pathlib import Path
 from typing import Annotated, NamedTuple
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -27,6 +29,8 @@ epoch, and whoever refuses an earlier epoch thereby refuses an earlier configura
 
 Name = Annotated[str, msgspec.Meta(pattern=r"\A[a-z0-9][a-z0-9./_-]{0,63}\Z")]
 Address = Annotated[str, msgspec.Meta(max_length=200)]  # "host:port" or a URL; empty for none
+# A name or an address, a port and a path. Whoever is given one appends a path of its own.
+_URL = re.compile(r"https?://([\w.-]+|\[[0-9a-fA-F:.]+\])(:[0-9]{1,5})?(/[\w.~-]+)*", re.ASCII)
 
 
 class Role(Enum):
@@ -130,6 +134,17 @@ class Group(Message):
     name: Name
     key: Bytes32
     roles: tuple[Role, ...] = ()
+    # A client calls these before it has a roster. Each is kept with its group, so that it goes
+    # when the group or the role does, and so that no group counts as two.
+    relay_url: Address = ""
+    mirror_url: Address = ""
+
+    def __post_init__(self) -> None:
+        for role, url in ((Role.RELAY, self.relay_url), (Role.MIRROR, self.mirror_url)):
+            if url and role not in self.roles:
+                raise BadInput(f"{self.name} may not run a {role.value}, so it has no URL for one")
+            if url and not is_url(url):
+                raise BadInput(f"the URL of {self.name}'s {role.value} is malformed")
 
 
 class Registry(Message):
@@ -153,7 +168,6 @@ class Config(Message, cache_hash=True):
     groups: tuple[Group, ...]
     rules: Rules
     replicas: tuple[Replica, ...] = ()  # a replacement takes the position of the one it replaces
-    relays: tuple[Address, ...] = ()  # URLs, from which the page fetches its first roster
     page: bytes = b""  # SHA-256 of the web page's template
     pardons: tuple[Bytes32, ...] = ()  # convicted keys whose operators may enrol new machines
     previous: tuple[Bytes32, ...] = ()  # the hashes of all earlier roots, from the genesis
@@ -166,6 +180,7 @@ class Config(Message, cache_hash=True):
         _require_distinct([registry.operator for registry in self.registries], "registry's group")
         _require_distinct([group.name for group in self.groups], "group's name")
         _require_distinct([group.key for group in self.groups], "group's key")
+        _require_distinct(list(self.relays), "relay's URL")
         if not self.registries:
             raise BadInput("a federation needs registries")
         for group in self.groups:
@@ -194,6 +209,16 @@ class Config(Message, cache_hash=True):
     def epochs(self) -> range:
         return range((self.version - 1) * EPOCHS_PER_CONFIG + 1, self.version * EPOCHS_PER_CONFIG)
 
+    @property
+    def relays(self) -> tuple[str, ...]:
+        """Their URLs, each of another group."""
+        return tuple(group.relay_url for group in self.groups if group.relay_url)
+
+    @property
+    def mirrors(self) -> tuple[str, ...]:
+        """The URLs of the page's mirrors, each of another group."""
+        return tuple(group.mirror_url for group in self.groups if group.mirror_url)
+
     def digest(self) -> bytes:
         """It is part of every roster's signature, so that none counts under another one."""
         return digest("config", encode(self))
@@ -211,6 +236,13 @@ def require_protocol(version: int, release: str) -> None:
             f"the federation uses protocol {version}, which this release does not speak; "
             f"install blindpair {release}"
         )
+
+
+def is_url(text: str) -> bool:
+    try:
+        return bool(_URL.fullmatch(text)) and urlsplit(text).port != 0
+    except ValueError:
+        return False
 
 
 def is_on_both_sides(roles: set[Role]) -> bool:

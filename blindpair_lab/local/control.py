@@ -48,7 +48,7 @@ def status(layout: Layout) -> NetworkStatus:
     if not nodes:
         return NetworkStatus(None, None, None, nodes)
     mirrors = [node for node in nodes if node.role == "mirror"]
-    pairs = zip(LocalOffice(layout.office).page_mirrors, mirrors, strict=False)
+    pairs = zip(LocalOffice(layout.office).config.mirrors, mirrors, strict=False)
     pages = (url + "/" for url, mirror in pairs if mirror.state == State.SERVING.value)
     words = (read_status(Path(node.dir)) for node in nodes if node.role == "registry")
     version = max((word.config_version for word in words if word), default=0)

@@ -44,7 +44,6 @@ class _Secrets(msgspec.Struct):
     code_by_group: dict[str, str]
     cover_code: str
     token_key: bytes
-    page_mirrors: list[str]
 
 
 class LocalOffice(Office):
@@ -52,7 +51,6 @@ class LocalOffice(Office):
         super().__init__(path)
         secrets = msgspec.json.decode(read_file(path / _SECRETS_FILE), type=_Secrets)
         self.code_by_group = secrets.code_by_group  # one member's code for each
-        self.page_mirrors = secrets.page_mirrors
         self.cover_code, self._token_key = secrets.cover_code, secrets.token_key
 
     @functools.cached_property
@@ -121,14 +119,13 @@ def found(
     replicas = [site for site in machines if site.role == "ledger"]
     if len(replicas) != REPLICA_COUNT:
         raise BadInput(f"a federation needs {REPLICA_COUNT} ledger replicas")
-    page_mirrors = [sites.url_of(site) for site in machines if site.role == "mirror"]
     config = open_office(folder, _config(Folder(folder).path, name, groups, machines, rules)).config
     key = IssuerKey.generate()
-    secrets = _Secrets({group: new_code() for group in groups}, new_code(), key.pem(), page_mirrors)
+    secrets = _Secrets({group: new_code() for group in groups}, new_code(), key.pem())
     publication = Publication((key.public.encoded,), token_key_since_s=int(time.time()))
     write_atomically(folder / _SECRETS_FILE, msgspec.json.encode(secrets))
     write_atomically(folder / sites.PUBLICATION_FILE, encode(publication))
-    write_atomically(folder / page.LAUNCHER_FILE, page.render_launcher(config, page_mirrors))
+    write_atomically(folder / page.LAUNCHER_FILE, page.render_launcher(config, config.mirrors))
     office = LocalOffice(folder)
     _found_ledger(folder, config, replicas)
     _admit(office, [site for site in machines if site.role != "ledger"])
@@ -143,22 +140,20 @@ def _config(
         for site in machines
         if site.role == "registry"
     )
-    members = tuple(
-        Group(group, group_signer(folder, group).public, _roles_of(group, machines))
-        for group in groups
-    )
+    members = tuple(_group(name, group_signer(folder, name).public, machines) for name in groups)
     replicas = tuple(
         sites.replica_at(site.operator, {name: port.address for name, port in site.ports.items()})
         for site in machines
         if site.role == "ledger"
     )
-    relays = tuple(sites.url_of(site) for site in machines if site.role == "relay")
-    return Config(name, registries, members, rules, replicas, relays)
+    return Config(name, registries, members, rules, replicas)
 
 
-def _roles_of(group: str, machines: Sequence[Site]) -> tuple[Role, ...]:
-    running = {site.role for site in machines if site.operator == group}
-    return tuple(role for role in Role if role.value in running)
+def _group(name: str, key: bytes, machines: Sequence[Site]) -> Group:
+    ours = [site for site in machines if site.operator == name]
+    roles = tuple(role for role in Role if any(site.role == role.value for site in ours))
+    urls = {site.role: sites.url_of(site) for site in ours if "http" in site.ports}
+    return Group(name, key, roles, urls.get("relay", ""), urls.get("mirror", ""))
 
 
 def group_signer(folder: Path, group: str) -> Signer:

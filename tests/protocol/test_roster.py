@@ -147,3 +147,18 @@ def test_plain_http_is_enrolled_only_on_loopback(url: str, is_safe: bool) -> Non
     enrolment = federation.enrolment(federation.add(Role.ISSUER, "front", url=url))
     with contextlib.nullcontext() if is_safe else pytest.raises(PeerFault, match="https"):
         check_enrolment(federation.config, enrolment)
+
+
+@pytest.mark.parametrize(
+    "url", ["https://[2001:db8::1:7409", "https://a.test/?", "https://a.test:99999", "a.test"]
+)
+def test_a_relays_url_is_well_formed(url: str) -> None:
+    with pytest.raises(BadInput, match="malformed"):
+        Group("front", bytes(32), (Role.RELAY,), relay_url=url)
+
+
+def test_a_url_goes_with_its_role() -> None:
+    with pytest.raises(BadInput, match="may not run a relay"):
+        Group("gate", bytes(32), (Role.GATEWAY,), relay_url="https://a.test")
+    with pytest.raises(BadInput, match="may not run a mirror"):
+        Group("front", bytes(32), (Role.RELAY,), mirror_url="https://a.test")

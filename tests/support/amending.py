@@ -30,6 +30,12 @@ def amended(
     return later, amendments.extend(chain or amendments.extend(None, config, {}), later, signatures)
 
 
+def with_relays(config: Config, **url_by_group: str) -> Config:
+    """Each of those groups must have the role already."""
+    groups = (replace(g, relay_url=url_by_group.get(g.name, g.relay_url)) for g in config.groups)
+    return replace(config, groups=tuple(groups))
+
+
 def roster_under(
     config: Config, chain: Chain, listing: Listing, registries: list[Signer], epoch: int = 0
 ) -> SignedRoster:

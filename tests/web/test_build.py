@@ -8,10 +8,10 @@ import sys
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from blindpair.ops import page
 from blindpair.protocol.launching import render_page
+from tests.support.amending import with_relays
 from tests.support.federation import Federation
 from tests.web import vectors
 
@@ -37,7 +37,7 @@ def test_the_page_builds_the_same_twice_and_in_any_folder(tmp_path: Path) -> Non
 
 
 def rendered(relay: str) -> bytes:
-    config = replace(Federation().config, relays=(relay,))
+    config = with_relays(Federation().config, front=relay)
     return render_page(page.template(page.PAGE_FILE).encode(), config)
 
 

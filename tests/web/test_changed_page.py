@@ -56,7 +56,7 @@ async def test_a_changed_page_reads_only_those_who_come_without_the_launcher(
         return path.as_uri()
 
     office = LocalOffice(visit.network.layout.office)
-    honest = office.page_mirrors[0]
+    honest = office.config.mirrors[0]
     page, proof = await get(honest), await get(honest + PROOF_PATH)
     async with (
         recorder(raw_reply(200, b"")) as (port, log),

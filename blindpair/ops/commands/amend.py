@@ -14,7 +14,7 @@ Changes = Annotated[
     typer.Argument(
         help="RULE=VALUE, model=NAME_OR_FILE, page=release or page=FILE, pardon=MACHINE_KEY, "
         "join=APPLICATION (also for a group whose roles change), leave=GROUP, "
-        "or relays=URL,URL (where the page looks for its first roster)."
+        "or relays=GROUP=URL and mirrors=GROUP=URL (where clients call those groups)."
     ),
 ]
 

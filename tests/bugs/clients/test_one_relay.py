@@ -15,7 +15,7 @@ from blindpair.protocol.enrolment import check_enrolment
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH
 from tests.bugs.clients.conftest import Stage
 from tests.client.test_client import ANSWER, answer
-from tests.support.amending import amended, roster_under
+from tests.support.amending import amended, roster_under, with_relays
 from tests.support.federation import Federation
 from tests.support.known_bugs import known_bug
 
@@ -117,7 +117,8 @@ async def test_a_relay_that_was_amended_away_hears_no_more_of_a_client(
     async with serving(noted) as old, serving(lambda: current) as new:  # type: ignore[has-type]
         former, present = f"http://127.0.0.1:{old}", f"http://127.0.0.1:{new}"
         stage.name_relays(former)
-        config, chain = amended(federation.config, federation.groups.values(), relays=(present,))
+        groups = with_relays(federation.config, front=present).groups
+        config, chain = amended(federation.config, federation.groups.values(), groups=groups)
         federation.machines = [m for m in federation.machines if m.role is not Role.RELAY]
         federation.add(Role.RELAY, "front", url=present)
         current = roster_under(config, chain, federation.listing(), federation.registries)

@@ -56,7 +56,6 @@ def test_a_founding_group_can_change_its_keys(apart: Apart) -> None:
     readmit(apart, "hazel-anew", "hazel")
 
 
-@known_bug("C16", "")
 def test_a_group_that_leaves_is_no_longer_called_by_every_client(apart: Apart) -> None:
     apart.apply("maple", GROUPS["dunes"])
     (theirs,) = GroupFolder(apart.root / "alder").config.relays
@@ -64,11 +63,20 @@ def test_a_group_that_leaves_is_no_longer_called_by_every_client(apart: Apart) -
     assert theirs not in proposed(apart, join, "leave=dunes").config.relays
 
 
-@known_bug("F13", "")
+def test_a_group_that_gives_up_its_relay_is_no_longer_called(apart: Apart) -> None:
+    apart.apply("maple", "relay")
+    apart.apply("dunes", "issuer", GroupFolder(apart.root / "dunes").application.host)
+    (theirs,) = GroupFolder(apart.root / "alder").config.relays
+    joins = (f"join={apart.root / name / name}.application" for name in ("maple", "dunes"))
+    assert theirs not in proposed(apart, *joins).config.relays
+
+
 def test_a_mistyped_relay_is_refused_or_harmless(apart: Apart) -> None:
-    """Every registry and mirror renders the page, and so exits, again at every start."""
-    with contextlib.suppress(BadInput):
-        render_page(b"", proposed(apart, "relays=https://[2001:db8::1:7409").config)
+    """Every registry and mirror renders the page, and must be able to."""
+    with pytest.raises(BadInput, match="malformed"):
+        proposed(apart, "relays=dunes=https://[2001:db8::1:7409")
+    config = proposed(apart, "relays=dunes=https://[2001:db8::1]:7409").config
+    assert render_page(b"{{reach}}", config) == b"https:"
 
 
 @known_bug("F16", "")

@@ -2,7 +2,7 @@ import { isCutOff } from "../client/calls.ts";
 import { Mirror } from "../client/mirror.ts";
 import { IS_FROM_WEBSITE, type Purse } from "../client/purse.ts";
 import { Wallet } from "../client/wallet.ts";
-import { openConfig } from "../protocol/config.ts";
+import { openConfig, relaysOf } from "../protocol/config.ts";
 import { invite } from "./compose.ts";
 import { blank, page, welcome } from "./elements.ts";
 import { armExit } from "./exit.ts";
@@ -18,7 +18,7 @@ const LOOK_EVERY_MS = 500;
 
 const federation = readFederation();
 const config = openConfig(federation.config, federation.root);
-const mirror = new Mirror(config, config.relays);
+const mirror = new Mirror(config, relaysOf(config));
 
 async function open(purse: Purse): Promise<void> {
   const visit = new Visit(mirror, new Wallet(purse), showCrowd);

@@ -62,7 +62,14 @@ export const Rules = message({
 });
 export type Rules = Of<typeof Rules>;
 
-export const Group = message({ name: Name, key: id, roles: list(Role) });
+/** Each URL is empty unless the group has that role. */
+export const Group = message({
+  name: Name,
+  key: id,
+  roles: list(Role),
+  relayUrl: Address,
+  mirrorUrl: Address,
+});
 export const Registry = message({ key: id, address: Address, operator: Name });
 export const Replica = message({
   operator: Name,
@@ -76,7 +83,6 @@ export const Config = message({
   groups: list(Group),
   rules: Rules,
   replicas: list(Replica),
-  relays: list(Address),
   page: bytes(),
   pardons: list(id),
   previous: list(id),
@@ -112,6 +118,11 @@ function follow(known: Config, encoded: Bytes) {
   } catch {
     throw new PeerFault("the configuration does not follow from the one that we know");
   }
+}
+
+/** The relays' URLs, each of another group. */
+export function relaysOf(config: Config): string[] {
+  return config.groups.map(({ relayUrl }) => relayUrl).filter(Boolean);
 }
 
 export function isOnIdentitySide(role: Role): boolean {
