@@ -285,16 +285,17 @@ def _channel(replica: str, office: Path) -> Any:
 
 def _read_accounts(replica: str, office: Path) -> dict[str, Any] | None:
     """By docs/protocol/federation.md alone, without the project's code for the ledger."""
-    every = rpc.RequestOp(request_range=rpc.RangeRequest(key=b"accounts/", range_end=b"accounts0"))
-    request = rpc.TxnRequest(success=[rpc.RequestOp(request_txn=rpc.TxnRequest(success=[every]))])
+    through_log = rpc.TxnRequest(success=[rpc.RequestOp(request_txn=rpc.TxnRequest())])
+    every = rpc.RangeRequest(key=b"accounts/", range_end=b"accounts0", serializable=True)
     try:
         with _channel(replica, office) as channel:
-            reply = rpc.KVStub(channel).Txn(request, timeout=2)
+            every.revision = rpc.KVStub(channel).Txn(through_log, timeout=2).header.revision
+            reply = rpc.KVStub(channel).Range(every, timeout=2)
     except grpc.RpcError:
         return None
     return {
         each.key.decode().removeprefix("accounts/"): _in_hex(msgspec.msgpack.decode(each.value[8:]))
-        for each in reply.responses[0].response_txn.responses[0].response_range.kvs
+        for each in reply.kvs
         if not each.key.startswith((b"accounts/batch", b"accounts/draw/", b"accounts/grant/"))
     }
 

@@ -6,7 +6,7 @@ could still read everything (GHSA-rfx7-8w68-q57q).
 
 from typing import Any, NamedTuple
 
-from blindpair.ledger import codes, records, reports
+from blindpair.ledger import codes, records, reports, shapes
 from blindpair.ledger.store import NO_KEY
 from blindpair.protocol.rotation import BALLOTS
 
@@ -40,43 +40,19 @@ BY_ROLE = {
 }
 
 
-def may_read(rights: Rights, request: Any) -> bool:
-    """`request` is a range or a comparison: whether a comparison holds tells of the key too."""
-    if request.range_end:
-        return _is_within(request, rights.scan)
-    return _is_within(request, (NO_KEY, *rights.get, *rights.scan, *rights.write))
-
-
-def may_transact(rights: Rights, transaction: Any) -> bool:
-    """Both branches are checked, at every depth."""
-    operations = (*transaction.success, *transaction.failure)
-    return all(may_read(rights, each) for each in transaction.compare) and all(
-        _may_operate(rights, each) for each in operations
-    )
-
-
-def _may_operate(rights: Rights, operation: Any) -> bool:
-    match operation.WhichOneof("request"):
-        case "request_range":
-            return may_read(rights, operation.request_range)
-        case "request_put":
-            return _may_write(rights, operation.request_put.key)
-        case "request_delete_range":
-            request = operation.request_delete_range
-            return not request.range_end and _may_write(rights, request.key)
-        case "request_txn":
-            return may_transact(rights, operation.request_txn)
-    return False
-
-
-def _may_write(rights: Rights, key: bytes) -> bool:
-    return key.decode("latin-1").startswith(rights.write)
-
-
-def _is_within(request: Any, prefixes: tuple[str, ...]) -> bool:
+def may_list(rights: Rights, request: Any) -> bool:
     """If both ends of a range begin with a prefix, so does every key between them."""
-    first = request.key.decode("latin-1")
-    if not request.range_end:
-        return bool(first.startswith(prefixes))
-    end = request.range_end.decode("latin-1")
-    return any(first.startswith(prefix) and end.startswith(prefix) for prefix in prefixes)
+    shapes.check_listing(request)
+    first, end = request.key.decode("latin-1"), request.range_end.decode("latin-1")
+    return any(first.startswith(prefix) and end.startswith(prefix) for prefix in rights.scan)
+
+
+def may_transact(rights: Rights, request: Any) -> bool:
+    readable = (NO_KEY, *rights.get, *rights.scan, *rights.write)
+    for part in shapes.read_batch(request):
+        # Whether a comparison holds tells of its key too.
+        if not all(key.startswith(readable) for key in (*part.reads, *part.versions, *part.values)):
+            return False
+        if not all(key.startswith(rights.write) for key in part.writes):
+            return False
+    return True

@@ -61,7 +61,7 @@ def ways_to_read(key: bytes, end: bytes) -> Iterator[Any]:
 
 
 def put(key: str) -> Any:
-    request = rpc.PutRequest(key=key.encode(), prev_kv=True)
+    request = rpc.PutRequest(key=key.encode())
     return nested(rpc.TxnRequest(success=[rpc.RequestOp(request_put=request)]))
 
 

@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import grpc
 from aetcd import rpc
 
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger import rights
 from blindpair.ledger.connection import MAX_REQUEST_BYTES, REDIAL_OPTIONS, call_once
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
@@ -41,7 +41,7 @@ def _may_manage(held: Rights, _: object) -> bool:
 _SERVICES = {
     "etcdserverpb.KV": {
         "Txn": _Call(rpc.TxnRequest, rights.may_transact),
-        "Range": _Call(rpc.RangeRequest, rights.may_read),
+        "Range": _Call(rpc.RangeRequest, rights.may_list),
     },
     "etcdserverpb.Maintenance": {"Status": _Call(rpc.StatusRequest, _may_manage)},
     "etcdserverpb.Cluster": {
@@ -81,12 +81,14 @@ async def guarding(settings: Settings) -> AsyncIterator[None]:
 
 def _handler(upstream: Any, call: _Call) -> Any:
     async def handle(request: Any, context: Any) -> Any:
-        (name,) = context.auth_context()["x509_common_name"]
-        held = _RIGHTS_BY_NAME.get(name.decode())
-        if held is None or not call.is_allowed(held, request):
-            await context.abort(grpc.StatusCode.PERMISSION_DENIED)
         # etcd is sent what we checked, encoded afresh: it might read the caller's bytes otherwise.
         request.DiscardUnknownFields()
+        (name,) = context.auth_context()["x509_common_name"]
+        held, is_allowed = _RIGHTS_BY_NAME.get(name.decode()), False
+        with contextlib.suppress(PeerFault):
+            is_allowed = held is not None and call.is_allowed(held, request)
+        if not is_allowed:
+            await context.abort(grpc.StatusCode.PERMISSION_DENIED)
         try:
             return await call_once(upstream, request.SerializeToString())
         except Unavailable:

@@ -10,7 +10,7 @@ import pytest
 from aetcd import rpc
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError
+from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger.store import Store
 from blindpair.net import links
@@ -122,7 +122,6 @@ async def test_an_invitation_for_one_machine_holds_one_link(registries: Registri
     assert count <= 1
 
 
-@known_bug("F6", "")
 async def test_a_key_that_is_not_text_stops_no_registry(
     ledger: LocalLedger, registries: Registries
 ) -> None:
@@ -131,7 +130,9 @@ async def test_a_key_that_is_not_text_stops_no_registry(
     """
     async with Store(ledger.settings_of("registry")) as store:
         put = rpc.PutRequest(key=archive.PREFIX.encode() + b"\x80", value=bytes(8))
-        await store._batcher.submit(rpc.TxnRequest(success=[rpc.RequestOp(request_put=put)]))
+        write = rpc.TxnRequest(success=[rpc.RequestOp(request_put=put)])
+        with contextlib.suppress(Unavailable):  # The gate may refuse it.
+            await store._batcher.submit(write)
     await asyncio.sleep(archive.REREAD_S + 5)
     dead = {
         at: registries._tasks.pop(at).exception() for at in range(3) if registries._tasks[at].done()

@@ -77,7 +77,6 @@ async def commits_within(ledger: LocalLedger, seconds: float) -> bool:
     return False
 
 
-@known_bug("L1", "")
 async def test_a_read_with_an_unknown_sort_target_does_not_end_the_ledger(
     ledger: LocalLedger,
 ) -> None:
@@ -97,7 +96,6 @@ async def test_a_read_with_an_unknown_sort_target_does_not_end_the_ledger(
         ("registry", archive.PREFIX),  # every registry lists it at its start, and every 30 s
     ],
 )
-@known_bug("L3", "")
 async def test_a_key_that_is_not_text_does_not_end_every_reader(
     ledger: LocalLedger, role: str, prefix: str
 ) -> None:
@@ -107,7 +105,6 @@ async def test_a_key_that_is_not_text_does_not_end_every_reader(
         await (read_recalls(honest) if role == "gateway" else honest.list(prefix))
 
 
-@known_bug("L3", "")
 async def test_a_key_that_is_not_text_does_not_end_the_status(ledger: LocalLedger) -> None:
     await send(ledger, "gateway", put(b"status/gateway/\xfe", b""))
     async with Store(ledger.settings) as office:

@@ -10,7 +10,7 @@ import pytest
 from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.connection import Replica, call_once
+from blindpair.ledger.connection import Replica, call_once, through_log
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.ops.group import GroupFolder
@@ -78,13 +78,12 @@ def test_the_ledger_serves_while_an_amendment_replaces_a_replica(apart: Apart) -
     ],
     ids=["gateway", "issuer", "registry"],
 )
-@known_bug("L3", "")
 def test_one_key_does_not_end_every_process_of_a_role(apart: Apart, node: str, key: bytes) -> None:
     async def write() -> None:
         replica = Replica(replica_of(apart, "alder"), Credentials(apart.root / node))
         put = rpc.RequestOp(request_put=rpc.PutRequest(key=key))
         with contextlib.suppress(Unavailable):
-            await call_once(replica.keys.Txn, rpc.TxnRequest(success=[put]))
+            await call_once(replica.keys.Txn, through_log([rpc.TxnRequest(success=[put])]))
         await replica.close()
 
     asyncio.run(write())
