@@ -109,3 +109,4 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 Independent reviews of 58be72e named each bug with a letter and a number. Their tests are in `tests/bugs/`.
 
+- [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial.

@@ -1,13 +1,13 @@
 """What the audit's taps write down, each process in a file of its own."""
 
 import os
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
 from blindpair.mpc.job import Job
+from blindpair_lab import clock
 from blindpair_lab.audit.facts import Secret
 from blindpair_lab.local.layout import Layout
 
@@ -87,7 +87,7 @@ class Spool:
         self._file = (folder / str(os.getpid())).open("ab", buffering=0)
 
     def write(self, entry: Traffic | Truth) -> None:
-        data = msgspec.msgpack.encode((time.time(), entry))
+        data = msgspec.msgpack.encode((clock.unix_s(), entry))
         self._file.write(len(data).to_bytes(_LENGTH_BYTES) + data)
 
 

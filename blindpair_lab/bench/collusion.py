@@ -25,6 +25,7 @@ from blindpair.net.member import State, background, read_status
 from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import decode_config
 from blindpair.protocol.roster import Roster
+from blindpair_lab import clock
 from blindpair_lab.cheating.colluders import Coalition, Ring
 from blindpair_lab.local.network import MODEL, Network, launch
 from blindpair_lab.local.notes import CoverManifests, Notes
@@ -70,7 +71,7 @@ class Scene:
             self._recruit()
             await _until(self._evicted)
             if self._evicted() and (canaries := self._forged_canaries()):
-                self.outcome.conviction_s = round(time.time() - min(canaries), 1)
+                self.outcome.conviction_s = round(clock.unix_s() - min(canaries), 1)
             await asyncio.sleep(_UNDER_WAY_S)
         self._count()
 

@@ -3,11 +3,11 @@
 import asyncio
 import math
 import os
-import time
 from pathlib import Path
 
 from blindpair.net.links import HANDSHAKES_PER_S
 from blindpair.net.member import background
+from blindpair_lab import clock
 from blindpair_lab.fleet import player, testimony, verdict
 from blindpair_lab.fleet.script import Machines, Map, write_script
 from blindpair_lab.fleet.steady import Steady
@@ -30,7 +30,7 @@ async def measure(folder: Path, traffic: Traffic, workers: int, seed: int) -> tu
     layout, gathered = Layout(folder / "fleet"), folder / "testimony"
     write_script(layout, _map(address, traffic, workers), generate(traffic, seed))
     gathered.mkdir()
-    start_unix_s = time.time() + _START_S + 2 * traffic.volunteers / HANDSHAKES_PER_S
+    start_unix_s = clock.unix_s() + _START_S + 2 * traffic.volunteers / HANDSHAKES_PER_S
     async with background(player.play(layout, address, start_unix_s, gathered)):
         while not testimony.path_of(gathered, address, testimony.OfAskers).exists():  # noqa: ASYNC110
             await asyncio.sleep(1)

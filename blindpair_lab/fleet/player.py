@@ -8,6 +8,7 @@ from pathlib import Path
 from blindpair.base.errors import BadInput
 from blindpair.net.member import background
 from blindpair.ops.roles import allow_many_files
+from blindpair_lab import clock
 from blindpair_lab.fleet import testimony
 from blindpair_lab.fleet.machine import LocalFaults, Machine
 from blindpair_lab.fleet.meter import Meter
@@ -50,7 +51,7 @@ class _Player:
     def __init__(self, machine: Machine, witness: Witness, out: Path) -> None:
         self._machine, self._witness, self._out = machine, witness, out
         self._script, self._address, self._layout = machine.script, machine.address, machine.layout
-        self._origin_s = time.monotonic() + machine.start_unix_s - time.time()
+        self._origin_s = machine.start_unix_s - clock.BOOTED_AT_UNIX_S
         self._faults, self._meter = LocalFaults(machine, self._now), Meter(machine.address)
         self._crowds: dict[str, Process] = {}
         self._digests: dict[int, bytes] = {}

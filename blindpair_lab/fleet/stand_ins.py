@@ -5,7 +5,6 @@ Each is the real node, with its own keys and links, around the sketch of the eng
 
 import asyncio
 import contextlib
-import time
 from dataclasses import dataclass
 from pathlib import Path
 from unittest.mock import patch
@@ -25,6 +24,7 @@ from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Roster, SignedRoster
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.channels import Watch
+from blindpair_lab import clock
 from blindpair_lab.local.program import Program
 from blindpair_lab.simulation.sketch import Likeness, continuation, sketch_engine
 from blindpair_lab.trial.references import is_valid
@@ -80,13 +80,13 @@ def _transcript(manifest: bytes, index: int) -> Transcript:
 
 
 async def _live(member: StandIn) -> None:
-    await asyncio.sleep(member.joins_at_unix_s - time.time())
+    await asyncio.sleep(member.joins_at_unix_s - clock.unix_s())
     settings = read_settings(member.folder / SETTINGS_FILE, volunteer.Settings)
     paths = {each: str(member.folder / getattr(settings, each)) for each in _PATHS}
     engine = sketch_engine(_TOKENS_PER_EXCHANGE, Likeness(_EXCHANGE_S, _CATCH_UP_S, _transcript))
     node = volunteer.Node(replace(settings, **paths), engine)
     with patch.object(node, "_drain", lambda: asyncio.sleep(0)), contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(member.dies_at_unix_s - time.time()):
+        async with asyncio.timeout(member.dies_at_unix_s - clock.unix_s()):
             await node.run()
     (member.folder / STATUS_FILE).unlink(missing_ok=True)
 

@@ -8,7 +8,6 @@ and mirrors time every call, and a relay marks each client by holding up its pol
 import asyncio
 import contextlib
 import re
-import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from random import Random
@@ -26,6 +25,7 @@ from blindpair.ledger.replica import gate
 from blindpair.ledger.store import StoreSettings
 from blindpair.net import http
 from blindpair.protocol.ohttp import RELAY_PREFIX
+from blindpair_lab import clock
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.ports import LOOPBACK
 from blindpair_lab.local.taps import after
@@ -67,10 +67,10 @@ def watch_callers(notes: Notes) -> None:
     async def timing(server: http._Server, request: Any) -> object:
         address = request.remote
         if request.path.startswith(RELAY_PREFIX) and address != LOOPBACK:  # which is cover's
-            since_s = time.time() - first_polls_s.setdefault(address, time.time())
+            since_s = clock.unix_s() - first_polls_s.setdefault(address, clock.unix_s())
             if since_s > FIRST_MARK_AFTER_S:
-                await asyncio.sleep(rest_of_mark_s(address, time.time()))
-        notes.append(_CALLS, f"{time.time()} {address}")
+                await asyncio.sleep(rest_of_mark_s(address, clock.unix_s()))
+        notes.append(_CALLS, f"{clock.unix_s()} {address}")
         return await handle(server, request)
 
     mock.patch.object(http._Server, "_handle", timing).start()
@@ -88,7 +88,7 @@ def watch_gate(notes: Notes) -> None:
 
     def note(_: object, request: bytes, __: object) -> None:
         for key in dict.fromkeys(_TOKEN_KEY.findall(request)):
-            notes.append(_WRITES, f"{time.time()} {key.decode()}")
+            notes.append(_WRITES, f"{clock.unix_s()} {key.decode()}")
 
     after(gate, "call_once", note)
 
@@ -104,7 +104,7 @@ async def pry_into_ledger(notes: Notes, store: StoreSettings) -> None:
                 with contextlib.suppress(grpc.aio.AioRpcError, Unavailable):
                     async for pair in way(replica, prefix.encode()):
                         if _TOKEN_KEY.fullmatch(pair.key):
-                            notes.append(_WRITES, f"{time.time()} {pair.key.decode()}")
+                            notes.append(_WRITES, f"{clock.unix_s()} {pair.key.decode()}")
                         kept.append(pair.key + pair.value)  # for the audit to find in memory
             await asyncio.sleep(_TRY_AGAIN_S)
     finally:

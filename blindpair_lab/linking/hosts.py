@@ -1,6 +1,5 @@
 """What pairs' links carry on a running network, noted in the volunteers' own processes."""
 
-import time
 from collections.abc import Iterator
 
 import msgspec
@@ -11,6 +10,7 @@ from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.core import Volunteer
 from blindpair.volunteer.switchboard import Switchboard
+from blindpair_lab import clock
 from blindpair_lab.linking.view import Packet, Stint
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.notes import Notes
@@ -45,7 +45,7 @@ def watch_host(notes: Notes) -> None:
     def received(_: Volunteer, channel: Channel, data: bytes, __: None) -> None:
         run = decode_from_gateway(data) if channel.peer is Peer.GATEWAY else None
         if isinstance(run, Run) and run.part.seat is Seat.HOST_A:
-            manifest, packet = run.part.manifest, Packet(time.time(), len(data))
+            manifest, packet = run.part.manifest, Packet(clock.unix_s(), len(data))
             pair, epoch = b"".join(manifest.terms.committee.hosts), manifest.terms.epoch
             note(_Started(manifest.id(), packet, pair, channel.key, manifest.holder, epoch))
 
@@ -53,7 +53,7 @@ def watch_host(notes: Notes) -> None:
         for each in message.messages if isinstance(message, Bundle) else (message,):
             if isinstance(each, Tokens):
                 count = len(each.sealed) // SEALED_TOKEN_BYTES
-                note(_Streamed(each.manifest, Packet(time.time(), count)))
+                note(_Streamed(each.manifest, Packet(clock.unix_s(), count)))
 
     after(Volunteer, "receive", received)
     after(Switchboard, "send", sent)

@@ -10,7 +10,6 @@ import asyncio
 import contextlib
 import random
 import re
-import time
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -21,6 +20,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import Run, decode_from_gateway
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.core import Volunteer
+from blindpair_lab import clock
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.taps import after
 
@@ -96,7 +96,7 @@ async def _knock(notes: Notes, follower: Follower, roles: tuple[Role, ...]) -> N
 
 def _note_names(notes: Notes, frame: bytes) -> None:
     if names := _names_in(frame):
-        notes.append(_HEARD, " ".join([str(time.time()), *map(bytes.hex, names)]))
+        notes.append(_HEARD, " ".join([str(clock.unix_s()), *map(bytes.hex, names)]))
 
 
 def _names_in(frame: bytes) -> set[bytes]:

@@ -10,6 +10,7 @@ import msgspec
 from blindpair.gateway.attempt import Attempt, State
 from blindpair.gateway.core import Core, Effect, Send
 from blindpair.protocol.dispatch import Run
+from blindpair_lab import clock
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.taps import after
 
@@ -38,10 +39,9 @@ _decoder = msgspec.json.Decoder(Passage)
 
 def watch_gateway(notes: Notes) -> None:
     running: dict[Attempt, Passage] = {}
-    offset_s = time.time() - time.monotonic()
 
     def unix(at_s: float) -> float:
-        return round(at_s + offset_s, 6)
+        return round(clock.BOOTED_AT_UNIX_S + at_s, 6)
 
     def started(core: Core, effects: list[Effect]) -> None:
         """In the order in which questions leave. The core's own tables are in order of arrival."""

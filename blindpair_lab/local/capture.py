@@ -6,7 +6,6 @@ Local HTTP is not encrypted, so its bytes are kept as well. All else is TLS.
 import itertools
 import os
 import struct
-import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from blindpair_lab import clock
 from blindpair_lab.local.layout import Layout
 
 _PLAIN_PORT = "http"
@@ -60,7 +60,7 @@ class Capture:
 
     def note(self, flow: int, data: bytes, is_from_caller: bool) -> None:
         size = len(data) if is_from_caller else -len(data)
-        self._packets.write(_PACKET.pack(flow, time.time(), size))
+        self._packets.write(_PACKET.pack(flow, clock.unix_s(), size))
         if flow in self._plain:
             self._bytes.write(data)
 

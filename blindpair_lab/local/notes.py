@@ -1,10 +1,10 @@
 """Small files through which the lab talks to its wrappers inside a node's process."""
 
 import os
-import time
 from collections.abc import Iterable
 
 from blindpair.net.folder import write_atomically
+from blindpair_lab import clock
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, Orders, Trick
 from blindpair_lab.local.layout import Layout
 
@@ -64,7 +64,7 @@ class Notes:
         return frozenset(self.lines("keys"))
 
     def note_corruption(self, manifest: bytes) -> None:
-        self.append("corruptions", f"{time.time()} {manifest.hex()}", durable=True)
+        self.append("corruptions", f"{clock.unix_s()} {manifest.hex()}", durable=True)
 
     def note_false_output(self, manifest: bytes) -> None:
         self.append("false-outputs", manifest.hex(), durable=True)
@@ -86,7 +86,7 @@ class Notes:
 
     def note_cover_attempt(self, manifest: bytes, committee: Iterable[bytes]) -> None:
         self.append(
-            "attempts", " ".join([str(time.time()), *map(bytes.hex, (manifest, *committee))])
+            "attempts", " ".join([str(clock.unix_s()), *map(bytes.hex, (manifest, *committee))])
         )
 
     def cover_attempts(self) -> list[tuple[float, str, list[str]]]:

@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
 from unittest.mock import patch
 
 from prometheus_client import generate_latest
@@ -11,6 +12,7 @@ from prometheus_client import generate_latest
 from blindpair.client.events import Attempting, Event
 from blindpair.client.wallet import Wallet
 from blindpair.cover import node as cover
+from blindpair.net import logs
 from blindpair.net.member import background
 from blindpair.net.metrics import Snapshot
 from blindpair.ops.roles import Run, run_node
@@ -19,6 +21,7 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer import node as volunteer
+from blindpair_lab import clock
 from blindpair_lab.audit.plants import plant_leaks
 from blindpair_lab.audit.wiretaps import NodeTaps
 from blindpair_lab.audit.workers import tap_workers
@@ -64,7 +67,8 @@ class Program:
         }
         settings_file = Layout(self.root).nodes / self.name / SETTINGS_FILE
         # A trial needs every figure exact and at once, which no real node gives anybody.
-        with patch.object(Snapshot, "read", lambda _: generate_latest()):
+        exact_figures = patch.object(Snapshot, "read", lambda _: generate_latest())
+        with exact_figures, patch.object(logs, "time", SimpleNamespace(time=clock.unix_s)):
             run = runs.get(self.role, module_of(self.role).run)
             run_node(self.role, settings_file, self._curiously(run) if self.plan.curious else run)
 

@@ -16,6 +16,7 @@ import msgspec
 from blindpair.ledger.store import Store
 from blindpair.model.tokenizer import CONTEXT_TOKENS
 from blindpair.net.member import background
+from blindpair_lab import clock
 from blindpair_lab.audit.inquiry import Inquiry
 from blindpair_lab.audit.seizure import Seizures
 from blindpair_lab.linking.live import STRONGEST, link
@@ -138,7 +139,7 @@ class _Trial:
         self._workload, self._network, self._crowds = workload, network, crowds
         self._asks, self._people = workload.asks, people
         self._origin_s = time.monotonic() + DRAW_AHEAD_S
-        self._origin_unix_s, self._seizures = time.time() + DRAW_AHEAD_S, seizures
+        self._origin_unix_s, self._seizures = clock.BOOTED_AT_UNIX_S + self._origin_s, seizures
         self._witness = Witness(network, store, self._origin_unix_s)
         self._faults = Faults(network, self._now, random.Random(0), seizures)
 

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import dataclasses
 import json
-import time
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -13,6 +12,7 @@ from blindpair.ledger import meter
 from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.store import Store
+from blindpair_lab import clock
 from blindpair_lab.linking.passages import Passage, read_passages
 from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes
@@ -70,7 +70,7 @@ class Witness:
         return None
 
     def _now(self) -> float:
-        return time.time() - self._origin_unix_s
+        return clock.unix_s() - self._origin_unix_s
 
     def removals(self) -> list[Removal]:
         lines = (line for node in self._network.of_role("registry") for line in self._log(node))

@@ -1,7 +1,6 @@
 """Curious nodes, with all their credentials and clocks, beside people who use the stock `ask`."""
 
 import asyncio
-import time
 from pathlib import Path
 from random import Random
 
@@ -9,6 +8,7 @@ import numpy as np
 import pytest
 
 from blindpair.protocol.dispatch import Run
+from blindpair_lab import clock
 from blindpair_lab.linking.attacker import assess
 from blindpair_lab.linking.curious import Call, Write, read_calls, read_writes, rest_of_mark_s
 from blindpair_lab.linking.view import Packet, Stint, View, Visit
@@ -31,7 +31,7 @@ async def test_an_issuer_hears_nothing_of_a_question_and_can_read_nothing_of_its
     tmp_path: Path,
 ) -> None:
     async with launch(tmp_path, Plan(volunteers=8, curious=True, signed_in=True)) as network:
-        began_at_s = time.time()
+        began_at_s = clock.unix_s()
         for _ in range(ASKS):
             asked = await asyncio.to_thread(
                 blindpair, "ask", "--dir", tmp_path, "--max-tokens=8", "?"

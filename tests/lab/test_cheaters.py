@@ -1,7 +1,6 @@
 """Cheaters among real processes: no wrong answer, the guilty evicted, and nobody else."""
 
 import contextlib
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -14,6 +13,7 @@ from blindpair.ops.evidence import describe_evidence
 from blindpair.ops.office import Office
 from blindpair.protocol.assignment import HEARERS, Committee
 from blindpair.protocol.envelopes import Seat
+from blindpair_lab import clock
 from blindpair_lab.cheating.cheaters import framing_client
 from blindpair_lab.cheating.orders import Orders, Trick
 from blindpair_lab.local.notes import Notes
@@ -105,7 +105,7 @@ async def test_a_member_that_never_signs_its_lie_is_separated_from_its_victim(
     couple = sorted(first.members[each].hex()[:8] for each in (seat, victim))
     log = trial.network.layout.log(trial.network.nodes("registry")[0].name)
     wait_until(lambda: '"machine": "{}", "partner": "{}"'.format(*couple) in log.read_text())
-    assert time.time() - trial.notes(first.members[seat]).corruptions()[-1][0] < EXCLUSION_S
+    assert clock.unix_s() - trial.notes(first.members[seat]).corruptions()[-1][0] < EXCLUSION_S
     assert trial.evicted() == trial.guilty
 
 
@@ -123,7 +123,7 @@ async def test_a_signed_lie_evicts_the_liar(trial: Trial, seat: Seat, trick: Tri
     cheater = first.members[seat]
     trial.guilty.add(trial.name_of(cheater))
     wait_until(lambda: trial.name_of(cheater) in trial.evicted())
-    assert time.time() - trial.notes(cheater).corruptions()[-1][0] < EXCLUSION_S
+    assert clock.unix_s() - trial.notes(cheater).corruptions()[-1][0] < EXCLUSION_S
     assert trial.evicted() == trial.guilty
 
 

@@ -7,6 +7,7 @@ import sys
 import time
 from pathlib import Path
 
+from blindpair_lab import clock
 from tests.support.network import blindpair
 
 START_IN_S = 25
@@ -47,7 +48,7 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
     inputs = (tmp_path / "map.toml", tmp_path / "asks.jsonl")
     assert blindpair("fleet", "script", *inputs, "--dir", folder).returncode == 0
 
-    at = time.time() + START_IN_S
+    at = clock.unix_s() + START_IN_S
     play = [sys.executable, "-m", "blindpair", "fleet", "play", f"--at={at}", f"--out={gathered}"]
     for machine in machines:
         subprocess.run(["cp", "-a", folder, tmp_path / machine], check=True)
@@ -56,7 +57,7 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
     ]
     try:
         while len(list(gathered.glob("*.xz"))) < 5:
-            assert time.time() < at + PATIENCE_S
+            assert clock.unix_s() < at + PATIENCE_S
             assert all(player.poll() is None for player in players)
             time.sleep(0.5)
     finally:
@@ -68,7 +69,8 @@ def test_machines_play_their_parts_and_their_testimony_is_judged(tmp_path: Path)
     report = json.loads(blindpair(*judge).stdout)
     assert (report["asks"], report["violations"]) == (6, [])
     assert report["link_askers"] >= report["finished"] > 0
-    assert report["link_pair_rate"] > report["link_pair_chance"]  # so few, and no cover
+    # So few, and no cover. Only if all drew one pair is a guess as good, and then both are 1.
+    assert report["link_pair_rate"] > report["link_pair_chance"] or report["link_pair_rate"] == 1
     next(gathered.glob("*.OfNodes.xz")).unlink()
     assert blindpair(*judge).returncode == 2
 

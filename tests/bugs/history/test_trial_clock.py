@@ -1,28 +1,38 @@
-"""A trial dates its readings of the ledger by the wall clock, and its answers by the steady one."""
+"""A trial compares times from many processes, so all must come from one clock that never steps."""
 
 import json
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 
 from blindpair_lab.local.plan import Plan
-from blindpair_lab.trial import witness
 from blindpair_lab.trial.run import run_trial
 from blindpair_lab.workloads.workload import parse
-from tests.support.known_bugs import known_bug
 from tests.support.trials import asks
 
+STEPPING_CLOCK = """
+import os, time
+true_time = time.time
+time.time = lambda: true_time() + ({step_s} if os.path.exists({flag!r}) else 0)
+"""
 
-@known_bug("H6", "")
+
+@pytest.mark.parametrize("step_s", [15, 140])
 async def test_a_step_of_the_wall_clock_breaks_no_promise_in_a_trial(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, step_s: int
 ) -> None:
-    """Only the witness sees the step. The checker then finds output that seems not yet debited."""
-    stepped = SimpleNamespace(time=lambda: time.time() + 15, monotonic=time.monotonic)
-    monkeypatch.setattr(witness, "time", stepped)
+    """Every process sees the step, just after the trial has taken its origin."""
+    flag, true_time = tmp_path / "stepped", time.time
+    (tmp_path / "sitecustomize.py").write_text(STEPPING_CLOCK.format(step_s=step_s, flag=str(flag)))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    monkeypatch.setattr(time, "time", lambda: true_time() + step_s * flag.exists())
+
+    def step_at_the_start(news: str) -> None:
+        if news.startswith("Playing"):
+            flag.touch()
+
     workload = parse(map(json.dumps, asks(2, gap_s=1, max_tokens=100)))
-    report = await run_trial(workload, tmp_path, Plan(volunteers=4), lambda _: None)
+    report = await run_trial(workload, tmp_path / "out", Plan(volunteers=4), step_at_the_start)
     assert report.finished == 2
     assert report.violations == []
