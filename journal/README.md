@@ -110,3 +110,5 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 Independent reviews of 58be72e named each bug with a letter and a number. Their tests are in `tests/bugs/`.
 
 - [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial.
+
+- [C1: one gateway cut an answer, and the page called it finished](bug-c1-a-gateway-cut-an-answer.md)

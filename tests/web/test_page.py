@@ -136,6 +136,18 @@ async def test_when_busy_it_counts_down_and_asks_again_with_the_same_token(visit
     assert len(meddler.holders) == 1
 
 
+async def test_only_the_asker_settles_for_a_shorter_answer(visit: Visit) -> None:
+    meddler = await Meddler(visit).start()
+    meddler.instead = lambda _: Reply(None, Refusal(Reason.TOO_LONG, 1, 16))
+    await visit.enter()
+    await visit.ask(PROMPT, length=300)
+    await visit.page.wait_for_selector("[data-mood=failed] [data-text=longAnswer]")
+    meddler.instead = lambda _: None
+    await visit.page.click("#retry")
+    assert await visit.answer() == expected(300)
+    assert len(meddler.holders) == 1
+
+
 async def test_it_can_wait_for_a_crowd_and_be_cancelled(visit: Visit) -> None:
     meddler = await Meddler(visit).start()
     await visit.enter()

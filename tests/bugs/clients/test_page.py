@@ -25,11 +25,10 @@ async def enter(tab: Page, url: str, keep: bool = False) -> None:
     await tab.click("#enter")
 
 
-@known_bug("C1", "")
 async def test_one_gateway_cannot_cut_an_answer_that_is_then_called_finished(
     tab: Page, network: LocalNetwork
 ) -> None:
-    """It says once that only 16 tokens would fit. The page asks for 16, and tells nobody."""
+    """It says that only 16 tokens would fit. The page must not settle for those."""
 
     def say_too_long(poll: Poll) -> Reply | None:
         is_long = isinstance(poll.step, Ask) and poll.step.answer_length > 16 and not poll.fetch

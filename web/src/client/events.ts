@@ -17,11 +17,8 @@ export class Disagreed extends Failed {}
 export class BadToken extends BadInput {}
 
 export class TooLong extends Refused {
-  readonly fits: number;
-
   constructor(fits: number, retryAfterS: number) {
     super(`only an answer of up to ${fits} tokens would finish in time`, retryAfterS);
-    this.fits = fits;
   }
 }
 

@@ -1,5 +1,5 @@
 import { BlindpairError, Outdated, Refused, Unavailable } from "../base/errors.ts";
-import { Disagreed } from "../client/events.ts";
+import { Disagreed, TooLong } from "../client/events.ts";
 import { OutOfCredit, UnknownCode } from "../client/wallet.ts";
 import { NoCrowd } from "./visit.ts";
 import type { Phrase } from "./words.ts";
@@ -8,6 +8,7 @@ const TROUBLES = [
   [UnknownCode, "unknownCode"],
   [OutOfCredit, "noCredit"],
   [NoCrowd, "noCrowd"],
+  [TooLong, "longAnswer"],
   [Refused, "stillBusy"],
   [Unavailable, "unreachable"],
   [Outdated, "outdated"],

@@ -84,29 +84,28 @@ export class Visit {
     this.#prepare().catch(expected); // the ask will meet the same trouble, and report it
   }
 
+  /** Resolves once all that was ordered is given. Only the asker may settle for a shorter answer. */
   async ask(order: Order, watcher: Watcher): Promise<void> {
-    let [wish, giveUpAtS] = [order, Infinity];
+    let giveUpAtS = Infinity;
     for (let retries = 0; ; retries++) {
       watcher.onPreparing();
       // The same words may have been stopped on the screen, and still be with their committee.
       await this.#underWay.get(order.prompt);
       watcher.cancelled.throwIfAborted();
-      await this.#drawFor(wish, watcher);
+      await this.#drawFor(order, watcher);
       if (order.waitsForCrowd) await this.#waitForCrowd(watcher, giveUpAtS);
       giveUpAtS = Math.min(giveUpAtS, steadyNowS() + BUSY_PATIENCE_S);
       watcher.cancelled.throwIfAborted();
       try {
         watcher.onSending();
-        return await this.#track(wish.prompt, this.#send(wish, watcher));
+        return await this.#track(order.prompt, this.#send(order, watcher));
       } catch (error) {
         if (error instanceof Refused && isCutOff()) throw new Unavailable("no relay answers");
+        if (error instanceof TooLong) throw error; // it would not fit on an idle network either
         const isWorthWaiting =
           error instanceof Refused && steadyNowS() + error.retryAfterS < giveUpAtS;
         if (!isWorthWaiting || retries >= RETRIES_MAX) throw error;
         await this.#countDown(error.retryAfterS, watcher);
-        if (error instanceof TooLong && error.fits) {
-          wish = { ...wish, maxTokens: Math.min(wish.maxTokens, error.fits) };
-        }
       }
     }
   }

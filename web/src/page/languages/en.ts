@@ -74,6 +74,8 @@ export const en = {
   badSeed: "The repeat number may have only digits.",
   noCredit: "Your group has run out of credit. Please let them know, so they can add more.",
   stillBusy: "The network is too busy just now. Nothing was charged. Please try again later.",
+  longAnswer:
+    "The network is too slow just now for an answer of this length. Nothing was charged. Try again later, or edit your question and choose Short under More options.",
   noCrowd: "Too few people are asking just now, so your question was not sent.",
   unreachable:
     "We can’t reach the network. Check your connection and your device’s clock, then try again.",

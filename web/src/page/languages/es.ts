@@ -76,6 +76,8 @@ export const es: Phrases = {
   badSeed: "El número de repetición solo puede tener cifras.",
   noCredit: "Tu grupo se quedó sin crédito. Avísale para que pueda añadir más.",
   stillBusy: "La red está demasiado ocupada. No se cobró nada. Inténtalo más tarde.",
+  longAnswer:
+    "La red va demasiado lenta para una respuesta de este largo. No se cobró nada. Inténtalo más tarde, o edita tu pregunta y elige Corta en Más opciones.",
   noCrowd: "Ahora pregunta muy poca gente, así que tu pregunta no se envió.",
   unreachable:
     "No podemos conectar con la red. Revisa tu conexión y la hora de tu dispositivo, e inténtalo de nuevo.",
