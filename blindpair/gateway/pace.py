@@ -32,6 +32,7 @@ class _Measurement(NamedTuple):
     token_s: float
     load: float  # how many attempts the gateway had meanwhile
     at_s: float
+    sustained_s: float = 0.0  # the better of two spans, if there have been two
 
 
 class Paces:
@@ -114,10 +115,17 @@ class Paces:
 
     def _measure(self, by_pair: dict[Hosts, list[Attempt]], now_s: float) -> None:
         known = {pair: it for pair, it in self._measurements.items() if now_s - it.at_s < _KEPT_S}
+        # One span may hold a pause. The next would correct it, but an idle pair has no next.
+        for hosts in known.keys() - by_pair.keys():
+            last = known.pop(hosts)
+            if last.sustained_s:
+                known[hosts] = last._replace(token_s=last.sustained_s)
         load = fmean(self._loads)
         for hosts, attempts in by_pair.items():
             if paces_s := [each.pace.latest_s for each in attempts if each.pace.latest_s]:
-                known[hosts] = _Measurement(median_low(paces_s), load, now_s)
+                sustained = [each.pace.sustained_s for each in attempts if each.pace.sustained_s]
+                sustained_s = median_low(sustained) if sustained else 0.0
+                known[hosts] = _Measurement(median_low(paces_s), load, now_s, sustained_s)
             elif attempts[0].idle_s > START_S and hosts in known:
                 # It is slow to read their prompts, which is no reason to guess that it is fast.
                 known[hosts] = known[hosts]._replace(at_s=now_s)

@@ -74,9 +74,8 @@ def test_a_client_that_reads_from_its_own_host_gets_no_more_than_it_paid_for() -
 
 
 @pytest.mark.parametrize(("pause_s", "tokens"), [(4, 300), (8, 50), (25, 16)])
-@known_bug("H5", "")
 def test_an_idle_network_takes_questions_again_after_one_pause(pause_s: float, tokens: int) -> None:
-    """A pause near the end of some answers passes for the pace, and nothing measures it again."""
+    """A pause near the end of some answers must not pass for the pace."""
     world = Rehearsal(volunteers=8)
     world.set_pace(0.1, round_trip_ms_for(0.1))
     people = [world.ask(16) for _ in range(8)]
