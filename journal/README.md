@@ -112,3 +112,5 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial.
 
 - [C1: one gateway cut an answer, and the page called it finished](bug-c1-a-gateway-cut-an-answer.md)
+- [H5](bug-h5-a-pause-passed-for-the-pace.md): an idle gateway refused for 30 s after one pause.
+- [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt.

@@ -3,7 +3,6 @@
 Seats alone would not: one request runs as fast as its partner and its dealers let it.
 """
 
-import math
 from collections.abc import Callable
 
 from blindpair.volunteer.channels import PARTNERS, Peer
@@ -15,6 +14,8 @@ _UPLOAD_BURST_S = 0.01  # for so long two chunks may leave together, at twice th
 _FRAMES_SLACK_S = 1.0
 # Asking for the processor's time is a system call, at which the kernel may give our core away.
 _METER_EVERY_S = 0.05
+# No rest for the processor may pass for silence, whatever was computed since the last reading.
+_LONGEST_PROCESSOR_REST_S = 1.0
 
 
 class Budget:
@@ -26,9 +27,13 @@ class Budget:
         self._rate, self._monotonic, self._burst_s = rate, monotonic, burst_s
         self._paid_at_s = monotonic()
 
-    def spend(self, amount: float) -> None:
-        earliest_s = self._monotonic() - self._burst_s
+    def spend(self, amount: float, over_s: float = 0.0) -> None:
+        """`over_s` is how long the spending took. What that time earned counts towards it."""
+        earliest_s = self._monotonic() - self._burst_s - over_s
         self._paid_at_s = max(self._paid_at_s, earliest_s) + amount / self._rate
+
+    def forgive_beyond(self, debt_s: float) -> None:
+        self._paid_at_s = min(self._paid_at_s, self._monotonic() + debt_s)
 
     def debt_s(self) -> float:
         return max(0.0, self._paid_at_s - self._monotonic())
@@ -44,8 +49,8 @@ class Throttle:
         upload_mbit_s: float,
     ) -> None:
         self._processor_s, self._used_s = processor_s, processor_s()
-        self._monotonic = monotonic
-        self._meter_at_s = 0.0 if cores < 1 else math.inf  # one process uses one core at most
+        self._monotonic, self._metered_at_s = monotonic, monotonic()
+        self._is_metered = cores < 1  # one process uses one core at most
         self._processor = Budget(cores, monotonic)
         self._download = Budget(download_mbit_s * _BYTES_PER_MBIT, monotonic)
         self.upload_bytes_per_s = upload_mbit_s * _BYTES_PER_MBIT
@@ -68,10 +73,12 @@ class Throttle:
         return 0.0
 
     def _processor_debt_s(self) -> float:
-        if (now_s := self._monotonic()) >= self._meter_at_s:
-            self._meter_at_s = now_s + _METER_EVERY_S
+        now_s = self._monotonic()
+        if self._is_metered and (over_s := now_s - self._metered_at_s) >= _METER_EVERY_S:
             before_s, self._used_s = self._used_s, self._processor_s()
-            self._processor.spend(self._used_s - before_s)
+            self._metered_at_s = now_s
+            self._processor.spend(self._used_s - before_s, over_s)
+            self._processor.forgive_beyond(_LONGEST_PROCESSOR_REST_S)
         return self._processor.debt_s()
 
 

@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from blindpair.protocol.committee_messages import SILENCE_S
 from blindpair.volunteer.channels import Peer
 from blindpair.volunteer.limits import Throttle
 
@@ -48,3 +49,18 @@ def test_a_quiet_hour_buys_no_burst_and_the_gateway_is_always_heard() -> None:
     rest_s = machine.throttle.rest_after_reading(Peer.DEALER, 2 * CHUNK_BYTES)
     assert rest_s == pytest.approx(2 / 0.93 - 0.25)
     assert machine.throttle.rest_after_reading(Peer.GATEWAY, 100) == 0
+
+
+def test_an_idle_hour_buys_no_burst_of_processor_time() -> None:
+    machine = Machine(cores=0.25)
+    machine.rest(3600)
+    while machine.now_s < 3600 + MINUTE_S:
+        machine.work(0.002)
+        machine.rest(machine.throttle.rest_after_reading(Peer.HOST_A, 100))
+    assert machine.processor_s / MINUTE_S == pytest.approx(0.25, rel=0.02)
+
+
+def test_no_rest_for_the_processor_passes_for_silence() -> None:
+    machine = Machine(cores=0.1)
+    machine.work(5)
+    assert 0 < machine.throttle.rest_after_reading(Peer.HOST_A, 100) <= SILENCE_S / 3

@@ -22,15 +22,13 @@ def throttle_after(wall_s: float, processor_s: float, cores: float) -> Throttle:
     return throttle
 
 
-@known_bug("O3", "")
 def test_a_dealer_that_idled_within_its_limit_deals_at_once() -> None:
-    """It has no partner, so nothing reads the meter. An hour's 1% is then charged from now on."""
+    """It has no partner, so nothing reads the meter. An hour's 1% was paid as it went."""
     assert throttle_after(3600, 36, cores=0.5).rest_before_dealing() < PREPROCESSING_S
 
 
-@known_bug("O3", "")
 def test_a_restarted_host_does_not_rest_until_it_calls_its_partner_silent() -> None:
-    """Its first message is charged for recording the model's scripts, done 10 s before."""
+    """It recorded the model's scripts 10 s before its first message."""
     assert throttle_after(13, 3, cores=0.4).rest_after_reading(Peer.HOST_A, 20) < SILENCE_S
 
 
