@@ -19,7 +19,7 @@ from blindpair.model.model import Model
 from blindpair.model.tokenizer import ASCII, Alphabet
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, exchanges_per_token
 
-PROTOCOLS: tuple[int, ...] = (3,)
+PROTOCOLS: tuple[int, ...] = (4,)
 """A release that brings a new protocol keeps the one before it, so that machines can be upgraded
 one at a time. An amendment then moves the federation to the new one."""
 

@@ -75,12 +75,13 @@ class Scene:
             await asyncio.sleep(_UNDER_WAY_S)
         self._count()
 
-    async def until_forged(self, count: int, at_once: int) -> None:
-        """With a second opinion for every question."""
+    async def until_forged(self, count: int, at_once: int, *, second_opinion: bool = True) -> None:
         self._recruit()
         ends_at_s = time.monotonic() + _LONGEST_S
         while self.outcome.forged < count and time.monotonic() < ends_at_s:
-            await asyncio.gather(*(self._ask(second_opinion=True) for _ in range(at_once)))
+            await asyncio.gather(
+                *(self._ask(second_opinion=second_opinion) for _ in range(at_once))
+            )
             self._count()
 
     def _recruit(self) -> None:

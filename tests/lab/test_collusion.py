@@ -6,6 +6,7 @@ import pytest
 
 from blindpair_lab.bench.collusion import stage
 from blindpair_lab.cheating.colluders import Coalition
+from tests.support.known_bugs import known_bug
 
 EXCLUSION_S = 30
 
@@ -27,3 +28,12 @@ async def test_a_forged_answer_never_passes_a_second_opinion(tmp_path: Path) -> 
         await scene.until_forged(count=3, at_once=4)
     assert scene.outcome.failed >= scene.outcome.forged >= 3
     assert scene.outcome.spoilt == 0
+
+
+@known_bug("X1", r"[1-9]\d* of \d+ answers were wrong")
+async def test_two_colluders_cannot_alter_an_answer(tmp_path: Path) -> None:
+    async with stage(tmp_path, Coalition.HOSTS, volunteers=4, cover_floor=0) as scene:
+        await scene.until_forged(count=3, at_once=4, second_opinion=False)
+    outcome = scene.outcome
+    assert outcome.forged >= 3
+    assert outcome.spoilt == 0, f"{outcome.spoilt} of {outcome.asked} answers were wrong"
