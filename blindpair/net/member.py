@@ -20,7 +20,7 @@ from blindpair.net.follower import Follower
 from blindpair.net.links import Links
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol import notices
-from blindpair.protocol.config import Config, Role, decode_config, require_protocol
+from blindpair.protocol.config import Config, Role, decode_config
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment, decode_credential, enrol
 from blindpair.protocol.roster import Machine
@@ -92,9 +92,7 @@ class Member:
 
 
 def read_config(path: str | Path) -> Config:
-    config = decode_config(read_file(path))
-    require_protocol(config.rules.protocol_version, config.release)
-    return config
+    return decode_config(read_file(path))
 
 
 def make_member(settings: MemberSettings, role: Role, **entry: Any) -> Member:

@@ -23,6 +23,8 @@ PROTOCOLS: tuple[int, ...] = (4,)
 """A release that brings a new protocol keeps the one before it, so that machines can be upgraded
 one at a time. An amendment then moves the federation to the new one."""
 
+_FIRST_SAFE_PROTOCOL = 4
+
 EPOCHS_PER_CONFIG = 2**20
 """Each configuration has epoch numbers of its own. So two sets of registries never sign the same
 epoch, and whoever refuses an earlier epoch thereby refuses an earlier configuration."""
@@ -227,10 +229,25 @@ class Config(Message, cache_hash=True):
         return next((group for group in self.groups if group.name == name), None)
 
 
-decode_config: Decoder[Config] = Decoder(Config, BadInput)
+_decode_config: Decoder[Config] = Decoder(Config, BadInput)
+_FOUND_AGAIN = "a federation of blindpair 0.2.0 or earlier is unsafe, and must be founded again"
+
+
+def decode_config(data: bytes) -> Config:
+    """The file in a node's or a client's folder, which another release may have left there."""
+    try:
+        config = _decode_config(data)
+    except BadInput as error:
+        raise BadInput(
+            f"the configuration is damaged, or of another release ({error}); {_FOUND_AGAIN}"
+        ) from None
+    require_protocol(config.rules.protocol_version, config.release)
+    return config
 
 
 def require_protocol(version: int, release: str) -> None:
+    if version < _FIRST_SAFE_PROTOCOL:
+        raise Outdated(f"the federation uses protocol {version}; {_FOUND_AGAIN}")
     if version not in PROTOCOLS:
         raise Outdated(
             f"the federation uses protocol {version}, which this release does not speak; "
