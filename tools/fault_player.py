@@ -119,7 +119,7 @@ class Player:
                 yield node, [*BLINDPAIR, role, settings]
         for number, node in enumerate(self._setup.volunteers_on(self._machine)):
             joining = [
-                self._founded / plan.INVITER / "invitations" / f"{node}.invitation",
+                self._founded / plan.inviter(node) / "invitations" / f"{node}.invitation",
                 *("--dir", self._data / node, "--address", self._setup.hosts[self._machine]),
                 *("--port", FIRST_VOLUNTEER_PORT + number, "--cores", self._setup.cores),
             ]

@@ -66,7 +66,7 @@ def found(
         _blindpair("group", "accept", "--dir", folder / group, bundle)
 
     def invite(volunteer: str) -> None:
-        _blindpair("group", "invite", volunteer, "--dir", folder / plan.INVITER)
+        _blindpair("group", "invite", volunteer, "--dir", folder / plan.inviter(volunteer))
 
     rules = [word for rule in _RULES for word in ("--rule", rule)]
     applications = [folder / group / f"{group}.application" for group in GROUPS]

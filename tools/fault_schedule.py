@@ -13,7 +13,7 @@ EPOCH_S = 60
 TOKEN_KEY_S = 330  # so the issuers elect two more keys, both after the first act
 ASKERS = (14, 15)  # the first also holds the office, and reads the ledger and the roster
 VOLUNTEERS = range(7, 14)
-INVITER = "thorn"
+INVITERS = ("thorn", "aspen", "beech", "elder", "pines", "reeds", "sedge", "vetch")
 PUBLISHER = "alder"  # of amendments
 GROUPS = {
     "alder": (0, ("ledger", "registry", "judge")),
@@ -29,7 +29,7 @@ GROUPS = {
     "maple": (8, ("judge",)),
     "olive": (9, ("judge",)),
     "rowan": (10, ("judge",)),
-    INVITER: (7, ()),
+    **dict.fromkeys(INVITERS, (7, ())),
 }
 GATEWAYS = ("gorse/gateway", "hazel/gateway")
 LEADER = "leader"  # stands for whichever ledger replica leads at the time
@@ -43,6 +43,12 @@ RETIREMENTS = ((70, 1), (115, 2), (145, 3))
 
 def volunteer(machine: int, number: int) -> str:
     return f"v{machine}-{number}"
+
+
+def inviter(volunteer: str) -> str:
+    """A machine's volunteers are of different groups, so that any of them may serve together."""
+    machine, number = map(int, volunteer.removeprefix("v").split("-"))
+    return INVITERS[(machine + number) % len(INVITERS)]
 
 
 class Fault(NamedTuple):

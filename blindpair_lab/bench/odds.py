@@ -31,7 +31,7 @@ from blindpair.protocol.roster import (
     sign_version,
 )
 from blindpair.registry.suspension import DEALERS_PER_ACCUSER, POINTS_TO_SUSPEND
-from blindpair_lab.local.plan import GROUP_NAMES, volunteer_operator
+from blindpair_lab.local.plan import GROUP_NAMES
 
 MACHINES, OPERATORS = 2500, 900
 QUESTIONS_PER_EPOCH = 250
@@ -64,6 +64,10 @@ class Odds(msgspec.Struct):
     reads_forcing_retries: float  # where one of its members quits, to have the next committee
     reads_with_gateway: float
     reads_for_a_machine: float  # further ones, each at the price of a host that is evicted for it
+
+
+def _honest(number: int) -> str:
+    return f"{GROUP_NAMES[number % len(GROUP_NAMES)]}/operator-{number}"
 
 
 def _one_operator(_: int) -> str:
@@ -206,7 +210,7 @@ def draw_roster(coalition: Coalition, random: Random) -> Roster:
     machines = [machine(operator, Role.VOLUNTEER, _USUAL_CAPACITY) for operator in giants]
     for number in range(count):
         capacity = _SMALL_CAPACITY if number in small else _USUAL_CAPACITY
-        machines.append(machine(volunteer_operator(number % OPERATORS), Role.VOLUNTEER, capacity))
+        machines.append(machine(_honest(number % OPERATORS), Role.VOLUNTEER, capacity))
     machines += [machine(group, Role.JUDGE) for group in GROUP_NAMES[: coalition.judges_in_all]]
     return _signed(tuple(machines), random.randbytes(32))
 

@@ -31,6 +31,7 @@ from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry import node as registry
 from blindpair_lab.bench.standins import stand_in
+from blindpair_lab.local.plan import LENDING_GROUPS, volunteer_operator
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import die_with
 
@@ -63,19 +64,19 @@ class _Bench:
         self.report: Report = {}
         self._folder, self._stack = folder, stack
         self._ports = stack.enter_context(contextlib.closing(Ports()))
-        self._group = Signer.generate()
+        self._groups = {name: Signer.generate() for name in LENDING_GROUPS}
         self._config = self._write_config()
         self._settings = self._describe_registries(self._start_ledger())
         self._registries = [self._start(registry.run, each) for each in self._settings]
         self._crowds: list[psutil.Process] = []
-        (folder / "credential").write_bytes(encode(invite(self._group, "group", 1)))
+        (folder / "credential").write_bytes(encode(self._invite(LENDING_GROUPS[0], 1)))
         paths = {name: str(folder / name) for name in ("dir", "config", "credential")}
         self.watcher = make_member(MemberSettings(**paths), Role.GATEWAY)
         self._directory = self.watcher.follower.directory
         self._volunteer = self._start_volunteer()
 
     async def gather(self, machines: int, operators: int) -> None:
-        invited = [invite(self._group, f"group/v{index}", machines) for index in range(operators)]
+        invited = [self._invite(volunteer_operator(index), machines) for index in range(operators)]
         credentials = [invited[index % operators] for index in range(machines - 1)]
         await self._time(lambda: self._directory.rosters)
         for number in range(CROWDS):
@@ -143,12 +144,15 @@ class _Bench:
     def _core_s(self) -> list[float]:
         return [sum(each.cpu_times()[:2]) for each in self._registries]
 
+    def _invite(self, operator: str, machine_limit: int) -> Credential:
+        return invite(self._groups[operator.partition("/")[0]], operator, machine_limit)
+
     def _write_config(self) -> Config:
         keys = [Folder(self._folder / f"registry-{index}").signer().public for index in range(3)]
         config = Config(
             "bench",
             tuple(Registry(key, self._address(), f"keeper{at}") for at, key in enumerate(keys)),
-            (Group("group", self._group.public, (Role.GATEWAY,)),),
+            tuple(Group(name, key.public, (Role.GATEWAY,)) for name, key in self._groups.items()),
             Rules("tiny", catalogue.load("tiny").digest, epoch_s=2.25 * STEADY_S),
         )
         (self._folder / "config").write_bytes(encode(config))
@@ -182,7 +186,7 @@ class _Bench:
 
     def _start_volunteer(self) -> psutil.Process:
         """A real one, by its own command, so that it holds nothing of this benchmark's."""
-        (self._folder / "invited").write_bytes(encode(invite(self._group, "group/real", 1)))
+        (self._folder / "invited").write_bytes(encode(self._invite(f"{LENDING_GROUPS[0]}/real", 1)))
         settings = {"dir": "real", "config": "config", "credential": "invited"}
         (file := self._folder / "real.toml").write_bytes(msgspec.toml.encode(settings))
         command = [sys.executable, "-m", "blindpair", "volunteer", str(file)]

@@ -30,6 +30,8 @@ _COVER_LENGTHS = 100
 _SERVICES = ("ledger", "registry", "issuer", "relay", "gateway", "cover")
 _GROUPS_OF = {role: GROUP_NAMES[8 * at : 8 * at + 8] for at, role in enumerate(_SERVICES)}
 _GROUPS_OF["judge"] = GROUP_NAMES[8 * len(_SERVICES) :]
+_LENDING_GROUPS = [*_GROUPS_OF["ledger"], *_GROUPS_OF["registry"], *_GROUPS_OF["gateway"]]
+_MACHINES_FOR_ONE_GROUP_EACH = 8  # fewer would leave too little choice of committees
 
 
 class Machines(msgspec.Struct, forbid_unknown_fields=True):
@@ -154,14 +156,19 @@ class _Casting:
         ]
         self._cover_nodes = sum(role == "cover" for role, _ in places)
         lenders = list(dict.fromkeys(address for role, address in places if role == "volunteer"))
-        self._groups = min(len(GROUP_NAMES), len(lenders), fleet.operators)
-        self._group_of = {address: at % self._groups for at, address in enumerate(lenders)}
+        self._groups = min(len(_LENDING_GROUPS), fleet.operators)
+        if len(lenders) >= _MACHINES_FOR_ONE_GROUP_EACH:
+            self._groups = min(self._groups, len(lenders))
+        self._groups_on = {
+            address: itertools.cycle(range(at % self._groups, self._groups, len(lenders)))
+            for at, address in enumerate(lenders)
+        }
         self._in_group: Counter[int] = Counter()
         for role, address in places:
             self._add(role, address, self._operator(role, address), is_spare=False)
 
     def add_spares(self) -> None:
-        for machine in self._group_of:
+        for machine in self._groups_on:
             for _ in range(self._fleet.spares):
                 self._join("volunteer", machine)
 
@@ -191,23 +198,25 @@ class _Casting:
     def _join(self, role: str, machine: str) -> str:
         if role != "volunteer":
             raise BadInput("only volunteers can join a fleet")
-        operator = f"{GROUP_NAMES[self._group_of[machine]]}/operator-{next(self._new_operators)}"
+        group = _LENDING_GROUPS[next(self._groups_on[machine])]
+        operator = f"{group}/operator-{next(self._new_operators)}"
         return self._add(role, machine, operator, is_spare=True)
 
     def _operator(self, role: str, machine: str) -> str:
         if role not in PORTS:
             raise BadInput(f"a role is one of: {', '.join(PORTS)}")
         if role == "volunteer":
-            return self._volunteer_operator(self._group_of[machine])
+            return self._volunteer_operator(next(self._groups_on[machine]))
         return _GROUPS_OF[role][self._counts[role] % len(_GROUPS_OF[role])]
 
     def _volunteer_operator(self, group: int) -> str:
-        """A machine's volunteers are of one group. Given eight groups, no committee has two of one,
-        so every link of a committee crosses the network, and has its delay.
+        """Given eight machines, each one's volunteers are of one group. A committee has four
+        groups, so every link of it crosses the network, and has its delay.
         """
         numbers = range(group, self._fleet.operators, self._groups)
         self._in_group[group] += 1
-        return f"{GROUP_NAMES[group]}/operator-{numbers[self._in_group[group] % len(numbers)]}"
+        number = numbers[self._in_group[group] % len(numbers)]
+        return f"{_LENDING_GROUPS[group]}/operator-{number}"
 
     def _add(self, role: str, machine: str, operator: str, *, is_spare: bool) -> str:
         name = f"{role}-{self._counts[role]}"

@@ -8,6 +8,7 @@ from typing import Any
 
 from blindpair.base.errors import BadInput
 from blindpair.cover.pacing import useful_floor
+from blindpair.ops.founding import IDENTITY_SIDE
 from blindpair.protocol.config import Rules
 from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS, capacity_for
 from blindpair_lab.workloads.workload import GROUPS
@@ -140,15 +141,28 @@ class Plan:
 
     def machines(self) -> Iterator[tuple[str, str]]:
         """Each one's role and operator. No group runs two of the federation's machines."""
-        roles = [role for role, count in FEDERATION.items() for _ in range(count)]
-        roles += ["cover"] * self.cover_nodes()
-        # Judges take the last groups, which have no volunteers unless there are very many.
-        first, last = iter(GROUP_NAMES), reversed(GROUP_NAMES)
-        yield from ((role, next(last if role == "judge" else first)) for role in roles)
+        yield from _services(self.cover_nodes())
         operators = min(self.volunteers, max(USUAL_VOLUNTEERS_MIN, self.volunteers * 2 // 3))
         for number in range(self.volunteers):
             yield "volunteer", volunteer_operator(number % operators)
 
 
+def _services(cover_nodes: int) -> list[tuple[str, str]]:
+    roles = [role for role, count in FEDERATION.items() for _ in range(count)]
+    roles += ["cover"] * cover_nodes
+    first, last = iter(GROUP_NAMES), reversed(GROUP_NAMES)
+    return [(role, next(last if role == "judge" else first)) for role in roles]
+
+
+def _lending_groups() -> list[str]:
+    """All but the identity side's, and the judges', who are too few to spare any."""
+    services = _services(math.ceil(COVER_FLOOR_MAX / _COVER_FLOOR_PER_NODE))
+    barred = {group for role, group in services if role in IDENTITY_SIDE or role == "judge"}
+    return [group for group in GROUP_NAMES if group not in barred]
+
+
+LENDING_GROUPS = _lending_groups()
+
+
 def volunteer_operator(number: int) -> str:
-    return f"{GROUP_NAMES[number % GROUPS]}/operator-{number}"
+    return f"{LENDING_GROUPS[number % len(LENDING_GROUPS)]}/operator-{number}"

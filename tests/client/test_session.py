@@ -9,7 +9,7 @@ from blindpair.client.session import BUSY_DAY_BATCH, Route, Session
 from blindpair.protocol.assignment import in_order, open_count
 from blindpair.protocol.config import Role
 from blindpair.protocol.roster import Machine, Removal, Roster
-from tests.support.federation import Federation
+from tests.support.federation import Federation, operator_of
 from tests.support.rehearsal import Rehearsal
 
 Fate = Callable[[Route], str]
@@ -134,7 +134,7 @@ def test_the_only_route_that_works_is_found(roster: Roster, trouble: str) -> Non
 def test_clients_share_as_few_gateways_as_the_seats_need(seats: int, used: int) -> None:
     federation = Federation(seats_per_gateway=700)
     for number in range(2):
-        federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=seats)
+        federation.add(Role.VOLUNTEER, operator_of(number), address="x:1", capacity=seats)
     federation.add(Role.RELAY, "front")
     groups = ["court1", "gate", "court0"]
     last, first, second = (federation.add(Role.GATEWAY, group).key for group in groups)
@@ -151,7 +151,7 @@ def test_clients_share_as_few_gateways_as_the_seats_need(seats: int, used: int) 
 def test_two_hosts_cannot_split_the_crowd_by_boasting_of_seats() -> None:
     federation = Federation()
     for number, seats in enumerate([2**32 - 1] * 2 + [20] * 4):
-        federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=seats)
+        federation.add(Role.VOLUNTEER, operator_of(number), address="x:1", capacity=seats)
     listing = replace(federation.listing(), pairs=((0, 1), (2, 3), (4, 5)))
     assert [machine.capacity for machine in listing.machines[:2]] == [2**32 - 1] * 2
     assert open_count(Roster(federation.config, federation.sign(listing))) == 1

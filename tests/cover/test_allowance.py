@@ -8,13 +8,13 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import Roster
 from blindpair_lab.local.plan import FULL_COVER_FLOOR
-from tests.support.federation import Federation
+from tests.support.federation import Federation, operator_of
 
 
 def roster_of(pairs: int, seats: int) -> Roster:
     federation = Federation()
     for number in range(2 * pairs):
-        federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=seats)
+        federation.add(Role.VOLUNTEER, operator_of(number), address="x:1", capacity=seats)
     return federation.roster()
 
 
@@ -42,7 +42,7 @@ def test_a_real_federation_can_carry_the_whole_floor() -> None:
 def test_one_boastful_pair_cannot_have_cover_flood_the_others() -> None:
     federation = Federation()
     for number in range(8):
-        federation.add(Role.VOLUNTEER, f"gate/v{number}", address="x:1", capacity=24)
+        federation.add(Role.VOLUNTEER, operator_of(number), address="x:1", capacity=24)
     honest = allowed(federation.roster(), 0.18)
     for at in federation.listing().pairs[0]:
         federation.machines[at] = replace(federation.machines[at], capacity=10**6)

@@ -35,7 +35,7 @@ from blindpair.protocol.notices import Conviction, Verdict
 from blindpair.protocol.privacy_pass import keyring
 from blindpair.protocol.roster import Publication
 from blindpair.registry import archive
-from tests.support.apart import GROUPS, Apart, command
+from tests.support.apart import GROUPS, LENDERS, Apart, command
 from tests.support.monitoring import metrics_in_use
 from tests.support.network import blindpair
 from tests.support.waiting import wait_until
@@ -54,10 +54,11 @@ def founding_commands() -> list[list[str]]:
     """The guide's, up to the first invitation. Those shown for one group are made for each."""
     text = GUIDE.read_text().partition("## 5.")[0]
     shown = [line.split()[1:] for line in text.splitlines() if line.startswith("    blindpair ")]
+    groups_that = {"accept": (*GROUPS, *LENDERS), "--dir": GROUPS}  # the second is `run --dir`
     return [
         [group if word == "alder" else word for word in words]
         for words in shown
-        for group in (GROUPS if {"accept", "run"} & set(words[:2]) else ["alder"])
+        for group in groups_that.get(words[1], ["alder"])
     ]
 
 
@@ -153,7 +154,7 @@ def _publication(apart: Apart) -> Publication:
 def test_each_group_gives_three_commands_and_makes_one_exchange(apart: Apart) -> None:
     commands = founding_commands()
     by_folder = Counter(words[words.index("--dir") + 1] for words in commands)
-    assert by_folder == {"office": 1} | dict.fromkeys(GROUPS, 3)
+    assert by_folder == {"office": 1} | dict.fromkeys(GROUPS, 3) | dict.fromkeys(LENDERS, 2)
     carried = {word for words in commands for word in words if "/" in word}
     assert carried == {"*/*.application", "office/federation.bundle"}
     assert all(not apart.status(group).problems for group in GROUPS)
@@ -170,7 +171,8 @@ def test_a_member_is_answered_and_the_volunteers_are_paid(apart: Apart) -> None:
     assert re.search(r"alder +100 +16 +84", apart.office("balances"))
     payouts, debited = apart.office("payouts"), _audit(apart).debited
     assert debited >= len(ANSWER)
-    assert all(re.search(rf"birch/{person} +\w{{8}} +{debited}\n", payouts) for person in PEOPLE)
+    for person in PEOPLE:
+        assert re.search(rf"{apart.inviter(person)}/{person} +\w{{8}} +{debited}\n", payouts)
 
 
 def test_a_volunteer_is_told_what_it_does_and_drains_on_ctrl_c(apart: Apart) -> None:
@@ -238,7 +240,7 @@ def test_a_role_that_dies_is_missed_at_once_and_started_again(apart: Apart) -> N
 def test_a_withdrawn_invitation_stays_out_though_every_registry_restarts(apart: Apart) -> None:
     apart.join("fay", "--address", apart.new_host())
     wait_until(lambda: "Serving." in apart.said("fay"))
-    apart.group("birch", "withdraw", "fay")
+    apart.group(apart.inviter("fay"), "withdraw", "fay")
     wait_until(lambda: "withdrawn" in apart.status("fay").problems.get("volunteer", ""))
     wait_until(lambda: apart.status().figures.get("operators") == len(PEOPLE))
     apart.stop("fay")
@@ -311,7 +313,8 @@ def test_an_evicted_volunteer_is_told_and_can_be_reinstated(apart: Apart) -> Non
     machine = asyncio.run(_convict(apart, "eve")).hex()
     wait_until(lambda: "Evicted" in apart.said("eve"))
     apart.stop("eve")
-    assert re.search(rf"{machine} +birch/eve +alder +cedar\n", apart.office("evictions"))
+    row = rf"{machine} +{apart.inviter('eve')}/eve +alder +cedar\n"
+    assert re.search(row, apart.office("evictions"))
     assert f"+ pardons: {machine}" in apart.amend(f"pardon={machine}")
     wait_until(lambda: "yes" in apart.office("evictions"))
     shutil.rmtree(apart.root / "eve")
@@ -322,7 +325,7 @@ def test_an_evicted_volunteer_is_told_and_can_be_reinstated(apart: Apart) -> Non
 async def _convict(apart: Apart, person: str) -> bytes:
     """With two judges' own keys, straight into the registries' archive."""
     office, key = Office(apart.root / "office"), Folder(apart.root / person).signer().public
-    conviction, signed = Conviction(key, f"birch/{person}", (), bytes(32)), []
+    conviction, signed = Conviction(key, f"{apart.inviter(person)}/{person}", (), bytes(32)), []
     for folder in (apart.root / "alder" / "judge", apart.root / "cedar" / "judge"):
         files = {name: str(folder / name) for name in ("config", "credential")}
         judge = make_member(MemberSettings(dir=str(folder), **files), Role.JUDGE)

@@ -38,7 +38,7 @@ def founded(tmp_path_factory: pytest.TempPathFactory) -> Apart:
     apart.found("--rule", "cover_floor=2")
     for group in (*GROUPS, "elms"):
         apart.accept(group)
-    apart.group("birch", "invite", "ana")
+    apart.invite("ana")
     return apart
 
 
@@ -213,7 +213,7 @@ def test_accepting_again_spares_the_replica_and_edited_settings(founded: Apart) 
 def test_joining_explains_a_mismatch(
     founded: Apart, tmp_path: Path, change: dict[str, object], complaint: str
 ) -> None:
-    good = volunteering.read_invitation(founded.root / "birch/invitations/ana.invitation")
+    good = volunteering.read_invitation(founded.root / "olive/invitations/ana.invitation")
     config = replace(good.config, rules=replace(good.config.rules, **change))
     (path := tmp_path / "invitation").write_bytes(encode(replace(good, config=config)))
     with pytest.raises((ModelFault, Outdated), match=complaint):
@@ -227,7 +227,7 @@ def test_a_damaged_file_is_read_or_refused(
     readers: dict[str, Callable[[Path], object]] = {
         "alder/alder.application": founding.read_application,
         "alder/federation.card": sign_in.read_card,
-        "birch/invitations/ana.invitation": volunteering.read_invitation,
+        "olive/invitations/ana.invitation": volunteering.read_invitation,
         "office/federation.bundle": founding.read_bundle,
     }
     for name, read in readers.items():

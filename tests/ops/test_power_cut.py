@@ -23,8 +23,7 @@ def test_every_file_of_a_founding_is_synced(
     apart.found()
     for group in GROUPS:
         apart.accept(group)
-    apart.group("birch", "invite", "ana")
-    volunteering.set_up(tmp_path / "ana", tmp_path / "birch/invitations/ana.invitation", "", 0, {})
+    volunteering.set_up(tmp_path / "ana", apart.invite("ana"), "", 0, {})
 
     files = [path for path in tmp_path.rglob("*") if path.is_file() and path.suffix != ".lock"]
     assert tmp_path / "alder/ledger/ledger-key.pem" in files

@@ -16,7 +16,7 @@ from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.draw import draw
 from blindpair.protocol.roster import Machine, Removal, Roster, check_listing
 from blindpair.registry.attendance import UPHEAVAL_SHARE
-from tests.support.federation import JUDGES, Federation
+from tests.support.federation import JUDGES, Federation, operator_of
 
 SEED = bytes(32)
 RULES = Rules("tiny", bytes(32))
@@ -95,7 +95,7 @@ def test_any_population_gives_a_valid_listing_and_valid_committees(
 ) -> None:
     federation = Federation().populate(0)
     for operator, is_reachable in population:
-        federation.add(Role.VOLUNTEER, f"gate/v{operator}", address="x:1" * is_reachable)
+        federation.add(Role.VOLUNTEER, operator_of(operator), address="x:1" * is_reachable)
     check_listing(federation.listing())
     if has_committee(roster := federation.roster()):
         check_committee(roster, committee := draw_committee(roster, seed))

@@ -24,7 +24,7 @@ from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, Ve
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.registry.amendments import CHAIN_FILE
 from tests.support.asking import Asking
-from tests.support.federation import JUDGES
+from tests.support.federation import JUDGES, operator_of
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import PATIENCE_S, Registries
 
@@ -40,7 +40,9 @@ class World:
         self.registries, self.until = registries, registries.until
         self.gateway = registries.join(Role.GATEWAY, "gate")
         self.judges = [registries.join(Role.JUDGE, f"court{index}") for index in range(JUDGES)]
-        self.volunteers = [registries.join(Role.VOLUNTEER, f"gate/v{index}") for index in range(8)]
+        self.volunteers = [
+            registries.join(Role.VOLUNTEER, operator_of(index)) for index in range(8)
+        ]
         self.directory = self.gateway.follower.directory
 
     @property
@@ -130,7 +132,7 @@ async def test_the_dead_and_the_draining_are_removed_while_a_registry_is_down(
     world: World,
 ) -> None:
     # Enough of them that two are no upheaval, which would end the epoch.
-    more = [world.registries.join(Role.VOLUNTEER, f"gate/v{index}") for index in range(8, 18)]
+    more = [world.registries.join(Role.VOLUNTEER, operator_of(index)) for index in range(8, 18)]
     await world.until_serving(*more)
     dead, leaving = world.volunteers[:2]
     epoch = world.roster
@@ -218,7 +220,7 @@ async def test_a_false_accuser_benches_only_itself(
 
 async def test_a_false_accuser_is_removed_within_an_epoch_that_goes_on(world: World) -> None:
     # Enough of them that one separated pair is no upheaval.
-    more = [world.registries.join(Role.VOLUNTEER, f"gate/v{index}") for index in range(8, 18)]
+    more = [world.registries.join(Role.VOLUNTEER, operator_of(index)) for index in range(8, 18)]
     await world.until_serving(*more)
     everyone = [*world.volunteers, *more]
     liar, *honest = everyone

@@ -19,7 +19,7 @@ from blindpair.protocol.roster import Machine, Removal, Roster
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.votes import Vote
 from tests.support.amending import amended, roster_under
-from tests.support.federation import JUDGES, Federation
+from tests.support.federation import JUDGES, Federation, operator_of
 
 
 class Court:
@@ -68,7 +68,7 @@ def test_a_verdict_spares_the_operators_listed_machines_and_bars_new_ones() -> N
     assert court.directory.verdict_on(court.federation.add(Role.VOLUNTEER, "gate/v0"))
     assert court.directory.verdict_on(replace(court.volunteers[0], operator="gate/alias"))
     assert not court.directory.verdict_on(court.volunteers[8])
-    assert not court.directory.verdict_on(court.federation.add(Role.VOLUNTEER, "gate/v1"))
+    assert not court.directory.verdict_on(court.federation.add(Role.VOLUNTEER, operator_of(1)))
 
 
 def test_a_registrys_own_pause_makes_nobody_look_silent() -> None:
@@ -160,7 +160,7 @@ def test_a_pardon_lets_the_operator_back_but_never_the_key() -> None:
     )
     assert not court.directory.verdict_on(federation.add(Role.VOLUNTEER, "gate/v0"))
     assert court.directory.verdict_on(convicted)
-    assert court.directory.verdict_on(federation.add(Role.VOLUNTEER, "gate/v1"))
+    assert court.directory.verdict_on(federation.add(Role.VOLUNTEER, operator_of(1)))
 
 
 def test_a_registry_that_has_restarted_recalls_a_dead_judge_from_anothers_vote() -> None:

@@ -30,6 +30,7 @@ GROUPS = {
     "larch": "judge",
     "holly": "mirror",
 }
+LENDERS = ("olive", "pines", "reeds", "sedge")  # They have no server, and only invite.
 
 
 def command(*arguments: object) -> str:
@@ -43,6 +44,7 @@ class Apart:
     def __init__(self, root: Path) -> None:
         self.root = root
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self._inviters: dict[str, str] = {}
         # The ports are fixed, so tests that run at once keep apart by address.
         self._subnet, self._hosts = f"127.{random.randint(200, 250)}.{random.randint(0, 255)}", 0
 
@@ -54,7 +56,13 @@ class Apart:
         self.group(group, "apply", group, "--run", roles, "--host", host or self.new_host())
 
     def found(self, *options: str) -> str:
-        return self.office("found", "test", *sorted(self.root.glob("*/*.application")), *options)
+        """The `LENDERS` apply and accept here. The other groups do so for themselves."""
+        for group in LENDERS:
+            self.group(group, "apply", group)
+        said = self.office("found", "test", *sorted(self.root.glob("*/*.application")), *options)
+        for group in LENDERS:
+            self.accept(group)
+        return said
 
     def accept(self, group: str) -> str:
         return self.group(group, "accept", self.root / "office" / "federation.bundle")
@@ -96,10 +104,16 @@ class Apart:
         for node in nodes:
             self._spawn(node, node.partition("/")[2], self.root / node / "settings.toml")
 
+    def inviter(self, person: str) -> str:
+        """The `LENDERS` take turns, so the first four people make a committee."""
+        return self._inviters.setdefault(person, LENDERS[len(self._inviters) % len(LENDERS)])
+
+    def invite(self, person: str) -> Path:
+        self.group(self.inviter(person), "invite", person)
+        return self.root / self.inviter(person) / "invitations" / f"{person}.invitation"
+
     def join(self, person: str, *options: object) -> None:
-        self.group("birch", "invite", person)
-        invitation = self.root / "birch" / "invitations" / f"{person}.invitation"
-        self._spawn(person, "join", invitation, "--dir", self.root / person, *options)
+        self._spawn(person, "join", self.invite(person), "--dir", self.root / person, *options)
 
     def said(self, name: str) -> str:
         return self._output(name).read_text()

@@ -22,7 +22,7 @@ from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.orders import Orders
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from tests.support.asking import MODEL, Asking
-from tests.support.federation import Federation
+from tests.support.federation import Federation, operator_of
 from tests.support.waiting import eventually
 
 
@@ -36,7 +36,7 @@ class LiveCommittee:
         self.gateway = self.federation.add(Role.GATEWAY, "gate", address=self._address())
         self.orders: dict[bytes, Orders] = {}  # for those who are to cheat
         nodes = [
-            volunteer.Node(volunteer.Settings(**self._fields(f"gate/v{i}")), self._engine(i))
+            volunteer.Node(volunteer.Settings(**self._fields(operator_of(i))), self._engine(i))
             for i in range(4)
         ]
         self.nodes = {node.member.signer.public: node for node in nodes}

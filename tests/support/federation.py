@@ -26,11 +26,18 @@ from blindpair.protocol.roster import (
 )
 
 JUDGES = FEWEST_JUDGES
+LENDERS = ("gate", *(f"lender{index}" for index in range(1, 40)))  # a gateway's group may lend
 GROUPS = {
     "front": (Role.ISSUER, Role.RELAY),
     "gate": (Role.GATEWAY,),
     **{f"court{index}": (Role.JUDGE,) for index in range(AMPLE_JUDGES)},
+    **dict.fromkeys(LENDERS[1:], ()),
 }
+
+
+def operator_of(number: int) -> str:
+    """A volunteer's name. Any forty numbers in a row are of different groups."""
+    return f"{LENDERS[number % len(LENDERS)]}/v{number}"
 
 
 class Federation:
@@ -68,7 +75,7 @@ class Federation:
         for index in range(JUDGES):
             self.add(Role.JUDGE, f"court{index}")
         for index in range(volunteers):
-            self.add(Role.VOLUNTEER, f"gate/v{index % (operators or volunteers)}", address="x:1")
+            self.add(Role.VOLUNTEER, operator_of(index % (operators or volunteers)), address="x:1")
         return self
 
     def credential(self, operator: str, machine_limit: int = 100) -> Credential:

@@ -37,7 +37,7 @@ from blindpair.protocol.polls import Poll, Reason, Refusal, Reply, SignedPoll
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair_lab.simulation.sketch import continuation
-from tests.support.federation import Federation
+from tests.support.federation import Federation, operator_of
 from tests.support.stand_ins import Ledger, Volunteer, Work
 from tests.support.tokens import mint
 
@@ -224,7 +224,7 @@ class Rehearsal:
         add = self.federation.add
         for index, each in enumerate(self.volunteers.values()):
             entry = {"address": "x:1", "sealing_key": each.sealing_key, "capacity": each.seats}
-            add(Role.VOLUNTEER, f"gate/v{index}", each.signer, **entry)
+            add(Role.VOLUNTEER, operator_of(index), each.signer, **entry)
         self.gateways = [add(Role.GATEWAY, "gate") for _ in range(gateways)]
         self.relays = [add(Role.RELAY, "front") for _ in range(2)]
 

@@ -21,7 +21,7 @@ from blindpair.volunteer.capacity import Capacity
 from blindpair.volunteer.channels import TICK_S, Channel, Engine, Peer, Submission
 from blindpair.volunteer.core import Equipment, Volunteer
 from tests.support.asking import MODEL, Asking
-from tests.support.federation import Federation
+from tests.support.federation import Federation, operator_of
 
 SEATS = 4
 _FAR_END = {Peer.HOST_B: Peer.HOST_A, Peer.FED_HOST: Peer.DEALER}
@@ -180,7 +180,7 @@ class Rig:
     def _enrol(self, index: int) -> tuple[bytes, bytes]:
         secret = os.urandom(32)
         entry = {"sealing_key": crypto_scalarmult_base(secret), "address": "x:1"}
-        return self.federation.add(Role.VOLUNTEER, f"gate/v{index}", None, **entry).key, secret
+        return self.federation.add(Role.VOLUNTEER, operator_of(index), None, **entry).key, secret
 
     def _dial(self, machine: Machine) -> None:
         for channel in machine.core.channels() - machine.ends.keys():

@@ -20,7 +20,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.ohttp import GatewayKey
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Machine, Publication, Roster
-from tests.support.federation import Federation
+from tests.support.federation import Federation, operator_of
 
 NOW_S = 1_800_000_000
 EPHEMERAL_SEED = bytes([7]) * 32
@@ -59,7 +59,9 @@ class World:
     def _volunteer(self, number: int, operators: int) -> Machine:
         secret = digest("vector volunteer", bytes([number]))
         entry = {"address": "x:1", "sealing_key": crypto_scalarmult_base(secret)}
-        machine = self.federation.add(Role.VOLUNTEER, f"gate/v{number % operators}", None, **entry)
+        machine = self.federation.add(
+            Role.VOLUNTEER, operator_of(number % operators), None, **entry
+        )
         self.sealing_secrets[machine.key] = secret
         return machine
 

@@ -11,7 +11,7 @@ from blindpair.protocol.notices import Accusation, Complaint, Verdict, attest, c
 from blindpair.protocol.roster import Machine
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.suspension import suspended
-from tests.support.federation import Federation
+from tests.support.federation import Federation, operator_of
 from tests.support.known_bugs import known_bug
 
 
@@ -19,7 +19,9 @@ class Town:
     def __init__(self) -> None:
         self.federation = Federation().populate(0)
         add = self.federation.add
-        self.volunteers = [add(Role.VOLUNTEER, f"gate/v{n}", address=f"v{n}:1") for n in range(30)]
+        self.volunteers = [
+            add(Role.VOLUNTEER, operator_of(n), address=f"v{n}:1") for n in range(30)
+        ]
         self.sibling = add(Role.VOLUNTEER, "gate/v0", address="v0:2")
         self.directory = Directory(self.federation.config)
         self.directory.add_roster(self.federation.roster().signed)
@@ -69,7 +71,7 @@ def test_one_judge_cannot_spare_the_cheaters_future_keys() -> None:
     """The seconder signs whatever `Referral.spared` says, as `judge.Node._hear` does here."""
     town, future = Town(), Signer.generate()
     town.evict(town.volunteers[1], spared=(future.public,))
-    again = town.federation.add(Role.VOLUNTEER, "gate/v1", future, address="v1:1")
+    again = town.federation.add(Role.VOLUNTEER, operator_of(1), future, address="v1:1")
     assert town.directory.verdict_on(again)
 
 

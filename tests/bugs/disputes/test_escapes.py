@@ -40,6 +40,7 @@ from blindpair.volunteer.disputes import MEMORY_S
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.asking import Asking
+from tests.support.federation import operator_of
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 from tests.support.registries import Registries
@@ -70,7 +71,7 @@ class World:
         random = Random(index)
         random.randrange = lambda count: count - 1  # it lies late  # type: ignore[assignment, method-assign, misc]
         cheater = Cheater(lambda: Orders(1, (Trick.OPENING,)), lambda _: None, random)
-        settings = volunteer.Settings(**self._fields(f"gate/v{index}"), **limits)
+        settings = volunteer.Settings(**self._fields(operator_of(index)), **limits)
         node = volunteer.Node(settings, cheater.engine)
         cheater.dares = lambda manifest: manifest in self.liars and node is self.cheater
         self.nodes[node.member.signer.public] = node
