@@ -116,3 +116,5 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt.
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.**
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40.
+
+- [C1: one gateway cut an answer, and the page called it finished](bug-c1-a-gateway-cut-an-answer.md)
