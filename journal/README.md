@@ -118,3 +118,7 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40.
 
 - [C1: one gateway cut an answer, and the page called it finished](bug-c1-a-gateway-cut-an-answer.md)
+- [C4: one gateway learnt the asker's address through the nginx relay](bug-c4-nginx-as-a-relay.md)
+- [C9: a mirror alone could read the code and the question of whoever opened its page](bug-c9-the-page-at-a-mirror.md)
+- [C7: a page whose storage was full drained its group's credit](bug-c7-the-pages-storage.md)
+- [C10: Undo and Redo brought back a cleared question](bug-c10-undo.md)

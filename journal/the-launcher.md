@@ -9,7 +9,7 @@ to the asker's device in 4a53aa2 (Run the page from a launcher that checks it, a
 |---|---|
 | Before, by the way in that `up` gave | the code and the question |
 | Now, through the launcher | nothing: it refuses, or takes the next mirror's page and is answered |
-| Now, straight from the lying mirror | the code and the question, still. `tests/web/test_changed_page.py` asserts both |
+| Now, straight from the lying mirror | the code and the question, until [that way in was removed](bug-c9-the-page-at-a-mirror.md) |
 
 ## What the asker keeps
 

@@ -17,19 +17,16 @@ from blindpair.protocol.amendments import roots_of
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.roster import Roster
 
-# The rest of the page's policy is inside it, so that it holds under a launcher too.
-_PAGE_HEADERS = {
-    "Content-Security-Policy": "frame-ancestors 'none'",
-    "Cross-Origin-Opener-Policy": "same-origin",
-    "Referrer-Policy": "no-referrer",
-}
-_HTML = "text/html; charset=utf-8"
+# The page is for launchers to check and run. A browser that comes by itself must not run it, or
+# people would learn to type their codes at an address where nothing checks the page.
+_PAGE_HEADERS = {"Content-Security-Policy": "sandbox; default-src 'none'; frame-ancestors 'none'"}
+_TEXT = "text/plain; charset=utf-8"
 # It has no text, because watchers count anything but the page as a lie.
 _NO_PAGE = Reply.error(HTTPStatus.SERVICE_UNAVAILABLE, "")
 
 
 class Settings(MemberSettings, kw_only=True):
-    """A mirror takes no links: it serves HTTP on `listen`, which browsers reach at `url`."""
+    """A mirror takes no links: it serves HTTP on `listen`, which launchers reach at `url`."""
 
     url: str
     tls: str = ""  # a PEM file with the private key and its chain
@@ -83,5 +80,5 @@ class _Mirror:
 @functools.lru_cache(maxsize=4)
 def _reply_with(page: bytes, is_compressed: bool) -> Reply:
     if not is_compressed:
-        return Reply(page, _HTML, headers=_PAGE_HEADERS)
-    return Reply(gzip.compress(page), _HTML, headers={**_PAGE_HEADERS, "Content-Encoding": "gzip"})
+        return Reply(page, _TEXT, headers=_PAGE_HEADERS)
+    return Reply(gzip.compress(page), _TEXT, headers={**_PAGE_HEADERS, "Content-Encoding": "gzip"})

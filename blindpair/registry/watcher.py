@@ -2,7 +2,8 @@
 
 A reply carries no signature, so one watcher cannot prove a lie to another. Each only forms its own
 opinion, and the roster removes a mirror when a majority hold it. A mirror that recognises the
-watchers, or lies to one person alone, is not caught: only a launcher protects against that.
+watchers, or lies to one person alone, is not caught. Askers do not rely on this: their launchers
+check every page. It finds a mirror that has turned its address into a phishing site.
 """
 
 import asyncio

@@ -1,4 +1,8 @@
-"""An Oblivious HTTP relay. It passes on the ciphertext and nothing else, and records nothing."""
+"""An Oblivious HTTP relay. It passes on the ciphertext and nothing else, and records nothing.
+
+It builds every response itself. A browser acts on statuses and headers, so a gateway that could
+choose them could have the asker's browser call it directly.
+"""
 
 import asyncio
 from collections import Counter
@@ -151,7 +155,8 @@ class Relay:
                 max_bytes=MESSAGE_MAX_BYTES,
             )
         except Rejected as error:
-            return Reply.error(error.status, _UNREAD)
+            is_too_large = error.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE
+            return Reply.error(error.status if is_too_large else HTTPStatus.BAD_REQUEST, _UNREAD)
         except (Refused, Unavailable):
             return _NO_ANSWER
         return Reply(response, ohttp.RESPONSE_TYPE)

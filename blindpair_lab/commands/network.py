@@ -112,7 +112,6 @@ def _say_ready(folder: Path, plan: "Plan") -> None:
         typer.echo(
             f"Ready, with {plan}.\n"
             f"  Open {found.launcher} in a browser, and enter the code {found.member_code}\n"
-            f"  (or {found.page_url}, where you must trust that mirror)\n"
             f"  blindpair ask --dir {folder} 'May my landlord change the locks?'\n"
             f"  blindpair down --dir {folder}",
             err=True,

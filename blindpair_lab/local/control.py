@@ -37,7 +37,7 @@ class NodeStatus(msgspec.Struct, omit_defaults=True):
 
 class NetworkStatus(msgspec.Struct):
     launcher: str | None  # a file to open in a browser; None until the federation is founded
-    page_url: str | None  # None while no mirror is serving
+    page_url: str | None  # for launchers, not for people; None while no mirror is serving
     member_code: str | None  # to enter there
     nodes: list[NodeStatus]
     config_version: int = 0  # the latest in force at any registry

@@ -1,7 +1,6 @@
 """Independent software against the real processes of a local network."""
 
 import asyncio
-import contextlib
 import json
 import os
 from collections.abc import AsyncIterator
@@ -27,7 +26,7 @@ from blindpair.protocol.config import Role, decode_config
 from blindpair.protocol.privacy_pass import Credit, Token, keyring
 from blindpair.protocol.roster import Machine
 from tests.support.network import LocalNetwork
-from tests.support.peers import nginx, run_script
+from tests.support.peers import nginx_before, run_script
 from tests.support.waiting import PATIENCE_S
 from tests.support.web import exchange, raw_post
 
@@ -71,13 +70,11 @@ def wallet(settings: client_settings.Settings, caller: Caller) -> Wallet:
 
 @pytest.fixture
 async def nginx_by_path(mirror: Mirror, tmp_path: Path) -> AsyncIterator[dict[str, str]]:
-    async with contextlib.AsyncExitStack() as running:
-        urls = {}
-        for gateway in mirror.roster.listed(Role.GATEWAY):
-            relay = nginx(tmp_path / gateway.key.hex(), gateway.key, port_of(gateway))
-            port, _ = await running.enter_async_context(relay)
-            urls[ohttp.relay_path(gateway.key)] = f"http://127.0.0.1:{port}"
-        yield urls
+    async with nginx_before(
+        tmp_path / "nginx", port_of(mirror.roster.listed(Role.RELAY)[0])
+    ) as ports:
+        paths = (ohttp.relay_path(gateway.key) for gateway in mirror.roster.listed(Role.GATEWAY))
+        yield dict.fromkeys(paths, f"http://127.0.0.1:{ports[0]}")
 
 
 def port_of(machine: Machine) -> int:
@@ -120,7 +117,7 @@ async def poll_by_ohttp_ts(
     return decode_reply(content) if content else polls.Reply()
 
 
-async def test_an_answer_comes_through_nginx_alone(
+async def test_an_answer_comes_through_nginx(
     mirror: Mirror, wallet: Wallet, nginx_by_path: dict[str, str]
 ) -> None:
     prompt = "May my landlord keep the deposit?"

@@ -24,7 +24,6 @@ async def test_nginx_is_held_to_what_our_relay_is(tmp_path: Path) -> None:
     assert files_in(tmp_path) == {
         "nginx.conf",
         "listen.conf",
-        "gateways.conf",
         "tls.pem",
         "nginx.pid",
     }

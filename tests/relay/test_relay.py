@@ -80,8 +80,13 @@ async def test_only_gateways_that_are_not_evicted_are_reached() -> None:
 
 @pytest.mark.parametrize(
     ("reply", "expected"),
-    [(raw_reply(400, b""), 400), (raw_reply(500, b""), 502), (raw_reply(200, bytes(10**5)), 502)],
-    ids=["rejected", "broken", "huge"],
+    [
+        (raw_reply(400, b""), 400),
+        (raw_reply(421, b""), 400),  # A browser would send the poll again, on a new connection.
+        (raw_reply(500, b""), 502),
+        (raw_reply(200, bytes(10**5)), 502),
+    ],
+    ids=["rejected", "misdirected", "broken", "huge"],
 )
 async def test_a_gateways_failure_is_told_apart(reply: bytes, expected: int) -> None:
     federation = Federation()

@@ -28,6 +28,10 @@ _RECORD_ANSWERS = """
         .observe(document, { subtree: true, childList: true, characterData: true });
 """
 
+_STORED_HERE = """async () =>
+    [...Object.keys(localStorage), ...Object.keys(sessionStorage), ...await indexedDB.databases()]
+"""
+
 SKEWED_CLOCK = """
     window.skewMs = window.steadySkewMs = 0;
     performance.now = (now => () => now() + steadySkewMs)(performance.now.bind(performance));
@@ -50,7 +54,7 @@ class Visit:
         assert found.page_url
         assert found.member_code
         self.page, self.network = page, network
-        self.url, self.code = found.page_url, found.member_code
+        self.mirror_url, self.code = found.page_url, found.member_code
         self.launcher = Path(found.launcher).as_uri()
         self.requests: list[Request] = []
         self.errors: list[str] = []
@@ -63,9 +67,12 @@ class Visit:
     def polls(self) -> list[Request]:
         return [request for request in self.requests if ohttp.RELAY_PREFIX in request.url]
 
-    async def enter(self, keep: bool = False) -> None:
+    async def launch(self) -> None:
+        await self.page.goto(self.launcher)
+        await expect(self.page.locator("#code")).to_be_visible()
+
+    async def enter(self) -> None:
         await self.page.fill("#code", self.code)
-        await self.page.set_checked("#keep", keep)
         await self.page.click("#enter")
         await expect(self.page.locator("#question")).to_be_focused()
 
@@ -112,7 +119,9 @@ class Visit:
     async def stored(self) -> list[Any]:
         """Cookies, local storage and databases, of every origin that the page has been at."""
         state = await self.page.context.storage_state(indexed_db=True)
-        return [*state["cookies"], *state["origins"]]
+        # That leaves out local files, which have no origin.
+        here = await self.page.evaluate(_STORED_HERE)
+        return [*state["cookies"], *state["origins"], *here]
 
     async def accessibility_findings(self) -> list[str]:
         await self.page.evaluate(_AXE.read_text())
@@ -133,7 +142,7 @@ async def visiting(browser: Browser, network: LocalNetwork, **device: Any) -> As
     ) as context:
         await context.add_init_script(_RECORD_ANSWERS + SKEWED_CLOCK)
         visit = Visit(await context.new_page(), network)
-        await visit.page.goto(visit.url)
+        await visit.launch()
         yield visit
         await visit.page.unroute_all(behavior="ignoreErrors")
         assert not visit.errors

@@ -7,7 +7,15 @@ import sys
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from blindpair.net.calls import Caller
+from blindpair.net.http import serve
+from blindpair.protocol.config import Role
+from blindpair.protocol.roster import Roster
+from blindpair.relay.service import Relay
 from blindpair_lab.local.ports import Ports
+from tests.support.federation import Federation
 from tests.support.web import PATIENCE_S, self_signed
 
 _ROOT = Path(__file__).parents[2]
@@ -26,10 +34,26 @@ async def run_script(name: str, *arguments: object) -> str:
 
 @contextlib.asynccontextmanager
 async def nginx(folder: Path, gateway: bytes, gateway_port: int) -> AsyncIterator[tuple[int, int]]:
-    """The relay of deploy/, for one gateway. Yields its plain port and its TLS port."""
+    """`nginx_before` a relay that knows one gateway."""
+    federation = Federation()
+    machine = federation.add(Role.GATEWAY, "gate", url=f"http://127.0.0.1:{gateway_port}")
+    listing = federation.listing()
+    machines = tuple(replace(m, key=gateway) if m == machine else m for m in listing.machines)
+    roster = Roster(federation.config, federation.sign(replace(listing, machines=machines)))
+    async with (
+        Caller() as caller,
+        serve("127.0.0.1", 0, Relay(caller, lambda: roster).routes()) as relay_port,
+        nginx_before(folder, relay_port) as ports,
+    ):
+        yield ports
+
+
+@contextlib.asynccontextmanager
+async def nginx_before(folder: Path, relay_port: int) -> AsyncIterator[tuple[int, int]]:
+    """As deploy/ sets it up. Yields its plain port and its TLS port."""
     with contextlib.closing(Ports()) as ports:
         port, tls_port = ports.reserve(), ports.reserve()
-        _configure(folder, port, tls_port, gateway, gateway_port)
+        _configure(folder, port, tls_port, relay_port)
         command = ["-p", str(folder), "-c", "nginx.conf", "-e", "stderr"]
         alone = ["-g", "daemon off; master_process off;"]
         process = await asyncio.create_subprocess_exec(_ROOT / ".tools/nginx", *command, *alone)
@@ -42,20 +66,17 @@ async def nginx(folder: Path, gateway: bytes, gateway_port: int) -> AsyncIterato
             await process.wait()
 
 
-def _configure(folder: Path, port: int, tls_port: int, gateway: bytes, gateway_port: int) -> None:
-    """Edit the two files that an operator would."""
+def _configure(folder: Path, port: int, tls_port: int, relay_port: int) -> None:
+    """Edit what an operator would."""
     shutil.copytree(_DEPLOY, folder)
     self_signed(folder / "tls.pem")
     edits = {
         "listen 443 ssl;": f"listen 127.0.0.1:{port}; listen 127.0.0.1:{tls_port} ssl;",
         "/etc/letsencrypt/live/relay.example.org/fullchain.pem": "tls.pem",
         "/etc/letsencrypt/live/relay.example.org/privkey.pem": "tls.pem",
-        "/etc/ssl/certs/ca-certificates.crt": "tls.pem",
-        "gateway.example.org:443": f"127.0.0.1:{gateway_port}",
-        "https://gateway.example.org": "http://gateway.example.org",
-        bytes(32).hex(): gateway.hex(),
+        "127.0.0.1:7409": f"127.0.0.1:{relay_port}",
     }
-    for path in (folder / "listen.conf", folder / "gateways.conf"):
+    for path in (folder / "listen.conf", folder / "nginx.conf"):
         text = path.read_text()
         for old, new in edits.items():
             text = text.replace(old, new)

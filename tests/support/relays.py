@@ -1,4 +1,4 @@
-"""What any relay must do. Our own and stock nginx are both held to it."""
+"""What a relay must do, by itself or behind nginx."""
 
 from blindpair.protocol import ohttp
 from tests.support.web import exchange, raw_post, raw_reply

@@ -42,9 +42,7 @@ async def get(url: str) -> bytes:
         return await caller.get(url, timeout_s=PATIENCE_S, max_bytes=PAGE_MAX_BYTES)
 
 
-async def test_a_changed_page_reads_only_those_who_come_without_the_launcher(
-    visit: Visit, tmp_path: Path
-) -> None:
+async def test_a_changed_page_reads_nobody(visit: Visit, tmp_path: Path) -> None:
     async def ask_at(url: str) -> None:
         await visit.page.goto(url)
         await visit.enter()
@@ -68,8 +66,18 @@ async def test_a_changed_page_reads_only_those_who_come_without_the_launcher(
         await ask_at(launcher(*[liar] * 20, honest))
         assert not log
 
-        await ask_at(liar)  # nothing on the device can check this one, as the documents say
+        # The spy itself works, in a copy that no launcher has checked.
+        (unchecked := tmp_path / "unchecked.html").write_bytes(await get(liar))
+        await ask_at(unchecked.as_uri())
         assert f"{visit.code} {PROMPT}" in unquote(log[0].decode())
+
+
+async def test_the_page_reaches_a_launcher_in_less_than_half_its_size(visit: Visit) -> None:
+    [fetch] = [
+        each for each in visit.requests if each.url.startswith("http") and each.url[-1] == "/"
+    ]
+    sent_bytes = (await fetch.sizes())["responseBodySize"]
+    assert 0 < sent_bytes < len(await get(fetch.url)) / 2
 
 
 async def test_no_issuer_serves_a_page(visit: Visit) -> None:

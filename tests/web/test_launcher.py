@@ -13,6 +13,7 @@ from blindpair.ops.page import render_launcher
 from blindpair.protocol import launching, ohttp
 from blindpair.protocol.amendments import SignedRoot, root_of
 from blindpair.protocol.launching import Proof
+from blindpair.registry.watcher import visit
 from blindpair_lab.local import control
 from tests.support import relays
 from tests.support.browser import PROMPT, SEED, expected
@@ -157,10 +158,7 @@ async def test_the_launched_page_answers_and_keeps_its_policy_and_nothing_else(
     assert found.page_url
     await driver.open(Path(found.launcher).as_uri())
     await driver.until("$('welcome')?.hidden === false")
-    assert await driver.evaluate("$('unchecked').hidden && $('keep-choice').hidden")
-    await driver.evaluate(
-        f"$('code').value = '{found.member_code}', $('keep').checked = true, $('enter').click()"
-    )
+    await driver.evaluate(f"$('code').value = '{found.member_code}', $('enter').click()")
     await driver.until("!$('compose').hidden")
     await driver.evaluate(
         f"$('question').value = '{PROMPT}', $('seed').value = {SEED}, $('length').value = 100,"
@@ -176,6 +174,21 @@ async def test_the_launched_page_answers_and_keeps_its_policy_and_nothing_else(
     assert not await driver.evaluate(reaches_elsewhere)
     await launch(driver, tmp_path, NOBODY)  # with no policy, the same call goes through
     assert await driver.evaluate(reaches_elsewhere)
+
+
+async def test_nothing_takes_a_code_at_a_website(driver: Driver, network: LocalNetwork) -> None:
+    """Not at a mirror's address, nor where somebody has put the page or the launcher online."""
+    mirror = str(control.status(network.layout).page_url).rstrip("/")
+    await driver.open(mirror)
+    assert await driver.evaluate("document.contentType") == "text/plain"
+    assert not await driver.evaluate("$('code')")
+    async with mirror_of(await visit(mirror), b"") as url:
+        await driver.open(url)
+        await driver.until("$('page')?.hidden === false")
+        assert await driver.evaluate("!$('code').offsetHeight && $('at-website').offsetHeight")
+    async with mirror_of(render_launcher(network.config(), [mirror]), b"") as url:
+        await driver.open(url)
+        assert await outcome(driver) == "website"
 
 
 async def test_a_launched_page_can_poll_through_nginx(driver: Driver, tmp_path: Path) -> None:

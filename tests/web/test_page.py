@@ -55,7 +55,7 @@ async def test_the_answer_equals_the_reference_and_no_poll_stands_out(visit: Vis
 
 async def test_polls_stop_in_the_end_and_typing_starts_them_again(visit: Visit) -> None:
     await visit.page.clock.install()
-    await visit.page.reload()
+    await visit.launch()
     await visit.enter()
     await visit.poll_on(1)
     await visit.page.clock.fast_forward("06:30")  # a quiet day's longest
@@ -88,7 +88,6 @@ async def test_no_request_holds_any_of_the_prompt(visit: Visit) -> None:
 
 
 async def test_a_launched_page_calls_only_the_identity_side(visit: Visit) -> None:
-    await expect(visit.page.locator("#unchecked")).to_be_visible()
     visit.requests.clear()
     await visit.page.goto(visit.launcher)
     await visit.enter()
@@ -352,12 +351,11 @@ async def test_a_draw_whose_reply_was_lost_is_paid_for_once(visit: Visit) -> Non
 async def test_the_quick_exit_leaves_nothing(visit: Visit, way: str) -> None:
     page = visit.page
     await page.route("https://*.wikipedia.org/", lambda route: route.fulfill(body="elsewhere"))
-    await visit.enter(keep=True)
-    await page.reload()
+    await visit.enter()
     await page.locator("#question").press_sequentially("Typing ")
     for _ in range(3):
         await page.keyboard.press("Shift+A")
-    assert await visit.stored()
+    assert await page.input_value("#question") == "Typing AAA"
     if way == "button":
         await page.click("#exit")
     else:
@@ -368,8 +366,8 @@ async def test_the_quick_exit_leaves_nothing(visit: Visit, way: str) -> None:
     assert not visit.requests[-1].headers.get("referer")
     await page.go_back()
     assert page.url == "about:blank"
-    await page.goto(visit.url)
-    assert await page.evaluate("sessionStorage.length") == 0
+    await visit.launch()
+    assert not await visit.stored()
     assert await page.input_value("#code") == ""
 
 
@@ -378,7 +376,6 @@ async def test_the_quick_exit_works_even_in_mid_draw_with_no_way_out(visit: Visi
     held: asyncio.Queue[Route] = asyncio.Queue()
     await visit.page.route(f"**{BATCH_PREFIX}*", held.put)
     await visit.page.fill("#code", visit.code)
-    await visit.page.check("#keep")
     await visit.page.click("#enter")
     draw = await held.get()
     await visit.page.click("#exit", no_wait_after=True)
@@ -388,8 +385,13 @@ async def test_the_quick_exit_works_even_in_mid_draw_with_no_way_out(visit: Visi
     assert not await visit.stored()
 
 
+async def test_what_a_local_file_stores_would_be_noticed(visit: Visit) -> None:
+    await visit.page.evaluate("localStorage.setItem('wallet', 'planted')")
+    assert await visit.stored()
+
+
 async def test_the_policy_stops_a_call_to_anyone_else(visit: Visit) -> None:
-    elsewhere = visit.url.replace("127.0.0.1", "localhost")
+    elsewhere = visit.mirror_url.replace("127.0.0.1", "localhost")
     assert not await visit.page.evaluate(
         "url => fetch(url).then(() => true, () => false)", elsewhere
     )

@@ -14,6 +14,7 @@ import pytest
 import pytest_asyncio
 
 from blindpair.model import catalogue, reference
+from blindpair.ops.page import render_launcher
 from blindpair.protocol import ohttp
 from blindpair.protocol.roster import CERTIFICATE_PATH
 from blindpair_lab.local import control
@@ -39,7 +40,7 @@ _WATCH_CALLS = """(() => {
 class Phone:
     def __init__(self, driver: Driver, name: str, code: str) -> None:
         self.evaluate, self.until = driver.evaluate, driver.until
-        self._driver, self._name, self._code = driver, name, code
+        self._driver, self._name, self.code = driver, name, code
 
     async def press(self, button: str) -> None:
         await self.sees(button)
@@ -61,7 +62,7 @@ class Phone:
             await asyncio.to_thread(Path(folder, f"{state}-{self._name}.png").write_bytes, picture)
 
     async def enter(self) -> None:
-        await self.evaluate(f"$('code').value = '{self._code}', $('enter').click()")
+        await self.evaluate(f"$('code').value = '{self.code}', $('enter').click()")
 
     async def type(self, text: str) -> None:
         await self.until("!$('compose').hidden")
@@ -88,10 +89,14 @@ class Phone:
 
 
 @pytest_asyncio.fixture(loop_scope="module")
-async def phone(driver: Driver, network: LocalNetwork, request: pytest.FixtureRequest) -> Phone:
-    found = control.status(network.layout)
+async def phone(
+    driver: Driver, network: LocalNetwork, request: pytest.FixtureRequest, tmp_path: Path
+) -> Phone:
+    found, launcher = control.status(network.layout), tmp_path / "launcher.html"
+    mirror = str(found.page_url).rstrip("/")
+    launcher.write_bytes(render_launcher(network.config(), [mirror], "020-7946-0000"))
     await driver.open("about:blank")
-    await driver.open(f"{found.page_url}#020-7946-0000")
+    await driver.open(launcher.as_uri())
     await driver.until("$('welcome')?.hidden === false")
     await driver.evaluate(_WATCH_CALLS)
     await driver.evaluate(f"(() => {{ {SKEWED_CLOCK} }})()")
@@ -106,8 +111,6 @@ async def test_a_long_question_and_its_follow_up_fit_the_screen(phone: Phone) ->
     await phone.picture("1-welcome")
     await phone.sees("helpline", "exit", "hide", "code", "enter")
     assert await phone.evaluate("document.title") == "\u200e"
-    sizes = await phone.evaluate("performance.getEntriesByType('navigation')[0]")
-    assert 0 < sizes["encodedBodySize"] < sizes["decodedBodySize"] / 2
     await phone.enter()
     await phone.type(LONG_QUESTION)
     await phone.until("$('crowd').dataset.text === 'alone'")
@@ -181,6 +184,20 @@ async def test_hiding_and_stopping_change_nothing_that_the_relay_sees(
     assert [size for size, _ in shapes] == [rules.poll_request_bytes]
     periods = (calls[-1]["atMs"] - calls[0]["atMs"]) / 1000 / rules.poll_period_s
     assert round(periods) == len(calls) - 1
+
+
+async def test_undo_brings_back_neither_a_cleared_question_nor_the_code(phone: Phone) -> None:
+    insert = "$('{}').focus(), document.execCommand('insertText', false, '{}')".format
+    await phone.evaluate(insert("code", phone.code))
+    await phone.press("enter")
+    await phone.until("!$('compose').hidden")
+    await phone.evaluate(insert("question", "He hits me"))
+    assert await phone.evaluate("$('question').value") == "He hits me"
+    await phone.press("ask")
+    await phone.press("clear")
+    for command in ("undo", "redo", "undo", "undo", "redo", "redo"):
+        await phone.evaluate(f"document.execCommand('{command}')")
+        assert not await phone.evaluate("$('question').value + $('code').value")
 
 
 async def test_a_lost_connection_is_said_within_10_s(phone: Phone) -> None:

@@ -1,8 +1,8 @@
-"""One gateway learns the address of whoever holds a token, through the nginx relay of deploy/.
+"""No gateway may learn the address of whoever holds a token, through the relay of deploy/.
 
-The gateway answers a poll with status 103, and puts a whole second response in the body. nginx
-passes both on, the browser takes the second for the real one, and no `proxy_hide_header` has seen
-it. Its `Link` header makes the launched page call the gateway's own server, naming the token.
+The gateway answers a poll with status 103, and puts a whole second response in the body. A proxy
+would pass both on, and the browser would take the second for the real one. Its `Link` header would
+make the launched page call the gateway's own server, naming the token.
 """
 
 import asyncio
@@ -27,7 +27,6 @@ from blindpair.protocol.roster import Roster
 from tests.bugs.clients.conftest import Stage
 from tests.support.browser import CHROMIUM
 from tests.support.drivers import DRIVERS, Driver
-from tests.support.known_bugs import known_bug
 from tests.support.peers import nginx
 from tests.support.web import raw_post, raw_reply, recorder
 
@@ -65,7 +64,6 @@ async def ask(driver: Driver, stage: Stage, folder: Path) -> str:
     return (await driver.until("$('status').dataset.mood?.match(/done|failed/)"))[0]  # type: ignore[no-any-return]
 
 
-@known_bug("C4", "")
 async def test_no_header_of_the_gateways_reaches_the_client(tmp_path: Path) -> None:
     reply = smuggled(b"sealed", "Link: <https://mark>; rel=preconnect", 'Alt-Svc: h2="mark:443"')
     async with (
@@ -80,7 +78,6 @@ async def test_no_header_of_the_gateways_reaches_the_client(tmp_path: Path) -> N
     assert b"mark" not in got, got.decode()
 
 
-@known_bug("C4", "")
 async def test_a_gateway_cannot_make_webkit_call_it(stage: Stage, tmp_path: Path) -> None:
     stage.set_rules(poll_period_s=0.5, deadline_s=60.0)
     gateway = in_order(Roster(stage.federation.config, stage.signed()))[0].key
@@ -114,7 +111,6 @@ async def test_a_gateway_cannot_make_webkit_call_it(stage: Stage, tmp_path: Path
     assert not callers, f"the page ended {mood}, and the gateway's own server saw: {callers}"
 
 
-@known_bug("C4", "")
 async def test_over_tls_a_gateway_cannot_make_chromium_call_it(
     stage: Stage, tmp_path: Path
 ) -> None:

@@ -17,12 +17,26 @@ from tests.support.known_bugs import known_bug
 from tests.support.network import LocalNetwork
 
 
-async def enter(tab: Page, url: str, keep: bool = False) -> None:
+async def enter(tab: Page, url: str) -> None:
     await tab.goto(url)
     await tab.fill("#code", "code")
-    if keep:
-        await tab.check("#keep")
+    for box in await tab.locator("#code-form [type=checkbox]:visible").all():  # to be remembered
+        await box.check()
     await tab.click("#enter")
+
+
+async def first_way_in(stage: Stage, tab: Page, folder: Path) -> str:
+    """The stage is also a website that serves the page. Only there did the page use storage."""
+    await tab.goto(stage.url)
+    return stage.url if await tab.is_visible("#code") else stage.launcher(folder)
+
+
+async def prepare_to_ask(tab: Page) -> None:
+    await tab.fill("#question", "why")
+    await tab.click("#options summary")
+    await tab.select_option("#length", "100")
+    await tab.uncheck("#take-time")
+    await tab.evaluate("skewMs += 30_000")
 
 
 async def test_one_gateway_cannot_cut_an_answer_that_is_then_called_finished(
@@ -35,7 +49,6 @@ async def test_one_gateway_cannot_cut_an_answer_that_is_then_called_finished(
         return Reply(None, Refusal(Reason.TOO_LONG, 1, 16)) if is_long else None
 
     async with visiting(tab.context.browser, network) as visit:  # type: ignore[arg-type]
-        await visit.page.goto(visit.launcher)
         meddler = await Meddler(visit).start()
         meddler.instead = say_too_long
         await visit.enter()
@@ -68,15 +81,12 @@ async def test_one_relay_cannot_crash_the_page(stage: Stage, tab: Page, tmp_path
             pytest.fail(f"crashed: {crashed.is_set()}; {str(error).splitlines()[0]}")
 
 
-@known_bug("C7", "")
-async def test_a_full_storage_costs_one_credit_at_most(stage: Stage, tab: Page) -> None:
-    """With "Remember me", a write that fails is undone by the next read, so it draws for ever."""
-    await enter(tab, stage.url, keep=True)
-    await tab.fill("#question", "why")
-    await tab.click("#options summary")
-    await tab.select_option("#length", "100")
-    await tab.uncheck("#take-time")
-    await tab.evaluate("skewMs += 30_000")
+async def test_a_full_storage_costs_one_credit_at_most(
+    stage: Stage, tab: Page, tmp_path: Path
+) -> None:
+    """A token that cannot be stored must not be drawn again and again."""
+    await enter(tab, url := await first_way_in(stage, tab, tmp_path))
+    await prepare_to_ask(tab)
     await tab.click("#ask")
     await tab.wait_for_selector("[data-mood=done]")
     await tab.evaluate("""
@@ -84,11 +94,24 @@ async def test_a_full_storage_costs_one_credit_at_most(stage: Stage, tab: Page) 
             try { localStorage.setItem(n++, "x".repeat(size)); } catch { size >>= 1; }""")
     before = len(stage.draws)
     await tab.reload()
+    if url != stage.url:  # Only a page that remembered the code would sign in by itself.
+        await enter(tab, url)
     await asyncio.sleep(15)
     assert len(stage.draws) - before <= 1, f"{len(stage.draws) - before} credits drawn in 15 s"
 
 
-@known_bug("C10", "")
+async def test_two_tabs_never_hold_the_same_token(stage: Stage, tab: Page, tmp_path: Path) -> None:
+    """If they did, both could take it at the same instant."""
+    url = await first_way_in(stage, tab, tmp_path)
+    await enter(tab, url)
+    await tab.wait_for_selector("#question:focus")
+    await (other := await tab.context.new_page()).goto(url)
+    if url != stage.url:
+        await enter(other, url)
+    await other.wait_for_selector("#question:visible")
+    assert len(stage.draws) == 2
+
+
 async def test_a_cleared_question_cannot_be_brought_back(
     stage: Stage, tab: Page, tmp_path: Path
 ) -> None:
@@ -104,11 +127,10 @@ async def test_a_cleared_question_cannot_be_brought_back(
     assert "hits" not in await tab.input_value("#question")
 
 
-@known_bug("C9", "")
 async def test_a_mirrors_address_opens_no_page_that_takes_a_code(
     tab: Page, network: LocalNetwork
 ) -> None:
-    """While that way in works, a lying mirror looks like an honest one, and reads the question."""
+    """If that way in worked, a lying mirror would look like an honest one, and read questions."""
     with contextlib.suppress(Error):  # A download is no page.
-        await tab.goto(control.status(network.layout).page_url)  # type: ignore[arg-type]
+        await tab.goto(str(control.status(network.layout).page_url))
     assert not await tab.is_visible("#code")

@@ -4,6 +4,7 @@ import type { Bytes } from "../base/bytes.ts";
 import { call } from "../client/calls.ts";
 import { shuffled } from "../client/chance.ts";
 import { wallNowS } from "../client/clock.ts";
+import { isAtWebsite } from "../page/address.ts";
 import { showHelpline } from "../page/helpline.ts";
 import { examine, type Finding } from "./proof.ts";
 
@@ -18,6 +19,7 @@ const knownMirrors: string[] = JSON.parse(find<HTMLMetaElement>("meta[name=mirro
 
 /** One mirror at a time, so that usually only one learns that this address came. */
 async function launch(mirrors: readonly string[]): Promise<void> {
+  if (isAtWebsite()) return show("website");
   show("opening");
   const troubles = new Set<Trouble>();
   for (const mirror of mirrors) {
@@ -49,7 +51,7 @@ function run(page: Bytes): void {
   document.close();
 }
 
-function show(state: Trouble | "opening"): void {
+function show(state: Trouble | "opening" | "website"): void {
   if (!document.body.childElementCount) return;
   document.body.dataset.state = state;
   for (const part of document.querySelectorAll<HTMLElement>("[data-states]")) {

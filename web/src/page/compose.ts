@@ -3,7 +3,7 @@
 import { type Bytes, randomBytes, toHex, utf8 } from "../base/bytes.ts";
 import { CONTEXT_TOKENS } from "../mpc/tokenizer.ts";
 import { converse } from "./conversation.ts";
-import { compose, show } from "./elements.ts";
+import { compose, erased, show } from "./elements.ts";
 import { type Order, type Visit, WANTED_CROWD } from "./visit.ts";
 import { lastPart, lettersLeft, turn } from "./wording.ts";
 import { type Phrase, say } from "./words.ts";
@@ -40,7 +40,7 @@ export function invite(visit: Visit): void {
 
 function onward(answer: string | null): void {
   earlier = answer === null ? "" : `${earlier}${turn(compose.question.value)}${answer}\n`;
-  compose.question.value = "";
+  compose.question = erased(compose.question);
   review();
 }
 

@@ -19,9 +19,7 @@ export const page = {
   connection: part("connection"),
   announcement: part("announcement"),
   crowd: part("crowd"),
-  unchecked: part("unchecked"),
-  storage: part("storage"),
-  forget: part("forget"),
+  atWebsite: part("at-website"),
 };
 
 export const blank = { screen: part("blank"), show: part("show"), exit: part("leave") };
@@ -31,8 +29,6 @@ export const welcome = {
   form: part("code-form"),
   code: input("code"),
   problem: part("code-problem"),
-  keepChoice: part("keep-choice"),
-  keep: input("keep"),
   enter: part("enter"),
 };
 
@@ -69,6 +65,14 @@ export const conversation = {
   clear: part("clear"),
   progress: find("progress", HTMLProgressElement),
 };
+
+/** An empty field in the place of `field`. Were it only emptied, Undo could bring its text back. */
+export function erased<T extends HTMLInputElement | HTMLTextAreaElement>(field: T): T {
+  field.value = "";
+  const fresh = field.cloneNode() as T;
+  field.replaceWith(fresh);
+  return fresh;
+}
 
 export function show(shown: { screen: HTMLElement }, focus?: HTMLElement): void {
   for (const each of [welcome, compose, conversation]) each.screen.hidden = each !== shown;

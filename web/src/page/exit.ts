@@ -1,6 +1,5 @@
 /** Leaving in a hurry, after GOV.UK's "Exit this page": a button, or Shift three times. */
 
-import { Purse } from "../client/purse.ts";
 import { phrase } from "./words.ts";
 
 const PRESSES = 3;
@@ -17,12 +16,10 @@ export function armExit(...buttons: HTMLElement[]): void {
 /** Blank first, since the next page may be slow to come. Replacing leaves no Back entry. */
 function exit(): void {
   blank();
-  Purse.forget();
   location.replace(phrase("exitUrl"));
 }
 
 function blank(): void {
-  // This unticks "Remember me" too, in case the code is still being checked.
   for (const form of document.forms) form.reset();
   document.body.replaceChildren();
 }

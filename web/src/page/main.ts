@@ -1,8 +1,9 @@
 import { isCutOff } from "../client/calls.ts";
 import { Mirror } from "../client/mirror.ts";
-import { IS_FROM_WEBSITE, type Purse } from "../client/purse.ts";
+import type { Purse } from "../client/purse.ts";
 import { Wallet } from "../client/wallet.ts";
 import { openConfig, relaysOf } from "../protocol/config.ts";
+import { isAtWebsite } from "./address.ts";
 import { invite } from "./compose.ts";
 import { blank, page, welcome } from "./elements.ts";
 import { armExit } from "./exit.ts";
@@ -41,9 +42,9 @@ function showConnection(): void {
 armExit(page.exit, blank.exit);
 armHiding();
 setInterval(showConnection, LOOK_EVERY_MS);
-const helpline = globalThis.groupHelpline ?? location.hash.slice(1);
+const helpline = globalThis.groupHelpline ?? "";
 say(page.helplineText, showHelpline(page.helpline, helpline) ? "helpline" : "noHelpline");
 offerLanguages(page.language);
-page.unchecked.hidden = !IS_FROM_WEBSITE;
 page.whole.hidden = false;
-greet(open);
+if (isAtWebsite()) page.atWebsite.hidden = false;
+else greet(open);

@@ -1,25 +1,19 @@
 /** The first screen, which takes the group's code. */
 
-import { IS_FROM_WEBSITE, Purse } from "../client/purse.ts";
-import { page, show, welcome } from "./elements.ts";
+import { Purse } from "../client/purse.ts";
+import { erased, page, show, welcome } from "./elements.ts";
 import { troubleOf } from "./troubles.ts";
 import { type Phrase, say } from "./words.ts";
 
-let purse = Purse.kept();
+let purse: Purse | null = null;
 
 /** `open` throws unless the purse's member can ask. */
 export function greet(open: (purse: Purse) => Promise<void>): void {
-  welcome.code.value = purse?.read().code ?? "";
-  welcome.keepChoice.hidden = !IS_FROM_WEBSITE;
-  welcome.keep.checked = purse !== null;
   welcome.form.addEventListener("submit", (event) => {
     event.preventDefault();
     void enter(open);
   });
-  page.forget.addEventListener("click", forget);
-  showStorage();
   show(welcome);
-  if (purse) void enter(open);
 }
 
 async function enter(open: (purse: Purse) => Promise<void>): Promise<void> {
@@ -36,21 +30,7 @@ async function enter(open: (purse: Purse) => Promise<void>): Promise<void> {
 }
 
 function admit(): void {
-  if (welcome.keep.checked) purse?.keep();
-  else Purse.forget();
-  welcome.code.value = "";
-  showStorage();
-}
-
-function forget(): void {
-  Purse.forget();
-  location.reload();
-}
-
-function showStorage(): void {
-  const isKept = Purse.kept() !== null;
-  say(page.storage, isKept ? "keepsCode" : "keepsNothing");
-  page.forget.hidden = !isKept;
+  welcome.code = erased(welcome.code);
 }
 
 function showChecking(isChecking: boolean): void {

@@ -18,12 +18,11 @@ export const en = {
   welcomeTitle: "Ask in private.",
   welcomeLead:
     "Your question is scrambled before it leaves this device. No one else sees both who you are and what you ask.",
-  unchecked:
-    "Whoever runs this website could change it and read what you type. If you can, open the file from your group instead.",
+  websiteTitle: "This doesn’t work from a website.",
+  websiteLead:
+    "Open the file that your group gave you. Never type your code or your question into a website.",
   codeLabel: "Your group’s code",
   codeHint: "Your support group gives you this. It has 20 letters and numbers.",
-  keepLabel: "Remember me on this device",
-  keepHint: "Leave this off if anyone else might use it.",
   enter: "Continue",
   checking: "Checking your code…",
 
@@ -85,8 +84,7 @@ export const en = {
   outdated: "This page is out of date. Please open it again.",
   disagreed:
     "The two teams disagreed, so we stopped the answer. Please try again, and tell your group.",
-  unsupported:
-    "This browser can’t protect your question here. Use an up-to-date browser, and an address that starts with https.",
+  unsupported: "This browser can’t protect your question here. Use an up-to-date browser.",
 
   crowd: "Questions now set off in crowds of about {n}, decoys included. That helps to hide yours.",
   crowdUnknown: "Checking how many people are asking…",
@@ -126,10 +124,8 @@ export const en = {
     "If it is safe to, keep this page open and in view for two minutes after you ask. That hides when your answer ended.",
   copyTitle: "Trusting this page",
   copyHint:
-    "The file from your group checks this page every time, before you type anything. If you come by a web address, whoever runs that website could change the page and read what you type. Nothing shown on this page can prove that they haven’t.",
+    "The file from your group checks this page every time, before you type anything. Always start from that file. A website that looks like this page is a fake, and could read what you type.",
   keepsNothing: "This page keeps nothing on your device.",
-  keepsCode: "This device remembers your code, but never a question or an answer.",
-  forget: "Forget my code",
 };
 
 export type Phrase = keyof typeof en;

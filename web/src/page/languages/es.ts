@@ -19,12 +19,11 @@ export const es: Phrases = {
   welcomeTitle: "Pregunta en privado.",
   welcomeLead:
     "Tu pregunta se cifra antes de salir de este dispositivo. Nadie más ve a la vez quién eres y qué preguntas.",
-  unchecked:
-    "Quien maneja este sitio web podría cambiarlo y leer lo que escribes. Si puedes, abre mejor el archivo de tu grupo.",
+  websiteTitle: "Esto no funciona desde un sitio web.",
+  websiteLead:
+    "Abre el archivo que te dio tu grupo. Nunca escribas tu código ni tu pregunta en un sitio web.",
   codeLabel: "El código de tu grupo",
   codeHint: "Te lo da tu grupo de apoyo. Tiene 20 letras y números.",
-  keepLabel: "Recordarme en este dispositivo",
-  keepHint: "No lo marques si otra persona podría usarlo.",
   enter: "Continuar",
   checking: "Comprobando tu código…",
 
@@ -88,8 +87,7 @@ export const es: Phrases = {
   outdated: "Esta página está desactualizada. Vuelve a abrirla, por favor.",
   disagreed:
     "Los dos equipos no coincidieron, así que detuvimos la respuesta. Inténtalo de nuevo y avisa a tu grupo.",
-  unsupported:
-    "Este navegador no puede proteger tu pregunta aquí. Usa un navegador actualizado y una dirección que empiece por https.",
+  unsupported: "Este navegador no puede proteger tu pregunta aquí. Usa un navegador actualizado.",
 
   crowd:
     "Las preguntas salen ahora en tandas de unas {n}, contando los señuelos. Eso ayuda a ocultar la tuya.",
@@ -130,8 +128,6 @@ export const es: Phrases = {
     "Si no corres peligro, deja esta página abierta y a la vista dos minutos después de preguntar. Así no se sabe cuándo terminó tu respuesta.",
   copyTitle: "Confiar en esta página",
   copyHint:
-    "El archivo de tu grupo comprueba esta página cada vez, antes de que escribas nada. Si entras por una dirección web, quien maneja ese sitio podría cambiar la página y leer lo que escribes. Nada de lo que se muestra aquí puede demostrar que no lo ha hecho.",
+    "El archivo de tu grupo comprueba esta página cada vez, antes de que escribas nada. Entra siempre desde ese archivo. Un sitio web que se parezca a esta página es falso y podría leer lo que escribes.",
   keepsNothing: "Esta página no guarda nada en tu dispositivo.",
-  keepsCode: "Este dispositivo recuerda tu código, pero nunca una pregunta ni una respuesta.",
-  forget: "Olvidar mi código",
 };
