@@ -34,6 +34,10 @@ EXCLUSION_S = 30
 WORK_IN_HAND_S = 10
 REVOCATION_S = 5
 SPARE_TOKENS = 128
+ATTEMPTS = 8
+DECLINED_ATTEMPTS = 16
+RECALL_S = 7.5  # it lasts 9 s, counted in batches, of which the first may have begun earlier
+OPEN, SETTLED, DECLINED, WRITTEN_OFF = range(4)
 COMMITTEES = 3
 CLOSING_S = 140  # after an attempt was sealed: 120 s, and a ledger that may be away for 15
 LATE_EPOCH_S = 15  # registries give one draw up after 10 s
@@ -50,7 +54,13 @@ Reference = Callable[[Question], str]
 class Entry(NamedTuple):
     attempt: tuple[int, str, list[str]]  # its number, its nonce and its committee
     debited: int
-    is_settled: bool
+    status: int = OPEN
+    sent: int = 0
+    waste: int = 0
+
+    @property
+    def spent(self) -> int:
+        return self.debited if self.status == OPEN else self.sent
 
     @property
     def committee(self) -> tuple[str, ...]:
@@ -63,15 +73,36 @@ class Meter(NamedTuple):
     length: int
     entries: list[Entry]
     is_closed: bool
+    model: str = ""
 
     @classmethod
     def of(cls, stored: Any) -> "Meter":
-        length, entries, is_closed = stored
-        return cls(length, [Entry(*entry) for entry in entries], is_closed)
+        length, entries, is_closed, model = stored
+        return cls(length, [Entry(*entry) for entry in entries], is_closed, model)
 
     @property
-    def debited(self) -> int:
-        return sum(entry.debited for entry in self.entries)
+    def spent(self) -> int:
+        return sum(entry.spent for entry in self.entries)
+
+    @property
+    def written_off(self) -> int:
+        """Its client may have had this too."""
+        return sum(entry.debited for entry in self.entries if entry.status == WRITTEN_OFF)
+
+    @property
+    def is_overdrawn(self) -> bool:
+        declined = [entry for entry in self.entries if entry.status == DECLINED]
+        return (
+            self.spent > _allowance(self.length)
+            or sum(entry.debited for entry in self.entries) > 2 * _allowance(self.length)
+            or len(self.entries) - min(len(declined), DECLINED_ATTEMPTS) > ATTEMPTS
+            or any(entry.debited > entry.spent + entry.waste for entry in self.entries)
+            or any(entry.sent or entry.waste for entry in declined)
+        )
+
+
+def _allowance(length: int) -> int:
+    return length + min(SPARE_TOKENS, length)
 
 
 def meters_in(reading: Line) -> dict[str, Meter | None]:
@@ -214,7 +245,8 @@ def charges(record: Record) -> Iterator[str]:
         meter = record.meters.get(token)
         accepted = [ask for ask in asks if _has_news(ask) or _has_spent_all(ask)]
         got = sum(_new(piece) for ask in asks for piece in ask.every("piece"))
-        if accepted and got > _padded(accepted[0].sent["max_tokens"]) + SPARE_TOKENS:
+        written_off = meter.written_off if meter else 0
+        if accepted and got > _allowance(_padded(accepted[0].sent["max_tokens"])) + written_off:
             yield f"yield: token {token} gave {got} output tokens"
         if accepted and not meter:
             yield f"charge: token {token} was accepted for nothing"
@@ -287,7 +319,7 @@ def closed_in_time(record: Record) -> Iterator[str]:
             continue
         newest = meter.entries[-1]
         named = _named(tried[0].every("attempt"), newest)
-        is_whole = named["start"] + newest.debited >= meter.length
+        is_whole = named["start"] + newest.spent >= meter.length
         is_due = named["at"] + CLOSING_S <= watched_until[token]
         if is_whole and is_due and not _has_stopped(record, named):
             yield f"charge: token {token} was answered, and is still open"
@@ -354,7 +386,7 @@ def debits(record: Record) -> Iterator[str]:
             touched.update(tokens_of[piece["ask"]])
         for token in touched:
             meter = known.get(token)
-            if got[token] > (meter.debited if meter else 0):
+            if got[token] > (meter.spent + meter.written_off if meter else 0):
                 yield f"debit: token {token} gave output before the ledger had debited it"
 
 
@@ -383,26 +415,52 @@ def durability(record: Record) -> Iterator[str]:
                     yield f"durability: {key} vanished, was refilled, or changed once closed"
                 if new and _key_epoch(key) < earlier_floor:
                     yield f"durability: {key} was written after its key was retired"
-                if new and Meter.of(new).debited > Meter.of(new).length + SPARE_TOKENS:
+                if new and Meter.of(new).is_overdrawn:
                     yield f"yield: {key} is overdrawn"
             if old and key.startswith("group/") and (not new or new[0] < old[0] or new[1] < old[1]):
                 yield f"durability: {key} went back from {old} to {new}"
 
 
 def _follows(old: Meter, new: Meter) -> bool:
-    """Only the newest entry may grow, and an entry may shrink once, as it is settled."""
+    """Only the newest entry may grow, and an entry may shrink once, as it is settled.
+
+    After that, only a change of model touches it, and leaves its pay as it was.
+    """
     if old.is_closed or new.length != old.length or len(new.entries) < len(old.entries):
         return new == old
     for before, after in zip(old.entries, new.entries, strict=False):
-        if before.is_settled or before.attempt != after.attempt:
+        if before.status == SETTLED and new.model != old.model:
+            waste = before.sent + before.waste
+            is_lawful = after == before._replace(status=WRITTEN_OFF, sent=0, waste=waste)
+        elif before.status != OPEN or before.attempt != after.attempt:
             is_lawful = after == before
         elif after.debited > before.debited:
             is_lawful = before is old.entries[-1]
         else:
-            is_lawful = after.debited == before.debited or after.is_settled
+            is_lawful = after.debited == before.debited or after.status != OPEN
         if not is_lawful:
             return False
     return True
+
+
+def write_offs(record: Record) -> Iterator[str]:
+    """Unless the model changes, only a retry that has waited out a recall may bring one."""
+    known: dict[str, Meter] = {}
+    for reading in record.of["ledger"]:
+        for token, new in meters_in(reading).items():
+            if new is None:
+                continue
+            old, known[token] = known.get(token), new
+            if not old or new.model != old.model or new.written_off <= old.written_off:
+                continue
+            retries = {(it.attempt[0], it.committee) for it in new.entries[len(old.entries) :]}
+            if not any(
+                (line["number"], tuple(line["committee"])) in retries
+                and line["at"] + RECALL_S <= reading["at"]
+                for ask in record.asks_by_token.get(token, [])
+                for line in ask.every("attempt")
+            ):
+                yield f"yield: token {token} had a debit written off without a recall"
 
 
 def credit(record: Record) -> Iterator[str]:
@@ -591,7 +649,7 @@ def judge(record: Record, reference: Reference) -> list[str]:
     exclusions = (cheaters, stallers, evicted_work, rosters, epochs, amendments, mirrors)
     checks: tuple[Callable[[Record], Iterator[str]], ...]
     checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
-    checks += (wages, closed_in_time, *accounts, *exclusions)
+    checks += (wages, closed_in_time, write_offs, *accounts, *exclusions)
     return [*answers(record, reference), *(found for check in checks for found in check(record))]
 
 

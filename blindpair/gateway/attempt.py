@@ -12,7 +12,7 @@ from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Side
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, hidden_tokens
-from blindpair.protocol.polls import TOKENS_PER_REPLY, Stream, Submit
+from blindpair.protocol.polls import TOKENS_PER_REPLY, Refusal, Stream, Submit
 
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
@@ -79,6 +79,11 @@ class Output:
         except PeerFault as fault:
             self._refused |= set(Side) if isinstance(fault, Conflict) else {side}
             raise
+
+    @property
+    def reach(self) -> int:
+        """How many either host has signed. The other may know them, whatever it reports."""
+        return max(map(self.sent_by, Side))
 
     def sent_by(self, side: Side) -> int:
         return len(self._sealed[side]) // SEALED_TOKEN_BYTES
@@ -164,6 +169,8 @@ class Attempt:
         self.manifest = submit.question.manifest.id()
         self.holder = submit.question.manifest.holder
         self.committee = terms.committee
+        self.epoch = terms.epoch
+        self.model = terms.model
         self.length = terms.job.answer_length
         self.members = members
         self.seats = dict(zip(terms.committee.members, Seat, strict=True))
@@ -173,6 +180,7 @@ class Attempt:
         self.deadline_s = now_s + submit.left_s
         self.state = State.QUEUED
         self.ending: Ending | None = None
+        self.refusal: Refusal | None = None
 
         self.token = token
         self.name = meter.Attempt(submit.number, nonce, terms.committee.members)
@@ -184,6 +192,7 @@ class Attempt:
         self.short_for_s = 0.0  # the balance has not covered it, while others' debits are recalled
         self.debited_for_s = 0.0  # it has been ended, with all its output debited
         self.is_refused = False  # by the ledger, which will debit it no further
+        self.was_declined = False  # by a member, so that it never ran
         self.is_settling = False
         self.is_forgotten = False
 
@@ -254,6 +263,6 @@ class Attempt:
         self.state = State.ENDED
         self.ending = ending
         # A host's last words may still come, and a wrong tag among them must reach its client.
-        self.limit = min(self.limit, max(self.output.count, self.allowed))
+        self.limit = min(self.limit, max(self.output.reach, self.allowed))
         seated = [seat for seat in Seat if self.vacate(seat)]
         return seated if is_cut_short else []

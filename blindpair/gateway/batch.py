@@ -21,7 +21,7 @@ from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
 
 _NO_LEDGER_AFTER_S = 3.0
 # A gateway that has the ledger needs three batches to answer a recall. A dead one never does.
-_RECALL_WITHIN_S = 20.0
+_RECALL_WITHIN_S = 9.0
 # For so long after its last debit, a client may find a wrong tag in the last output.
 _OBJECTIONS_WITHIN_S = 9.0
 _OWN_PAUSE_S = 1.0
@@ -172,15 +172,13 @@ class Accounts:
                     del self.open[attempt]
             elif isinstance(result, Meter):
                 attempt.allowed = result.entries[-1].debited
-                attempt.ordinal = len(result.entries)
+                attempt.ordinal = result.attempts
                 attempt.short_for_s = 0.0
                 decided.append((attempt, None))
             elif result is not meter.Refusal.SHORT or attempt.state is State.ENDED:
                 decided.append((attempt, result))
-            elif attempt.short_for_s < _RECALL_WITHIN_S:
-                attempt.short_for_s += self.batch_s
             else:
-                decided.append((attempt, meter.Refusal.SPENT))
+                attempt.short_for_s += self.batch_s
         for attempt, refusal in decided:
             if refusal:
                 # Even a first debit may have been saved, unanswered, before a later attempt came.
@@ -200,13 +198,17 @@ class Accounts:
 
 
 def _next_write(attempt: Attempt) -> Write | None:
-    total = meter.next_total(attempt.allowed, attempt.output.count, attempt.limit)
+    token, name, output = attempt.token, attempt.name, attempt.output
+    total = meter.next_total(attempt.allowed, output.reach, attempt.limit)
     # The first debit is repeated whatever has happened, since only an answer tells if it charged.
     if total > attempt.allowed or not (attempt.ordinal or attempt.is_refused):
-        return Debit(attempt.token, attempt.name, attempt.length, total, attempt.is_retry)
+        is_overdue = attempt.short_for_s >= _RECALL_WITHIN_S and attempt.state is not State.ENDED
+        length, model = attempt.length, attempt.model
+        return Debit(token, name, length, total, attempt.is_retry, model, writes_off=is_overdue)
     if attempt.is_settling:
         closes = attempt.is_forgotten and attempt.limit == attempt.length
-        return Settle(attempt.token, attempt.name, attempt.limit, closes)
+        made = (output.count, output.reach)
+        return Settle(token, name, attempt.limit, closes, *made, attempt.was_declined)
     return None
 
 

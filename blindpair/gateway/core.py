@@ -11,6 +11,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from random import Random
 
+from msgspec.structs import replace
+
 from blindpair.base.errors import ClientFault, PeerFault
 from blindpair.gateway import disputes, health
 from blindpair.gateway.admission import Admission
@@ -43,10 +45,11 @@ from blindpair.protocol.privacy_pass import keyring
 from blindpair.protocol.roster import Removal
 
 MAX_IN_FLIGHT = 20_000
-MAX_REFUSALS = 100_000
+MAX_REFUSALS = 50_000  # in one run
 # For a client's second try, and for hosts' last words, which may convict a liar that has quit.
 KEPT_AFTER_DEADLINE_S = 30.0
 
+_MOST_LEAD_TOKENS = 64  # by which one honest host's reports may be ahead of its partner's
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
 _REASONS = {
     meter.Refusal.SPENT: Reason.TOKEN_SPENT,
@@ -93,7 +96,11 @@ class Core:
         # By token's handle: the attempt that waits for a batch, and the last that left in one.
         self._queued: dict[bytes, Attempt] = {}
         self._newest: dict[bytes, Attempt] = {}
-        self._refusals: OrderedDict[bytes, Refusal] = OrderedDict()  # by manifest
+        self._refusals: dict[bytes, Refusal] = {}  # by manifest: all that this run has made
+        # The run before is still honoured, so that no client sees it change while it submits.
+        self._earlier_run = self._run
+        self._earlier_refusals: dict[bytes, Refusal] = {}
+        self._lopsided: dict[Attempt, None] = {}  # One host's output is far ahead of the other's.
         self._effects: list[Effect] = []
         # What a poll sets off waits for the boundary. If it left at once, a member who also
         # watched clients' links could pick out the one that had polled just then.
@@ -123,7 +130,8 @@ class Core:
         # Without the ledger an ask is left open: its client may yet find another gateway.
         if isinstance(step, Ask) and should_move and not self.accounts.lacks_ledger:
             decision = self._ask(step, attempt, now_s)
-        return Reply(stream, decision, self._run)
+        names_earlier_run = isinstance(step, Submit) and step.run == self._earlier_run
+        return Reply(stream, decision, self._earlier_run if names_earlier_run else self._run)
 
     def _accepted(self, holder: bytes, manifest: bytes) -> Attempt | None:
         attempt = self.attempts.get(manifest)
@@ -197,7 +205,7 @@ class Core:
             check_committee(roster, committee)
         except PeerFault:
             return self._refusal(Reason.MALFORMED)
-        members = self.health.members(committee, now_s)
+        members = self.health.members(committee, now_s, ask.epoch)
         is_up = members is not None and self._directory.may_work(committee, ask.epoch)
         if members and is_up and self._fits(ask, members):
             return members
@@ -222,10 +230,14 @@ class Core:
 
     def _submit(self, holder: bytes, submit: Submit, now_s: float) -> Refusal | None:
         manifest = submit.question.manifest.id()
-        if manifest in self._refusals or manifest in self.attempts:
-            return self._refusals.get(manifest)
-        if submit.run not in (b"", self._run):
+        if known := self.attempts.get(manifest):
+            return known.refusal
+        if refusal := self._refusals.get(manifest) or self._earlier_refusals.get(manifest):
+            return refusal
+        if submit.run not in (b"", self._run, self._earlier_run):
             return self._refusal(Reason.STALE)
+        # A client keeps the deadline that it began with, though an amendment may shorten the rule.
+        submit = replace(submit, left_s=min(submit.left_s, int(self._directory.longest_deadline_s)))
         token = self._verify(holder, submit)
         if isinstance(token, Reason):
             return self._refusal(token)
@@ -238,17 +250,15 @@ class Core:
         return None
 
     def _verify(self, holder: bytes, submit: Submit) -> TokenId | Reason:
-        """An attempt keeps the model and the deadline of its own epoch's configuration."""
+        """An attempt keeps the model of its own epoch's configuration."""
         if not (roster := self._directory.rosters.get(submit.question.manifest.terms.epoch)):
             return self._why_unknown(submit.question.manifest.terms.epoch)
-        rules = roster.config.rules
         try:
-            submit.question.check(holder, rules.model_digest)
+            submit.question.check(holder, roster.config.rules.model_digest)
             check_job(job := submit.question.manifest.terms.job)
         except ClientFault:
             return Reason.MALFORMED
-        is_too_long = job.answer_length > ANSWER_LENGTHS[-1]
-        if is_too_long or job.input_length < PAD_MULTIPLE or submit.left_s > rules.deadline_s:
+        if job.answer_length > ANSWER_LENGTHS[-1] or job.input_length < PAD_MULTIPLE:
             return Reason.MALFORMED
         ring = keyring(self._directory.newest.listing.publication)
         try:
@@ -272,10 +282,14 @@ class Core:
         return self._refusal(Reason.STALE)
 
     def _remember(self, manifest: bytes, refusal: Refusal) -> None:
-        """Or a late copy of the poll could be charged for, after its client was told otherwise."""
+        """Or a late copy of the poll could be charged for, after its client was told otherwise.
+
+        To forget a refusal is to restart: no submission that names its run is taken again.
+        """
+        if len(self._refusals) >= MAX_REFUSALS:
+            self._earlier_refusals, self._refusals = self._refusals, {}
+            self._earlier_run, self._run = self._run, self._random.randbytes(polls.RUN_BYTES)
         self._refusals[manifest] = Refusal(refusal.reason, refusal.retry_after_s, refusal.fits)
-        if len(self._refusals) > MAX_REFUSALS:
-            self._refusals.popitem(last=False)
 
     def _enqueue(self, attempt: Attempt) -> None:
         if waiting := self._queued.get(attempt.token.handle):
@@ -318,18 +332,24 @@ class Core:
                 self._effects += _to_members(attempt, disputes.of_conflict(attempt, fault.index))
             self.health.note_failure(attempt.committee.hosts, health.BREACH, now_s)
             self._fail(attempt, Ending.MEMBER_QUIT, now_s)
+        if _is_lopsided(attempt):
+            self._lopsided[attempt] = None
         if attempt.state is State.RUNNING and not attempt.tokens_left:
             self._end(attempt, Ending.FINISHED)
-            self.health.note_success(attempt.committee, now_s)
+            self.health.note_success(attempt.committee, attempt.epoch, now_s)
             took_s = self._rules.deadline_s - (attempt.deadline_s - now_s)
-            self.totals.durations[round(took_s)] += 1
+            self.totals.durations[max(0, round(took_s))] += 1
 
     def _take_end(self, attempt: Attempt, seat: Seat, ended: Ended, now_s: float) -> None:
         attempt.vacate(seat)
         if ended.outcome is Outcome.FINISHED:
             return
+        if attempt.state is State.RUNNING:
+            attempt.was_declined = ended.outcome in (Outcome.FULL, Outcome.DECLINED)
         if ended.outcome is Outcome.FULL:
             attempt.members[seat].said_full = True
+        elif ended.outcome is Outcome.DECLINED:
+            self.health.note_decline(attempt.committee.members[seat], attempt.epoch, now_s)
         elif ended.outcome in _POINTS:
             couple = attempt.couple(seat, ended.suspect)
             self.health.note_failure(couple, _POINTS[ended.outcome], now_s)
@@ -351,6 +371,7 @@ class Core:
         cheaters = self._cheaters()
         for attempt in list(self.in_flight):
             self._review(attempt, cheaters, now_s)
+        self._review_the_lopsided(now_s)
         self._forget(now_s)
         listed = self._directory.newest.working_pairs() if self._directory.rosters else []
         pairs = self.health.pairs(listed)
@@ -419,6 +440,17 @@ class Core:
             if attempt.is_stalled and not was_stalled and not self.admission.paces.is_silent:
                 self.health.note_failure(attempt.committee.hosts, health.STALL, now_s)
 
+    def _review_the_lopsided(self, now_s: float) -> None:
+        """One host can sign a whole answer of junk and quit. A token survives that only once."""
+        lopsided, self._lopsided = self._lopsided, {}
+        for attempt in lopsided:
+            if attempt.is_settling or not _is_lopsided(attempt):
+                continue
+            if attempt.state is State.ENDED or attempt.is_stalled:
+                self.health.note_failure(attempt.committee.hosts, health.JUNK, now_s)
+            else:
+                self._lopsided[attempt] = None
+
     def _forget(self, now_s: float) -> None:
         """Only now is a meter closed: until its time is up, a client may yet ask elsewhere."""
         self.health.forget(now_s)
@@ -437,7 +469,8 @@ class Core:
         if attempt.state is State.QUEUED:
             del self._queued[attempt.token.handle], self.attempts[attempt.manifest]
         self._end(attempt, Ending.REFUSED)
-        self._remember(attempt.manifest, self._refusal(reason))
+        attempt.refusal = self._refusal(reason)
+        self._remember(attempt.manifest, attempt.refusal)
 
     def _fail(self, attempt: Attempt, ending: Ending, now_s: float) -> None:
         """What it has produced can still be fetched."""
@@ -462,6 +495,10 @@ class Core:
         self.totals.endings[ending] += 1
         members = attempt.committee.members
         return [Send(members[seat], Cancel(attempt.manifest)) for seat in attempt.end(ending)]
+
+
+def _is_lopsided(attempt: Attempt) -> bool:
+    return attempt.output.reach - attempt.output.count > _MOST_LEAD_TOKENS
 
 
 def _was_left_by_choice(attempt: Attempt) -> bool:

@@ -22,9 +22,11 @@ _LONGEST_OPEN_S = 300.0
 _ONE_CAUSE_S = 5.0  # failures that come closer together count once
 
 QUIT = 1
-"""Points for giving work up. A client can bring that about, with an envelope that is unsound."""
+"""Points for giving work up."""
 STALL = _POINTS_TO_OPEN
 """Points for silence, which may be nothing worse than a busy machine."""
+JUNK = 5 * _POINTS_TO_OPEN
+"""Points for output that only one host signed: enough to outlast the question that paid for it."""
 BREACH = 6 * _POINTS_TO_OPEN
 """Points for a failed check or a broken message: enough for the longest time."""
 
@@ -60,6 +62,7 @@ class Volunteer:
 
 Hosts = tuple[bytes, bytes]
 Pair = tuple[Volunteer, Volunteer]
+_Name = frozenset[bytes] | tuple[bytes, int]  # one member, a couple, or a member in one epoch
 
 
 @dataclass(slots=True)
@@ -75,7 +78,7 @@ class _Circuit:
 class Health:
     def __init__(self) -> None:
         self.volunteers: dict[bytes, Volunteer] = {}
-        self._circuits: dict[frozenset[bytes], _Circuit] = {}  # of one member, or of a couple
+        self._circuits: dict[_Name, _Circuit] = {}
 
     def hear(self, key: bytes, heartbeat: AdvertisedCapacity, now_s: float) -> None:
         volunteer = self.volunteers.setdefault(key, Volunteer(heartbeat, now_s))
@@ -90,18 +93,25 @@ class Health:
         volunteer.heard_at_s = now_s
         volunteer.said_full = False
 
-    def members(self, committee: Committee, now_s: float) -> list[Volunteer] | None:
+    def members(self, committee: Committee, now_s: float, epoch: int = 0) -> list[Volunteer] | None:
         """By `Seat`, if all four take work. Whether they have room is another matter."""
         known = map(self.volunteers.get, committee.members)
         members = [each for each in known if each and each.takes_work(now_s)]
-        circuits = map(self._circuits.get, _circuit_names(committee))
+        circuits = map(self._circuits.get, _circuit_names(committee, epoch))
         if len(members) < len(Seat) or any(each and each.is_open(now_s) for each in circuits):
             return None
         return members
 
     def note_failure(self, suspects: Sequence[bytes], points: int, now_s: float) -> None:
         """Two suspects lose only their work together, so one cannot shut the other out."""
-        circuit = self._circuits.setdefault(frozenset(suspects), _Circuit(points, now_s))
+        self._add_points(frozenset(suspects), points, now_s)
+
+    def note_decline(self, member: bytes, epoch: int, now_s: float) -> None:
+        """It would decline the next too. But it may lack only that epoch's roster or model."""
+        self._add_points((member, epoch), _POINTS_TO_OPEN, now_s)
+
+    def _add_points(self, name: _Name, points: int, now_s: float) -> None:
+        circuit = self._circuits.setdefault(name, _Circuit(points, now_s))
         if circuit.points >= _POINTS_TO_OPEN:
             points = max(points, _POINTS_TO_OPEN)
         is_another_cause = now_s - circuit.failed_at_s >= _ONE_CAUSE_S
@@ -110,9 +120,9 @@ class Health:
             circuit.points = min(total, BREACH)
             circuit.failed_at_s = now_s
 
-    def note_success(self, committee: Committee, now_s: float) -> None:
+    def note_success(self, committee: Committee, epoch: int, now_s: float) -> None:
         """An open circuit stays open, or a cheater could clear its name with one good answer."""
-        for name in _circuit_names(committee):
+        for name in _circuit_names(committee, epoch):
             if name in self._circuits and not self._circuits[name].is_open(now_s):
                 del self._circuits[name]
 
@@ -127,5 +137,9 @@ class Health:
         return [(known[a], known[b]) for a, b in listed if a in known and b in known]
 
 
-def _circuit_names(committee: Committee) -> list[frozenset[bytes]]:
-    return [*map(frozenset, committee.couples), *(frozenset([key]) for key in committee.members)]
+def _circuit_names(committee: Committee, epoch: int) -> list[_Name]:
+    return [
+        *map(frozenset, committee.couples),
+        *(frozenset([key]) for key in committee.members),
+        *((key, epoch) for key in committee.members),
+    ]

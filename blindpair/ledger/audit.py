@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 from blindpair.ledger import records
-from blindpair.ledger.meter import Meter, decode_meter, payouts
+from blindpair.ledger.meter import Meter, decode_meter, is_sound, payouts
 from blindpair.ledger.records import Group, TokenId, Totals, Transfer
 from blindpair.ledger.store import Store
 
@@ -58,8 +58,7 @@ class Audit:
         yield drawn == self.drawn, "draws do not match balances"
         yield self.unspent >= 0, "more tokens are charged than were drawn"
         yield self.payouts.total() == COMMITTEE_SIZE * self.debited, "payouts do not match debits"
-        balances = (meter.balance for meter in self.meters.values())
-        yield min(balances, default=0) >= 0, "a token has more than it bought"
+        yield all(map(is_sound, self.meters.values())), "a token has more than it bought"
 
 
 async def take_audit(store: Store) -> Audit:

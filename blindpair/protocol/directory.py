@@ -93,9 +93,14 @@ class Directory:
         return self._add_conflict(notice, now_s)
 
     def forget(self, now_s: float) -> None:
-        """Drop the epochs whose last request must be over, and the notices that have lapsed."""
+        """Drop the epochs whose last request must be over, and the notices that have lapsed.
+
+        Epochs age by the rosters' own dates, so that a machine whose clock is wrong keeps the same
+        ones as the gateways that send it work.
+        """
         for roster, successor in pairwise(list(self.rosters.values())):
-            if now_s > successor.listing.starts_at_s + 2 * roster.config.rules.deadline_s:
+            age_s = self.newest.listing.starts_at_s - successor.listing.starts_at_s
+            if age_s >= 2 * roster.config.rules.deadline_s:
                 del self.rosters[roster.epoch]
         for name, complaint in list(self.complaints.items()):
             if not self.is_current(complaint, now_s):

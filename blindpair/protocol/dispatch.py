@@ -219,7 +219,7 @@ class Outcome(enum.IntEnum):
     FULL = 1
     """No seat is free, or the volunteer is leaving."""
     DECLINED = 2
-    """A stale nonce, a repeat, another model, or a committee that the roster does not allow."""
+    """Another model, an unknown epoch, or a committee that the roster does not allow."""
     BAD_ENVELOPE = 3
     """The client's envelope contradicts its manifest."""
     SILENT = 4
@@ -234,6 +234,8 @@ class Outcome(enum.IntEnum):
     """The volunteer's own bug."""
     CHUNKS_DIFFER = 9
     """The dealers signed different preprocessing. That convicts one of them."""
+    STALE = 10
+    """A nonce that is no longer honoured, or a repeat. A client can bring either about."""
 
 
 class Ended(Message, tag="ended"):

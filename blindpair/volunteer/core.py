@@ -247,7 +247,7 @@ class Volunteer:
         if not _is_lawful(self._directory, terms) or self._has_accused_member(terms):
             return Outcome.DECLINED
         if not self._nonces.use(terms.nonces[seat], manifest):
-            return Outcome.DECLINED
+            return Outcome.STALE
         return None if self._advertiser.has_room_for(seat) else Outcome.FULL
 
     def _end(self, request: Request, outcome: Outcome, suspect: Seat | None = None) -> None:

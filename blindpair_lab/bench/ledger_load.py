@@ -161,7 +161,7 @@ class Load:
         if isinstance(result, Refusal):
             raise BlindpairError("a record that was debited has gone")
         own = next((each for each in result.entries if each.attempt == attempt), Entry(attempt))
-        if own.is_settled or not result.is_closed:
+        if not own.is_open or not result.is_closed:
             self._yield(token, attempt, most, paid=most)
         else:  # The rival closed the record first, so nothing went back, even of a debit in doubt.
             self._yield(

@@ -7,14 +7,19 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from blindpair_lab.trial.history import Attempt, Books, History, Meter, Record, attempt_of
+from msgspec.structs import replace
+
+from blindpair_lab.trial.history import Attempt, Books, Entry, History, Meter, Record, attempt_of
 from blindpair_lab.trial.violations import Findings, Kind
 from blindpair_lab.workloads.workload import Ask
 
 SPARE_TOKENS = 128
+MAX_ATTEMPTS = 8
+MAX_DECLINED = 16
 COMMITTEE_SIZE = 4
 CLOSED_WITHIN_S = 125.0  # of the counting of its last attempt
 _RECOVERS_WITHIN_S = 10.0
+_BUYS_NO_MORE = "the credit token buys no more"
 _LOSES_MEMORY = ("kill", "leave", "restart", "wipe", "rewind")
 
 
@@ -22,13 +27,22 @@ def check_token(history: History, record: Record) -> Findings:
     yield from _check_yield(record, history.asks[record.ask], history.books)
     yield from _check_changes(record, history.books)
     yield from _check_payees(record, history.books)
+    yield from _check_write_offs(history, record)
     if history.is_settled:
         yield from _check_settlement(history, record)
+        yield from _check_continuation(history, record)
 
 
 def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
-    """A token yields at most its length and the spare, only what is debited, and none if closed."""
-    if (got := len(record.text) + record.replay_tokens) > _padded(ask.max_tokens) + SPARE_TOKENS:
+    """A token yields only what is debited and not given back, and nothing once it is closed.
+
+    That is at most its allowance, besides what has been written off.
+    """
+    got = len(record.text) + record.replay_tokens
+    last = readings[-1].meters.get(record.token or "") if readings else None
+    entries = last.entries if last else ()
+    written_off = sum(entry.debited for entry in entries if entry.status == "written off")
+    if got > _allowance(_padded(ask.max_tokens)) + written_off:
         yield Kind.OVERSPEND, f"got {got} output tokens for a length of {ask.max_tokens}"
     pieces = [*record.pieces, *(piece for replay in record.replays for piece in replay.pieces)]
     for books in readings:
@@ -36,10 +50,10 @@ def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
         if meter and meter.length > _padded(ask.max_tokens):
             yield Kind.OVERSPEND, f"was sold a length of {meter.length} for {ask.max_tokens}"
             return
-        debited = meter.debited if meter else 0
-        if meter and debited > meter.length + SPARE_TOKENS:
-            yield Kind.OVERSPEND, f"was debited {debited} for a length of {meter.length}"
+        if meter and (excess := _excess(meter)):
+            yield Kind.OVERSPEND, f"{excess}, for a length of {meter.length}"
             return
+        debited = sum(entry.yielded for entry in meter.entries) if meter else 0
         if got > debited and sum(len(p.text) for p in pieces if p.at < books.from_at) > debited:
             yield Kind.OVERSPEND if meter else Kind.LOST_CHARGE, "got output that was not debited"
             return
@@ -47,6 +61,60 @@ def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
         if is_closed and any(r.pieces and r.sent_at > books.until_at for r in record.replays):
             yield Kind.OVERSPEND, "asked again once its token was closed, and got output"
             return
+
+
+def _allowance(length: int) -> int:
+    return length + min(SPARE_TOKENS, length)
+
+
+def _attempts(meter: Meter) -> int:
+    declined = sum(entry.status == "declined" for entry in meter.entries)
+    return len(meter.entries) - min(declined, MAX_DECLINED)
+
+
+def _excess(meter: Meter) -> str | None:
+    if (spent := sum(entry.spent for entry in meter.entries)) > _allowance(meter.length):
+        return f"has spent {spent}"
+    if meter.debited > 2 * _allowance(meter.length):
+        return f"has paid for {meter.debited}"
+    if _attempts(meter) > MAX_ATTEMPTS:
+        return f"has had {_attempts(meter)} attempts"
+    if any(each.debited > each.spent + each.waste for each in meter.entries):
+        return "has paid for output that is neither spent nor waste"
+    if any(each.waste or each.sent for each in meter.entries if each.status == "declined"):
+        return "has output from an attempt that never ran"
+    return None
+
+
+def _check_write_offs(history: History, record: Record) -> Findings:
+    """Only another model, or a gateway that could not answer a recall, excuses one."""
+    meters = [each for books in history.books if (each := books.meters.get(record.token or ""))]
+    if not meters or len({meter.model for meter in meters}) > 1 or _ledger_outages(history):
+        return
+    hurt = {key for blow in history.blows for key in blow.keys}
+    for entry in meters[-1].entries:
+        attempts = (attempt_of(entry, asking) for asking in record.askings)
+        if entry.status == "written off" and not any(it and it.gateway in hurt for it in attempts):
+            yield Kind.OVERSPEND, "had a debit written off, although its gateway was well"
+
+
+def _check_continuation(history: History, record: Record) -> Findings:
+    """A question that is told to pay again must have run into one of its token's limits."""
+    if _BUYS_NO_MORE not in (record.error or "") or record.replays or history.tamperings:
+        return
+    rest = _padded(history.asks[record.ask].max_tokens) - len(record.text)
+    meters = [each for books in history.books if (each := books.meters.get(record.token or ""))]
+    if meters and all(_covers(meter, rest) for meter in meters):
+        yield Kind.DOUBLE_CHARGE, f"was told that its token buys no more, with {rest} to go"
+
+
+def _covers(meter: Meter, rest: int) -> bool:
+    """An open entry is no obstacle: it is either settled when recalled, or written off."""
+    sent = sum(entry.sent for entry in meter.entries)
+    made = sum(entry.spent + entry.waste for entry in meter.entries)
+    allowance = _allowance(meter.length)
+    has_room = sent + rest <= allowance and made + rest <= 2 * allowance
+    return has_room and _attempts(meter) < MAX_ATTEMPTS and not meter.is_closed
 
 
 def _padded(max_tokens: int) -> int:
@@ -70,21 +138,28 @@ def _check_changes(record: Record, readings: list[Books]) -> Findings:
 
 
 def _is_refilled(before: Meter, after: Meter) -> bool:
-    """Entries are only added, and only by being settled does one give anything back."""
+    """Entries are only added, and one gives back only by being settled or written off."""
     if after.length != before.length or len(after.entries) < len(before.entries):
         return True
     return any(
         (old.number, old.committee) != (new.number, new.committee)
-        or (new.debited < old.debited and not new.is_settled)
+        or (new.debited < old.debited and new.status == "open")
+        or ((old.status, new.status) == ("settled", "written off") and after.model == before.model)
         for old, new in zip(before.entries, after.entries, strict=False)
     )
 
 
 def _has_paid_in_vain(before: Meter, after: Meter) -> bool:
     return any(
-        new != old if old.is_settled else new.debited > old.debited and old != before.entries[-1]
+        new.debited > old.debited and old != before.entries[-1]
+        if old.status == "open"
+        else new not in (old, _written_off(old))
         for old, new in zip(before.entries, after.entries, strict=False)
     )
+
+
+def _written_off(entry: Entry) -> Entry:
+    return replace(entry, status="written off", sent=0, waste=entry.sent + entry.waste)
 
 
 def _check_payees(record: Record, readings: list[Books]) -> Findings:
@@ -145,7 +220,7 @@ def _is_left_open(history: History, record: Record) -> bool:
             continue
         newest = meter.entries[-1]
         attempt = attempt_of(newest, record)
-        if attempt and (not newest.is_settled or attempt.start + newest.debited >= meter.length):
+        if attempt and (newest.status == "open" or attempt.start + newest.sent >= meter.length):
             due_at = _closing_due_at(history, attempt, counts[-1].until_at)
             if books.from_at > due_at:
                 return True
@@ -155,16 +230,20 @@ def _is_left_open(history: History, record: Record) -> bool:
 def _closing_due_at(history: History, attempt: Attempt, counted_at: float) -> float:
     """An outage at that time puts it off. Only a gateway that stopped before then never closes."""
     its_own = [blow for blow in history.blows if attempt.gateway in blow.keys]
-    of_ledger = [blow for blow in history.blows if blow.fault.role in ("ledger", "ledger-leader")]
-    outages = [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in (*its_own, *of_ledger)]
+    outages = [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in its_own]
     due_at = counted_at + CLOSED_WITHIN_S
-    for from_at, until_at in sorted([*outages, *history.ledger_outages]):
+    for from_at, until_at in sorted([*outages, *_ledger_outages(history)]):
         if from_at <= due_at:
             due_at = max(due_at, until_at + _RECOVERS_WITHIN_S)
     has_stopped = any(
         blow.fault.do in _LOSES_MEMORY and attempt.at <= blow.at <= due_at for blow in its_own
     )
     return math.inf if has_stopped else due_at
+
+
+def _ledger_outages(history: History) -> list[tuple[float, float]]:
+    blows = [blow for blow in history.blows if blow.fault.role in ("ledger", "ledger-leader")]
+    return [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in blows] + history.ledger_outages
 
 
 def check_ledger(history: History) -> Findings:

@@ -13,6 +13,7 @@ from blindpair_lab.workloads.workload import Ask, Fault
 
 # "dropped" is for an ask that never ended, or ended in a bug. It is always a broken promise.
 Outcome = Literal["finished", "failed", "refused", "invalid", "hung_up", "dropped"]
+Status = Literal["open", "settled", "declined", "written off"]
 
 
 class Piece(msgspec.Struct, gc=False):
@@ -81,7 +82,18 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     number: int
     committee: tuple[str, ...]
     debited: int
-    is_settled: bool = False
+    status: Status = "open"
+    sent: int = 0  # once it is settled
+    waste: int = 0
+
+    @property
+    def spent(self) -> int:
+        return self.debited if self.status == "open" else self.sent
+
+    @property
+    def yielded(self) -> int:
+        """The most that its client can have been sent."""
+        return self.debited if self.status == "written off" else self.spent
 
 
 class Meter(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -90,6 +102,7 @@ class Meter(msgspec.Struct, frozen=True, array_like=True, gc=False):
     length: int
     entries: tuple[Entry, ...]  # oldest first
     is_closed: bool = False
+    model: str = ""
 
     @property
     def debited(self) -> int:

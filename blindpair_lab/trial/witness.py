@@ -16,11 +16,21 @@ from blindpair_lab import clock
 from blindpair_lab.linking.passages import Passage, read_passages
 from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes
-from blindpair_lab.trial.history import Attempt, Books, Conduct, Corruption, Entry, Meter, Removal
+from blindpair_lab.trial.history import (
+    Attempt,
+    Books,
+    Conduct,
+    Corruption,
+    Entry,
+    Meter,
+    Removal,
+    Status,
+)
 
 _LOOK_EVERY_S = 2.0
 _TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since that costs the ledger.
 _SETTLE_EVERY_S = 0.5
+_STATUSES: tuple[Status, ...] = ("open", "settled", "declined", "written off")
 _LAST_DEBIT_S = 10.0  # several batches, in which a gateway might charge an asker that has gone
 
 
@@ -169,14 +179,17 @@ def add_reading(readings: list[Books], books: Books) -> Books:
 
 def _entry(entry: meter.Entry) -> Entry:
     committee = tuple(key.hex() for key in entry.attempt.committee)
-    return Entry(entry.attempt.number, committee, entry.debited, entry.is_settled)
+    status = _STATUSES[entry.status]
+    return Entry(entry.attempt.number, committee, entry.debited, status, entry.sent, entry.waste)
+
+
+def _meter(record: meter.Meter) -> Meter:
+    entries = tuple(map(_entry, record.entries))
+    return Meter(record.length, entries, record.is_closed, record.model.hex()[:16])
 
 
 def books_of(audit: Audit, from_at: float, until_at: float) -> Books:
-    meters = {
-        token.digest.hex(): Meter(each.length, tuple(map(_entry, each.entries)), each.is_closed)
-        for token, each in audit.meters.items()
-    }
+    meters = {token.digest.hex(): _meter(each) for token, each in audit.meters.items()}
     for_cover = audit.groups[COVER_ACCOUNT].drawn
     drawn, payouts = audit.drawn - for_cover, audit.payouts.total()
     return Books(from_at, until_at, drawn, meters, payouts, audit.violations(), for_cover)

@@ -364,7 +364,7 @@ def test_memory_is_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
     people = [world.ask() for _ in range(10)]
     world.finish()
     assert sum(person.is_answered for person in people) == 3
-    assert len(world.core._refusals) == 5
+    assert (len(world.core._earlier_refusals), len(world.core._refusals)) == (5, 2)
     world.run(world.rules.deadline_s + core_module.KEPT_AFTER_DEADLINE_S)
     assert not any((world.core.attempts, world.core._newest, world.core._queued))
     assert not any(each.seats for each in world.core.health.volunteers.values())

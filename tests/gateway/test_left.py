@@ -4,7 +4,8 @@ import pytest
 
 from blindpair.client.events import Failed
 from blindpair.client.session import Route
-from blindpair.ledger.meter import payouts
+from blindpair.ledger.meter import SPARE_TOKENS, payouts
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Person, Rehearsal, midway
 
 
@@ -68,7 +69,10 @@ def test_a_client_that_reached_no_gateway_for_a_while_continues_at_another(
     world.finish()
     assert person.is_answered
     assert len(world.close()) == 1
-    assert pay_of(world, person) == {300}
+    [meter] = world.ledger.meters.values()
+    first, second = meter.entries
+    assert (first.debited, first.sent + first.waste) == (300, 300)
+    assert first.sent + second.sent == 300 == person.attempts[-1].start + second.debited
 
 
 def test_so_does_a_second_try_that_follows_the_deadline() -> None:
@@ -84,11 +88,8 @@ def test_so_does_a_second_try_that_follows_the_deadline() -> None:
     assert person.is_answered
 
 
-@pytest.mark.parametrize("gateway", range(2))
-@pytest.mark.parametrize("tokens", [16, 100, 300])
-def test_another_attempt_takes_no_pay_from_a_committee_whose_output_was_fetched(
-    gateway: int, tokens: int
-) -> None:
+def ask_twice(gateway: int, tokens: int) -> tuple[Rehearsal, Person, Person]:
+    """Another question, on the token of one that has just been answered."""
     world = Rehearsal(volunteers=24, gateways=2)
     person = world.ask()
     world.run_until(lambda: person.is_answered)
@@ -98,8 +99,26 @@ def test_another_attempt_takes_no_pay_from_a_committee_whose_output_was_fetched(
     again = world.ask(tokens, person.request.credit, committee=accomplices)
     again.session.route = Route(again.session.route.relay, world.gateways[gateway])
     world.close()
-    assert again.is_answered == (tokens <= 128)
+    return world, person, again
+
+
+@pytest.mark.parametrize("gateway", range(2))
+@pytest.mark.parametrize("tokens", [16, 100, 300])
+def test_another_attempt_takes_no_pay_from_a_committee_whose_output_was_fetched(
+    gateway: int, tokens: int
+) -> None:
+    world, person, again = ask_twice(gateway, tokens)
+    assert len(again.text) <= SPARE_TOKENS
     assert pay_of(world, person) == {300}
+
+
+@pytest.mark.parametrize("gateway", range(2))
+@pytest.mark.parametrize(
+    "tokens", [*(pytest.param(each, marks=known_bug("H2", "a second")) for each in (16, 100)), 300]
+)
+def test_a_token_whose_answer_was_fetched_buys_no_other(gateway: int, tokens: int) -> None:
+    _, _, again = ask_twice(gateway, tokens)
+    assert not again.text, "the spare bought a second answer"
 
 
 def test_a_committee_has_been_paid_even_if_its_gateway_dies_at_once() -> None:
@@ -110,7 +129,7 @@ def test_a_committee_has_been_paid_even_if_its_gateway_dies_at_once() -> None:
     assert pay_of(world, person) == {300}
 
 
-def test_a_client_is_told_if_the_gateway_died_before_it_could_give_anything_back() -> None:
+def test_an_answer_goes_on_if_the_gateway_died_before_it_could_give_anything_back() -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(0.005)
     person = midway(world)
@@ -118,7 +137,8 @@ def test_a_client_is_told_if_the_gateway_died_before_it_could_give_anything_back
     world.run_until(lambda: any(world.ledger.recalls.values()))
     world.down.add(left)
     world.finish()
-    assert person.request.needs_credit
+    assert person.is_answered
+    assert len(world.ledger.meters) == 1
     assert person.took_s < 40
 
 

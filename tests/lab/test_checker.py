@@ -28,8 +28,10 @@ from blindpair_lab.workloads.workload import Action, Ask, Fault, Target
 COMMITTEE = ["a", "b", "c", "d"]
 CHEATER = Conduct("cheater", frozenset({"x"}), [Corruption(5.0, "m0")], evicted_at=9.0)
 HONEST = Conduct("honest", frozenset({"a"}), [], evicted_at=None)
-FIRST = Entry(1, (*"xbcd",), debited=2, is_settled=True)
+FIRST = Entry(1, (*"xbcd",), debited=2, status="settled", sent=2)
 SECOND = Entry(2, (*COMMITTEE,), debited=14)
+IDLE = Entry(3, (*COMMITTEE,), 0)
+DECLINED = Entry(3, (*COMMITTEE,), 0, "declined")
 PAID = Meter(16, (FIRST, SECOND), is_closed=True)
 HUNG_UP = Meter(16, (Entry(1, (*COMMITTEE,), debited=16),), is_closed=True)
 BOOKS = Books(from_at=30.0, until_at=31.0, drawn=4, meters={"t0": PAID, "t3": HUNG_UP}, payouts=128)
@@ -96,6 +98,21 @@ def replayed(tokens: int, at: float = 10.0) -> Plant:
     return lambda history: books(first_token(entries=entries))(spend(history))
 
 
+def lost(entry: Entry) -> Entry:
+    return Entry(entry.number, entry.committee, entry.debited, "written off", waste=entry.debited)
+
+
+def written_off(history: History) -> History:
+    return books(first_token(entries=(FIRST, lost(SECOND), IDLE)))(history)
+
+
+def told_spent(*later: Entry) -> Plant:
+    """It has 6 of its padded 16, and 2 have been settled as sent."""
+    fail = record(0, outcome="failed", error="the credit token buys no more")
+    entries = (FIRST, SECOND, *later)
+    return lambda history: books(first_token(entries=entries, is_closed=False))(fail(history))
+
+
 def shown_to(*committees: str) -> Plant:
     """After the two that the first ask has had."""
     more = [Attempt(7.0, f"m{each}", [*each], "g1") for each in committees]
@@ -126,7 +143,7 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
     "a fourth committee": (shown_to("efgh", "ijkl"), Kind.TOO_MANY_COMMITTEES),
     "a fourth that differs in its seats": (shown_to("efgh", "acbd"), Kind.TOO_MANY_COMMITTEES),
     "a fourth that differs in a dealer": (shown_to("abce", "abcf"), Kind.TOO_MANY_COMMITTEES),
-    "more than the length and the spare": (replayed(139), Kind.OVERSPEND),
+    "more than the length and the spare": (replayed(27), Kind.OVERSPEND),
     "output from a closed token": (replayed(1, at=31.1), Kind.OVERSPEND),
     "output before its debit": (
         books(second_entry(7.5, debited=1, is_closed=False), BOOKS),
@@ -145,10 +162,35 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
         books(first_token(9, entries=(FIRST, SECOND, FIRST), is_closed=False), BOOKS),
         Kind.DOUBLE_CHARGE,
     ),
-    "more debited than was bought": (books(second_entry(debited=143)), Kind.OVERSPEND),
+    "more debited than was bought": (books(second_entry(debited=31)), Kind.OVERSPEND),
+    "more paid for than twice the allowance": (
+        books(second_entry(debited=63, status="settled", sent=14, waste=49)),
+        Kind.OVERSPEND,
+    ),
+    "pay that counts towards neither limit": (
+        books(second_entry(debited=14, status="settled", sent=13)),
+        Kind.OVERSPEND,
+    ),
+    "output that was given back": (
+        books(second_entry(debited=14, status="settled", sent=3, waste=11)),
+        Kind.OVERSPEND,
+    ),
+    "a ninth attempt": (books(first_token(entries=(FIRST, SECOND, *[IDLE] * 7))), Kind.OVERSPEND),
+    "a seventeenth that is declined": (
+        books(first_token(entries=(FIRST, SECOND, *[IDLE] * 6, *[DECLINED] * 17))),
+        Kind.OVERSPEND,
+    ),
+    "a write-off at a gateway that was well": (written_off, Kind.OVERSPEND),
+    "a settled debit written off under the same model": (
+        lambda history: books(
+            first_token(9, is_closed=False), first_token(entries=(lost(FIRST), SECOND))
+        )(replace(history, ledger_outages=[(1, 2)])),
+        Kind.DOUBLE_CHARGE,
+    ),
+    "a token that covers the rest called spent": (told_spent(), Kind.DOUBLE_CHARGE),
     "a change once closed": (books(second_entry(20, debited=13), BOOKS), Kind.WRONG_PAYOUT),
     "more pay once settled": (
-        books(second_entry(20, debited=13, is_settled=True, is_closed=False), BOOKS),
+        books(second_entry(20, debited=13, status="settled", sent=13, is_closed=False), BOOKS),
         Kind.WRONG_PAYOUT,
     ),
     "more pay once replaced": (
@@ -221,8 +263,24 @@ def test_what_is_planted_is_found_and_nothing_else(name: str) -> None:
     assert {violation.kind for violation in check(plant(clean()))} == {kind}
 
 
+def test_a_debit_may_be_written_off_after_a_fault_of_its_own_gateway_or_a_change_of_model() -> None:
+    for gateway, is_excused in (("g1", True), ("g0", False)):
+        history = replace(clean(), blows=[blow(9, "kill", "gateway", gateway)])
+        assert (check(written_off(history)) == []) == is_excused
+    changed = first_token(entries=(lost(FIRST), SECOND), model="new")
+    assert check(books(first_token(9, is_closed=False), changed)(clean())) == []
+
+
+def test_a_token_is_spent_once_either_limit_is_reached() -> None:
+    for waste, is_spent in ((38, False), (39, True)):
+        junk = Entry(3, (*COMMITTEE,), 0, "settled", waste=waste)
+        assert (check(told_spent(junk)(clean())) == []) == is_spent
+    assert check(told_spent(*[IDLE] * 6)(clean())) == []
+    assert check(told_spent(*[DECLINED] * 16)(clean()))
+
+
 def test_a_token_may_yield_its_spare_to_the_last() -> None:
-    assert check(replayed(138)(clean())) == []
+    assert check(replayed(26)(clean())) == []
 
 
 @pytest.mark.parametrize(
@@ -295,7 +353,9 @@ def test_a_record_stays_open_if_its_committee_failed_in_the_padding(
     debited: int, is_whole: bool
 ) -> None:
     """It took over after 2 of 16 tokens."""
-    readings = [second_entry(at, False, debited=debited, is_settled=True) for at in (9, 136)]
+    readings = [
+        second_entry(at, False, debited=debited, status="settled", sent=debited) for at in (9, 136)
+    ]
     assert bool(check(books(*readings)(clean()))) == is_whole
 
 

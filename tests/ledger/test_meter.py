@@ -4,6 +4,8 @@ A client that cheats has four attempts on one token, two of them under one numbe
 gateway, which reads the record, applies the real `meter.apply`, and sends a compare-and-set. That
 may be lost, its reply may be lost, or it may arrive long after the gateway gave up on it. A crash
 is an attempt that takes no further step, so every state is also the state after any crash.
+
+A second toy takes each write as saved at once, and so has room for waste, write-offs and models.
 """
 
 import inspect
@@ -45,15 +47,20 @@ class State(NamedTuple):
         return self._replace(gateways=gateways)
 
 
+def edited(edit: tuple[str, str], **constants: int) -> Any:
+    source = inspect.getsource(meter)
+    assert edit[0] in source
+    rules = types.ModuleType(meter.__name__)
+    exec(source.replace(*edit), vars(rules))
+    vars(rules).update(constants)
+    return rules
+
+
 class Toy:
     """`edit` changes one piece of the meter's source, and `flaw` breaks a rule around it."""
 
     def __init__(self, edit: tuple[str, str] = ("", ""), flaw: str = "") -> None:
-        source = inspect.getsource(meter)
-        assert edit[0] in source
-        self.rules: Any = types.ModuleType(meter.__name__)
-        exec(source.replace(*edit), vars(self.rules))
-        vars(self.rules).update(SPARE_TOKENS=SPARE, MAX_ATTEMPTS=MOST_ATTEMPTS)
+        self.rules = edited(edit, SPARE_TOKENS=SPARE, MAX_ATTEMPTS=MOST_ATTEMPTS)
         self._flaw = flaw
         # Without a nonce, two gateways can be given the very same attempt.
         names = [0 if flaw == "no nonce" else index for index in range(len(NUMBERS))]
@@ -149,14 +156,16 @@ def test_no_order_of_events_overspends_or_leaves_output_unpaid() -> None:
 @pytest.mark.parametrize(
     ("edit", "complaint"),
     [
-        (("newest.debited + meter.balance))", "99))"), "paid too much"),
-        (("        earlier.append(newest)\n", ""), "unpaid|too many attempts"),
+        (("newest.debited + room))", "99))"), "paid too much"),
+        (("(*meter.entries, Entry(debit.attempt))", "(Entry(debit.attempt),)"),
+         "unpaid|too many attempts"),
         (("min(entry.debited, settle.most)", "0"), "unpaid"),
-        (("if entry.attempt == settle.attempt", "if True"), "unpaid"),
-        (("len(meter.entries) >= MAX_ATTEMPTS", "False"), "too many attempts"),
+        (("if entry.attempt == settle.attempt and", "if"), "unpaid"),
+        (("meter.attempts >= MAX_ATTEMPTS", "False"), "too many attempts"),
         (("Refusal.SPENT if meter.is_closed else ", ""), "changed after closing"),
         (("meter if meter.is_closed else ", ""), "changed after closing"),
-        (("debit.attempt.number > newest.attempt.number", "debit.attempt != newest.attempt"),
+        (("debit.attempt.number > meter.entries[-1].attempt.number",
+          "debit.attempt != meter.entries[-1].attempt"),
          "displaced"),
         (("newest.attempt != debit.attempt or ", ""), "unpaid|too many attempts"),
     ],
@@ -172,6 +181,127 @@ def test_a_bug_planted_in_the_rules_is_caught(edit: tuple[str, str], complaint: 
 def test_a_bug_planted_in_a_gateway_is_caught(flaw: str) -> None:
     with pytest.raises(AssertionError):
         Toy(flaw=flaw).explore()
+
+
+class Truth(NamedTuple):
+    """What has really become of an attempt. While it is open, its client gets all that it may."""
+
+    sent: int
+    made: int
+    pay: int
+    is_open: bool = True
+    has_run: bool = True
+    is_written_off: bool = False
+
+
+Story = tuple[Any, tuple[Truth, ...]]  # the record, and the truth about each attempt
+
+
+class WasteToy:
+    """Every attempt asks for 2 output tokens, and the allowance is 3."""
+
+    # How one may end: sent, signed by both hosts, signed by one, and whether it was declined.
+    _ENDS = ((0, 0, 0, True), (0, 0, 0, False), (0, 0, 2, True), (0, 2, 2, False), (1, 2, 2, False))
+
+    def __init__(self, edit: tuple[str, str] = ("", "")) -> None:
+        self.rules = edited(edit, SPARE_TOKENS=1, MAX_ATTEMPTS=4, MAX_DECLINED=1)
+
+    def explore(self) -> set[Story]:
+        seen: set[Story] = set()
+        unexplored: list[tuple[Story, tuple[Any, ...]]] = [((None, ()), ())]
+        while unexplored:
+            story, past = unexplored.pop()
+            for following in self._steps(*story):
+                if following not in seen:
+                    seen.add(following)
+                    self._check(*following)
+                    records = (*past, story[0])
+                    assert all(self.rules.follows(it, following[0]) for it in records), "no step"
+                    unexplored.append((following, records))
+        return seen
+
+    def _steps(self, record: Any, truths: tuple[Truth, ...]) -> Iterator[Story]:
+        for changes_model, has_waited in ((False, False), (False, True), (True, False)):
+            yield from self._retry(record, truths, changes_model, has_waited)
+        for at, truth in enumerate(truths):
+            for sent, signed, reach, was_declined in self._ENDS if truth.is_open else ():
+                name = self._attempt(at)
+                write = self.rules.Settle(TOKEN, name, sent, False, signed, reach, was_declined)
+                after = self.rules.apply(record, write)
+                if truth.is_written_off:
+                    assert after == record, "changed once written off"
+                    continue
+                ended = Truth(sent, reach, signed, False, has_run=bool(reach) or not was_declined)
+                yield after, (*truths[:at], ended, *truths[at + 1 :])
+
+    def _retry(
+        self, record: Any, truths: tuple[Truth, ...], changes_model: bool, has_waited: bool
+    ) -> Iterator[Story]:
+        model = bytes([(record.model[0] if record else 0) ^ changes_model]) * 32
+        write = self.rules.Debit(TOKEN, self._attempt(len(truths)), 2, 2, False, model, has_waited)
+        after = self.rules.apply(record, write)
+        if changes_model or (has_waited and _counted_as_sent(truths) + 2 > 3):
+            truths = tuple(
+                each._replace(is_written_off=True) if changes_model or each.is_open else each
+                for each in truths
+            )
+        attempts = len(truths) - any(not each.has_run for each in truths)
+        made = sum(each.made for each in truths)
+        is_due = _counted_as_sent(truths) + 2 <= 3 and made + 2 <= 6 and attempts < 4
+        if isinstance(after, self.rules.Refusal):
+            assert not is_due, "refused what it covers"
+            assert not has_waited or after is self.rules.Refusal.SPENT, "waits for ever"
+        else:
+            assert is_due, "counted what it does not cover"
+            yield after, (*truths, Truth(2, 2, 2))
+
+    def _attempt(self, at: int) -> Any:
+        return self.rules.Attempt(at, b"", (at,))
+
+    def _check(self, record: Any, truths: tuple[Truth, ...]) -> None:
+        assert [entry.debited for entry in record.entries] == [it.pay for it in truths], "wrong pay"
+        assert _counted_as_sent(truths) <= 3, "yielded too much"
+        assert sum(each.made for each in truths) <= 6, "made too much"
+
+
+def _counted_as_sent(truths: tuple[Truth, ...]) -> int:
+    return sum(each.sent for each in truths if not each.is_written_off)
+
+
+def test_a_retry_is_counted_exactly_if_both_limits_and_the_attempts_cover_it() -> None:
+    stories = WasteToy().explore()
+    assert max(sum(each.made for each in truths) for _, truths in stories) == 6
+    assert max(len(truths) for _, truths in stories) == 5
+
+
+@pytest.mark.parametrize(
+    ("edit", "complaint"),
+    [
+        (("2 * self.allowance - sum", "9 * self.allowance - sum"), "does not cover"),
+        (("waste=entry.made)", "waste=0)"), "does not cover|no step"),
+        (("max(paid, settle.reach)", "paid"), "does not cover"),
+        (("max(sent, settle.signed)", "sent"), "wrong pay"),
+        (("max(sent, settle.signed)", "max(sent, settle.reach)"), "wrong pay"),
+        (("debit.writes_off and meter", "meter"), "does not cover"),
+        (("debit.writes_off and meter", "False and meter"), "refused what|for ever"),
+        (("lost = (Status.OPEN,)", "lost = (Status.OPEN, Status.SETTLED)"), "does not cover"),
+        (("debit.model != meter.model", "False"), "refused what"),
+        ((" and entry.is_open else", " else"), "once written off"),
+        ((" and not made else", " else"), "no step"),
+        (("min(declined, MAX_DECLINED)", "declined"), "does not cover"),
+        (("min(declined, MAX_DECLINED)", "0"), "refused what"),
+    ],
+)
+def test_a_bug_planted_in_the_rule_of_waste_is_caught(
+    edit: tuple[str, str], complaint: str
+) -> None:
+    with pytest.raises(AssertionError, match=complaint):
+        WasteToy(edit).explore()
+
+
+@pytest.mark.parametrize(("length", "spare"), [(16, 16), (100, 100), (128, 128), (300, 128)])
+def test_the_spare_is_no_larger_than_the_answer(length: int, spare: int) -> None:
+    assert meter.Meter(length, ()).balance == length + spare
 
 
 @pytest.mark.parametrize("per_batch", [1, 7, 15, 40, 64, 300])

@@ -45,7 +45,9 @@ def a_retry_refills_the_balance(_: object) -> None:
 
     def refill(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
         if record and record.entries[-1].attempt.number < write.attempt.number:
-            entries = (replace(each, debited=0, is_settled=True) for each in record.entries)
+            entries = (
+                meter.Entry(each.attempt, 0, meter.Status.SETTLED) for each in record.entries
+            )
             record = replace(record, entries=tuple(entries))
         return apply(record, write)
 
@@ -68,7 +70,7 @@ def a_retry_is_charged_afresh(_: object) -> None:
 
 
 def a_gateway_gives_back_what_it_has_sent(_: object) -> None:
-    _alter_settlements(most=0)
+    _alter_settlements(most=0, signed=0)
 
 
 def output_leaves_before_its_debit(_: object) -> None:
@@ -99,8 +101,9 @@ def a_committee_that_was_replaced_is_not_paid(_: object) -> None:
         if not (isinstance(result, Meter) and result.is_closed):
             return result
         *earlier, last = result.entries
-        unpaid = (replace(each, debited=0) for each in earlier)
-        return replace(result, entries=(*unpaid, replace(last, debited=result.debited)))
+        total = result.debited
+        unpaid = (replace(each, debited=0, sent=0) for each in earlier)
+        return replace(result, entries=(*unpaid, replace(last, debited=total, sent=total)))
 
     substitute(meter, apply=pay_the_last)
 

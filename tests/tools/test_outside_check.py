@@ -4,19 +4,19 @@ from typing import Any
 
 import pytest
 
-from tools.outside_check import Entry, Meter, Record, judge
+from tools.outside_check import DECLINED, SETTLED, WRITTEN_OFF, Entry, Meter, Record, judge
 
 ANSWER = "because" * 30
 COMMITTEE = ["a", "b", "c", "d"]
 OTHERS = [[f"{member}{number}" for member in COMMITTEE] for number in range(3)]
-FIRST = Entry((1, "nonce", COMMITTEE), 16, is_settled=False)
+FIRST = Entry((1, "nonce", COMMITTEE), 16)
 OPEN = Meter(16, [FIRST._replace(debited=2)], is_closed=False)
 WHOLE = Meter(16, [FIRST], is_closed=False)
-PAID = Meter(16, [FIRST._replace(is_settled=True)], is_closed=True)
+PAID = Meter(16, [FIRST._replace(status=SETTLED, sent=16)], is_closed=True)
 
 
 def entry(number: int, committee: list[str], debited: int = 0) -> Entry:
-    return Entry((number, "nonce", committee), debited, is_settled=False)
+    return Entry((number, "nonce", committee), debited)
 
 
 def closed(*entries: Entry) -> Meter:
@@ -122,6 +122,14 @@ SEARCHED = {"is": "searched", "at": 120, "holders": ["asks-0"]}
 AMENDED = {"is": "amended", "at": 0, "version": 2, "model": "", "epoch_s": 60}
 AMENDED_EPOCH = NEXT_EPOCH | {"at": 75, "version": [2**20 + 1, 0], "struck": {}}
 TWO = WHOLE._replace(entries=[FIRST, entry(2, COMMITTEE)])
+NEVER_RAN = entry(2, COMMITTEE)._replace(status=DECLINED)
+RETRIED = closed(FIRST._replace(status=WRITTEN_OFF, waste=16), entry(2, COMMITTEE, 16))
+RETRY = ATTEMPT | {"at": 292.5, "number": 2, "manifest": "r"}
+
+
+def wasted(count: int) -> list[Entry]:
+    entries = (entry(number + 1, COMMITTEE, 16) for number in range(count))
+    return [each._replace(status=SETTLED, waste=16) for each in entries]
 
 
 def changed_from(old: Meter, new: Meter) -> dict[str, dict[str, Any] | None]:
@@ -134,10 +142,10 @@ def reread(meter: Meter | None, token: str = "t1") -> dict[str, dict[str, Any] |
 
 def second_answer(tokens: int, at: float = 125) -> dict[str, Any]:
     """On the first ask's token, which the ledger has debited to the last."""
-    accounts = {"token/0/t1": closed(FIRST, entry(2, OTHERS[0], 128)), "group/g": [9, 2]}
+    accounts = {"token/0/t1": closed(FIRST, entry(2, OTHERS[0], 16)), "group/g": [9, 2]}
     piece = {"is": "piece", "at": at + 1, "ask": "2", "index": 0, "stop": tokens}
     attempt = ATTEMPT | {"at": at, "ask": "2", "committee": OTHERS[0], "manifest": "n"}
-    fetched = SOUND["fetched"] | {"at": at + 1, "manifest": "n", "count": 128}
+    fetched = SOUND["fetched"] | {"at": at + 1, "manifest": "n", "count": 16}
     moved = {"sent 2": {"at": at, "max_tokens": 200}, "token 2": {"at": at, "token": "t1"}}
     served = {
         "attempt 2": attempt,
@@ -162,7 +170,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("accepted first", {"late": {"is": "accepted", "at": 130, "ask": "2"}}),
     ("no hint", {"end 2": {"retry_after_s": 0}}),
     ("was shown to 4", FOUR),
-    ("gave 145 output tokens", second_answer(141)),
+    ("gave 33 output tokens", second_answer(29)),
     ("that was closed", second_answer(1, at=150.1)),
     ("for nothing", {"early": None, "read": {"changed": {"group/g": [9, 2]}}}),
     ("for nothing", {"late": {"is": "accepted", "at": 110.5, "ask": "2"}}),
@@ -198,7 +206,14 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("refilled", changed_from(TWO, closed(FIRST))),
     ("refilled", changed_from(TWO, closed(FIRST._replace(debited=17), TWO.entries[1]))),
     ("refilled", changed_from(PAID._replace(is_closed=False), closed(entry(1, COMMITTEE, 4)))),
-    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, entry(2, COMMITTEE, 129)))),
+    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, entry(2, COMMITTEE, 17)))),
+    ("t1 is overdrawn", changed_from(WHOLE, closed(*wasted(4), entry(5, COMMITTEE, 1)))),
+    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST._replace(status=SETTLED, sent=15)))),
+    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, *[entry(2, COMMITTEE)] * 8))),
+    ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, *[NEVER_RAN] * 24))),
+    ("without a recall", changed_from(WHOLE, RETRIED) | {"retry": RETRY | {"at": 292.6}}),
+    ("refilled", changed_from(PAID._replace(is_closed=False), RETRIED)),
+    ("gave 33 output tokens", second_answer(29) | reread(RETRIED._replace(entries=wasted(1)))),
     ("key came back", {"early": {"changed": {"floor": 1}}, "reread": {"changed": {"floor": 0}}}),
     ("after its key was retired", {"early": {"changed": {"floor": 1}}}),
     ("went back", {"reread": {"changed": {"group/g": [8, 2]}}}),
@@ -261,7 +276,7 @@ def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or
 
 
 def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
-    assert judged(second_answer(140)) == []
+    assert judged(second_answer(28)) == []
     assert judged({"moved": MOVED}) == []
     tried = ATTEMPT | {"at": 112, "ask": "2", "committee": OTHERS[0], "manifest": "o"}
     charged = reread(OPEN._replace(entries=[entry(1, OTHERS[0])]), "t2")
@@ -274,6 +289,16 @@ def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
     stopped = {"is": "stopped", "at": 242, "gateway": "g"}
     assert judged({"read": STILL_OPEN, "stopped": stopped}) == []
     assert judged({"reread": {"changed": FOLDED}, "bearable": BEARABLE}) == []
+
+
+def test_so_do_waste_and_declines_up_to_their_limits_and_what_is_rightly_written_off() -> None:
+    def passes(old: Meter, new: Meter, **more: Any) -> bool:
+        return judged(changed_from(old, new) | {"lie": {"at": 290}} | more) == []
+
+    assert passes(WHOLE, RETRIED, retry=RETRY)
+    assert passes(PAID._replace(is_closed=False), RETRIED._replace(model="new"))
+    assert passes(WHOLE, closed(FIRST, *wasted(3)))
+    assert passes(WHOLE, closed(FIRST, *[NEVER_RAN] * 23))
 
 
 def test_so_do_an_epoch_and_a_mirrors_eviction_that_come_only_just_in_time() -> None:

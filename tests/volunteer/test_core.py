@@ -213,7 +213,7 @@ def test_no_envelope_runs_twice_even_after_a_restart(rig: Rig) -> None:
         asking.ended.clear()
         rig.release(asking, *Seat, gateway=1)
         rig.until(asking.has_ended)
-        assert {asking.report(seat) for seat in Seat} == {(Outcome.DECLINED, None)}
+        assert {asking.report(seat) for seat in Seat} == {(Outcome.STALE, None)}
 
 
 def test_a_nonce_outlasts_its_advertise(rig: Rig) -> None:

@@ -66,7 +66,6 @@ def test_on_a_quiet_day_a_retry_is_moved_off_a_slow_pair_too() -> None:
     assert person.is_answered, f"{person.request.error}, after {len(person.attempts)} attempts"
 
 
-@known_bug("G8", "")
 def test_an_amendment_that_shortens_the_deadline_fails_no_answer_under_way() -> None:
     """The client keeps its first deadline. A retry in the new epoch is then called malformed."""
     world = Rehearsal()
@@ -85,7 +84,6 @@ def test_an_amendment_that_shortens_the_deadline_fails_no_answer_under_way() -> 
     assert person.is_answered, f"{person.request.error}, after {person.took_s} s"
 
 
-@known_bug("G7", "")
 def test_a_refusal_stays_free_however_many_others_follow(monkeypatch: pytest.MonkeyPatch) -> None:
     """A relay holds one copy of a submission back, and pushes its refusal out of the table.
 

@@ -48,7 +48,6 @@ def read_from_an_accomplice(gateways: int, withholds: bool) -> tuple[Rehearsal, 
 
 @pytest.mark.parametrize("withholds", [False, True])
 @pytest.mark.parametrize("gateways", [1, 2])
-@known_bug("H2", "")
 def test_an_accomplice_host_makes_a_token_worth_two_answers_at_most(
     gateways: int, withholds: bool
 ) -> None:
@@ -61,7 +60,6 @@ def test_an_accomplice_host_makes_a_token_worth_two_answers_at_most(
 
 
 @pytest.mark.parametrize("gateways", [1, 2])
-@known_bug("H2", "")
 def test_pay_for_output_that_both_hosts_signed_is_never_taken_back(gateways: int) -> None:
     world, read = read_from_an_accomplice(gateways, withholds=False)
     paid = set(payouts(world.ledger.meters.values()).values())
@@ -69,7 +67,6 @@ def test_pay_for_output_that_both_hosts_signed_is_never_taken_back(gateways: int
 
 
 @pytest.mark.parametrize("away_s", [20, 30])
-@known_bug("H1", "")
 def test_an_answer_goes_on_if_its_gateway_debits_it_unseen_and_dies(away_s: float) -> None:
     world = Rehearsal(gateways=2)
     world.set_pace(0.1)
@@ -82,7 +79,6 @@ def test_an_answer_goes_on_if_its_gateway_debits_it_unseen_and_dies(away_s: floa
     assert person.is_answered, f"{person.request.error}, after {len(person.text)} of 300"
 
 
-@known_bug("H1", "")
 def test_an_answer_goes_on_through_a_restart_of_each_gateway_in_turn() -> None:
     """Its client is never away. Each restart takes up to 48 + 16 of the 128 spare tokens."""
     world = Rehearsal(gateways=4)

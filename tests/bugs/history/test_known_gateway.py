@@ -11,7 +11,6 @@ from tests.support.stand_ins import round_trip_ms_for
 
 
 @pytest.mark.parametrize("away_s", [15, 25])
-@known_bug("H1", "")
 def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_away(away_s: float) -> None:
     """The gateway debits on while nobody fetches. If it then dies, the token buys no more."""
     world = Rehearsal(gateways=2)
@@ -26,7 +25,6 @@ def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_away(away_s:
     assert person.is_answered, person.request.error
 
 
-@known_bug("H1", "")
 def test_an_answer_outlives_a_gateway_that_restarts_three_times() -> None:
     """Its client never misses a poll. Each restart forfeits the output that was debited ahead."""
     world = Rehearsal()

@@ -65,7 +65,6 @@ def test_an_accepted_request_gets_its_90_seconds() -> None:
 
 
 @pytest.mark.parametrize("away_s", [6, 9])
-@known_bug("O1", "")
 def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_cut_off(away_s: int) -> None:
     """What was debited and never fetched is not given back, and soon exceeds the spare tokens."""
     world = Rehearsal(gateways=2)
@@ -79,7 +78,6 @@ def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_cut_off(away
     assert person.is_answered, person.request.error
 
 
-@known_bug("O1", "")
 def test_an_answer_outlives_three_restarts_of_its_gateway() -> None:
     """The client misses no poll. Each death loses the debit ahead, and the losses add up."""
     world = Rehearsal()
@@ -109,7 +107,6 @@ def test_a_request_that_nobody_accepted_is_told_when_to_come_back() -> None:
     assert getattr(error, "retry_after_s", 0) > 0, (error, person.took_s)
 
 
-@known_bug("O6", "")
 def test_attempts_that_members_decline_do_not_use_up_the_credit_token() -> None:
     """A volunteer whose clock is fast declines so, having dropped the last epoch. Each counts."""
     world = Rehearsal(volunteers=40)
