@@ -4,33 +4,85 @@ No copy can know which tokens were spent after it was taken. So a restored ledge
 at all from before: its floor is above every key that there has been.
 """
 
-from collections.abc import Mapping
+import asyncio
+import contextlib
+import itertools
+import time
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput
+from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.records import Totals
-from blindpair.ledger.store import Store
+from blindpair.ledger.store import Store, span_of
+
+_PAGE_TIMEOUT_S = 20.0  # An office may be on a home line.
+_OUTAGE_PATIENCE_S = 120.0  # so that a replica's restart does not waste a long reading
+_FOLD_PATIENCE_S = 3600.0
+_PAUSE_S = 1.0
+_CROWDED_BUCKET = 16  # tokens; an epoch with fewer in its first bucket is read in one range
+_KEYS_APART = 2  # The floor follows the keys in use, and an amendment can make them skip one.
+
+_KEYS_SINCE = 2**12  # far more than can have been elected since a floor was noted
+_HIGHEST_FLOOR = 2**32 - 2**15  # No rule reaches it, and there is room for more keys above it.
+
+
+@dataclass(frozen=True)
+class Sums:
+    """Of all the tokens that were ever spent, whether or not their records have been folded."""
+
+    charged: int
+    debited: int
+    payouts: Counter[bytes]
+
+
+async def add_up(store: Store) -> Sums:
+    """Millions of records take longer to read than etcd keeps its history, so each range is read
+    at a revision of its own. Every token still counts once, unless a fold moves it meanwhile."""
+    deadline = time.monotonic() + _FOLD_PATIENCE_S
+    while (sums := await _add_up_unless_folding(store)) is None:
+        if time.monotonic() > deadline:
+            raise Unavailable("the ledger is adding up a retired key's tokens; try again later")
+        await asyncio.sleep(_PAUSE_S)
+    return sums
 
 
 async def copy_accounts(store: Store) -> dict[str, bytes]:
     """As they would be with every epoch folded."""
-    values = {key: entry.value for key, entry in (await store.list(records.ROOT)).items()}
-    audit, kept = read_audit(0, values), (records.GROUPS, records.GRANTS)
+    sums = await add_up(store)
+    # After the tokens, so that each of them has been drawn.
+    values = await read(store, records.GROUPS, records.GRANTS, records.FLOOR)
+    drawn = read_audit(0, values).drawn
     return {
-        **{key: value for key, value in values.items() if key.startswith(kept)},
-        **{records.payout_key(key): encode(shares) for key, shares in audit.payouts.items()},
-        records.TOTALS: encode(Totals(0, audit.drawn, audit.charged, audit.debited)),
+        **values,
+        **{records.payout_key(key): encode(shares) for key, shares in sums.payouts.items()},
+        records.TOTALS: encode(Totals(0, drawn, sums.charged, sums.debited)),
     }
 
 
-async def restore(store: Store, values: Mapping[str, bytes], floor: int) -> None:
-    """Into a new ledger that nobody else can reach yet. If it is interrupted, repeat it."""
-    if await store.list(records.TOKENS) or await store.list(records.DRAWS):
-        raise BadInput("this ledger is in use, so nothing may be restored into it")
+async def read(store: Store, *prefixes: str) -> dict[str, bytes]:
+    """At one revision, and with more patience than a service could afford."""
+    return await _read_spans(store, [span_of(prefix) for prefix in prefixes])
+
+
+async def restore(store: Store, values: Mapping[str, bytes], known_floors: Iterable[int]) -> int:
+    """Into a new ledger that nobody else can reach yet. If it is interrupted, repeat it.
+
+    Token keys are numbered upwards from zero, or from one of `known_floors`. Returns the new floor.
+    """
+    # The replicas raise the floor of any ledger that they serve, and fold up to it.
+    held = await read(store, records.ROOT)
+    if held.keys() - values.keys() - {records.FLOOR, records.TOTALS}:
+        raise BadInput(
+            "this ledger is in use, or holds part of another backup; "
+            "begin again with `office new-ledger`"
+        )
+    floor = max(*known_floors, _noted_floor(values), _noted_floor(held)) + _KEYS_SINCE
     totals = records.decode_totals(values[records.TOTALS])
     last = {
         records.TOTALS: encode(replace(totals, folded_below=floor)),
@@ -38,3 +90,55 @@ async def restore(store: Store, values: Mapping[str, bytes], floor: int) -> None
     }
     await store.overwrite({key: value for key, value in values.items() if key not in last})
     await store.overwrite(last)
+    return floor
+
+
+def _noted_floor(values: Mapping[str, bytes]) -> int:
+    """A replica could have written anything there, and a restore is the cure for that."""
+    with contextlib.suppress(PeerFault):
+        if (floor := records.number(values.get(records.FLOOR))) <= _HIGHEST_FLOOR:
+            return floor
+    return 0
+
+
+async def _add_up_unless_folding(store: Store) -> Sums | None:
+    first = read_audit(0, await read(store, records.FLOOR, records.TOTALS, records.PAYOUTS))
+    charged, debited, payouts = 0, 0, Counter(first.folded_payouts)
+    for span in await _token_spans(store, {first.folded.folded_below, first.floor}):
+        part = read_audit(0, await _read_spans(store, [span, span_of(records.TOTALS)]))
+        if part.folded.charged != first.folded.charged:
+            return None
+        charged += part.charged - part.folded.charged
+        debited += part.debited - part.folded.debited
+        payouts += part.payouts
+    return Sums(first.charged + charged, first.debited + debited, payouts)
+
+
+async def _token_spans(store: Store, epochs: set[int]) -> list[tuple[bytes, bytes]]:
+    """Ranges that hold every token once. They are short in the crowded epochs near `epochs`, and
+    in those near them: asking etcd which epochs there are would have it walk every key."""
+    cuts, seen = set(span_of(records.TOKENS)), set[int]()
+    while epochs:
+        near = {each + step for each in epochs for step in range(-_KEYS_APART, _KEYS_APART + 1)}
+        epochs = set()
+        for epoch in sorted(near - seen):
+            buckets = [f"{records.TOKENS}{epoch}/{bucket}" for bucket in records.BUCKETS]
+            if len(await read(store, buckets[0])) >= _CROWDED_BUCKET:
+                cuts.update(bucket.encode() for bucket in buckets)
+                epochs.add(epoch)
+        seen |= near
+    return list(itertools.pairwise(sorted(cuts)))
+
+
+async def _read_spans(store: Store, spans: list[tuple[bytes, bytes]]) -> dict[str, bytes]:
+    deadline = time.monotonic() + _OUTAGE_PATIENCE_S
+    while True:
+        try:
+            revision = await store.revision()
+            parts = [await store.between(*span, revision, _PAGE_TIMEOUT_S) for span in spans]
+        except Unavailable:
+            if time.monotonic() > deadline:
+                raise
+            await asyncio.sleep(_PAUSE_S)
+        else:
+            return {key: entry.value for part in parts for key, entry in part.items()}

@@ -79,14 +79,16 @@ class Rotation:
         self._replicas = replicas
         self._current = first
 
-    async def call(self, method: Callable[[Replica], Any], request: Any) -> tuple[Any, bool]:
+    async def call(
+        self, method: Callable[[Replica], Any], request: Any, timeout_s: float = CALL_TIMEOUT_S
+    ) -> tuple[Any, bool]:
         """The reply, and whether an earlier try went unanswered and so may have taken effect."""
-        deadline = asyncio.get_running_loop().time() + PATIENCE_S
+        deadline = asyncio.get_running_loop().time() + PATIENCE_S * timeout_s / CALL_TIMEOUT_S
         repeated = False
         while asyncio.get_running_loop().time() < deadline:
             index = self._current
             try:
-                return await call_once(method(self._replicas[index]), request), repeated
+                return await call_once(method(self._replicas[index]), request, timeout_s), repeated
             except Unavailable:
                 repeated = True
                 self._move_on_from(index)
@@ -98,9 +100,9 @@ class Rotation:
             self._current = (index + 1) % len(self._replicas)
 
 
-async def call_once(method: Any, request: Any) -> Any:
+async def call_once(method: Any, request: Any, timeout_s: float = CALL_TIMEOUT_S) -> Any:
     try:
-        return await method(request, timeout=CALL_TIMEOUT_S, metadata=_NEEDS_LEADER)
+        return await method(request, timeout=timeout_s, metadata=_NEEDS_LEADER)
     except grpc.aio.AioRpcError as error:
         raise Unavailable(f"a ledger replica failed a call: {error.code().name}") from None
 

@@ -7,9 +7,6 @@ from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.store import SLICE_KEYS, Store, Transaction
 
-# etcd walks all of a range to return any of it, so an epoch is listed by its digests' first byte.
-_BUCKETS = [f"{byte:02x}" for byte in range(256)]
-
 
 async def fold_retired_epoch(store: Store) -> None:
     """Fold the oldest one, if any. It may be interrupted, or run in two places at once.
@@ -21,7 +18,7 @@ async def fold_retired_epoch(store: Store) -> None:
     if epoch >= records.number(floor):
         return
     for prefix in (records.TOKENS, records.DRAWS):
-        for bucket in _BUCKETS:
+        for bucket in records.BUCKETS:
             keys = list(await store.list(f"{prefix}{epoch}/{bucket}"))
             for start in range(0, len(keys), SLICE_KEYS):
                 if not await store.transact(

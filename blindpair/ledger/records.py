@@ -17,6 +17,9 @@ DRAWS = ROOT + "draw/"
 TOKENS = ROOT + "token/"
 PAYOUTS = ROOT + "payout/"
 
+# etcd walks all of a range to return any of it, so an epoch is listed by its digests' first byte.
+BUCKETS = [f"{byte:02x}" for byte in range(256)]
+
 
 class NoCredit(BadInput):
     """The group's balance does not cover the draw."""

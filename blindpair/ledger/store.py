@@ -16,7 +16,7 @@ import msgspec
 from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.connection import PATIENCE_S, Replica, Rotation, through_log
+from blindpair.ledger.connection import CALL_TIMEOUT_S, PATIENCE_S, Replica, Rotation, through_log
 from blindpair.ledger.credentials import Credentials
 
 T = TypeVar("T")
@@ -26,7 +26,7 @@ ABSENT = 0  # The version of a key that does not exist.
 SLICE_KEYS = 100  # Many more writes in one transaction would stall every other.
 
 _ATTEMPT_ID_BYTES = 8
-_PAGE_KEYS = 5000
+_PAGE_KEYS = 1000
 _MAX_CONFLICTS = 32
 _MAX_BATCH = 512
 _MAX_BATCH_BYTES = 1 << 20
@@ -89,16 +89,28 @@ class Store:
 
     async def list(self, prefix: str, revision: int | None = None) -> dict[str, Entry]:
         """Every key under `prefix`, as of one recent revision (by default, now)."""
+        return await self.between(*span_of(prefix), revision or await self.revision())
+
+    async def between(
+        self, first: bytes, end: bytes, revision: int, page_timeout_s: float = CALL_TIMEOUT_S
+    ) -> dict[str, Entry]:
+        """The keys from `first` up to `end`, without it.
+
+        etcd walks all that is left of the range for each page, and holds up writes meanwhile. So
+        keep a range to some tens of thousands of keys.
+        """
         request = rpc.RangeRequest(
-            key=prefix.encode() or b"\0",
-            range_end=prefix.encode() + b"\xff",
-            revision=revision or await self.revision(),
+            key=first,
+            range_end=end,
+            revision=revision,
             serializable=True,  # History never changes, so any replica that has it may answer.
             limit=_PAGE_KEYS,
         )
         entries: dict[str, Entry] = {}
         while True:
-            page, _ = await self._rotation.call(lambda each: each.keys.Range, request)
+            page, _ = await self._rotation.call(
+                lambda each: each.keys.Range, request, page_timeout_s
+            )
             entries.update((pair.key.decode(), _entry(pair)) for pair in page.kvs)
             if not page.more:
                 return entries
@@ -252,6 +264,10 @@ class _Batcher:
                 batch.append(call)
                 written.update(call.writes)
         return batch
+
+
+def span_of(prefix: str) -> tuple[bytes, bytes]:
+    return prefix.encode() or b"\0", prefix.encode() + b"\xff"
 
 
 def _transaction(change: Change, attempt_id: bytes) -> Any:

@@ -1,9 +1,9 @@
 """What the office does in a running ledger: credit, members' codes, verdicts and backups."""
 
 import contextlib
-import os
 import time
 from collections.abc import Mapping
+from pathlib import Path
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
@@ -13,6 +13,7 @@ from blindpair.ledger import backup, codes, records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.store import Store
+from blindpair.net.folder import read_file, write_atomically
 from blindpair.ops.founding import check_name, running
 from blindpair.ops.office import Office
 from blindpair.protocol.config import Config
@@ -45,7 +46,7 @@ class Treasurer:
         if group == COVER_ACCOUNT:  # Cover nodes make their own codes, and apply with the hashes.
             nodes = running(self.office.applications(), "cover")
             await self._codes.put({each.cover_code_hash: group for each in nodes})
-        await self._accounts.grant(group, count, reference.encode() or os.urandom(16))
+        await self._accounts.grant(group, count, reference.encode())
         return await self._accounts.balance(group)
 
     async def make_codes(self, group: str, count: int) -> list[str]:
@@ -70,20 +71,19 @@ class Treasurer:
 
     async def back_up(self) -> bytes:
         values, now_s = await backup.copy_accounts(self.store), int(time.time())
-        for prefix in (codes.ROOT, archive.PREFIX):
-            values |= {key: entry.value for key, entry in (await self.store.list(prefix)).items()}
+        values |= await backup.read(self.store, codes.ROOT, archive.PREFIX)
         return encode(Backup(now_s, values, _digest(now_s, values)))
 
     async def restore(self, data: bytes) -> int:
         """Returns when the backup was taken. Every token key that there has been is void."""
         copy = _read_backup(data)
-        if not self.office.bundle().is_ledger_closed:
+        if not self.office.is_ledger_closed:
             raise BadInput("a backup goes only into a new ledger; begin with `office new-ledger`")
-        # Neither the backup nor our folder knows the last key's number. The clock is above it,
-        # since keys are made less often than one a second.
-        floor = int(time.time())
+        # Our folder may be an old copy, which has not heard of an earlier restore. The clock has.
+        rules, bundle = self.office.config.rules, self.office.bundle()
+        floors = (rules.token_key_floor, bundle.token_key_floor, int(time.time()))
         try:
-            await backup.restore(self.store, copy.values, floor)
+            floor = await backup.restore(self.store, copy.values, floors)
         except Unavailable:
             raise Unavailable("the new ledger does not answer: start all three replicas") from None
         self.office.open_ledger(floor)
@@ -109,6 +109,25 @@ async def verdicts(store: Store, config: Config) -> list[Verdict]:
                 check_notice(config, notice)
                 found[notice.conviction.key] = notice
     return list(found.values())
+
+
+def save_backup(file: Path, data: bytes) -> Path | None:
+    """Returns where the file's former content went, if it had any.
+
+    A ledger never forgets a grant. So a backup with one that `data` lacks is of another ledger,
+    and may be the last copy of it: it gets a name that no later backup takes.
+    """
+    kept = None
+    if file.exists():
+        former, suffix = read_file(file), "previous"
+        with contextlib.suppress(BadInput):
+            copy = _read_backup(former)
+            lost = copy.values.keys() - _read_backup(data).values.keys()
+            if any(key.startswith(records.GRANTS) for key in lost):
+                suffix = time.strftime("%Y%m%d-%H%M%S", time.gmtime(copy.taken_at_s))
+        write_atomically(kept := file.with_name(f"{file.name}.{suffix}"), former)
+    write_atomically(file, data)
+    return kept
 
 
 def _read_backup(data: bytes) -> Backup:

@@ -66,6 +66,11 @@ class Office(Anchored):
             raise BadInput(f"{path} is not an office; `blindpair office found` makes one")
         self.path = path
 
+    @property
+    def is_ledger_closed(self) -> bool:
+        """From `close_ledger` until a backup has been restored."""
+        return (self.path / BUNDLE_FILE).exists() and self.bundle().is_ledger_closed
+
     def store(self) -> Store:
         return Store(
             StoreSettings(tuple(each.client for each in self.config.replicas), str(self.path))

@@ -1,6 +1,8 @@
 """Commands for whoever keeps a federation's office."""
 
 import asyncio
+import secrets
+import shlex
 from collections.abc import Awaitable, Callable, Iterable
 from datetime import UTC, datetime
 from pathlib import Path
@@ -83,7 +85,15 @@ def grant(
     ] = "",
 ) -> None:
     """Give a group credit."""
-    balance = _in_ledger(folder, lambda treasurer: treasurer.grant(group, count, reference))
+    reference = reference or secrets.token_hex(8)
+    again = f"repeat it with --reference {shlex.quote(reference)} and it will count once"
+    try:
+        balance = _in_ledger(folder, lambda treasurer: treasurer.grant(group, count, reference))
+    except Unavailable as error:
+        raise Unavailable(f"{error}. The grant may have been saved: {again}") from None
+    except KeyboardInterrupt:
+        typer.echo(f"The grant may have been saved: {again}.", err=True)
+        raise
     typer.echo(f"{group} has {balance} credits.")
 
 
@@ -112,7 +122,10 @@ def revoke(
 @app.command()
 def balances(folder: Folder) -> None:
     """List each group's credit."""
-    groups = sorted(_in_ledger(folder, lambda treasurer: treasurer.balances()).items())
+    if _office(folder).is_ledger_closed:
+        typer.echo("These are of the new ledger, which waits for `office restore`.", err=True)
+    found = _in_ledger(folder, lambda treasurer: treasurer.balances(), even_if_closed=True)
+    groups = sorted(found.items())
     rows = [(name, group.granted, group.drawn, group.balance) for name, group in groups]
     _table(("group", "granted", "drawn", "left"), rows)
 
@@ -120,13 +133,13 @@ def balances(folder: Folder) -> None:
 @app.command()
 def payouts(folder: Folder) -> None:
     """List the shares that volunteers have earned: one for each output token they worked on."""
-    from blindpair.ledger.audit import take_audit
+    from blindpair.ledger.backup import add_up
 
-    audit = _in_ledger(folder, lambda treasurer: take_audit(treasurer.store))
+    sums = _in_ledger(folder, lambda treasurer: add_up(treasurer.store))
     roster = asyncio.run(_office(folder).roster())
     rows = [
         (machine.operator if (machine := roster.machine(key)) else "(away)", key.hex()[:8], shares)
-        for key, shares in audit.payouts.items()
+        for key, shares in sums.payouts.items()
     ]
     _table(("operator", "machine", "earned"), sorted(rows))
 
@@ -148,12 +161,14 @@ def evictions(folder: Folder) -> None:
 @app.command()
 def backup(file: Annotated[Path, typer.Argument(help="Where to write.")], folder: Folder) -> None:
     """Save the balances, payouts, codes' hashes and verdicts."""
-    from blindpair.net.folder import write_atomically
+    from blindpair.ops.accounts import save_backup
 
     if not file.parent.is_dir():
         raise BadInput(f"there is no folder {file.parent}")
-    write_atomically(file, _in_ledger(folder, lambda treasurer: treasurer.back_up()))
+    kept = save_backup(file, _in_ledger(folder, lambda treasurer: treasurer.back_up()))
     typer.echo(f"Saved {file}.")
+    if kept:
+        typer.echo(f"What it held before is in {kept}.")
 
 
 @app.command()
@@ -173,7 +188,9 @@ def new_ledger(
 @app.command()
 def restore(file: Annotated[Path, typer.Argument(help="A backup.")], folder: Folder) -> None:
     """Fill a new ledger from a backup. Every earlier token is void, so none is spent twice."""
-    taken_at_s = _in_ledger(folder, lambda treasurer: treasurer.restore(file.read_bytes()))
+    taken_at_s = _in_ledger(
+        folder, lambda treasurer: treasurer.restore(file.read_bytes()), even_if_closed=True
+    )
     taken_at = datetime.fromtimestamp(taken_at_s, UTC)
     typer.echo(f"The accounts are as they were at {taken_at:%Y-%m-%d %H:%M} UTC.")
     _ask_to_accept(_office(folder), "each group that runs an issuer, a gateway or a registry")
@@ -185,10 +202,15 @@ def _office(folder: Path) -> "Office":
     return Office(folder)
 
 
-def _in_ledger(folder: Path, work: Callable[["Treasurer"], Awaitable[T]]) -> T:
+def _in_ledger(
+    folder: Path, work: Callable[["Treasurer"], Awaitable[T]], *, even_if_closed: bool = False
+) -> T:
+    """A new ledger is empty until its restore, which overwrites whatever was done in it."""
     from blindpair.ops.accounts import Treasurer
 
     async def run(office: "Office") -> T:
+        if office.is_ledger_closed and not even_if_closed:
+            raise BadInput("nothing was done: the ledger is new, and waits for `office restore`")
         await office.catch_up()
         async with office.store() as store:
             try:

@@ -65,10 +65,8 @@ async def line(address: str, mbit_s: float) -> AsyncIterator[str]:
         yield f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
 
 
-@known_bug("L4", "")
 async def test_an_office_on_a_home_line_can_take_a_backup(ledger: LocalLedger) -> None:
-    """A page is 5,000 keys, or 1.3 MB, and must arrive within one second. At 10 Mbit/s it never
-    does, so from the first 5,000 tokens on there is no backup, and no list of payouts."""
+    """5,000 tokens are 1.3 MB, which take over a second at 10 Mbit/s."""
     async with Store(ledger.settings) as store:
         for _ in range(10):
             tokens = [TokenId(0, os.urandom(32)) for _ in range(500)]

@@ -62,7 +62,6 @@ def left(apart: Apart) -> int:
     return int(re.search(r"alder +\d+ +\d+ +(\d+)", apart.office("balances"))[1])  # type: ignore[index]
 
 
-@known_bug("L2", "")
 def test_the_daily_backup_does_not_destroy_the_one_that_is_being_restored(apart: Apart) -> None:
     apart.office("backup", file := apart.root / "accounts.backup")
     begin_restoring(apart)
@@ -72,9 +71,23 @@ def test_the_daily_backup_does_not_destroy_the_one_that_is_being_restored(apart:
     assert left(apart) == 1000
 
 
-@known_bug("L2", "")
+def test_the_last_backup_of_another_ledger_outlasts_the_daily_ones(apart: Apart) -> None:
+    """As after founding anew, or after restoring an older backup than the latest."""
+    apart.office("backup", older := apart.root / "older")
+    apart.office("grant", "alder", 500)
+    apart.office("backup", file := apart.root / "accounts.backup")
+    latest = file.read_bytes()
+    begin_restoring(apart)
+    apart.office("restore", older)
+    for _ in range(3):
+        apart.office("backup", file)
+    kept = [each.read_bytes() for each in apart.root.glob("accounts.backup.*")]
+    assert len(kept) == 2
+    assert latest in kept
+
+
 def test_a_grant_made_just_before_the_restore_is_refused_or_kept(apart: Apart) -> None:
-    """The restore overwrites the balance and keeps the grant's record, so a repeat adds nothing."""
+    """A restore overwrites the balance, and a repeat adds nothing to a grant that is on record."""
     apart.office("backup", file := apart.root / "accounts.backup")
     begin_restoring(apart)
     with contextlib.suppress(BlindpairError):
@@ -84,7 +97,6 @@ def test_a_grant_made_just_before_the_restore_is_refused_or_kept(apart: Apart) -
     assert left(apart) == 1500
 
 
-@known_bug("L2", "")
 def test_a_code_revoked_just_before_the_restore_stays_revoked(apart: Apart) -> None:
     """The issuers cannot reach the new ledger yet, so they never hear of it either."""
     code = apart.office("codes", "alder").strip()
@@ -104,10 +116,9 @@ def test_a_code_revoked_just_before_the_restore_stays_revoked(apart: Apart) -> N
     assert asyncio.run(payer()) == ""
 
 
-@known_bug("L15", "")
 def test_a_restore_voids_a_token_key_of_any_number(apart: Apart) -> None:
-    """The new floor is the office's clock. A key's number can be above that: `token_key_floor` may
-    be amended up to 2^32, and an earlier restore may have been made by a clock that was ahead."""
+    """A key's number can be above the clock: `token_key_floor` may be amended up to 2^32, and an
+    earlier restore may have been made by a clock that was ahead."""
     office, token = Office(apart.root / "office"), TokenId(2_000_000_000, bytes(32))
 
     async def spend() -> Meter | Refusal:
@@ -123,12 +134,10 @@ def test_a_restore_voids_a_token_key_of_any_number(apart: Apart) -> None:
     assert asyncio.run(spend()) is Refusal.EXPIRED
 
 
-@known_bug("L13", "")
 def test_a_grant_that_was_reported_as_failed_is_not_doubled(
     apart: Apart, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """The ledger goes away just after it has saved the grant. The error does not say so, and the
-    guide's command has no reference, so whoever gives it again grants twice."""
+    """The ledger goes away just after it has saved a grant that was given no reference."""
 
     async def no_majority(*_: object) -> int:
         raise Unavailable("the ledger has no majority")
