@@ -1,10 +1,11 @@
 """An issuer's part in rotation: it makes token keys, votes, and shares them with other issuers.
 
-No other role ever holds a private token key. A new or wiped issuer gets them from the others.
+No other role ever holds a private token key. A new or wiped issuer gets them from the others,
+or from its own last ballot, in which it sealed them to itself.
 """
 
 import contextlib
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Mapping
 from pathlib import Path
 
 from nacl.exceptions import CryptoError
@@ -29,18 +30,22 @@ class Voter:
         self._sealed: dict[tuple[bytes, bytes], bytes] = {}
         self._opened: dict[bytes, IssuerKey | None] = {}
 
-    def ballot(self, roster: Roster, ballots: Collection[Ballot]) -> Ballot:
+    def ballot(self, roster: Roster, ballots: Mapping[bytes, Ballot]) -> Ballot:
         """Ours, given everyone's. Every key that it names is on our disk when this returns."""
         published = keyring(roster.listing.publication).keys
-        offered = {key.public.encoded: key for key in self._receive(ballots)}
-        for key in published:
-            if key.encoded in offered and not self._folder.holds(key):
-                add_key(self._path, offered[key.encoded])
+        received = self._receive(ballots)
+        for sender, key in received:
+            # Our next ballot replaces the last, and our roster may not yet show all that it held.
+            is_wanted = sender == self._issuer or any(
+                key.public.id == each.id for each in published
+            )
+            if is_wanted and not self._folder.holds(key.public):
+                add_key(self._path, key)
         shared = [self._folder.key(key) for key in published if self._folder.holds(key)]
         if (key_epoch := due_key_epoch(roster)) is None:
             return Ballot(0, b"", self._seal(roster, shared))
-        votes = {ballot.vote for ballot in ballots if ballot.key_epoch == key_epoch}
-        vote = self._vote(key_epoch, [offered[each] for each in votes & offered.keys()])
+        votes = {ballot.vote for ballot in ballots.values() if ballot.key_epoch == key_epoch}
+        vote = self._vote(key_epoch, [key for _, key in received if key.public.encoded in votes])
         return Ballot(key_epoch, vote.public.encoded, self._seal(roster, [*shared, vote]))
 
     def _vote(self, key_epoch: int, offered: list[IssuerKey]) -> IssuerKey:
@@ -48,21 +53,26 @@ class Voter:
         times, and honest issuers converge without a leader."""
         path = self._path / f"vote-{key_epoch}.pem"
         earlier = IssuerKey(path.read_bytes()) if path.exists() else None
-        # A key that we have used is no candidate: under a new number, its spent tokens would all
-        # be good again.
-        fresh = [key for key in offered if not self._folder.holds(key.public)]
-        vote = min([earlier or IssuerKey.generate(), *fresh], key=lambda key: key.public.id)
+        fresh = [key for key in offered if key.public.is_made_for(key_epoch)]
+        vote = min(
+            [earlier or IssuerKey.generate(key_epoch), *fresh], key=lambda key: key.public.id
+        )
         if vote is not earlier:
             write_atomically(path, vote.pem())
         if not self._folder.holds(vote.public):
             add_key(self._path, vote)
         return vote
 
-    def _receive(self, ballots: Iterable[Ballot]) -> Iterator[IssuerKey]:
-        boxes = [box for b in ballots for box in b.sealed.get(self._issuer, ())[:_MOST_SHARED]]
+    def _receive(self, ballots: Mapping[bytes, Ballot]) -> list[tuple[bytes, IssuerKey]]:
+        """The keys that were sealed to us, each with the issuer that sent it."""
+        boxes = [
+            (sender, box)
+            for sender, ballot in ballots.items()
+            for box in ballot.sealed.get(self._issuer, ())[:_MOST_SHARED]
+        ]
         known = self._opened
-        self._opened = {box: known[box] if box in known else self._open(box) for box in boxes}
-        return filter(None, self._opened.values())
+        self._opened = {box: known[box] if box in known else self._open(box) for _, box in boxes}
+        return [(sender, key) for sender, box in boxes if (key := self._opened[box])]
 
     def _open(self, box: bytes) -> IssuerKey | None:
         with contextlib.suppress(CryptoError, BadInput):
@@ -70,13 +80,13 @@ class Voter:
         return None
 
     def _seal(self, roster: Roster, keys: list[IssuerKey]) -> dict[bytes, tuple[bytes, ...]]:
-        others = [each for each in roster.listed(Role.ISSUER) if each.key != self._issuer]
-        wanted = [(other.sealing_key, key.pem()) for other in others for key in keys]
+        issuers = roster.listed(Role.ISSUER)
+        wanted = [(each.sealing_key, key.pem()) for each in issuers for key in keys]
         self._sealed = {
             (to, pem): self._sealed.get((to, pem)) or SealedBox(PublicKey(to)).encrypt(pem)
             for to, pem in wanted
         }
         return {
-            other.key: tuple(self._sealed[other.sealing_key, key.pem()] for key in keys)
-            for other in others
+            each.key: tuple(self._sealed[each.sealing_key, key.pem()] for key in keys)
+            for each in issuers
         }

@@ -62,8 +62,10 @@ async def _keep_voting(member: Member, store: Store) -> None:
             roster = member.follower.roster
             entries = [entry.value for entry in (await store.list(BALLOTS)).values()]
             ballots = open_ballots(roster, entries)
-            ours = voter.ballot(roster, ballots.values())
-            if ours != ballots.get(member.signer.public):
+            ours = voter.ballot(roster, ballots)
+            # Off the roster we cannot open our last ballot, which may have the keys' only copy.
+            is_listed = member.signer.public in ours.sealed
+            if is_listed and ours != ballots.get(member.signer.public):
                 await store.put(
                     BALLOTS + member.signer.public.hex(), sign_ballot(member.signer, ours)
                 )

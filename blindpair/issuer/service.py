@@ -54,8 +54,12 @@ class Issuer:
         ]
 
     async def _directory(self, _: Request) -> Reply:
-        """For standard clients. Ours take the key from the roster, and trust no issuer for it."""
-        key = base64.urlsafe_b64encode(self._keyring().current.encoded).decode()
+        """For standard clients. Ours take the key from the roster, and trust no issuer for it.
+
+        The status probes it, so it fails while we could not sign.
+        """
+        current = self._folder.key(self._keyring().current).public
+        key = base64.urlsafe_b64encode(current.encoded).decode()
         directory = {
             "issuer-request-uri": privacy_pass.REQUEST_PATH,
             "token-keys": [{"token-type": privacy_pass.TOKEN_TYPE, "token-key": key}],

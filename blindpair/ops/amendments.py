@@ -22,7 +22,7 @@ from blindpair.ops import founding, page, sites
 from blindpair.ops.rules import amend_rules
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
-from blindpair.protocol.config import Config, Replica, with_model
+from blindpair.protocol.config import Config, Replica, Role, with_model
 from blindpair.registry.amendments import CHAIN_FILE
 
 LIFETIME_S = 2 * 365 * 24 * 3600  # Any amendment, even an empty one, starts this afresh.
@@ -87,6 +87,7 @@ def propose(known: Config, earlier: Chain | None, changes: Sequence[str]) -> Ame
             rules[name] = value
     if "model" in rules:
         files.append(catalogue.read(rules["model"]))
+    rules = _token_key_rule(present, config) | rules
     replicas = _seated(present.replicas, config.replicas)
     config = replace(config, rules=amend_rules(config.rules, rules), replicas=replicas)
     founding.check_roles_filled(config)
@@ -193,6 +194,15 @@ def _without_group(config: Config, name: str) -> Config:
         registries=tuple(each for each in config.registries if each.operator != name),
         replicas=tuple(each for each in config.replicas if each.operator != name),
     )
+
+
+def _token_key_rule(present: Config, config: Config) -> dict[str, str]:
+    """If no issuer stays, nobody hands the token key on. So the new ones elect another."""
+    before, after = (
+        {group.key for group in each.groups if Role.ISSUER in group.roles}
+        for each in (present, config)
+    )
+    return {"token_key_after_s": str(int(time.time()))} if before and not before & after else {}
 
 
 def _seated(before: tuple[Replica, ...], after: tuple[Replica, ...]) -> tuple[Replica, ...]:

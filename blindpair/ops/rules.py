@@ -27,6 +27,7 @@ _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be posit
     "plain_http": (0, 1),
     "has_temperature": (0, 1),
     "token_key_floor": (0, 2**32 - 2**16),
+    "token_key_after_s": (0, 2**32 - 1),
 }
 # Polls of two sizes would split the askers into two anonymity sets, so these need a new protocol.
 _FIXED_AT_FOUNDING = ("poll_request_bytes", "poll_response_bytes")

@@ -135,6 +135,8 @@ async def _of_federation(ours: office.Office) -> Status:
     assess_ledger(status, await asyncio.gather(*map(ledger_bytes, stores)))
     for role, groups in (await _missing(config, roster)).items():
         status.problems[role] = f"No {role} answers at: {', '.join(groups)}."
+    if "issuer" in status.problems:
+        status.notes.append("An issuer that runs may lack the token key. See the runbook.")
     if "mirror" in status.problems:
         status.notes.append("A mirror may be removed for changing the page. Do not give it out.")
     if roster:

@@ -5,6 +5,7 @@ signature is ordinary RSA-PSS, and `cryptography` verifies it.
 """
 
 import hashlib
+import math
 import secrets
 
 import gmpy2
@@ -20,6 +21,7 @@ SALT_BYTES = 48
 
 _HASH_BYTES = 48
 _PSS = padding.PSS(padding.MGF1(hashes.SHA384()), SALT_BYTES)
+_LABELS = 2**32
 
 
 class PublicKey:
@@ -28,6 +30,11 @@ class PublicKey:
             raise PeerFault("not a 2048-bit RSA modulus")
         self.modulus = modulus
         self._key = rsa.RSAPublicNumbers(EXPONENT, modulus).public_key()
+
+    @property
+    def label(self) -> int:
+        """The modulus is odd, so these are the lowest bits that its maker can choose."""
+        return self.modulus // 2 % _LABELS
 
     def blind(self, message: bytes, salt: bytes, factor: int) -> bytes:
         """Hide `message` from the signer. `factor` is secret, and uniform below the modulus."""
@@ -84,6 +91,22 @@ class PrivateKey:
         modulo_p = gmpy2.powmod_sec(value, key.dmp1, key.p)
         modulo_q = gmpy2.powmod_sec(value, key.dmq1, key.q)
         return int(modulo_q + key.q * ((modulo_p - modulo_q) * key.iqmp % key.p))
+
+
+def generate_key(label: int) -> rsa.RSAPrivateKey:
+    """A key whose modulus ends in `label`, as `PublicKey.label` reads it (Lenstra 1998).
+
+    We take an ordinary key, and move one prime to the next that gives those 32 public bits.
+    """
+    ordinary = rsa.generate_private_key(EXPONENT, 8 * MODULUS_BYTES).private_numbers()
+    p, q, step = ordinary.p, ordinary.q, 2 * _LABELS
+    q += ((2 * label + 1) * pow(p, -1, step) - q) % step
+    while q % EXPONENT == 1 or not gmpy2.is_prime(q):
+        q += step
+    d = pow(EXPONENT, -1, math.lcm(p - 1, q - 1))
+    remainders = rsa.rsa_crt_dmp1(d, p), rsa.rsa_crt_dmq1(d, q), rsa.rsa_crt_iqmp(p, q)
+    public = rsa.RSAPublicNumbers(EXPONENT, p * q)
+    return rsa.RSAPrivateNumbers(p, q, d, *remainders, public).private_key()
 
 
 def _encode_pss(message: bytes, salt: bytes) -> int:

@@ -88,6 +88,7 @@ class Rules(Message):
 
     token_key_s: float = 30 * 86400.0  # a key is drawn under for so long, and spent for twice it
     token_key_floor: Count = 0  # raising it voids the token keys below that number at once
+    token_key_after_s: Count = 0  # Unix time; a key from before gets a successor, and stays good
 
 
 class ModelCard(NamedTuple):

@@ -18,7 +18,7 @@ from blindpair.base.errors import BadInput, ClientFault, PeerFault, Unavailable
 from blindpair.base.hashing import digest, expand
 from blindpair.base.signing import Signer
 from blindpair.protocol import blind_rsa
-from blindpair.protocol.blind_rsa import EXPONENT, MODULUS_BYTES, SALT_BYTES
+from blindpair.protocol.blind_rsa import MODULUS_BYTES, SALT_BYTES
 from blindpair.protocol.roster import Publication
 
 DIRECTORY_PATH = "/.well-known/private-token-issuer-directory"
@@ -82,6 +82,11 @@ class TokenKey:
         self.rsa = blind_rsa.PublicKey(int.from_bytes(modulus))
         self.encoded = encoded
         self.id = hashlib.sha256(encoded).digest()
+
+    def is_made_for(self, key_epoch: int) -> bool:
+        """A key can be elected under one number only. Under a second, all its spent tokens would
+        be good again, and an issuer that has lost its disk cannot tell which keys were used."""
+        return self.rsa.label == key_epoch
 
     def verify(self, token: Token, holder_public: bytes) -> None:
         """Check that the token is ours and that holder's. Whether it is spent, the ledger knows."""
@@ -174,8 +179,8 @@ class IssuerKey:
         self.public = TokenKey(_KEY_PREFIX + modulus + _KEY_SUFFIX)
 
     @classmethod
-    def generate(cls) -> "IssuerKey":
-        key = rsa.generate_private_key(EXPONENT, 8 * MODULUS_BYTES)
+    def generate(cls, key_epoch: int = 0) -> "IssuerKey":
+        key = blind_rsa.generate_key(key_epoch)
         encoding, layout = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
         return cls(key.private_bytes(encoding, layout, serialization.NoEncryption()))
 

@@ -25,7 +25,7 @@ class Ballot(Message):
 
     key_epoch: Count
     vote: bytes  # a public key; empty while no rotation is due
-    sealed: dict[Bytes32, tuple[bytes, ...]]  # for each other issuer, private keys sealed to it
+    sealed: dict[Bytes32, tuple[bytes, ...]]  # for each issuer, private keys sealed to it
 
 
 _decode_signed: Decoder[tuple[bytes, Ballot, bytes]] = Decoder(tuple[Bytes32, Ballot, Bytes64])
@@ -50,10 +50,10 @@ def due_key_epoch(roster: Roster) -> int | None:
     """The number of the next key, if it is time for one."""
     publication, rules = roster.listing.publication, roster.config.rules
     following = publication.token_key_floor + len(publication.token_keys)
-    age_s = roster.listing.starts_at_s - publication.token_key_since_s
-    if publication.token_keys and following > rules.token_key_floor and age_s < rules.token_key_s:
-        return None
-    return max(following, rules.token_key_floor)
+    since_s, now_s = publication.token_key_since_s, roster.listing.starts_at_s
+    is_void = not publication.token_keys or following <= rules.token_key_floor
+    is_old = now_s - since_s >= rules.token_key_s or since_s < rules.token_key_after_s <= now_s
+    return max(following, rules.token_key_floor) if is_void or is_old else None
 
 
 def rotated(roster: Roster, ballots: dict[bytes, Ballot]) -> Publication:
@@ -75,13 +75,11 @@ def _elected(roster: Roster, ballots: dict[bytes, Ballot], key_epoch: int) -> by
     flood the others, and then elect a key that it alone holds."""
     voters: dict[bytes, set[str]] = defaultdict(set)
     for issuer, ballot in ballots.items():
-        if (
-            ballot.key_epoch == key_epoch
-            and ballot.vote not in roster.listing.publication.token_keys
-        ):
+        if ballot.key_epoch == key_epoch:
             voters[ballot.vote].add(roster[issuer].operator)
     electorate = sum(Role.ISSUER in group.roles for group in roster.config.groups)
     for vote in sorted(vote for vote, groups in voters.items() if 2 * len(groups) > electorate):
         with contextlib.suppress(BlindpairError):
-            return TokenKey(vote).encoded
+            if TokenKey(vote).is_made_for(key_epoch):
+                return vote
     return None

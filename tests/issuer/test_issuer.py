@@ -155,3 +155,12 @@ async def test_nothing_is_signed_without_a_majority_and_the_repeat_pays_once(
             with contextlib.suppress(Refused):  # while the replicas elect a leader
                 signed = await send(issuers, draw, index=1)
     assert len(draw.finalize(signed)) == await issuers.paid() == 3
+
+
+async def test_an_issuer_without_the_token_key_fails_the_status_probe(issuers: Issuers) -> None:
+    for file in issuers.folder.glob("token-key-*"):
+        file.unlink()
+    with pytest.raises(Refused, match="token key"):
+        await issuers.caller.get(
+            issuers.url() + privacy_pass.DIRECTORY_PATH, timeout_s=5, max_bytes=4096
+        )

@@ -2,6 +2,7 @@
 
 import math
 import os
+import shutil
 import time
 from pathlib import Path
 
@@ -34,16 +35,21 @@ class Election:
         self.federation.config = replace(self.federation.config, groups=groups)
         self.ledger: dict[bytes, bytes] = {}
         self.voters: dict[bytes, Voter] = {}
+        self._secrets: dict[bytes, bytes] = {}
         self.issuers = [self.add(name) for name in GROUPS]
 
     def add(self, group: str) -> Machine:
         secret = PrivateKey.generate()
         machine = self.federation.add(Role.ISSUER, group, sealing_key=bytes(secret.public_key))
-        (self.folder / machine.key.hex()).mkdir()
-        self.voters[machine.key] = Voter(
-            self.folder / machine.key.hex(), machine.key, bytes(secret)
-        )
+        self._secrets[machine.key] = bytes(secret)
+        self.wipe(machine)
         return machine
+
+    def wipe(self, issuer: Machine) -> None:
+        """It starts from a copy of its folder that has no token key."""
+        shutil.rmtree(folder := self.folder / issuer.key.hex(), ignore_errors=True)
+        folder.mkdir()
+        self.voters[issuer.key] = Voter(folder, issuer.key, self._secrets[issuer.key])
 
     def cast(self, issuer: Machine, ballot: Ballot) -> None:
         self.ledger[issuer.key] = sign_ballot(self.federation.signers[issuer.key], ballot)
@@ -52,7 +58,7 @@ class Election:
         """In each round all vote at once, which is the worst case for agreeing."""
         roster = self.federation.roster()
         for _ in range(3):
-            ballots = open_ballots(roster, self.ledger.values()).values()
+            ballots = open_ballots(roster, self.ledger.values())
             for issuer in honest:
                 self.cast(issuer, self.voters[issuer.key].ballot(roster, ballots))
         self.federation.publication = rotated(roster, open_ballots(roster, self.ledger.values()))
@@ -88,10 +94,10 @@ def test_a_key_is_good_for_two_periods_and_every_issuer_holds_it(election: Elect
 def test_not_even_every_issuer_together_can_rotate_early(election: Election) -> None:
     before = election.federation.publication
     for issuer in election.issuers:
-        election.cast(issuer, Ballot(1, issuer_key(0).public.encoded, {}))
+        election.cast(issuer, Ballot(1, issuer_key(1).public.encoded, {}))
     assert election.run() == before
     election.age()
-    assert election.run().token_keys[-1] == issuer_key(0).public.encoded
+    assert election.run().token_keys[-1] == issuer_key(1).public.encoded
 
 
 def test_one_group_cannot_elect_a_key_though_the_others_are_off_the_roster(
@@ -100,13 +106,13 @@ def test_one_group_cannot_elect_a_key_though_the_others_are_off_the_roster(
     election.age()
     before, election.federation.machines = election.federation.publication, election.issuers[:1]
     for issuer in (election.issuers[0], election.add(GROUPS[0]), election.add(GROUPS[0])):
-        election.cast(issuer, Ballot(1, issuer_key(0).public.encoded, {}))
+        election.cast(issuer, Ballot(1, issuer_key(1).public.encoded, {}))
     assert election.run() == before
 
 
 def test_a_ledger_replica_cannot_forge_or_replay_votes(election: Election) -> None:
     election.age()
-    before, wanted = election.federation.publication, issuer_key(0).public.encoded
+    before, wanted = election.federation.publication, issuer_key(1).public.encoded
     for issuer in election.issuers:
         forger = Signer.generate()
         forged = sign_ballot(forger, Ballot(1, wanted, {}))
@@ -135,6 +141,57 @@ def test_a_liar_cannot_bring_back_a_retired_key_or_stop_the_election(election: E
         assert ring.key_epoch(ring.current) == key_epoch
         assert ring.current.id != retired.public.id
         assert all(map(election.holds_all, honest))
+
+
+def test_a_wiped_issuer_and_a_liar_cannot_bring_back_a_retired_key(election: Election) -> None:
+    """A key wins by its low id, so the liar offers every one that was retired, many times."""
+    liar, wiped, _ = election.issuers
+    folder, used = IssuerFolder(election.folder / liar.key.hex()), []
+    for _round in range(6):
+        used.append(folder.key(keyring(election.federation.publication).current))
+        election.age()
+        before = election.run(*election.issuers)
+    election.age()
+    for retired in used[:-1] * 3:
+        box = SealedBox(PublicKey(wiped.sealing_key)).encrypt(retired.pem())
+        election.cast(
+            liar, lie := Ballot(len(used) + 1, retired.public.encoded, {wiped.key: (box,)})
+        )
+        election.wipe(wiped)
+        election.ledger.pop(wiped.key)
+        assert election.run(wiped).token_keys == before.token_keys
+        cast = open_ballots(election.federation.roster(), election.ledger.values())[wiped.key]
+        assert (cast.key_epoch, cast.vote != lie.vote) == (lie.key_epoch, True)
+    for issuer in election.issuers:  # Nor would the registries take it from every issuer.
+        election.cast(issuer, lie)
+    assert election.run().token_keys == before.token_keys
+
+
+def test_issuers_that_all_lost_their_keys_find_them_in_their_own_ballots(
+    election: Election,
+) -> None:
+    """Each first hears of a roster from before the last rotation, and votes by it."""
+    outdated = election.federation.roster()
+    election.age()
+    before = election.run(*election.issuers)
+    issuer, *gone = election.issuers
+    for each in gone:
+        del election.ledger[each.key]
+    election.wipe(issuer)
+    ballots = open_ballots(outdated, election.ledger.values())
+    election.cast(issuer, election.voters[issuer.key].ballot(outdated, ballots))
+    assert election.run(issuer) == before
+    assert election.holds_all(issuer)
+
+
+def test_an_amendment_brings_one_rotation_forward_and_voids_no_token(election: Election) -> None:
+    federation, now_s = election.federation, int(time.time())
+    (first,), config = federation.publication.token_keys, federation.config
+    federation.publication = replace(federation.publication, token_key_since_s=now_s - 100)
+    for after_s, count in ((now_s + 900, 1), (now_s - 50, 2), (now_s - 50, 2)):
+        federation.config = replace(config, rules=replace(config.rules, token_key_after_s=after_s))
+        keys = election.run(*election.issuers).token_keys
+        assert (len(keys), keys[0]) == (count, first)
 
 
 @pytest.mark.parametrize(("exponent", "p_bits"), [(3, 1024), (65537, 2), (65537, 512)])

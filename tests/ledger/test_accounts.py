@@ -86,9 +86,9 @@ def lose_next_reply(
 ) -> None:
     real = connection.call_once
 
-    async def lossy(method: Any, request: Any) -> Any:
+    async def lossy(method: Any, request: Any, timeout_s: float) -> Any:
         monkeypatch.setattr(connection, "call_once", real)
-        await real(method, request)
+        await real(method, request, timeout_s)
         if meanwhile:
             await meanwhile()
         raise Unavailable("lost")
@@ -235,7 +235,9 @@ async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
 ) -> None:
     real = connection.Rotation.call
 
-    async def saved_in_silence(rotation: connection.Rotation, method: Any, request: Any) -> Any:
+    async def saved_in_silence(
+        rotation: connection.Rotation, method: Any, request: Any, timeout_s: float
+    ) -> Any:
         reply = await real(rotation, method, request)
         if "request_put" in str(request):
             raise Unavailable("lost")
@@ -257,9 +259,9 @@ async def test_the_ledger_is_not_told_the_order_of_arrival(
 ) -> None:
     real, sent = connection.call_once, bytearray()
 
-    async def overheard(method: Any, request: Any) -> Any:
+    async def overheard(method: Any, request: Any, timeout_s: float) -> Any:
         sent.extend(request.SerializeToString())
-        return await real(method, request)
+        return await real(method, request, timeout_s)
 
     monkeypatch.setattr(connection, "call_once", overheard)
     tokens = [new_token() for _ in range(50)]

@@ -35,15 +35,14 @@ async def test_every_token_counts_once_through_an_outage_and_a_fold(
     store: Store, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Epoch 77 is far from the floor, where nobody would look for it."""
-    for epoch, count in ((0, 300), (1, CROWD), (77, 5)):
+    for epoch, count in ((0, CROWD), (1, 300), (77, 5)):
         await fill(store, count, epoch)
     between, sizes = store.between, list[int]()
 
     async def eventful(first: bytes, *rest: Any) -> dict[str, Entry]:
-        if first.endswith(b"token/1/80") and not (await take_audit(store)).floor:
+        if first.endswith(b"token/0/80") and not await store.get(records.FLOOR):
             await Accounts(store).raise_floor(1)
             await fold_retired_epoch(store)
-            sizes.clear()
             raise Unavailable("the ledger has no majority")
         entries = await between(first, *rest)
         sizes.append(len(entries))
@@ -52,7 +51,7 @@ async def test_every_token_counts_once_through_an_outage_and_a_fold(
     monkeypatch.setattr(store, "between", eventful)
     sums, count = await backup.add_up(store), CROWD + 305
     assert max(sizes) < CROWD / 20
-    assert (await take_audit(store)).folded.charged == 300
+    assert (await take_audit(store)).folded.charged == CROWD
     assert (sums.charged, sums.debited) == (count, count * LENGTH)
     assert sums.payouts == dict.fromkeys(COMMITTEE, count * LENGTH)
 

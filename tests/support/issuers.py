@@ -29,7 +29,7 @@ Tamper = Callable[[Reply], Awaitable[Reply]]
 
 @functools.cache
 def issuer_key(key_epoch: int) -> IssuerKey:
-    return IssuerKey.generate()
+    return IssuerKey.generate(key_epoch)
 
 
 class Issuers:

@@ -113,30 +113,42 @@ def test_the_only_relays_group_can_be_replaced_after_it_has_gone(apart: Apart) -
     assert "roster" not in apart.status().problems
 
 
-@known_bug("F10", "")
+def signs_in(apart: Apart, code: str) -> bool:
+    with contextlib.suppress(BlindpairError):
+        card = apart.root / "alder/federation.card"
+        command("sign-in", card, "--dir", apart.root / "me", "--code", code)
+        return True
+    return False
+
+
+def token_keys(apart: Apart) -> tuple[bytes, ...]:
+    return asyncio.run(GroupFolder(apart.root / "alder").roster()).listing.publication.token_keys
+
+
 def test_the_only_issuer_comes_back_from_its_copy_or_the_status_says_why_not(apart: Apart) -> None:
-    """The copy predates the token key. No new one is due for 30 days, and nobody can draw till
-    then.
-    """
+    """The copy predates the token key, and no new one is due for 30 days."""
     shutil.copytree(apart.root / "dunes", apart.root / "copy")
     start(apart)
     apart.office("grant", "alder", 100)
-    code = apart.office("codes", "alder").strip()
+    code, keys = apart.office("codes", "alder").strip(), token_keys(apart)
     apart.stop("dunes")
     shutil.rmtree(apart.root / "dunes")
     (apart.root / "copy").rename(apart.root / "dunes")
+    time.sleep(12)  # It drops off the roster.
     apart.supervise("dunes")
-    time.sleep(45)
-    try:
-        command(
-            "sign-in",
-            apart.root / "alder/federation.card",
-            "--dir",
-            apart.root / "me",
-            "--code",
-            code,
-        )
-    except BlindpairError as error:
-        assert apart.status().problems.keys() - {"volunteers"}, (  # noqa: PT017
-            f"the status is silent, but: {error}"
-        )
+    wait_until(lambda: signs_in(apart, code))
+    assert token_keys(apart) == keys
+
+
+def test_the_only_issuers_successor_elects_a_key_and_voids_no_token(apart: Apart) -> None:
+    start(apart)
+    apart.office("grant", "alder", 100)
+    code, keys = apart.office("codes", "alder").strip(), token_keys(apart)
+    apart.apply("maple", "issuer")
+    readmit(apart, "maple", "maple")
+    apart.supervise("maple")
+    apart.apply("dunes", "relay,cover", GroupFolder(apart.root / "dunes").application.host)
+    readmit(apart, "dunes", "dunes")
+    apart.amend(*(f"join={apart.root / each / each}.application" for each in ("maple", "dunes")))
+    wait_until(lambda: token_keys(apart)[:-1] == keys)  # a key that the first never had
+    wait_until(lambda: signs_in(apart, code))

@@ -59,6 +59,7 @@ export const Rules = message({
   exchangesPerToken: count,
   tokenKeyS: real,
   tokenKeyFloor: count,
+  tokenKeyAfterS: count,
 });
 export type Rules = Of<typeof Rules>;
 
