@@ -122,3 +122,12 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [C9: a mirror alone could read the code and the question of whoever opened its page](bug-c9-the-page-at-a-mirror.md)
 - [C7: a page whose storage was full drained its group's credit](bug-c7-the-pages-storage.md)
 - [C10: Undo and Redo brought back a cleared question](bug-c10-undo.md)
+- [C2: `idle()` cut an answer without an error](bug-c2-a-stream-cut-without-an-error.md)
+- [S3: one gateway read the exact length of an answer, and of a prompt](bug-s3-only-the-padded-length.md)
+- [C13: asking again after a refusal named nine committees](bug-c13-committees-across-runs.md)
+- [C11, G6 and O2 in the clients: a second try lost the token that the first was charged on](bug-c11-g6-o2-a-second-try-keeps-its-token.md)
+- [C12: a gateway destroyed a token that it never saw](bug-c12-a-token-that-was-never-shown.md)
+- [C14: a mistyped second sign-in overwrote the good code](bug-c14-signing-in-again.md)
+- [L16: one issuer's false 402 discarded a paid draw](bug-l16-a-false-402.md)
+- [C8: `serve` and `ask` sat on errors](bug-c8-errors-that-waited.md)
+- [H4 and O5b: after a change of model, an answer could not get past lost machines](bug-h4-o5b-members-that-leave-at-a-change-of-model.md)

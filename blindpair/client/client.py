@@ -14,6 +14,7 @@ import contextlib
 import itertools
 import os
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from pathlib import Path
 from typing import Self
@@ -34,7 +35,7 @@ from blindpair.protocol.privacy_pass import Credit
 Listener = Callable[[Event], None]
 
 ANONYMITY_PATIENCE_S = 300.0
-_UNANSWERED_MAX = 256
+_UNANSWERED_MAX = 1024
 _TOO_FEW_RETRY_S = 600
 _STANDING_SESSION_S = 3600.0
 
@@ -47,7 +48,7 @@ class Client:
     ) -> None:
         self.mirror, self.wallet, self._caller, self._gateway = mirror, wallet, caller, gateway
         self._pollers: list[Poller] = []
-        self._unanswered: dict[tuple[str, bytes], Question] = {}  # by prompt and model, in order
+        self._unanswered: deque[Question] = deque(maxlen=_UNANSWERED_MAX)
 
     async def __aenter__(self) -> Self:
         return self
@@ -118,25 +119,37 @@ class Client:
 
         After an end token the pieces are empty, but they go on to `max_tokens`, and may still end
         in `Failed`. Otherwise the time of the next question, or a retry, would tell where it fell.
+        For the same reason, the last piece comes only with the last of the padding.
 
         `expected` is for canaries alone: it opens the question to the judges if the answer differs.
         """
         await self.mirror.require_fresh()
         model = model_card(self.mirror.config.rules)
         query = Query(model, prompt, seed, max_tokens, expected, temperature)
-        name = (prompt, model.digest)
-        question = self._unanswered.pop(name, None) or Question(self.mirror.roster, os.urandom)
-        question.prepare(query, 2 if second_opinion else 1)
+        question = self._question_for(query, 2 if second_opinion else 1)
         try:
             question.begin(await self._take_credits(question.credits_needed), time.monotonic())
             async with contextlib.aclosing(self._follow(question, on_progress)) as pieces:
                 async for piece in pieces:
                     yield piece
         finally:
-            if not question.is_answered:
-                self._unanswered[name] = question
-            if len(self._unanswered) > _UNANSWERED_MAX:
-                del self._unanswered[next(iter(self._unanswered))]
+            if question.can_continue:
+                self._unanswered.append(question)
+            if question.is_answered:
+                self.wallet.offered.forget(query)
+            else:
+                self.wallet.offered.keep(query, question.shortlist)
+
+    def _question_for(self, query: Query, opinions: int) -> Question:
+        """An unanswered one, which nobody else gets meanwhile, or else a new one."""
+        shortlist = self.wallet.offered.shortlist(query, self.mirror.roster)
+        for question in self._unanswered:
+            if (question.query, question.opinions) == (query, opinions):
+                self._unanswered.remove(question)
+                if question.query.model.digest != query.model.digest:
+                    question.change_model(query, shortlist)
+                return question
+        return Question(query, opinions, shortlist, os.urandom)
 
     async def _follow(
         self, question: Question, on_progress: Listener
@@ -148,17 +161,16 @@ class Client:
         def notice_change() -> None:
             nonlocal has_told_set
             events = [event for request in question.requests for event in request.take_events()]
-            if poller.status and not has_told_set:
+            if poller and poller.status and not has_told_set:
                 events.insert(0, AnonymitySet(poller.status.size))
                 has_told_set = True
             for event in events:  # through the loop, so that a listener's error stops no poll
                 asyncio.get_running_loop().call_soon(on_progress, event)
             changed.set()
 
+        poller = None
         try:
-            poller = self._free_poller()
-            for request in question.requests:
-                poller.carry(request, notice_change)
+            poller = self._send(question, notice_change)
             while not question.is_answered:
                 if piece := question.next_piece():
                     yield piece
@@ -171,6 +183,18 @@ class Client:
                     each.drop(request)
             for credit in reversed(question.stop()):  # so that the wallet keeps its order
                 await self.wallet.give_back(credit)
+
+    def _send(self, question: Question, on_change: Callable[[], None]) -> Poller | None:
+        """If the roster has no way to a gateway, each request ends with that news."""
+        try:
+            poller = self._free_poller()
+        except Refused as refusal:
+            for request in question.requests:
+                request.turn_away(refusal)
+            return None
+        for request in question.requests:
+            poller.carry(request, on_change)
+        return poller
 
     async def _take_credits(self, count: int) -> list[Credit]:
         async with contextlib.AsyncExitStack() as undo:

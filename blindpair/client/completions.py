@@ -10,7 +10,7 @@ from blindpair.base.errors import BadInput
 from blindpair.model import tokenizer
 from blindpair.model.reference import SEED_BITS
 from blindpair.protocol.config import Rules
-from blindpair.protocol.lengths import USUAL_MAX_TOKENS
+from blindpair.protocol.lengths import ANSWER_LENGTHS, USUAL_MAX_TOKENS, round_down
 
 T = TypeVar("T")
 Json = dict[str, Any]
@@ -80,8 +80,7 @@ class Completion:
         wanted = _max_tokens(fields)
         room = tokenizer.CONTEXT_TOKENS - (USUAL_MAX_TOKENS if wanted is None else wanted)
         self.prompt, dropped = _chat_prompt(fields, room) if is_chat else (_plain_prompt(fields), 0)
-        usual = max(1, min(USUAL_MAX_TOKENS, tokenizer.CONTEXT_TOKENS - len(self.prompt.encode())))
-        self.max_tokens = usual if wanted is None else wanted
+        self.max_tokens = _usual_max_tokens(self.prompt) if wanted is None else wanted
         tokenizer.encode(self.prompt, self.max_tokens)
         self.seed = _field(fields, "seed", int, secrets.randbits(SEED_BITS))
         self.temperature = _field(fields, "temperature", float, 1) if rules.has_temperature else 1
@@ -207,6 +206,13 @@ def _script(turns: Sequence[_Turn]) -> str:
 
 def _line(turn: _Turn) -> str:
     return f"{turn.role}: {turn.text}\n"
+
+
+def _usual_max_tokens(prompt: str) -> int:
+    """Once padded, it follows from the prompt's padded length, and so tells no more than that."""
+    padded_room = tokenizer.CONTEXT_TOKENS - len(tokenizer.encode(prompt, 1))
+    shortest = min(ANSWER_LENGTHS[0], tokenizer.CONTEXT_TOKENS - len(prompt.encode()))
+    return round_down(min(USUAL_MAX_TOKENS, padded_room)) or shortest
 
 
 def _max_tokens(fields: Json) -> int | None:

@@ -5,7 +5,8 @@ returns, closes or reads only part of an answer changes nothing on the wire.
 
 Its standard input is a socket, on which each message is a line of JSON. It says a `Result` once it
 has connected. After that it answers each `Wish` with pieces of text and notes, and then a `Result`.
-A null asks it to poll while a question is being typed.
+A null asks it to poll while a question is being typed. Each line begins with a number, which a
+reply repeats, so that no piece can be taken for part of another answer.
 """
 
 import asyncio
@@ -31,6 +32,7 @@ _POLLING = "polling"  # a folder with a locked file for each such process, named
 
 class _Server:
     _has_left = False  # whether the present question may have reached a gateway
+    _number = 0  # of the message that is being answered
 
     async def serve(self, loaded: settings.Settings) -> None:
         reader, self._writer = await asyncio.open_connection(sock=socket.socket(fileno=os.dup(0)))
@@ -40,7 +42,7 @@ class _Server:
                 line = await _read_line(reader)
                 while line:
                     self._has_left = False
-                    wish = msgspec.json.decode(line, type=Wish | None)
+                    self._number, wish = msgspec.json.decode(line, type=tuple[int, Wish | None])
                     work = asyncio.create_task(
                         self._answer(client, wish) if wish else _idle(client)
                     )
@@ -48,6 +50,7 @@ class _Server:
                     if not self._has_left:
                         work.cancel()  # A question must not set off after its asker has gone.
                     await asyncio.wait([work])
+            await client.wallet.offered.erase_in_time()
         except BlindpairError as error:
             self._say(Result.of(error))
 
@@ -62,9 +65,11 @@ class _Server:
             self._say(Result())
         except BlindpairError as error:
             self._say(Result.of(error))
+        except OSError as error:
+            self._say(Result(f"the client's folder cannot be used: {error}"))
         except Exception as bug:
             log_bug(bug)
-            self._writer.close()
+            self._say(Result(f"internal error, logged in the client's folder under {_POLLING}"))
 
     def _tell(self, event: Event) -> None:
         self._has_left |= isinstance(event, Attempting)
@@ -77,7 +82,7 @@ class _Server:
     def _say(self, said: str | Note | Result) -> None:
         """It never waits, so a caller that is slow, or has gone, cannot hold up a poll."""
         if not self._writer.is_closing():
-            self._writer.write(msgspec.json.encode(said) + b"\n")
+            self._writer.write(msgspec.json.encode((self._number, said)) + b"\n")
 
 
 async def _read_line(reader: asyncio.StreamReader) -> bytes:

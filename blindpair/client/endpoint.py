@@ -18,7 +18,7 @@ from aiohttp import web
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.client.client import Client, connect
 from blindpair.client.completions import BadParameter, Completion, Json, UnknownModel
-from blindpair.client.events import BadToken, TooLong
+from blindpair.client.events import TooLong
 from blindpair.client.settings import Settings
 from blindpair.client.wallet import OutOfCredit
 from blindpair.net.links import listen_on
@@ -38,7 +38,6 @@ _SILENCE = logging.Logger("aiohttp", logging.CRITICAL + 1)  # its messages quote
 _ERRORS: tuple[tuple[type[BlindpairError], HTTPStatus, str], ...] = (
     (UnknownModel, HTTPStatus.NOT_FOUND, "model_not_found"),
     (BadParameter, HTTPStatus.BAD_REQUEST, "unsupported_parameter"),
-    (BadToken, HTTPStatus.BAD_GATEWAY, "failed"),
     (BadInput, HTTPStatus.BAD_REQUEST, "invalid_request"),
     (TooLong, HTTPStatus.BAD_REQUEST, "max_tokens_too_large"),  # even on an idle network
     (Refused, HTTPStatus.TOO_MANY_REQUESTS, "rate_limit_exceeded"),
@@ -116,10 +115,13 @@ async def serve(settings: Settings, port: int, say_ready: Callable[[str], None])
     async with connect(settings, batch=BATCH_MAX) as client:
         await client.wallet.top_up(client.mirror.roster)
         endpoint = Endpoint(client, lambda: client.mirror.config.rules)
-        async with background(client.stay_online()), endpoint.listen(port) as url:
-            say_ready(url)
-            while True:
-                await client.wallet.restock(client.mirror)
+        try:
+            async with endpoint.listen(port) as url, background(client.stay_online()):
+                say_ready(url)
+                while True:
+                    await client.wallet.restock(client.mirror)
+        finally:
+            client.hang_up()  # or an error would wait an hour for the standing session to end
 
 
 def _is_from_a_page(request: web.BaseRequest) -> bool:

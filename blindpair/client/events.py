@@ -1,7 +1,7 @@
 """What an ask gives its caller: pieces of the answer, news of its progress, or an error."""
 
 from blindpair.base.codec import Message
-from blindpair.base.errors import BadInput, BlindpairError, Refused
+from blindpair.base.errors import BlindpairError, Refused
 from blindpair.protocol import lengths
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Reason, Refusal
@@ -56,7 +56,7 @@ class Disagreed(Failed):
     """The two committees of a second opinion gave different output."""
 
 
-class BadToken(BadInput):
+class BadToken(Failed):
     """The gateway says that the token is forged, expired or spent."""
 
 

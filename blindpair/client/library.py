@@ -64,7 +64,8 @@ class Result(Message, tag="result"):
             raise (BadInput if self.is_bad_input else BlindpairError)(self.complaint)
 
 
-_decode_said = msgspec.json.Decoder(str | Note | Result).decode
+# Each comes with the number of the message that it answers. That of connecting is 0.
+_decode_said = msgspec.json.Decoder(tuple[int, str | Note | Result]).decode
 
 
 def connect(
@@ -91,10 +92,9 @@ class Connection:
     def __init__(self, line: socket.socket, on_note: Callable[[str], object]) -> None:
         self._line = line.makefile("rwb")
         self._on_note = on_note
-        self._is_answering = True  # The first reply says whether it has connected.
-        self._asked = 0
+        self._sent = 0
         try:
-            list(self._pieces(self._asked))
+            list(self._pieces(self._sent))  # The first reply says whether it has connected.
         except BaseException:
             self.close()
             raise
@@ -111,7 +111,10 @@ class Connection:
             self._line.close()
 
     def idle(self) -> None:
-        """Poll until the next question, so that the first poll does not date it."""
+        """Poll until the next question, so that the first poll does not date it.
+
+        What is left of an earlier answer is thrown away.
+        """
         self._send(None)
 
     def ask(self, prompt: str, *, seed: int | None = None, **options: Any) -> str:
@@ -129,28 +132,33 @@ class Connection:
         tokenizer.encode(prompt, wish.max_tokens)
         check_temperature(wish.temperature, is_on_offer=True)  # JSON cannot carry what is no number
         self._send(wish)
-        self._is_answering = True
-        self._asked += 1
-        return self._pieces(self._asked)
+        return self._pieces(self._sent)
 
     def _send(self, wish: Wish | None) -> None:
-        with contextlib.suppress(BlindpairError):
-            list(self._pieces(self._asked))
+        self._sent += 1  # first, so that no interrupt can leave an earlier answer open
         with contextlib.suppress(OSError):  # Reading will find that the other end has gone.
-            self._line.write(msgspec.json.encode(wish) + b"\n")
+            self._line.write(msgspec.json.encode((self._sent, wish)) + b"\n")
             self._line.flush()
 
     def _pieces(self, number: int) -> Iterator[str]:
-        while number == self._asked:
-            if not self._is_answering:
-                return
-            line = self._line.readline()
-            said = _decode_said(line) if line else Result("the client stopped unexpectedly")
+        """It ends without an error only if it has itself read every piece, and the `Result`."""
+        while number == self._sent:
+            said = self._read()
             if isinstance(said, Result):
-                self._is_answering = False
                 said.check()
-            elif isinstance(said, Note):
+                return
+            if isinstance(said, Note):
                 self._on_note(said.words)
             elif said:
                 yield said
-        raise BadInput("a later question has thrown the rest of this answer away")
+        raise BadInput("a later question, or `idle`, has thrown the rest of this answer away")
+
+    def _read(self) -> str | Note | Result:
+        """Passes over earlier answers, and the end of a line whose reading was interrupted."""
+        with contextlib.suppress(ConnectionError):
+            while line := self._line.readline():
+                with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+                    number, said = _decode_said(line)
+                    if number == self._sent:
+                        return said
+        return Result("the client stopped unexpectedly")

@@ -42,7 +42,7 @@ class Poller:
     @property
     def is_free(self) -> bool:
         """Whether nobody is waiting for what it fetches."""
-        is_idle = all(request.is_over or request.is_whole for request, _ in self._aboard)
+        is_idle = all(request.is_over for request, _ in self._aboard)
         return is_idle and not self._session.is_over
 
     @property

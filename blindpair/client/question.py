@@ -1,71 +1,74 @@
-"""One question, for all the times that it is asked: its committees, and a request for each opinion.
+"""One answer, for all the times that it is asked for: a request for each opinion.
 
-There is no I/O here. Each try calls `prepare`, `begin`, `next_piece` as replies come, and `stop`.
+There is no I/O here. Each try calls `begin`, `next_piece` as replies come, and `stop`.
 """
 
 from collections.abc import Callable, Sequence
 from itertools import takewhile
 
 from blindpair.base.errors import BlindpairError, Refused
-from blindpair.base.hashing import digest
 from blindpair.client.attempt import Query
 from blindpair.client.events import Disagreed, Failed, Piece
 from blindpair.client.request import Request, State
 from blindpair.client.shortlist import Shortlist
 from blindpair.model.tokenizer import Speller
 from blindpair.protocol.privacy_pass import Credit
-from blindpair.protocol.roster import Roster
 
 
 class Question:
-    def __init__(self, roster: Roster, entropy: Callable[[int], bytes]) -> None:
-        self._roster = roster
-        self._shortlist: Shortlist | None = None
+    def __init__(
+        self, query: Query, opinions: int, shortlist: Shortlist, entropy: Callable[[int], bytes]
+    ) -> None:
+        self.query, self.opinions, self.shortlist = query, opinions, shortlist
         self._entropy = entropy
-        self._query: Query | None = None
-        self._opinions = 1
         self._given = 0  # output tokens that the reader has had, in this try
+        self._is_given_up = False
         self.is_answered = False
         self.requests: list[Request] = []
 
     @property
     def credits_needed(self) -> int:
-        return self._opinions - sum(not request.needs_credit for request in self.requests)
+        return self.opinions - sum(not request.needs_credit for request in self.requests)
 
-    def prepare(self, query: Query, opinions: int) -> None:
-        """With another seed or length it is another answer, and only the committees stay."""
-        if (query, opinions) != (self._query, self._opinions):
-            self.requests = []
-        self._query, self._opinions, self._given = query, opinions, 0
-        self._speller = Speller(query.model.alphabet)
+    @property
+    def can_continue(self) -> bool:
+        """Whether it holds a credit token or some output that another try could use."""
+        is_of_use = any(request.output or not request.needs_credit for request in self.requests)
+        return is_of_use and not self._is_given_up
+
+    def change_model(self, query: Query, shortlist: Shortlist) -> None:
+        """Another model gives another answer, so only the credit tokens stay."""
+        self.query, self.shortlist = query, shortlist
+        for request in self.requests:
+            request.start_afresh(query, shortlist)
 
     def begin(self, taken: Sequence[Credit], now_s: float) -> None:
-        assert self._query
-        if self._shortlist is None:
-            # A refused token is the wallet's next. So a new process that asks again after a
-            # refusal draws the same committees, although nothing of the question was kept.
-            self._shortlist = Shortlist(self._roster, digest("shortlist", taken[0].holder_secret))
+        self._given, self._speller = 0, Speller(self.query.model.alphabet)
         fresh = iter(taken)
         for request in self.requests:
             request.resume(next(fresh) if request.needs_credit else request.credit, now_s)
         claims: dict[str, Request] = {}
         for credit in fresh:
-            request = Request(self._query, credit, self._shortlist, now_s, self._entropy, claims)
+            request = Request(self.query, credit, self.shortlist, now_s, self._entropy, claims)
             self.requests.append(request)
 
     def next_piece(self) -> Piece | None:
-        """What all opinions have added. Raises once there will be no more."""
-        assert self._query
-        texts = [request.text[self._given :] for request in self.requests]
-        if tokens := _common_start(texts):
+        """What all opinions have added. Raises once there will be no more.
+
+        The last token waits for the padding. Otherwise what the reader does next would show a
+        gateway, which can hand over one token at a time, where the padding begins.
+        """
+        agreed = _common_start([request.output for request in self.requests])
+        is_whole = len(agreed) == self.query.length
+        stop = self.query.max_tokens if is_whole else self.query.max_tokens - 1
+        if tokens := agreed[self._given : stop]:
             self._given += len(tokens)
-            self.is_answered = self._given == self._query.max_tokens
+            self.is_answered = is_whole
             text = self._speller.spell(tokens, self.is_answered)
             return Piece(
                 self._given - len(tokens), self._given, text, self._speller.has_ended, tokens
             )
-        if all(texts):
-            self._query = None  # neither answer is worth continuing
+        if self._has_disagreed():
             raise Disagreed("the two committees disagree, so one of them is cheating")
         if error := self._error():
             raise error
@@ -73,12 +76,18 @@ class Question:
 
     def stop(self) -> list[Credit]:
         """End this try. Returns the credit tokens that may be used for any other question."""
-        if not any(request.error for request in self.requests):
-            self._query = None  # if the reader left, the committee will finish and be paid
+        # If the reader left after the question did, the committee will finish and be paid.
+        has_left = any(request.has_left for request in self.requests)
+        is_abandoned = has_left and not any(request.error for request in self.requests)
         for request in self.requests:
-            if not request.is_whole:
-                request.stop("the answer was abandoned")
-        return [request.credit for request in self.requests if request.state is State.REFUSED]
+            request.stop("the answer was abandoned")
+        unspent = [request.credit for request in self.requests if request.state is State.REFUSED]
+        self._is_given_up = is_abandoned or self.is_answered or self._has_disagreed()
+        return unspent
+
+    def _has_disagreed(self) -> bool:
+        outputs = [request.output for request in self.requests]
+        return len(_common_start(outputs)) < min(map(len, outputs), default=0)
 
     def _error(self) -> BlindpairError | None:
         error = next((request.error for request in self.requests if request.error), None)

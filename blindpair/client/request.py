@@ -2,8 +2,10 @@
 
 The client owns the request: the prompt, the answer so far and the deadline. Whatever is lost, a
 host or a gateway, it asks again for the rest. The gateway is trusted with nothing. Whatever it
-says, `text` grows only by output that both hosts of a shortlisted committee authenticated, and the
+says, `output` grows only by what both hosts of a shortlisted committee authenticated, and the
 request ends before its deadline.
+
+Nothing here depends on where the padding begins, so no poll can show the answer's true length.
 """
 
 import contextlib
@@ -38,7 +40,6 @@ class State(enum.Enum):
     UNSPENT = enum.auto()  # no gateway can have charged the credit token
     SUBMITTED = enum.auto()  # one gateway has the token, and has yet to decide
     CHARGED = enum.auto()  # an attempt was accepted, or may have been
-    PADDING = enum.auto()  # the answer is whole; the rest is fetched only to hide its length
 
     FINISHED = enum.auto()
     REFUSED = enum.auto()  # the token is unspent
@@ -56,6 +57,7 @@ class _Change(enum.Enum):
     BAD_TOKEN = enum.auto()
     STOPPED = enum.auto()
     RESUMED = enum.auto()
+    NEW_MODEL = enum.auto()
 
 
 # A change that is not listed leaves the state as it is: a charged request is never refused.
@@ -73,17 +75,16 @@ _TRANSITIONS: dict[State, dict[_Change, State]] = {
         _Change.STOPPED: State.FAILED,
     },
     State.CHARGED: {
-        _Change.ANSWERED: State.PADDING,
+        _Change.ANSWERED: State.FINISHED,
         _Change.BAD_TOKEN: State.SPENT,
         _Change.STOPPED: State.FAILED,
     },
-    State.PADDING: {_Change.NEW_GATEWAY: State.FINISHED, _Change.STOPPED: State.FINISHED},
-    State.FINISHED: {},
+    State.FINISHED: {_Change.NEW_MODEL: State.FAILED},
     State.REFUSED: {_Change.RESUMED: State.UNSPENT},
     State.FAILED: {_Change.RESUMED: State.CHARGED},
     State.SPENT: {_Change.RESUMED: State.UNSPENT},
 }
-_UNDER_WAY = (State.UNSPENT, State.SUBMITTED, State.CHARGED, State.PADDING)
+_UNDER_WAY = (State.UNSPENT, State.SUBMITTED, State.CHARGED)
 
 
 class Request:
@@ -103,11 +104,12 @@ class Request:
         self._rules = shortlist.roster.config.rules
         self._entropy = entropy
         self._claims = {} if claims is None else claims
-        self._output = ""  # with the padding
+        self.output = ""  # with the padding
         self._events: list[Event] = []
         self._gateway = b""  # the one polled last
         self._run = b""  # of the gateway that decided last
         self._attempts = 0
+        self._is_admitted = False  # the credit token, perhaps for an answer under another model
         self._accepted: Attempt | None = None  # the latest, which is the one to fetch
         self._submitted: Attempt | None = None  # awaits a gateway's decision
         self._place = 0  # on the shortlist, of the committee to ask for next
@@ -118,11 +120,11 @@ class Request:
 
     @property
     def text(self) -> str:
-        return self._output[: self._query.max_tokens]
+        return self.output[: self._query.max_tokens]
 
     @property
     def is_whole(self) -> bool:
-        return len(self._output) >= self._query.max_tokens
+        return len(self.output) == self._query.length
 
     @property
     def is_over(self) -> bool:
@@ -155,9 +157,7 @@ class Request:
         if reply.run != self._run:
             self._run = reply.run
             self._change(_Change.NEW_GATEWAY)
-        if self.is_whole:
-            self._change(_Change.STOPPED)  # padding is not worth another attempt
-        elif isinstance(reply.decision, Refusal):
+        if isinstance(reply.decision, Refusal):
             self._take_refusal(reply.decision, now_s)
         elif self._asked and not self._submitted:
             self._seal(self._asked, reply.decision)
@@ -172,10 +172,25 @@ class Request:
         error = Refused(lack, _RETRY_S) if self.state is State.UNSPENT else Failed(reason)
         self._change(_Change.STOPPED, error)
 
+    def turn_away(self, refusal: Refused) -> None:
+        """It cannot be sent. That is free only if no earlier try was charged."""
+        error = refusal if self.state is State.UNSPENT else Failed(refusal.reason)
+        self._change(_Change.STOPPED, error)
+
+    def start_afresh(self, query: Query, shortlist: Shortlist) -> None:
+        """Between two tries, drop the answer so far. The token and the count of attempts stay."""
+        self._query, self._shortlist = query, shortlist
+        self._rules = shortlist.roster.config.rules
+        self.output, self._place = "", 0
+        self._accepted = self._submitted = self._asked = None
+        self._claims.clear()
+        self._change(_Change.NEW_MODEL)
+
     def resume(self, credit: Credit, now_s: float) -> None:
         """Ask for the rest, with a new deadline. `credit` is our own, unless `needs_credit`."""
         if self.needs_credit:
             self._accepted = self._submitted = None
+            self._is_admitted = False
         self._change(_Change.RESUMED)
         self._begin(credit, now_s)
 
@@ -183,6 +198,7 @@ class Request:
         period_s = self._rules.poll_period_s
         self.credit = credit
         self.error: BlindpairError | None = None
+        self.has_left = False  # for a committee, in this try
         self.turn += 1
         self._holder = credit.holder
         self._admit_by_s = now_s + _ADMISSION_POLLS * period_s
@@ -190,9 +206,9 @@ class Request:
         self._unavailable: set[int] = set()  # places on the shortlist
 
     def _next_poll(self, now_s: float) -> Poll | None:
-        have = len(self._output)
+        have = len(self.output)
         left_s = int(self._finish_by_s - now_s)
-        is_retry = self._accepted is not None
+        is_retry = self._is_admitted
         # It goes with a submit too, since an offer may have come with the very output at fault.
         objection = self._accepted.objection if self._accepted else None
         if attempt := self._submitted:
@@ -241,16 +257,17 @@ class Request:
             return  # the other opinion was quicker
         master = self._entropy(SECRET_BYTES)
         try:
-            attempt = Attempt(self._query, self._output, choice, offer, self._holder, master)
+            attempt = Attempt(self._query, self.output, choice, offer, self._holder, master)
         except PeerFault:  # a member published a key that nothing can be sealed to
             self._place = choice.place + 1
             return
         self._submitted = attempt
+        self.has_left = True
         self._attempts += 1
         self._claims.update(dict.fromkeys(choice.operators, self))
         self._events.append(
             Attempting(
-                self._attempts, choice.committee, attempt.manifest, self._gateway, len(self._output)
+                self._attempts, choice.committee, attempt.manifest, self._gateway, len(self.output)
             )
         )
         self._change(_Change.SEALED)
@@ -259,22 +276,22 @@ class Request:
         if self._submitted and stream.manifest == self._submitted.manifest:
             self._accept(self._submitted)
         if self._accepted and stream.manifest == self._accepted.manifest:
-            self._output += self._accepted.read(stream, len(self._output))
+            self.output += self._accepted.read(stream, len(self.output))
         if self.is_whole:
             self._change(_Change.ANSWERED)
-        if len(self._output) == self._query.length:
-            self._change(_Change.STOPPED)
 
     def _accept(self, attempt: Attempt) -> None:
         if self._accepted is None:
             self._events.append(Accepted())
         self._accepted = attempt
+        self._is_admitted = True
         self._submitted = None
         self._place = attempt.choice.place + 1
         self.turn += 1
         self._change(_Change.ACCEPTED)
 
     def _take_refusal(self, refusal: Refusal, now_s: float) -> None:
+        is_token_shown = self._submitted is not None
         choice = self._submitted.choice if self._submitted else self._asked
         self._submitted = None
         self._change(_Change.SUBMIT_REFUSED)
@@ -282,7 +299,9 @@ class Request:
             return
         has_newer_epoch = choice.roster.epoch < self._shortlist.roster.epoch
         is_outdated = refusal.reason is Reason.OLD_EPOCH and has_newer_epoch
-        if refusal.reason >= Reason.MALFORMED:
+        if refusal.reason >= Reason.MALFORMED and not is_token_shown:
+            self._change(_Change.NO_ROOM, Refused("the gateway would not make an offer", _RETRY_S))
+        elif refusal.reason >= Reason.MALFORMED:
             is_charged = self.state is State.CHARGED
             error = Failed("the credit token buys no more") if is_charged else error_for(refusal)
             self._change(_Change.BAD_TOKEN, error)

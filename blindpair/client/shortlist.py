@@ -10,7 +10,7 @@ get by refusing.
 """
 
 import copy
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from dataclasses import dataclass
 
 from blindpair.base.errors import Unavailable
@@ -39,18 +39,23 @@ class Choice:
 
 
 class Shortlist:
-    def __init__(self, roster: Roster, secret: bytes) -> None:
-        self._secret = secret
-        self._named: list[Choice] = []
+    def __init__(self, roster: Roster, secret: bytes, named: Sequence[Choice] = ()) -> None:
+        self.secret = secret
+        self.named = list(named)
+        self._successor: Roster | None = None  # the newest roster, if that is of another model
         # A copy, since removals that a gateway gave to this question would mark the client's next.
         self.roster = copy.copy(roster)
 
     def follow(self, roster: Roster) -> None:
-        """Take what is new in the client's own roster. A question keeps the model it began with."""
+        """Take what is new in the client's own roster.
+
+        A question keeps the model it began with. Rosters of another only tell it who has left.
+        """
         if roster.config.rules.model_digest != self.roster.config.rules.model_digest:
-            return
-        if roster.epoch > self.roster.epoch:
-            self.roster = copy.copy(roster)
+            if roster.epoch > self.roster.epoch:
+                self._successor = roster
+        elif roster.epoch > self.roster.epoch:
+            self.roster, self._successor = copy.copy(roster), None
         elif roster.epoch == self.roster.epoch:
             self.roster.amend(roster.signed.certificate)
 
@@ -58,7 +63,7 @@ class Shortlist:
         """The first from `place` on that has none of the `avoided` operators, going round."""
         counted = [
             choice
-            for choice in self._named
+            for choice in self.named
             if now_s - choice.named_at_s < MEMORY_S and self._is_whole(choice)
         ]
         usable = [choice for choice in counted if avoided.isdisjoint(choice.operators)]
@@ -68,19 +73,21 @@ class Shortlist:
         return chosen or next(iter(usable), None)
 
     def _draw(self, counted: list[Choice], avoided: Set[str], now_s: float) -> Choice | None:
-        place = len(self._named)
+        place = len(self.named)
         tried = {member for choice in counted for member in choice.committee.members}
-        if all(tried.intersection(pair) for pair in self.roster.working_pairs()):
+        roster = self.roster.within(self._successor) if self._successor else self.roster
+        if all(tried.intersection(pair) for pair in roster.working_pairs()):
             # The network is so small that no pair is new. Take one that has at least not hosted.
             tried = {host for choice in counted for host in choice.committee.hosts}
-        seed = self._secret + place.to_bytes(4, "little")
+        seed = self.secret + place.to_bytes(4, "little")
         try:
-            committee = draw_committee(self.roster, seed, tried, avoided)
+            committee = draw_committee(roster, seed, tried, avoided)
         except Unavailable:
             return None
-        self._named.append(Choice(place, committee, self.roster, now_s))
-        return self._named[-1]
+        self.named.append(Choice(place, committee, self.roster, now_s))
+        return self.named[-1]
 
     def _is_whole(self, choice: Choice) -> bool:
         members = choice.committee.members
-        return choice.roster.allows(members) and self.roster.allows(members)
+        rosters = (choice.roster, self.roster, self._successor or self.roster)
+        return all(roster.allows(members) for roster in rosters)

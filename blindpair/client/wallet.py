@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.client.mirror import Mirror
+from blindpair.client.offered import Offered
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.folder import write_atomically
 from blindpair.protocol import privacy_pass
@@ -116,6 +117,7 @@ class Wallet:
         self._batch = batch
         self._on_wait = on_wait
         self._purse = Purse(path)
+        self.offered = Offered(path and path.with_suffix(".offered"), code.encode())
 
     async def count(self) -> int:
         return len(self._purse.read().credits)
@@ -200,7 +202,7 @@ class Wallet:
         try:
             drawn = await self._from_any_issuer(roster, draw)
         except OutOfCredit:
-            # The ledger says this only of a draw that it has not charged for.
+            # Every issuer said so, and the ledger says it only of a draw that is not paid for.
             await self._purse.edit(lambda contents: replace(contents, pending=None))
             raise
         await self._purse.edit(
@@ -254,9 +256,12 @@ def _issuer_urls(roster: Roster) -> list[str]:
 
 
 def _most_telling(failures: list[BlindpairError]) -> BlindpairError:
-    statuses = {failure.status for failure in failures if isinstance(failure, Rejected)}
+    statuses = [failure.status for failure in failures if isinstance(failure, Rejected)]
     if HTTPStatus.PAYMENT_REQUIRED in statuses:
-        return OutOfCredit("your group has no credit left")
+        # One may lie, while another was paid and its reply was lost.
+        if statuses.count(HTTPStatus.PAYMENT_REQUIRED) == len(failures):
+            return OutOfCredit("your group has no credit left")
+        return Refused("the issuers do not agree that your group has credit", _ISSUER_TIMEOUT_S)
     if refusal := next((failure for failure in failures if isinstance(failure, Refused)), None):
         return refusal
     if HTTPStatus.UNAUTHORIZED in statuses:

@@ -3,14 +3,16 @@
 from pathlib import Path
 
 from blindpair.base.codec import Decoder, Message, encode
-from blindpair.base.errors import BadInput
+from blindpair.base.errors import BadInput, BlindpairError
 from blindpair.client.mirror import Mirror
 from blindpair.client.settings import SETTINGS_FILE, WALLET_FILE, Settings
-from blindpair.client.wallet import Wallet
+from blindpair.client.wallet import OutOfCredit, Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder, write_atomically
 from blindpair.ops.sites import CONFIG_FILE, read_message, write_settings
-from blindpair.protocol.config import Address, Config
+from blindpair.protocol.amendments import lineage
+from blindpair.protocol.config import Address, Config, decode_config
+from blindpair.protocol.roster import Roster
 
 CARD_FILE = "federation.card"
 
@@ -32,10 +34,35 @@ def read_card(path: Path) -> Card:
 async def sign_in(card_file: Path, code: str, folder: Path) -> str:
     """Draws tokens, which tries the code, and spares the first question a draw that names it."""
     card, home = read_card(card_file), Folder(folder).path.absolute()
+    latest = _later_config(card.config, config := home / CONFIG_FILE)
     async with Caller() as caller:
-        roster = await Mirror(card.config, card.mirrors, caller).refresh()
-        await Wallet(code, caller, home / WALLET_FILE).top_up(roster)
-    write_atomically(config := home / CONFIG_FILE, encode(card.config))
+        roster = await Mirror(latest, card.mirrors, caller).refresh()
+        await _try_code(code, caller, home / WALLET_FILE, roster)
+    write_atomically(config, encode(roster.config))
     settings = Settings(config=str(config), mirrors=list(card.mirrors), code=code, dir=str(home))
     write_settings(home / SETTINGS_FILE, settings)
     return card.config.name
+
+
+def _later_config(of_card: Config, path: Path) -> Config:
+    """An old card must not undo amendments, or former registries would be believed again."""
+    try:
+        known = decode_config(path.read_bytes())
+    except (FileNotFoundError, BlindpairError):  # Signing in again mends a damaged file.
+        return of_card
+    earlier, later = sorted((of_card, known), key=lambda config: config.version)
+    if lineage(earlier) != lineage(later)[: len(lineage(earlier))]:
+        raise BadInput(f"{path.parent} belongs to another federation; choose another folder")
+    return later
+
+
+async def _try_code(code: str, caller: Caller, path: Path, roster: Roster) -> None:
+    """Only a draw tries it. A wallet that is well stocked draws a single token."""
+    wallet = Wallet(code, caller, path)
+    if not await wallet.is_low():
+        wallet = Wallet(code, caller, path, batch=1)
+    try:
+        await wallet.draw_up_to(roster, await wallet.count() + 1)
+    except OutOfCredit:  # which issuers say only of a code that they know
+        if not await wallet.count():
+            raise

@@ -29,6 +29,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.polls import GatewayStatus, Poll, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Listing, Removal, SignedRoster
 from blindpair_lab.cheating.fisher import TRICKS, Fisher
+from tests.client.test_question import offers_then_says_spent
 from tests.support import stand_ins
 from tests.support.network import COMMAND
 from tests.support.tokens import mint
@@ -348,7 +349,7 @@ async def test_a_listing_is_downloaded_once_and_its_removals_still_arrive(
 
 async def test_a_token_that_a_gateway_will_not_take_does_not_block_the_wallet(front: Front) -> None:
     client = await front.client(tokens=2)
-    front.say = TRICKS["says TOKEN_SPENT"]
+    front.say = offers_then_says_spent
     with pytest.raises(BlindpairError, match="spent"):
         await answer(client, [])
     front.say = front.honest.say

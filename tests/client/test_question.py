@@ -1,8 +1,11 @@
 """The client's core, on a made-up clock, against gateways that lie."""
 
+import asyncio
 import math
 import os
+import time
 from collections.abc import Callable
+from pathlib import Path
 from random import Random
 
 import pytest
@@ -11,8 +14,8 @@ from msgspec.structs import replace
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client.attempt import Query
 from blindpair.client.events import Accepted, Attempting, Disagreed, Event, Failed
+from blindpair.client.offered import Offered
 from blindpair.client.question import Question
-from blindpair.client.request import State
 from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.model import catalogue
 from blindpair.protocol import lengths
@@ -59,7 +62,8 @@ class Person:
         self.honest = stand_ins.Gateway(
             world.sealing_secrets, ANSWER[: lengths.round_up(max_tokens)]
         )
-        self.question = Question(self.roster, os.urandom)
+        self.shortlist = Shortlist(self.roster, os.urandom(32))
+        self.question = Question(self.query, opinions, self.shortlist, os.urandom)
         self.events: list[Event] = []
         self.said: list[Poll] = []
         self.returned: list[Credit] = []
@@ -72,7 +76,8 @@ class Person:
 
     def ask(self, gateway: Gateway | None = None) -> BlindpairError | None:
         """One try, to its end, which must come in time."""
-        self.question.prepare(self.query, self._opinions)
+        if self.query != self.question.query or not self.question.can_continue:
+            self.question = Question(self.query, self._opinions, self.shortlist, os.urandom)
         taken = [self._credit() for _ in range(self.question.credits_needed)]
         self.question.begin(taken, began_at_s := self.now_s)
         self.text = ""
@@ -126,6 +131,10 @@ def midway(person: Person, then: Gateway) -> Gateway:
 
 def refusing(reason: Reason) -> Gateway:
     return TRICKS[f"says {reason.name}"]
+
+
+def offers_then_says_spent(poll: Poll) -> Reply:
+    return TRICKS["says TOKEN_SPENT" if isinstance(poll.step, Submit) else "offers"](poll)
 
 
 def on_sealed(alter: Callable[[bytes, bytes], Sealed]) -> Callable[[Stream], Stream]:
@@ -323,12 +332,15 @@ def test_a_lost_gateway_changes_neither_the_committee_nor_the_token(world: World
     assert second.question.manifest.terms.job.answer_length < 250
 
 
-@pytest.mark.parametrize(("trick", "tokens"), [("stalls", 1), ("says TOKEN_SPENT", 2)])
+@pytest.mark.parametrize(
+    ("trick", "tokens"),
+    [(TRICKS["stalls"], 1), (TRICKS["says TOKEN_SPENT"], 1), (offers_then_says_spent, 2)],
+)
 def test_another_try_continues_the_answer_and_on_the_same_token_if_it_can(
-    world: World, trick: str, tokens: int
+    world: World, trick: Gateway, tokens: int
 ) -> None:
     person = Person(world)
-    assert isinstance(person.ask(midway(person, TRICKS[trick])), Failed)
+    assert isinstance(person.ask(midway(person, trick)), Failed)
     person.honest.lost |= person.honest.accepted.keys()
     assert person.ask() is None
     assert person.drawn == person.honest.charges == tokens
@@ -366,13 +378,17 @@ def test_a_refusal_that_no_committee_would_mend_moves_nothing(world: World, tric
 
 
 def test_a_new_process_that_asks_again_after_a_refusal_names_the_same_committees(
-    world: World,
+    world: World, tmp_path: Path
 ) -> None:
     fisher, wallet = Fisher(tricks=("says UNAVAILABLE", "says BUSY", "offers")), list[Credit]()
     for _ in range(20):
         person = Person(world)
-        person.returned = wallet
+        person.returned, person.now_s = wallet, int(time.monotonic())
+        person.shortlist = (offered := Offered(tmp_path, b"code")).shortlist(
+            person.query, person.roster
+        )
         assert isinstance(person.ask(fisher.say), Refused)
+        offered.keep(person.query, person.shortlist)
     assert len(fisher.offered) == 3
 
 
@@ -479,17 +495,62 @@ def test_the_network_sees_a_round_length_and_the_client_fetches_all_of_it(world:
     assert len({tuple(map(looks, person.said)) for person in people}) == 1
 
 
-@pytest.mark.parametrize("trouble", ["lost host", "slow host", "lost gateway"])
-def test_trouble_in_the_padding_costs_no_second_committee(world: World, trouble: str) -> None:
-    person = Person(world, 251)
+@pytest.mark.parametrize("opinions", [1, 2])
+@pytest.mark.parametrize("trouble", ["lost host", "lost gateway", "refusal", "silence", "lie"])
+def test_trouble_in_the_padding_is_met_as_it_is_in_the_answer(
+    world: World, trouble: str, opinions: int
+) -> None:
+    """It comes after 280 of 300 tokens. The gateway sees the same, and so does the clock."""
 
-    def gateway(poll: Poll) -> Reply:
-        if not person.question.is_answered:
-            return person.honest.say(poll)
-        if trouble == "lost gateway":
-            person.gateway = world.gateways[1]
-        return Reply(None, OFFER if trouble == "lost host" else None)
+    def seen(max_tokens: int) -> object:
+        person = Person(world, max_tokens, opinions)
+        person.shortlist = Shortlist(world.roster, bytes(32))
+        liar = stand_ins.Gateway(world.sealing_secrets, ANSWER[:280] + "!" * 20)
 
-    assert person.ask(gateway) is None
-    assert person.question.requests[0].state is State.FINISHED
-    assert len(person.committees) == person.honest.charges == 1
+        def gateway(poll: Poll) -> Reply:
+            if trouble == "lie":
+                return (liar if opinions == 2 and person.now_s % 2 else person.honest).say(poll)
+            if not poll.fetch or poll.fetch.index < 280:
+                return person.honest.say(poll)
+            if trouble == "lost gateway":
+                person.gateway = world.gateways[1]
+            if trouble == "lost host":
+                person.honest.lost.add(poll.fetch.manifest)
+            if trouble == "refusal":
+                return replace(person.honest.say(poll), decision=Refusal(Reason.STALE))
+            return Reply() if trouble == "silence" else person.honest.say(poll)
+
+        person.honest.pace = liar.pace = 10
+        error = person.ask(gateway)
+        assert (len(person.text) == max_tokens) == (error is None)
+        polls = [(poll.fetch and poll.fetch.index, type(poll.step)) for poll in person.said]
+        return polls, person.committees, person.now_s, type(error), person.honest.charges
+
+    assert seen(251) == seen(280) == seen(300)
+
+
+def test_a_second_try_that_is_cancelled_before_it_leaves_keeps_its_token(world: World) -> None:
+    person = Person(world)
+    assert isinstance(person.ask(midway(person, TRICKS["stalls"])), Failed)
+    person.question.begin([], person.now_s)
+    person.question.stop()
+    person.honest.lost |= person.honest.accepted.keys()
+    assert person.ask() is None
+    assert person.drawn == person.honest.charges == 1
+
+
+def test_what_was_offered_is_erased_once_it_is_answered_or_has_ceased_to_count(
+    world: World, tmp_path: Path
+) -> None:
+    offered, query = Offered(tmp_path, b"code"), Query(world.model, "why", 1, 300)
+    shortlist = offered.shortlist(query, world.roster)
+    shortlist.choose(0, set(), time.monotonic())
+    offered.keep(query, shortlist)
+    assert Offered(tmp_path, b"code").shortlist(query, world.roster).named
+    offered.forget(query)
+    assert not Offered(tmp_path, b"code").shortlist(query, world.roster).named
+    offered.keep(query, shortlist)
+    for path in tmp_path.iterdir():
+        os.utime(path, (0, time.time() - MEMORY_S + 0.1))
+    asyncio.run(offered.erase_in_time())
+    assert not [*tmp_path.iterdir()]

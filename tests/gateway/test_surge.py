@@ -227,7 +227,7 @@ def test_friends_that_are_late_on_purpose_cannot_let_a_slow_host_keep_its_work()
     [person] = crowd(world, count=1, tokens=300, pace_s=0.05)
     world.run(1)
     host = world.committee_of(person)[0]
-    named = {key for each in person.request._shortlist._named for key in each.committee.members}
+    named = {key for each in person.request._shortlist.named for key in each.committee.members}
     for friend in [each for each in world.volunteers.values() if each.key not in named][:5]:
         friend.is_awake = False
     world.run(1)

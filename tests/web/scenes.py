@@ -15,12 +15,13 @@ from blindpair.client.attempt import Query
 from blindpair.client.events import Attempting, Event
 from blindpair.client.question import Question
 from blindpair.client.session import Session
-from blindpair.client.shortlist import MEMORY_S
+from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.protocol import envelopes, polls
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Ask, Offer, PackedRemovals, Reason, Refusal, Reply, Submit
 from blindpair.protocol.roster import Removal, Roster, SignedRoster
 from blindpair_lab.cheating.fisher import OFFER
+from tests.support.amending import amended, roster_under
 from tests.support.stand_ins import stream_of
 from tests.support.tokens import mint
 from tests.web.world import World
@@ -42,18 +43,25 @@ class Scene:
     def __init__(self, world: World, opinions: int = 1) -> None:
         self._world, self._source, self._roster = world, os.urandom, world.roster
         self.record: dict[str, Any] = {"entropy": b"", "steps": []}
-        self.question = Question(world.roster, self._entropy)
+        self._shortlist = Shortlist(world.roster, self._entropy(32))
+        self.question = self._new_question(opinions, SEED)
         self.gateway, self.opinion, self.now_s = 0, 0, 0.0
         self._named: list[Committee] = []
         self._sealed: dict[int, envelopes.Question] = {}  # each opinion's latest
         self.ask(opinions)
 
-    def ask(self, opinions: int = 1, seed: int = SEED) -> None:
+    def ask(self, opinions: int = 1, seed: int = SEED, is_afresh: bool = False) -> None:
         returned = len(self.question.stop())
-        self.question.prepare(Query(self._world.model, PROMPT, seed, len(ANSWER)), opinions)
+        is_same = (self.question.opinions, self.question.query.seed) == (opinions, seed)
+        continues = is_same and self.question.can_continue
+        if not continues:
+            self.question = self._new_question(opinions, seed)
+        elif is_afresh:
+            self.question.change_model(self.question.query, self._shortlist)
         taken = [mint(self._world.issuer_key) for _ in range(self.question.credits_needed)]
         self.question.begin(taken, self.now_s)
         begins = {"opinions": opinions, "seed": str(seed), "returned": returned}
+        begins |= {"continues": continues, "isAfresh": is_afresh}
         self._note(begins={**begins, "credits": [*map(encode, taken)]})
 
     def follow(self, signed: SignedRoster) -> None:
@@ -118,6 +126,16 @@ class Scene:
         later = replace(self._world.listing, epoch=4, randomness=bytes(32))
         self.follow(self._world.federation.sign(later))
 
+    def next_model(self) -> None:
+        """Its roster lacks a host of each committee so far, and the dealers of the first."""
+        federation, listing = self._world.federation, self._world.listing
+        rules = replace(self._world.config.rules, model_digest=bytes(32))
+        config, chain = amended(self._world.config, federation.groups.values(), rules=rules)
+        gone = {*self._named[0].dealers, *(committee.hosts[0] for committee in self._named)}
+        left = tuple(machine for machine in listing.machines if machine.key not in gone)
+        later = replace(listing, machines=left, pairs=(), dealers=())
+        self.follow(roster_under(config, chain, later, federation.registries))
+
     def begin(self) -> None:
         self.decide(OFFER)
         self.stream(0, 4)
@@ -126,6 +144,10 @@ class Scene:
         self.decide(OFFER)
         self.stream(0, len(PADDED))
         self.turn()
+
+    def _new_question(self, opinions: int, seed: int) -> Question:
+        query = Query(self._world.model, PROMPT, seed, len(ANSWER))
+        return Question(query, opinions, self._shortlist, self._entropy)
 
     def _read(self) -> str | None:
         try:
@@ -265,9 +287,13 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     yield "silence from the start", [_silence, again, finish]
     yield "silence after a question has left", [offer, _silence]
     yield "silence in mid-answer, and another try", [begin, _silence, again, finish]
-    yield "a spent token, and another try", [begin, _refuses(Reason.TOKEN_SPENT), again, finish]
+    spent = _refuses(Reason.TOKEN_SPENT)
+    yield "a spent token, and another try", [begin, offer, spent, again, finish]
+    yield "a token that was not shown is called spent", [begin, spent, finish]
+    yield "another try, afresh", [begin, _silence, lambda s: s.ask(is_afresh=True), finish]
+    yield "members leave at a change of model", [begin, full, Scene.next_model, full, finish]
     yield "silence in the padding", [_reach_padding, _silence]
-    yield "a new committee for the padding", [_reach_padding, offer, Scene.turn]
+    yield "a new committee for the padding", [_reach_padding, finish]
     yield "a new gateway for the padding", [_reach_padding, _move]
     yield "two opinions agree", [_second_opinion(PADDED)]
     yield "two opinions differ", [_second_opinion(PADDED.replace("C", "D"))]

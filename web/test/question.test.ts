@@ -3,10 +3,11 @@
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
 import { test } from "node:test";
-import { fromHex, item } from "../src/base/bytes.ts";
+import { type Bytes, fromHex, item } from "../src/base/bytes.ts";
 import { decode } from "../src/base/codec.ts";
 import { expected } from "../src/base/errors.ts";
 import { Question } from "../src/client/question.ts";
+import { Shortlist } from "../src/client/shortlist.ts";
 import { roundUp } from "../src/protocol/lengths.ts";
 import { packPoll, Reply } from "../src/protocol/polls.ts";
 import type { Roster } from "../src/protocol/roster.ts";
@@ -15,17 +16,25 @@ import { config, failure, fixEphemeralKeys, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
 type Step = (typeof vectors.conversations)[number]["steps"][number];
+type Entropy = (size: number) => Bytes;
 
 fixEphemeralKeys();
 
-function begin(question: Question, { nowS, begins }: Step): void {
-  if (!begins) return;
+/** Returns the question of the new try. */
+function begin(last: Question | null, shortlist: Shortlist, entropy: Entropy, step: Step) {
+  const { nowS, begins } = step;
+  assert.ok(begins);
+  assert.equal(last?.stop().length ?? 0, begins.returned);
+  if (begins.continues) assert.ok(last?.canContinue);
   const length = roundUp(vectors.query.maxTokens);
-  assert.equal(question.stop().length, begins.returned);
-  question.prepare({ ...vectors.query, seed: BigInt(begins.seed), length }, begins.opinions);
+  const query = { ...vectors.query, seed: BigInt(begins.seed), length };
+  const question =
+    begins.continues && last ? last : new Question(query, begins.opinions, shortlist, entropy);
+  if (begins.isAfresh) question.changeModel(shortlist);
   assert.equal(question.creditsNeeded, begins.credits.length);
   const taken = begins.credits.map((hex) => decode(Credit, fromHex(hex)));
   question.begin(taken, nowS);
+  return question;
 }
 
 async function poll(question: Question, roster: Roster, { nowS, polls }: Step): Promise<void> {
@@ -56,11 +65,13 @@ for (const { name, entropy, steps } of vectors.conversations) {
   test(name, async () => {
     const left = [...fromHex(entropy)];
     let roster = rosterOf();
-    const question = new Question(roster, (size) => Uint8Array.from(left.splice(0, size)));
+    const draw: Entropy = (size) => Uint8Array.from(left.splice(0, size));
+    const shortlist = new Shortlist(roster, draw(32));
+    let question: Question | null = null;
     for (const step of steps) {
       if ("follows" in step) roster = rosterOf(step.follows);
-      begin(question, step);
-      await poll(question, roster, step);
+      if (step.begins) question = begin(question, shortlist, draw, step);
+      if (question) await poll(question, roster, step);
     }
   });
 }

@@ -1,32 +1,34 @@
-"""Credit that the installed client loses, or misreports."""
+"""The installed client loses no credit and no code, and says truly what a run has cost."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 import openai
 import pytest
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import Refused
+from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client import settings
 from blindpair.client.detach import stop_detached
 from blindpair.client.endpoint import Endpoint
 from blindpair.client.wallet import Purse, Wallet
-from blindpair.ops.sign_in import Card
+from blindpair.ops.sign_in import Card, sign_in
+from blindpair.ops.sites import CONFIG_FILE
 from blindpair.protocol.polls import Poll, Reason, Refusal, Reply
-from blindpair_lab.cheating.fisher import TRICKS
+from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from tests.bugs.clients.conftest import Stage
 from tests.client.test_client import signed_in
-from tests.support.known_bugs import known_bug
+from tests.support.amending import amended
 from tests.support.network import COMMAND, LocalNetwork, blindpair
 from tests.support.tokens import mint
 
 
-@known_bug("C12", "")
 async def test_a_run_that_costs_a_credit_does_not_exit_as_bad_input(
     stage: Stage, tmp_path: Path
 ) -> None:
-    """`BadToken` is a `BadInput`, which the library calls free. The guide warns only of code 1."""
+    """The library calls bad input free, and the guide warns only of code 1."""
     signed_in(stage, tmp_path)
     wallet = tmp_path / settings.WALLET_FILE
     await Wallet("code", stage.caller, wallet).give_back(mint(stage.world.issuer_key))
@@ -38,12 +40,8 @@ async def test_a_run_that_costs_a_credit_does_not_exit_as_bad_input(
     assert code == 1 or left == 1, f"exit code {code}, and {left} of 1 tokens left"
 
 
-@known_bug("C11", "")
 async def test_each_failed_request_continues_on_its_credit(stage: Stage) -> None:
-    """The guide: "The same request with the same seed continues on the same credit."
-
-    Unanswered questions are kept by prompt alone, so one sample of a prompt evicts another.
-    """
+    """Two samples of one prompt fail. As the guide says, each then goes on with its own credit."""
     stage.set_rules(deadline_s=4.0)
     client = await stage.client(tokens=4)
     async with Endpoint(client, lambda: client.mirror.config.rules).listen(0) as url:
@@ -70,9 +68,8 @@ async def test_each_failed_request_continues_on_its_credit(stage: Stage) -> None
     assert stage.honest.charges == 2
 
 
-@known_bug("C14", "")
 def test_signing_in_again_tries_the_code(network: LocalNetwork, tmp_path: Path) -> None:
-    """With tokens in the wallet nothing is drawn, so a typing error replaces the only good code."""
+    """Although the wallet has tokens, a typing error must not replace the only good code."""
     known, home = settings.load(network.layout.client_file), tmp_path / "me"
     (card := tmp_path / "card").write_bytes(encode(Card(network.config(), tuple(known.mirrors))))
     assert blindpair("sign-in", card, "--dir", home, "--code", known.code).returncode == 0
@@ -81,11 +78,10 @@ def test_signing_in_again_tries_the_code(network: LocalNetwork, tmp_path: Path) 
     assert (bool(again.returncode), saved == known.code) == (True, True), again.stderr
 
 
-@known_bug("C13", "")
 async def test_asking_again_after_a_free_refusal_names_three_committees_in_ten_minutes(
     stage: Stage,
 ) -> None:
-    """Each client is one run of `ask` that ends in code 75. A new epoch draws three more."""
+    """Each client is one run of `ask` that ends in code 75. A new epoch must draw no more."""
     stage.set_rules(poll_period_s=0.05)
     offered = set()
 
@@ -100,3 +96,61 @@ async def test_asking_again_after_a_free_refusal_names_three_committees_in_ten_m
             await anext(client.ask("why", seed=1, max_tokens=100))
         client.hang_up()
     assert len(offered) <= 3, len(offered)
+
+
+async def test_runs_of_ask_share_three_committees_and_hold_up_no_other_question(
+    stage: Stage, tmp_path: Path
+) -> None:
+    """Each run is a process of its own, and ends in a refusal or a failure."""
+    stage.set_rules(poll_period_s=0.05, deadline_s=2.0)
+    signed_in(stage, tmp_path)
+    for _ in range(5):
+        credit = mint(stage.world.issuer_key)
+        await Wallet("code", stage.caller, tmp_path / settings.WALLET_FILE).give_back(credit)
+    stage.say = (fisher := Fisher()).say
+
+    async def run(prompt: str, trick: str) -> int:
+        fisher.tricks = (trick,)
+        asker = await asyncio.create_subprocess_exec(*COMMAND, "ask", f"--dir={tmp_path}", prompt)
+        try:
+            return await asker.wait()
+        finally:
+            stop_detached(tmp_path)
+
+    for stage.epoch, trick, code in (
+        (1, "says BUSY", 75),
+        (2, "forces retries", 1),
+        (3, "says UNAVAILABLE", 75),
+        (3, "forces retries", 1),
+    ):
+        assert await run("why me", trick) == code
+    assert len(fisher.offered) == 3
+    kept = b"".join(path.read_bytes() for path in (tmp_path / "wallet.offered").iterdir())
+    assert b"why me" not in kept
+    assert await run("why not", "says BUSY") == 75
+    assert len(fisher.offered) == 4
+
+
+async def test_an_old_card_undoes_no_amendment(stage: Stage, tmp_path: Path) -> None:
+    """The relay still shows the roster from before it, which former registries could sign."""
+    genesis, home = stage.federation.config, tmp_path / "me"
+    (card := tmp_path / "card").write_bytes(encode(Card(genesis, (stage.url,))))
+    await sign_in(card, "code", home)
+    later, _ = amended(genesis, stage.federation.groups.values(), name="amended")
+    (home / CONFIG_FILE).write_bytes(encode(later))
+    with contextlib.suppress(BlindpairError):
+        await sign_in(card, "code", home)
+    assert (home / CONFIG_FILE).read_bytes() == encode(later)
+
+
+async def test_another_federations_card_is_refused_and_costs_nothing(
+    stage: Stage, tmp_path: Path
+) -> None:
+    home = tmp_path / "me"
+    (card := tmp_path / "card").write_bytes(encode(Card(stage.federation.config, (stage.url,))))
+    await sign_in(card, "code", home)
+    (home / CONFIG_FILE).write_bytes(encode(replace(stage.federation.config, name="another")))
+    before = {path: path.read_bytes() for path in home.iterdir()}
+    with pytest.raises(BadInput, match="another federation"):
+        await sign_in(card, "other", home)
+    assert {path: path.read_bytes() for path in home.iterdir()} == before

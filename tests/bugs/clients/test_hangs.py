@@ -13,13 +13,11 @@ from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from tests.bugs.clients.conftest import Stage
 from tests.client.test_client import signed_in
-from tests.support.known_bugs import known_bug
 from tests.support.network import COMMAND, LocalNetwork
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
 
 
-@known_bug("C8", "")
 def test_serve_says_that_its_port_is_in_use(network: LocalNetwork) -> None:
     """It prints nothing for an hour, while programs send their questions to whoever has the
     port.
@@ -33,7 +31,6 @@ def test_serve_says_that_its_port_is_in_use(network: LocalNetwork) -> None:
     assert "in use" in ended.stderr
 
 
-@known_bug("C8", "")
 async def test_ask_says_that_its_wallet_cannot_be_written(stage: Stage, tmp_path: Path) -> None:
     """As on a full or read-only disk. The poller closes a copy of its socket, and keeps fd 0."""
     stage.set_rules(poll_period_s=1.0, deadline_s=90.0, poll_boundary_s=15.0)

@@ -1,17 +1,22 @@
-"""`Connection.idle()` throws away the rest of an answer, and its reader is told that it is whole.
+"""The library's iterator gives the whole of its own answer, or raises."""
 
-A later `stream` makes the earlier one raise. `idle` drains it in the same way, but does not count.
-"""
+import asyncio
+import contextlib
+from pathlib import Path
 
 import blindpair
+from blindpair.client.detach import stop_detached
+from blindpair.client.settings import WALLET_FILE
+from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue, reference
-from tests.support.known_bugs import known_bug
+from tests.bugs.clients.conftest import Stage
+from tests.client.test_client import ANSWER, signed_in
 from tests.support.network import LocalNetwork
+from tests.support.tokens import mint
 
 PROMPT = "May my landlord change the locks?"
 
 
-@known_bug("C2", "")
 def test_an_answer_is_whole_or_raises(network: LocalNetwork) -> None:
     with blindpair.connect(network.root) as connection:
         pieces = connection.stream(PROMPT, seed=1, max_tokens=300)
@@ -23,3 +28,35 @@ def test_an_answer_is_whole_or_raises(network: LocalNetwork) -> None:
             return
     whole = reference.answer(catalogue.load("tiny"), PROMPT, 1, 300)
     assert text == whole, f"{len(text)} of {len(whole)} characters, and no error"
+
+
+async def test_an_interrupt_leaves_no_gap_and_mixes_no_answers(
+    stage: Stage, tmp_path: Path
+) -> None:
+    """It comes while a second question waits for the rest of the first to be thrown away."""
+    signed_in(stage, tmp_path)
+    for _ in range(3):
+        credit = mint(stage.world.issuer_key)
+        await Wallet("code", stage.caller, tmp_path / WALLET_FILE).give_back(credit)
+
+    def ask() -> None:
+        with blindpair.connect(tmp_path) as connection:
+            pieces = connection.stream("why", max_tokens=100)
+            text, readline = next(pieces), connection._line.readline
+
+            def read_half_a_line() -> bytes:
+                connection._line.read(3)
+                connection._line.readline = readline  # type: ignore[method-assign]
+                raise KeyboardInterrupt
+
+            connection._line.readline = read_half_a_line  # type: ignore[method-assign,assignment]
+            with contextlib.suppress(KeyboardInterrupt):
+                connection.ask("why not", max_tokens=100)
+            with contextlib.suppress(blindpair.BlindpairError):
+                assert text + "".join(pieces) == ANSWER
+            assert connection.ask("and then", max_tokens=90) == ANSWER[:90]
+
+    try:
+        await asyncio.to_thread(ask)
+    finally:
+        stop_detached(tmp_path)

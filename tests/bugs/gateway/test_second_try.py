@@ -14,7 +14,6 @@ from blindpair.protocol.roster import Roster
 from tests.client import test_client
 from tests.client.test_client import ANSWER, Front, answer
 from tests.support.amending import amended, roster_under
-from tests.support.known_bugs import known_bug
 
 front = pytest_asyncio.fixture(test_client.front.__wrapped__)  # type: ignore[attr-defined]
 
@@ -30,7 +29,6 @@ async def fail_once(front: Front) -> Any:
 
 
 @pytest.mark.asyncio
-@known_bug("O2", "")
 async def test_after_a_change_of_model(front: Front) -> None:
     async with await fail_once(front) as client:
         federation = front.federation
@@ -44,9 +42,8 @@ async def test_after_a_change_of_model(front: Front) -> None:
 
 
 @pytest.mark.asyncio
-@known_bug("G6", "")
 async def test_after_a_try_that_found_no_gateway_on_the_roster(front: Front) -> None:
-    """That try forgets the question and its charged token, and calls this a free refusal."""
+    """That try keeps the charged token, and does not call this a free refusal."""
     async with await fail_once(front) as client:
         for poller in client._pollers:
             await poller.task

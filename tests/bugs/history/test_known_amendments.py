@@ -21,7 +21,6 @@ def test_a_convict_stays_out_when_one_of_its_judges_groups_leaves() -> None:
     assert world.directory.verdict_on(world.roster[cheater.key])
 
 
-@known_bug("H4", "")
 def test_an_answer_under_the_old_model_gets_past_machines_that_the_roster_has_dropped() -> None:
     """Its shortlist ignores every later roster, so three lost hosts of 40 end it.
 

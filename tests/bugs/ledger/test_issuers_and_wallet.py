@@ -58,7 +58,6 @@ def test_a_huge_key_does_not_hang_the_other_issuers(tmp_path: Path) -> None:
     assert time.process_time() - began_s < 2
 
 
-@known_bug("L16", "")
 async def test_a_paid_draw_outlives_one_issuers_false_402(issuers: Issuers) -> None:  # noqa: F811
     """One issuer is paid, and its reply is lost. The other says that there is no credit, and the
     wallet throws away the secrets of the draw."""

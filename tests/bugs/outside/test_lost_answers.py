@@ -29,7 +29,7 @@ def amend(world: Rehearsal, without: set[bytes], **rules: object) -> None:
     world.roster = Roster(federation.config, signed)
 
 
-@pytest.mark.parametrize("change", ["a rule", pytest.param("the model", marks=known_bug("O5", ""))])
+@pytest.mark.parametrize("change", ["a rule", "the model"])
 def test_an_answer_outlives_three_volunteers_that_leave_at_an_amendment(change: str) -> None:
     """After a change of model the shortlist hears of no removal, so it is never drawn again."""
     world = Rehearsal(volunteers=40, min_operators=4)

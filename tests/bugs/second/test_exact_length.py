@@ -1,8 +1,7 @@
-"""Claim 1: no single party learns anything "beyond their padded lengths". But a client that has
-its whole answer gives up the padding at any decision, and one that lacks a token does not. So a
-gateway that hands over one token a poll, each with a harmless refusal, reads off the exact
-`max_tokens`. `serve` derives that from the prompt when a program names none, so it is the
-prompt's exact length.
+"""Claim 1: no single party learns anything "beyond their padded lengths".
+
+Here a gateway hands over one token a poll, each with a harmless refusal, and sees when the client
+falls silent.
 """
 
 import os
@@ -14,11 +13,11 @@ from blindpair.client.attempt import Query
 from blindpair.client.completions import Completion
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
-from blindpair.protocol import polls
+from blindpair.model import tokenizer
+from blindpair.protocol import lengths, polls
 from blindpair.protocol.config import Role, model_card
 from blindpair.protocol.polls import Reason, Refusal, Reply, Submit
 from tests.support import stand_ins
-from tests.support.known_bugs import known_bug
 from tests.support.tokens import mint
 from tests.web.world import World
 
@@ -52,8 +51,15 @@ def seen_by_the_gateway(prompt_bytes: int) -> tuple[tuple[int, int], int]:
 
 
 @pytest.mark.parametrize("other", [731, 757])
-@known_bug("S3", "")
 def test_a_gateway_cannot_tell_two_prompts_of_one_padded_length_apart(other: int) -> None:
     (padded, handed), (padded_other, handed_other) = map(seen_by_the_gateway, (730, other))
     assert padded == padded_other
     assert handed == handed_other, f"it reads {1024 - handed} and {1024 - handed_other} bytes"
+
+
+def test_the_usual_length_of_an_answer_follows_from_the_padded_prompt_alone() -> None:
+    rules, seen = World().config.rules, dict[int, int]()
+    for size in range(1, tokenizer.CONTEXT_TOKENS):
+        it = Completion(msgspec.json.encode({"prompt": "x" * size}), rules, 0, is_chat=False)
+        padded, length = len(tokenizer.encode(it.prompt, 1)), lengths.round_up(it.max_tokens)
+        assert seen.setdefault(padded, length) == length, size

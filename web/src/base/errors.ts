@@ -16,10 +16,12 @@ export class Outdated extends BlindpairError {}
 
 /** Not now, and free of charge. */
 export class Refused extends BlindpairError {
+  readonly reason: string;
   readonly retryAfterS: number;
 
   constructor(reason: string, retryAfterS: number) {
     super(`${reason}; try again in ${retryAfterS} s`);
+    this.reason = reason;
     this.retryAfterS = retryAfterS;
   }
 }

@@ -1,14 +1,17 @@
 /** Asking Blindpair a question. */
 
 import { randomBytes } from "../base/bytes.ts";
+import { Refused } from "../base/errors.ts";
 import type { Query } from "../mpc/asker.ts";
 import { Speller, tokenize } from "../mpc/tokenizer.ts";
 import { roundUp } from "../protocol/lengths.ts";
+import { SECRET_BYTES } from "../protocol/question.ts";
 import { steadyNowS } from "./clock.ts";
 import type { Event } from "./events.ts";
 import type { Mirror } from "./mirror.ts";
 import { Poller } from "./poller.ts";
 import { Question } from "./question.ts";
+import { Shortlist } from "./shortlist.ts";
 import type { Wallet } from "./wallet.ts";
 
 export interface Wish extends Omit<Query, "length"> {
@@ -30,7 +33,8 @@ export class Client {
   readonly #mirror: Mirror;
   readonly #wallet: Wallet;
   readonly #onAnonymitySet: (anonymitySet: number) => void;
-  readonly #unanswered = new Map<string, Question>(); // by `#nameOf`
+  readonly #unanswered = new Map<string, Question>(); // by `nameOf`
+  readonly #shortlists = new Map<string, Shortlist>(); // by model and prompt
   #poller: Poller | null = null;
 
   constructor(mirror: Mirror, wallet: Wallet, onAnonymitySet: (anonymitySet: number) => void) {
@@ -50,7 +54,7 @@ export class Client {
 
   /** How many tokens `ask` would take from the wallet. */
   creditsNeeded(wish: Wish): number {
-    return this.#prepare(wish).creditsNeeded;
+    return this.#unanswered.get(nameOf(wish))?.creditsNeeded ?? opinionsOf(wish);
   }
 
   /**
@@ -62,34 +66,42 @@ export class Client {
   async ask(wish: Wish, listener: Listener): Promise<void> {
     tokenize(wish.prompt, wish.maxTokens); // bad input needs no network
     const roster = await this.#mirror.requireFresh();
-    const [name, question] = [this.#nameOf(wish), this.#prepare(wish)];
+    const words = roster.config.rules.modelDigest + wish.prompt;
+    const shortlist =
+      this.#shortlists.get(words) ?? new Shortlist(roster, randomBytes(SECRET_BYTES));
+    this.#shortlists.set(words, shortlist);
+    const question = this.#questionFor(wish, shortlist);
     question.begin(await this.#wallet.take(roster, question.creditsNeeded), steadyNowS());
     try {
       await this.#follow(question, listener);
-      this.#unanswered.delete(name);
+      this.#shortlists.delete(words);
     } finally {
       this.#wallet.giveBack(question.stop());
+      if (question.canContinue) this.#unanswered.set(nameOf(wish), question);
+      else this.#unanswered.delete(nameOf(wish));
     }
   }
 
-  /** The same words are another question once an amendment has changed the model. */
-  #nameOf(wish: Wish): string {
-    return this.#mirror.config.rules.modelDigest + wish.prompt;
-  }
-
-  #prepare(wish: Wish): Question {
-    const known = this.#unanswered.get(this.#nameOf(wish));
-    const question = known ?? new Question(this.#mirror.roster, randomBytes);
-    this.#unanswered.set(this.#nameOf(wish), question);
-    question.prepare({ ...wish, length: roundUp(wish.maxTokens) }, wish.secondOpinion ? 2 : 1);
+  #questionFor(wish: Wish, shortlist: Shortlist): Question {
+    const query = { ...wish, length: roundUp(wish.maxTokens) };
+    const known = this.#unanswered.get(nameOf(wish));
+    const question = known ?? new Question(query, opinionsOf(wish), shortlist, randomBytes);
+    if (question.rules.modelDigest !== shortlist.roster.config.rules.modelDigest) {
+      question.changeModel(shortlist);
+    }
     return question;
   }
 
   /** The listener is called from here, so that its errors stop no poll. */
   async #follow(question: Question, listener: Listener): Promise<void> {
     let wake = () => {};
-    for (const request of question.requests) this.#livePoller().carry(request, () => wake());
-    const speller = new Speller(question.alphabet);
+    try {
+      for (const request of question.requests) this.#livePoller().carry(request, () => wake());
+    } catch (error) {
+      if (!(error instanceof Refused)) throw error;
+      for (const request of question.requests) request.turnAway(error);
+    }
+    const speller = new Speller(question.rules.alphabet);
     for (let given = 0, shown = 0; !question.isAnswered; ) {
       const tokens = question.nextPiece();
       const text = speller.spell(tokens, question.isAnswered);
@@ -112,4 +124,13 @@ export class Client {
       this.#poller = new Poller(this.#mirror, this.#onAnonymitySet);
     return this.#poller;
   }
+}
+
+function opinionsOf(wish: Wish): number {
+  return wish.secondOpinion ? 2 : 1;
+}
+
+/** With another seed or length it is another answer, on a credit token of its own. */
+function nameOf(wish: Wish): string {
+  return [wish.seed, wish.maxTokens, wish.temperature ?? 1, opinionsOf(wish), wish.prompt].join();
 }

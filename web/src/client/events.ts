@@ -1,6 +1,6 @@
 /** What an ask gives its caller besides the answer: news of its progress, or an error. */
 
-import { BadInput, BlindpairError, Refused } from "../base/errors.ts";
+import { BlindpairError, Refused } from "../base/errors.ts";
 import { roundDown } from "../protocol/lengths.ts";
 import { Reason, type Refusal } from "../protocol/polls.ts";
 
@@ -14,7 +14,7 @@ export class Failed extends BlindpairError {}
 export class Disagreed extends Failed {}
 
 /** The gateway says that the token is forged, expired or spent. */
-export class BadToken extends BadInput {}
+export class BadToken extends Failed {}
 
 export class TooLong extends Refused {
   constructor(fits: number, retryAfterS: number) {

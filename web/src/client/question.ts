@@ -1,78 +1,79 @@
 /**
- * One question, for all the times that it is asked: its committees, and a request for each opinion.
+ * One answer, for all the times that it is asked for: a request for each opinion.
  *
- * There is no I/O here. Each try calls `prepare`, `begin`, `nextPiece` as replies come, and `stop`.
+ * There is no I/O here. Each try calls `begin`, `nextPiece` as replies come, and `stop`.
  */
 
 import { type Bytes, item } from "../base/bytes.ts";
 import { type BlindpairError, Refused } from "../base/errors.ts";
-import { digest } from "../base/hashing.ts";
 import type { Query } from "../mpc/asker.ts";
-import type { Roster } from "../protocol/roster.ts";
 import type { Credit } from "../protocol/tokens.ts";
 import { Disagreed, Failed } from "./events.ts";
-import { Request } from "./request.ts";
-import { Shortlist } from "./shortlist.ts";
+import { type Occasion, Request } from "./request.ts";
+import type { Shortlist } from "./shortlist.ts";
 
 export class Question {
-  readonly #roster: Roster;
-  #shortlist: Shortlist | null = null;
-  readonly #entropy: (size: number) => Bytes;
-  #query: Query | null = null;
-  #opinions = 1;
+  #occasion: Occasion;
+  readonly #opinions: number;
   #given = 0; // output tokens that the reader has had, in this try
+  #isGivenUp = false;
   isAnswered = false;
-  requests: Request[] = [];
+  readonly requests: Request[] = [];
 
-  constructor(roster: Roster, entropy: (size: number) => Bytes) {
-    this.#roster = roster;
-    this.#entropy = entropy;
+  constructor(
+    query: Query,
+    opinions: number,
+    shortlist: Shortlist,
+    entropy: (size: number) => Bytes,
+  ) {
+    this.#occasion = { query, shortlist, entropy, claims: new Map() };
+    this.#opinions = opinions;
   }
 
-  get alphabet() {
-    return this.#roster.config.rules.alphabet;
+  get rules() {
+    return this.#occasion.shortlist.roster.config.rules;
   }
 
   get creditsNeeded(): number {
     return this.#opinions - this.requests.filter((request) => !request.needsCredit).length;
   }
 
-  /** With another seed or length it is another answer, and only the committees stay. */
-  prepare(query: Query, opinions: number): void {
-    const terms = ["seed", "maxTokens", "temperature"] as const;
-    const isSame = terms.every((term) => query[term] === this.#query?.[term]);
-    if (!isSame || opinions !== this.#opinions) this.requests = [];
-    this.#query = query;
-    this.#opinions = opinions;
-    this.#given = 0;
+  /** Whether it holds a credit token or some output that another try could use. */
+  get canContinue(): boolean {
+    return !this.#isGivenUp && this.requests.some((each) => each.output || !each.needsCredit);
+  }
+
+  /** Another model gives another answer, so only the credit tokens stay. */
+  changeModel(shortlist: Shortlist): void {
+    this.#occasion = { ...this.#occasion, shortlist, claims: new Map() };
+    for (const request of this.requests) request.startAfresh(this.#occasion);
   }
 
   begin(taken: readonly Credit[], nowS: number): void {
-    const query = this.#query;
-    if (!query) throw new Error("the question is not prepared");
-    // A refused token is the wallet's next, so a kept wallet draws the same after a reload.
-    this.#shortlist ??= new Shortlist(
-      this.#roster,
-      digest("shortlist", item(taken, 0).holderSecret),
-    );
+    this.#given = 0;
     let used = 0;
     for (const request of this.requests) {
       request.resume(request.needsCredit ? item(taken, used++) : request.credit, nowS);
     }
-    const claims = new Map();
-    const occasion = { query, shortlist: this.#shortlist, entropy: this.#entropy, claims };
-    this.requests.push(...taken.slice(used).map((credit) => new Request(occasion, credit, nowS)));
+    for (const credit of taken.slice(used)) {
+      this.requests.push(new Request(this.#occasion, credit, nowS));
+    }
   }
 
-  /** What all opinions have added, which may be nothing yet. Throws once there will be no more. */
+  /**
+   * What all opinions have added, which may be nothing yet. Throws once there will be no more.
+   *
+   * The last token waits for the padding. Otherwise what the reader does next would show a gateway,
+   * which can hand over one token at a time, where the padding begins.
+   */
   nextPiece(): string {
-    const texts = this.requests.map((request) => request.text.slice(this.#given));
-    const text = commonStart(texts);
+    const { length, maxTokens } = this.#occasion.query;
+    const agreed = this.#agreed();
+    this.isAnswered = agreed.length === length;
+    const text = agreed.slice(this.#given, this.isAnswered ? maxTokens : maxTokens - 1);
     this.#given += text.length;
-    this.isAnswered = this.#given === this.#query?.maxTokens;
     if (text) return text;
-    if (texts.every(Boolean)) {
-      this.#query = null; // neither answer is worth continuing
+    if (this.#hasDisagreed()) {
       throw new Disagreed("the two committees disagree, so one of them is cheating");
     }
     const error = this.#error();
@@ -82,12 +83,21 @@ export class Question {
 
   /** End this try. Returns the credit tokens that may be used for any other question. */
   stop(): Credit[] {
-    // If the reader left, the committee will finish and be paid.
-    if (!this.requests.some(({ error }) => error)) this.#query = null;
-    for (const request of this.requests) {
-      if (!request.isWhole) request.stop("the answer was abandoned");
-    }
+    // If the reader left after the question did, the committee will finish and be paid.
+    const hasLeft = this.requests.some((request) => request.hasLeft);
+    const isAbandoned = hasLeft && !this.requests.some(({ error }) => error);
+    for (const request of this.requests) request.stop("the answer was abandoned");
+    this.#isGivenUp = isAbandoned || this.isAnswered || this.#hasDisagreed();
     return this.requests.filter(({ state }) => state === "refused").map(({ credit }) => credit);
+  }
+
+  #agreed(): string {
+    return commonStart(this.requests.map(({ output }) => output));
+  }
+
+  #hasDisagreed(): boolean {
+    const { length } = this.#agreed();
+    return this.requests.every(({ output }) => output.length > length);
   }
 
   #error(): BlindpairError | null {

@@ -3,8 +3,10 @@
  *
  * The client owns the request: the prompt, the answer so far and the deadline. Whatever is lost, a
  * host or a gateway, it asks again for the rest. The gateway is trusted with nothing. Whatever it
- * says, `text` grows only by output that both hosts of a shortlisted committee authenticated, and the
+ * says, `output` grows only by what both hosts of a shortlisted committee authenticated, and the
  * request ends before its deadline.
+ *
+ * Nothing here depends on where the padding begins, so no poll can show the answer's true length.
  */
 
 import { type Bytes, equalBytes, type Id } from "../base/bytes.ts";
@@ -28,7 +30,6 @@ type State =
   | "unspent" // no gateway can have charged the credit token
   | "submitted" // one gateway has the token, and has yet to decide
   | "charged" // an attempt was accepted, or may have been
-  | "padding" // the answer is whole; the rest is fetched only to hide its length
   | "finished"
   | "refused" // the token is unspent
   | "failed" // the token's balance can continue this answer
@@ -43,7 +44,8 @@ type Change =
   | "noRoom"
   | "badToken"
   | "stopped"
-  | "resumed";
+  | "resumed"
+  | "newModel";
 
 // A change that is not listed leaves the state as it is: a charged request is never refused.
 const TRANSITIONS: Record<State, Partial<Record<Change, State>>> = {
@@ -54,14 +56,13 @@ const TRANSITIONS: Record<State, Partial<Record<Change, State>>> = {
     accepted: "charged",
     stopped: "failed",
   },
-  charged: { answered: "padding", badToken: "spent", stopped: "failed" },
-  padding: { newGateway: "finished", stopped: "finished" },
-  finished: {},
+  charged: { answered: "finished", badToken: "spent", stopped: "failed" },
+  finished: { newModel: "failed" },
   refused: { resumed: "unspent" },
   failed: { resumed: "charged" },
   spent: { resumed: "unspent" },
 };
-const UNDER_WAY: readonly State[] = ["unspent", "submitted", "charged", "padding"];
+const UNDER_WAY: readonly State[] = ["unspent", "submitted", "charged"];
 
 /** The two requests of a second opinion share one of these: no operator in `claims` serves both. */
 export interface Occasion {
@@ -72,13 +73,14 @@ export interface Occasion {
 }
 
 export class Request {
-  readonly #occasion: Occasion;
+  #occasion: Occasion;
   #holder: Signer;
-  #output = ""; // with the padding
+  output = ""; // with the padding
   readonly #events: Event[] = [];
   #gateway: Id = ""; // the one polled last
   #run: Bytes = new Uint8Array(); // of the gateway that decided last
   #attempts = 0;
+  #isAdmitted = false; // the credit token, perhaps for an answer under another model
   #accepted: Attempt | null = null; // the latest, which is the one to fetch
   #submitted: Attempt | null = null; // awaits a gateway's decision
   #place = 0; // on the shortlist, of the committee to ask for next
@@ -88,6 +90,7 @@ export class Request {
   #finishByS = 0;
   turn = 0; // rises whenever earlier polls' decisions cease to matter
   state: State = "unspent";
+  hasLeft = false; // for a committee, in this try
   credit: Credit;
   error: BlindpairError | null = null;
 
@@ -98,12 +101,8 @@ export class Request {
     this.#begin(nowS);
   }
 
-  get text(): string {
-    return this.#output.slice(0, this.#occasion.query.maxTokens);
-  }
-
   get isWhole(): boolean {
-    return this.#output.length >= this.#occasion.query.maxTokens;
+    return this.output.length === this.#occasion.query.length;
   }
 
   get isOver(): boolean {
@@ -135,9 +134,7 @@ export class Request {
     this.turn++;
     if (!equalBytes(run, this.#run)) this.#change("newGateway");
     this.#run = run;
-    // Padding is not worth another attempt.
-    if (this.isWhole) this.#change("stopped");
-    else if (decision.tag === "refusal") this.#takeRefusal(decision, nowS);
+    if (decision.tag === "refusal") this.#takeRefusal(decision, nowS);
     else if (this.#asked && !this.#submitted) this.#seal(this.#asked, decision);
   }
 
@@ -154,9 +151,26 @@ export class Request {
     this.#change("stopped", error);
   }
 
+  /** It cannot be sent. That is free only if no earlier try was charged. */
+  turnAway(refusal: Refused): void {
+    this.#change("stopped", this.state === "unspent" ? refusal : new Failed(refusal.reason));
+  }
+
+  /** Between two tries, drop the answer so far. The token and the count of attempts stay. */
+  startAfresh(occasion: Occasion): void {
+    this.#occasion = occasion;
+    this.output = "";
+    this.#place = 0;
+    this.#accepted = this.#submitted = this.#asked = null;
+    this.#change("newModel");
+  }
+
   /** Ask for the rest, with a new deadline. `credit` is our own, unless `needsCredit`. */
   resume(credit: Credit, nowS: number): void {
-    if (this.needsCredit) this.#accepted = this.#submitted = null;
+    if (this.needsCredit) {
+      this.#accepted = this.#submitted = null;
+      this.#isAdmitted = false;
+    }
     this.#change("resumed");
     this.credit = credit;
     this.#holder = new Signer(credit.holderSecret);
@@ -170,6 +184,7 @@ export class Request {
   #begin(nowS: number): void {
     const { pollPeriodS, deadlineS } = this.#rules;
     this.error = null;
+    this.hasLeft = false;
     this.turn++;
     this.#admitByS = nowS + ADMISSION_POLLS * pollPeriodS;
     this.#finishByS = nowS + deadlineS - MARGIN_POLLS * pollPeriodS;
@@ -177,11 +192,11 @@ export class Request {
   }
 
   #urgency(nowS: number) {
-    return { leftS: Math.floor(this.#finishByS - nowS), isRetry: this.#accepted !== null };
+    return { leftS: Math.floor(this.#finishByS - nowS), isRetry: this.#isAdmitted };
   }
 
   async #submit(attempt: Attempt, nowS: number): Promise<Poll | null> {
-    const fetch = attempt.fetch(this.#output.length);
+    const fetch = attempt.fetch(this.output.length);
     const run = this.state === "submitted" ? this.#run : new Uint8Array();
     const { token } = this.credit;
     const submit = { token, number: this.#attempts, ...this.#urgency(nowS), run };
@@ -196,7 +211,7 @@ export class Request {
 
   /** Beside a fetch this names the fallback, so that an offer comes with the news of a loss. */
   #ask(nowS: number): Poll | null {
-    const have = this.#output.length;
+    const have = this.output.length;
     const choice = this.#choose(nowS);
     const step = choice && {
       tag: "ask" as const,
@@ -246,7 +261,8 @@ export class Request {
     const { query, entropy, claims } = this.#occasion;
     if (!avoids(choice, this.#avoided())) return; // the other opinion was quicker
     const secrets = { master: entropy(SECRET_BYTES), inputKey: entropy(SECRET_BYTES) };
-    this.#submitted = new Attempt(query, this.#output, choice, offer, this.#holder, secrets);
+    this.#submitted = new Attempt(query, this.output, choice, offer, this.#holder, secrets);
+    this.hasLeft = true;
     this.#events.push(this.#attempts++ ? "retrying" : "attempting");
     for (const { operator } of choice.members) claims.set(operator, this);
     this.#change("sealed");
@@ -255,15 +271,15 @@ export class Request {
   #takeStream(stream: Stream): void {
     if (stream.manifest === this.#submitted?.manifest) this.#accept(this.#submitted);
     if (stream.manifest === this.#accepted?.manifest) {
-      this.#output += this.#accepted.read(stream, this.#output.length);
+      this.output += this.#accepted.read(stream, this.output.length);
     }
     if (this.isWhole) this.#change("answered");
-    if (this.#output.length === this.#occasion.query.length) this.#change("stopped");
   }
 
   #accept(attempt: Attempt): void {
     if (!this.#accepted) this.#events.push("accepted");
     this.#accepted = attempt;
+    this.#isAdmitted = true;
     this.#submitted = null;
     this.#place = attempt.choice.place + 1;
     this.turn++;
@@ -276,12 +292,15 @@ export class Request {
   }
 
   #takeRefusal(refusal: Refusal, nowS: number): void {
+    const isTokenShown = this.#submitted !== null;
     const choice = this.#submitted?.choice ?? this.#asked;
     this.#withdraw();
     if (!choice || refusal.reason === Reason.STALE) return;
     const hasNewerEpoch = choice.roster.epoch < this.#occasion.shortlist.roster.epoch;
     const isOutdated = refusal.reason === Reason.OLD_EPOCH && hasNewerEpoch;
-    if (refusal.reason >= Reason.MALFORMED) {
+    if (refusal.reason >= Reason.MALFORMED && !isTokenShown) {
+      this.#change("noRoom", new Refused("the gateway would not make an offer", RETRY_S));
+    } else if (refusal.reason >= Reason.MALFORMED) {
       const isCharged = this.state === "charged";
       const error = isCharged ? new Failed("the credit token buys no more") : errorFor(refusal);
       this.#change("badToken", error);

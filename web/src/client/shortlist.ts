@@ -31,6 +31,7 @@ export function avoids({ members }: Drawn, operators: ReadonlySet<string>): bool
 export class Shortlist {
   readonly #secret: Bytes;
   readonly #named: Choice[] = [];
+  #successor: Roster | null = null; // the newest roster, if that is of another model
   roster: Roster;
 
   constructor(roster: Roster, secret: Bytes) {
@@ -39,11 +40,17 @@ export class Shortlist {
     this.roster = roster.copy();
   }
 
-  /** Take what is new in the client's own roster. A question keeps the model it began with. */
+  /**
+   * Take what is new in the client's own roster.
+   * A question keeps the model it began with. Rosters of another only tell it who has left.
+   */
   follow(roster: Roster): void {
-    if (roster.config.rules.modelDigest !== this.roster.config.rules.modelDigest) return;
-    if (roster.epoch > this.roster.epoch) this.roster = roster.copy();
-    else if (roster.epoch === this.roster.epoch) this.roster.amend(roster.certificate);
+    if (roster.config.rules.modelDigest !== this.roster.config.rules.modelDigest) {
+      if (roster.epoch > this.roster.epoch) this.#successor = roster;
+    } else if (roster.epoch > this.roster.epoch) {
+      this.roster = roster.copy();
+      this.#successor = null;
+    } else if (roster.epoch === this.roster.epoch) this.roster.amend(roster.certificate);
   }
 
   /** The first from `place` on that has none of the `avoided` operators, going round. */
@@ -60,12 +67,13 @@ export class Shortlist {
   #draw(counted: readonly Choice[], avoided: ReadonlySet<string>, nowS: number): Choice | null {
     const place = this.#named.length;
     let tried = new Set(counted.flatMap(({ members }) => members.map(({ key }) => key)));
-    if (this.roster.workingPairs().every((pair) => pair.some(({ key }) => tried.has(key)))) {
+    const roster = this.#successor ? this.roster.within(this.#successor) : this.roster;
+    if (roster.workingPairs().every((pair) => pair.some(({ key }) => tried.has(key)))) {
       // The network is so small that no pair is new. Take one that has at least not hosted.
       tried = new Set(counted.flatMap(({ committee }) => committee.hosts));
     }
     const seed = concat(this.#secret, littleEndian(place, 4));
-    const drawn = drawCommittee(this.roster, seed, tried, avoided);
+    const drawn = drawCommittee(roster, seed, tried, avoided);
     if (!drawn) return null;
     const choice = { ...drawn, place, roster: this.roster, namedAtS: nowS };
     this.#named.push(choice);
@@ -73,6 +81,8 @@ export class Shortlist {
   }
 
   #isWhole({ roster, members }: Choice): boolean {
-    return roster.allows(members) && this.roster.allows(members);
+    return [roster, this.roster, this.#successor ?? this.roster].every((each) =>
+      each.allows(members),
+    );
   }
 }

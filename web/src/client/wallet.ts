@@ -83,7 +83,7 @@ export class Wallet {
         await this.#fromAnyIssuer(roster, ring.find(draw.keyId) ?? ring.current, draw),
       );
     } catch (error) {
-      // The ledger says this only of a draw that it has not charged for.
+      // Every issuer said so, and the ledger says it only of a draw that is not paid for.
       if (error instanceof OutOfCredit) this.#settle(draw, []);
       throw error;
     }
@@ -126,11 +126,15 @@ export class Wallet {
 }
 
 function mostTelling(failures: readonly BlindpairError[]): BlindpairError {
-  const said = (status: number) =>
-    failures.some((each) => each instanceof Rejected && each.status === status);
+  const count = (status: number) =>
+    failures.filter((each) => each instanceof Rejected && each.status === status).length;
   const refusal = failures.find((each) => each instanceof Refused);
-  if (said(402)) return new OutOfCredit("your group has no credit left");
+  if (count(402)) {
+    // One may lie, while another was paid and its reply was lost.
+    if (count(402) === failures.length) return new OutOfCredit("your group has no credit left");
+    return new Unavailable("the issuers do not agree that your group has credit");
+  }
   if (refusal) return refusal;
-  if (said(401)) return new UnknownCode("the member's code is not known");
+  if (count(401)) return new UnknownCode("the member's code is not known");
   return new Unavailable("no issuer gave us tokens");
 }

@@ -181,6 +181,15 @@ export class Roster {
     return new Roster(this.config, signed);
   }
 
+  /** For drawing from: this epoch, less whatever a later one does not allow. */
+  within(later: Roster): Roster {
+    const lacking = [...this.#byKey.keys()].filter((key) => !later.isServing(key));
+    const narrowed = this.copy();
+    narrowed.#removed = new Set([...this.#removed, ...lacking]);
+    narrowed.#separated = new Set([...this.#separated, ...later.#separated]);
+    return narrowed;
+  }
+
   /** Move to a later version of this epoch. An earlier one changes nothing. */
   amend(certificate: Certificate): void {
     if (certificate.version.number <= this.#certificate.version.number) return;

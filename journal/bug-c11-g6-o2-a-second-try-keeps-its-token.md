@@ -1,0 +1,12 @@
+# C11, G6 and O2 in the clients: a second try lost the token that the first was charged on
+
+**Showed.** C11: two failed requests with one prompt and two seeds cost four credits. G6: a try that found no gateway on the roster was called free, and the next was charged again. O2: so was a try after a change of model.
+
+**Cause.** The clients kept one answer for each prompt and model. They also took any try that ended without a request's error for one that its reader had left.
+
+**Fix, in both clients.** Committees are kept by prompt, and answers by their whole query without the model. After a change of model the answer starts afresh, as a retry on the same token.
+A try that cannot be sent ends each request with that reason, which is a failure if it was charged. An answer counts as abandoned only if something was sealed in that very try.
+
+**Tests.** `tests/bugs/gateway/test_second_try.py`, `test_each_failed_request_continues_on_its_credit`, `test_a_second_try_that_is_cancelled_before_it_leaves_keeps_its_token`, and `web/test/client.test.ts`.
+
+**Cost.** Memory for up to 1,024 unanswered questions, where it was 256. They end with their process, as before.

@@ -1,0 +1,71 @@
+/** What the client and its wallet keep between tries. Nothing is sent. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fromHex, item } from "../src/base/bytes.ts";
+import { decode } from "../src/base/codec.ts";
+import { Refused } from "../src/base/errors.ts";
+import { Client } from "../src/client/client.ts";
+import { Failed } from "../src/client/events.ts";
+import type { Mirror } from "../src/client/mirror.ts";
+import { Poller } from "../src/client/poller.ts";
+import { Purse } from "../src/client/purse.ts";
+import type { Request } from "../src/client/request.ts";
+import { Session } from "../src/client/session.ts";
+import { OutOfCredit, Wallet } from "../src/client/wallet.ts";
+import { Credit } from "../src/protocol/tokens.ts";
+import { config, rosterOf } from "./support.ts";
+import vectors from "./vectors.json" with { type: "json" };
+
+const [first] = item(vectors.conversations, 0).steps;
+const credit = decode(Credit, fromHex(first?.begins?.credits[0] ?? ""));
+const listener = { onEvent() {}, onText() {} };
+
+test("each answer that failed keeps its token, even through a try with no gateway", async (t) => {
+  const roster = rosterOf();
+  const mirror = { roster, config, requireFresh: async () => roster };
+  let taken = 0;
+  const wallet = {
+    giveBack() {},
+    async take(_: unknown, count: number) {
+      taken += count;
+      return Array(count).fill(credit);
+    },
+  };
+  t.mock.getter(Session.prototype, "isOver", () => true);
+  t.mock.method(Poller.prototype, "carry", (request: Request) => {
+    request.state = "charged";
+    request.stop("it failed");
+  });
+  const client = new Client(mirror as unknown as Mirror, wallet as unknown as Wallet, () => {});
+  const ask = (seed: bigint) =>
+    client.ask({ prompt: "why", seed, maxTokens: 16, secondOpinion: false }, listener);
+  for (const seed of [1n, 2n, 1n, 2n]) await assert.rejects(ask(seed), Failed);
+  assert.equal(taken, 2);
+
+  const refuses = t.mock.method(Session.prototype, "prolong", () => {
+    throw new Refused("no gateway is online", 10);
+  });
+  await assert.rejects(ask(1n), Failed);
+  refuses.mock.restore();
+  await assert.rejects(ask(1n), Failed);
+  assert.equal(taken, 2);
+});
+
+for (const statuses of [
+  [402, 402],
+  [402, 502],
+]) {
+  test(`a draw is dropped only if every issuer has no credit: ${statuses}`, async (t) => {
+    const [roster, purse, left] = [rosterOf(), new Purse("code"), [...statuses]];
+    const issuer = { ...item(roster.listing.machines, 0), url: "http://127.0.0.1:1" };
+    t.mock.method(roster, "listed", () => ["a", "b"].map((operator) => ({ ...issuer, operator })));
+    t.mock.method(globalThis, "fetch", async () => new Response("", { status: left.pop() ?? 0 }));
+    const error = await new Wallet(purse).topUp(roster, 1).catch((error) => error);
+    const isAgreed = statuses.every((status) => status === 402);
+    assert.deepEqual(
+      [left, error instanceof OutOfCredit, purse.read().pending === null],
+      [[], isAgreed, isAgreed],
+    );
+  });
+}
