@@ -1,7 +1,7 @@
 """Balances, charges and payouts on the replicated store.
 
 the store         store.py, on connection.py
-who may use it    credentials.py, rights.py
+who may use it    credentials.py, membership.py, rights.py
 what it holds     records.py, codes.py, reports.py
 for an issuer     accounts.py
 for a gateway     metering.py, by the rules in meter.py

@@ -10,6 +10,7 @@ from aetcd import rpc
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
 
+GATE_SERVICE = "blindpair.Gate"  # the one call that is not etcd's: see `membership.py`
 MAX_REQUEST_BYTES = 8 << 20
 CALL_TIMEOUT_S = 1.0
 # Long enough for an election, and for one call lost on each side of it.
@@ -45,6 +46,7 @@ class Replica:
         self._channel = grpc.aio.secure_channel(address, tls, _CHANNEL_OPTIONS)
         self.keys = rpc.KVStub(self._channel)
         self.cluster = rpc.ClusterStub(self._channel)
+        self.amend = self._channel.unary_unary(f"/{GATE_SERVICE}/Amend")
         self._maintenance = rpc.MaintenanceStub(self._channel)
 
     async def commit_nothing(self) -> int:

@@ -1,15 +1,20 @@
 """Certificates for the ledger's mutual TLS.
 
 There are two authorities. One signs replicas, and the other signs the gateways, issuers and
-registries that use them, so that a client's certificate can never pass for a replica's. A client's
-certificate names its role, which `rights.py` turns into the keys that it may touch.
+registries that use them, so that a client's certificate can never pass for a replica's.
+
+A certificate names its holder: a role, a group, and that group's entry in the configuration. It is
+worth nothing unless the configuration has that entry (`membership.py`). `rights.py` turns the role
+into the keys that it may touch.
 """
 
 import datetime
+import functools
 import ipaddress
 import ssl
 from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple, Self
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -17,7 +22,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from blindpair.base.codec import Message
 from blindpair.base.errors import BadInput
+from blindpair.base.hashing import digest
 from blindpair.net.folder import write_atomically
+from blindpair.protocol.config import Config, Role
 
 # Every replica's certificate bears this name, so a client may reach one by any address.
 REPLICA_NAME = "ledger.blindpair.invalid"
@@ -26,6 +33,53 @@ _LIFETIME = datetime.timedelta(days=3650)
 _CLOCK_SLACK = datetime.timedelta(days=1)
 _PEM = serialization.Encoding.PEM
 _CURVE = ec.SECP256R1()
+_HOLDER_FIELDS = (
+    x509.NameOID.COMMON_NAME,
+    x509.NameOID.ORGANIZATION_NAME,
+    x509.NameOID.ORGANIZATIONAL_UNIT_NAME,
+)
+
+
+class Holder(NamedTuple):
+    role: str
+    group: str = ""
+    entry: str = ""  # a digest, so that a group's new key or machine voids its old certificate
+
+    @classmethod
+    def of(cls, role: str, group: str, group_key: bytes, place: bytes = b"") -> Self:
+        """`place` is a registry's key, or a replica's address for clients."""
+        return cls(role, group, digest("ledger holder", group_key, place).hex())
+
+
+OFFICE = Holder("office")
+NOBODY = Holder("")
+
+
+def holders(config: Config) -> set[Holder]:
+    """All that it lets use the ledger, but for the office, which it does not name."""
+    places = [
+        *(("ledger", each.operator, each.client.encode()) for each in config.replicas),
+        *(("registry", each.operator, each.key) for each in config.registries),
+        *(
+            (role.value, group.name, b"")
+            for group in config.groups
+            for role in {Role.GATEWAY, Role.ISSUER}.intersection(group.roles)
+        ),
+    ]
+    return {holder_in(config, *each) for each in places}
+
+
+def holder_in(config: Config, role: str, group: str, place: bytes = b"") -> Holder:
+    entry = config.group(group)
+    return Holder.of(role, group, entry.key if entry else b"", place)
+
+
+@functools.lru_cache(maxsize=1024)
+def holder_of(certificate: bytes) -> Holder:
+    """From DER or PEM. Its signature must have been checked."""
+    subject = _load_certificate(certificate).subject
+    found = map(subject.get_attributes_for_oid, _HOLDER_FIELDS)
+    return Holder(*(str(each[0].value) if each else "" for each in found))
 
 
 class Admission(Message):
@@ -79,17 +133,20 @@ class Authority:
         self._replicas.renew()
         self._clients.renew()
 
-    def certify_client(self, public_key: bytes, role: str) -> Admission:
-        return Admission(self._clients.certify(public_key, [role]), self._replicas.pem)
+    def certify_client(self, public_key: bytes, holder: Holder) -> Admission:
+        return Admission(
+            self._clients.certify(public_key, holder, [holder.role]), self._replicas.pem
+        )
 
-    def certify_replica(self, public_key: bytes, hosts: Iterable[str]) -> Admission:
+    def certify_replica(self, public_key: bytes, holder: Holder, hosts: Iterable[str]) -> Admission:
         """`hosts` are the names or addresses at which the other replicas reach this one."""
-        certificate = self._replicas.certify(public_key, [REPLICA_NAME, *sorted(set(hosts))])
+        names = [REPLICA_NAME, *sorted(set(hosts))]
+        certificate = self._replicas.certify(public_key, holder, names)
         return Admission(certificate, self._replicas.pem, self._replicas.pem + self._clients.pem)
 
-    def admit_client(self, folder: Path, role: str) -> None:
+    def admit_client(self, folder: Path, holder: Holder) -> None:
         credentials = Credentials(folder)
-        credentials.install(self.certify_client(credentials.public_key(), role))
+        credentials.install(self.certify_client(credentials.public_key(), holder))
 
 
 class _Root:
@@ -113,12 +170,13 @@ class _Root:
         certificate = draft.sign(key, hashes.SHA256()).public_bytes(_PEM)
         write_atomically(self._path, _key_pem(key) + certificate)
 
-    def certify(self, public_key: bytes, hosts: list[str]) -> bytes:
+    def certify(self, public_key: bytes, holder: Holder, hosts: list[str]) -> bytes:
         try:
             key = ec.EllipticCurvePublicKey.from_encoded_point(_CURVE, public_key)
         except ValueError:
             raise BadInput("that is not a key for the ledger") from None
-        draft = self._draft(key, x509.Name([x509.NameAttribute(x509.OID_COMMON_NAME, hosts[0])]))
+        fields = zip(_HOLDER_FIELDS, holder, strict=True)
+        draft = self._draft(key, x509.Name(x509.NameAttribute(*each) for each in fields if each[1]))
         draft = draft.add_extension(x509.SubjectAlternativeName(map(_host_name, hosts)), False)
         return draft.sign(_load_key(self._path), hashes.SHA256()).public_bytes(_PEM)
 
@@ -127,6 +185,12 @@ class _Root:
         validity = now - _CLOCK_SLACK, now + _LIFETIME
         serial_number = x509.random_serial_number()
         return x509.CertificateBuilder(self._name, subject, key, serial_number, *validity)
+
+
+def _load_certificate(data: bytes) -> x509.Certificate:
+    if data.startswith(b"-----"):
+        return x509.load_pem_x509_certificate(data)
+    return x509.load_der_x509_certificate(data)
 
 
 def _load_key(path: Path) -> ec.EllipticCurvePrivateKey:

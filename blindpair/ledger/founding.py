@@ -4,26 +4,36 @@ import tempfile
 from collections.abc import Sequence
 from pathlib import Path
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput
-from blindpair.ledger.credentials import Authority, Credentials
+from blindpair.ledger.credentials import OFFICE, Authority, Credentials, holder_in
+from blindpair.ledger.membership import CONFIG_FILE
 from blindpair.ledger.replica.etcd import Disk, alone_in
 from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.replica.settings import REPLICA_COUNT, Settings
+from blindpair.net.folder import write_atomically
 from blindpair.net.links import split_address
+from blindpair.protocol.config import Config
 
 
-def found_ledger(founder: Path, replicas: Sequence[Settings]) -> None:
+def found_ledger(founder: Path, replicas: Sequence[Settings], config: Config) -> None:
     """Prepare the replicas' folders, and give the founder the office's certificate.
 
     The authority's keys stay in `founder`, where `Authority` can admit more nodes later.
     """
     authority = Authority(founder)
     for replica in replicas:
-        hosts = [split_address(address)[0] for address in replica.advertised.peers]
-        credentials = Credentials(replica.folder)
-        credentials.install(authority.certify_replica(credentials.public_key(), hosts))
+        equip_replica(authority, replica, config)
         Disk(replica.folder).past = Past.FOUNDING
-    authority.admit_client(founder, "office")
+    authority.admit_client(founder, OFFICE)
+
+
+def equip_replica(authority: Authority, replica: Settings, config: Config) -> None:
+    entry, credentials = config.replicas[replica.index], Credentials(replica.folder)
+    holder = holder_in(config, "ledger", entry.operator, entry.client.encode())
+    hosts = [split_address(address)[0] for address in entry.peers]
+    credentials.install(authority.certify_replica(credentials.public_key(), holder, hosts))
+    write_atomically(Path(replica.folder, CONFIG_FILE), encode(config))
 
 
 def start_afresh(folder: Path) -> None:

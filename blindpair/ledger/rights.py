@@ -37,6 +37,7 @@ BY_ROLE = {
     ),
     "registry": Rights(scan=(_REGISTRIES, BALLOTS), write=(_REGISTRIES,)),
     "office": EVERYTHING,
+    "ledger": EVERYTHING,
 }
 
 

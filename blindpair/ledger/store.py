@@ -61,8 +61,8 @@ class Store:
 
     def __init__(self, settings: StoreSettings) -> None:
         credentials = Credentials(settings.credentials)
-        self._replicas = [Replica(address, credentials) for address in settings.replicas]
-        self._rotation = Rotation(self._replicas, secrets.randbelow(len(self._replicas)))
+        self.replicas = [Replica(address, credentials) for address in settings.replicas]
+        self._rotation = Rotation(self.replicas, secrets.randbelow(len(self.replicas)))
         self._batcher = _Batcher(self._rotation)
 
     async def __aenter__(self) -> Self:
@@ -70,7 +70,7 @@ class Store:
 
     async def __aexit__(self, *_: object) -> None:
         self._batcher.close()
-        for replica in self._replicas:
+        for replica in self.replicas:
             await replica.close()
 
     async def get(self, key: str) -> Entry | None:
@@ -166,11 +166,11 @@ class Store:
 
     async def size_bytes(self) -> int:
         """What the first replica in the settings has in use. It falls when records are folded."""
-        return int((await self._replicas[0].status()).dbSizeInUse)
+        return int((await self.replicas[0].status()).dbSizeInUse)
 
     async def leader(self) -> int | None:
         """The position in the settings of the replica that leads a majority now, if any does."""
-        answers = await asyncio.gather(*(replica.leads() for replica in self._replicas))
+        answers = await asyncio.gather(*(replica.leads() for replica in self.replicas))
         return answers.index(True) if any(answers) else None
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.client.mirror import Mirror
-from blindpair.ledger.credentials import Authority
+from blindpair.ledger.credentials import OFFICE, Authority, Holder, holders
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder, write_atomically
@@ -77,20 +77,21 @@ class Office(Anchored):
         )
 
     def admit(self, application: Application) -> None:
-        """Certify a later group, or a group's new roles. Only an amendment lets it run them."""
+        """Certify a later group, or a group's new roles. The ledger honours no certificate until an
+        amendment has given the group that role."""
         before = self.bundle()
         by_name = {each.name: each for each in (*before.applications, application)}
         founding.check_machines(applications := tuple(by_name.values()), self.config.rules)
         kept = before.certificates.items()
         others = {name: each for name, each in kept if name.partition("/")[0] != application.name}
-        self.issue(replace(before, applications=applications, certificates=others))
+        self.issue(replace(before, applications=applications, certificates=others), application)
 
     def close_ledger(self) -> None:
         """Begin a new ledger. While it is empty it would take any spent token as new, so none but
         the office gets a certificate to use it. A group that has left gets none again."""
         before, authority = self.bundle(), Authority(self.path)
         authority.renew()
-        authority.admit_client(self.path, "office")
+        authority.admit_client(self.path, OFFICE)
         members = tuple(each for each in before.applications if self.config.group(each.name))
         draft = replace(before, applications=members, certificates={}, is_ledger_closed=True)
         self.issue(replace(draft, ledger_number=before.ledger_number + 1))
@@ -98,26 +99,36 @@ class Office(Anchored):
     def open_ledger(self, token_key_floor: int) -> None:
         self.issue(replace(self.bundle(), is_ledger_closed=False, token_key_floor=token_key_floor))
 
-    def issue(self, draft: Bundle) -> None:
-        """Write the next bundle. A certificate is kept, since a new one restarts its role."""
-        authority, certificates = Authority(self.path), {}
+    def issue(self, draft: Bundle, applicant: Application | None = None) -> None:
+        """Write the next bundle. It certifies the roles that the configuration gives, and those of
+        the `applicant`. A certificate is kept, since a new one restarts its role."""
+        authority, certificates, given = Authority(self.path), {}, holders(self.config)
         for group in draft.applications:
             for role, key in group.ledger_keys.items():
-                name = f"{group.name}/{role}"
+                name, holder = f"{group.name}/{role}", _holder(group, role)
+                if holder not in given and group != applicant:
+                    continue
                 if role == "ledger":
-                    certificates[name] = authority.certify_replica(key, [group.host])
+                    certificates[name] = authority.certify_replica(key, holder, [group.host])
                 elif not draft.is_ledger_closed:
-                    certificates[name] = authority.certify_client(key, role)
+                    certificates[name] = authority.certify_client(key, holder)
         certificates |= draft.certificates
         bundle = replace(draft, serial=draft.serial + 1, certificates=certificates)
         write_atomically(self.path / BUNDLE_FILE, bundle.signed_by(Folder(self.path).signer()))
+
+
+def _holder(group: Application, role: str) -> Holder:
+    """As the configuration would name it, once it held this application."""
+    address = group.addresses("ledger")["client"]
+    places = {"ledger": address.encode(), "registry": group.registry_key or b""}
+    return Holder.of(role, group.name, group.key, places.get(role, b""))
 
 
 def open_office(path: Path, config: Config) -> Office:
     if (path / AUTHORITY_FILE).exists():
         raise BadInput(f"a federation was already founded in {path}")
     write_atomically(Folder(path).path / CONFIG_FILE, encode(amendments.genesis(config)))
-    Authority(path).admit_client(path, "office")
+    Authority(path).admit_client(path, OFFICE)
     return Office(path)
 
 

@@ -13,6 +13,7 @@ from prometheus_client import Gauge
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.ledger.membership import keep_informed
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, add_page, write_if_room
@@ -99,12 +100,13 @@ class Node:
     async def run(self) -> None:
         server = Server(self._folder, self._links, self._attendance, self._news, self._archive.take)
         amendments = spread(self._folder.path, self._store, self._directory, self._news.announce)
+        informing = [keep_informed(each, self._directory) for each in self._store.replicas]
         self._write_status()
         collect_seldom()
         async with (
             serve_metrics(self._settings.metrics_listen),
             self._links.serve(self._settings.listen, server.handle),
-            background(self._keep_time(), self._watcher.run(), amendments),
+            background(self._keep_time(), self._watcher.run(), amendments, *informing),
             background(
                 self._archive.keep_notices(), self._archive.keep_rosters(), work_in_bursts()
             ),

@@ -17,6 +17,7 @@ from typing import Any
 import msgspec
 import psutil
 import uvloop
+from msgspec.structs import astuple, replace
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
@@ -26,7 +27,7 @@ from blindpair.ledger.store import StoreSettings
 from blindpair.model import catalogue
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, background, belong, make_member
-from blindpair.protocol.config import Config, Group, Registry, Role, Rules
+from blindpair.protocol.config import Config, Group, Registry, Replica, Role, Rules
 from blindpair.protocol.enrolment import Credential, invite
 from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry import node as registry
@@ -167,7 +168,9 @@ class _Bench:
             ledger.Settings(str(self._folder / f"ledger-{index}"), index, addresses, public)
             for index, addresses in enumerate(public)
         ]
-        found_ledger(self._folder / "founder", replicas)
+        seats = (Replica(f"keeper{at}", *astuple(each)) for at, each in enumerate(public))
+        config = replace(self._config, replicas=tuple(seats))
+        found_ledger(self._folder / "founder", replicas, config)
         for replica in replicas:
             self._start(ledger.run, replica)
         return StoreSettings(tuple(each.client for each in public), str(self._folder / "founder"))

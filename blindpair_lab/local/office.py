@@ -20,7 +20,7 @@ from blindpair.client import settings as client
 from blindpair.issuer import folder as issuer_folder
 from blindpair.issuer.members import new_code
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
-from blindpair.ledger.credentials import Authority
+from blindpair.ledger.credentials import Authority, holder_in
 from blindpair.ledger.founding import found_ledger
 from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.net.folder import Folder, read_file, write_atomically
@@ -84,7 +84,9 @@ class LocalOffice(Office):
         else:
             shutil.copy(self._credential_file(site.operator), folder / sites.CREDENTIAL_FILE)
         if site.role in sites.LEDGER_CLIENTS:
-            Authority(self.path).admit_client(folder, site.role)
+            place = Folder(folder).signer().public if site.role == "registry" else b""
+            holder = holder_in(self.config, site.role, site.operator, place)
+            Authority(self.path).admit_client(folder, holder)
         if site.role == "registry":
             amendments.equip(folder)
         if site.role == "issuer":
@@ -166,7 +168,7 @@ def _found_ledger(folder: Path, config: Config, replicas: Sequence[Site]) -> Non
         settings = sites.replica_settings(site, config.replicas)
         write_settings(Folder(site.folder).path / SETTINGS_FILE, settings)
         here.append(msgspec.structs.replace(settings, folder=str(site.folder)))
-    found_ledger(folder, here)
+    found_ledger(folder, here, config)
 
 
 def _admit(office: LocalOffice, machines: Sequence[Site]) -> None:

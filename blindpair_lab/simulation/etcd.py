@@ -11,8 +11,10 @@ from typing import Any
 
 from aetcd import rpc
 
+from blindpair.base.codec import encode
 from blindpair.ledger import records
 from blindpair.ledger.audit import Audit, read_audit
+from blindpair.ledger.membership import Versions
 from blindpair_lab.simulation.wires import Wires
 
 NAME = "ledger"
@@ -36,6 +38,10 @@ class Etcd:
 
     async def Range(self, request: Any, timeout: float, metadata: object) -> Any:  # noqa: N802
         return await self._call(partial(self._range, request, rpc.RangeResponse()), timeout)
+
+    async def amend(self, request: bytes, timeout: float, metadata: object) -> bytes:
+        """Nobody here has a certificate, so it needs no amendment."""
+        return encode(Versions(2**31, 2**31))
 
     async def close(self) -> None:
         pass

@@ -18,7 +18,7 @@ from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ledger import connection, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import Audit, take_audit
-from blindpair.ledger.credentials import REPLICA_NAME, Authority, Credentials
+from blindpair.ledger.credentials import OFFICE, REPLICA_NAME, Authority, Credentials
 from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.meter import (
     MAX_ATTEMPTS,
@@ -140,7 +140,7 @@ async def test_a_write_in_doubt_is_never_called_a_failure(
 
 
 async def test_a_stranger_is_not_served(ledger: LocalLedger, tmp_path: Path) -> None:
-    Authority(tmp_path).admit_client(tmp_path, "office")
+    Authority(tmp_path).admit_client(tmp_path, OFFICE)
     stranger = Credentials(tmp_path)
     shutil.copy(Credentials(Path(ledger.settings.credentials)).trusted_replicas, tmp_path)
     replica = connection.Replica(ledger.settings.replicas[0], stranger)

@@ -19,16 +19,28 @@ from typing import Self
 
 import msgspec
 import pytest
+from msgspec.structs import astuple, replace
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.credentials import Authority, Credentials
-from blindpair.ledger.founding import found_ledger
+from blindpair.base.signing import Signer
+from blindpair.ledger.credentials import OFFICE, Authority, holder_in
+from blindpair.ledger.founding import equip_replica, found_ledger
+from blindpair.ledger.membership import CONFIG_FILE
 from blindpair.ledger.node import Addresses, Settings
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair.net.folder import write_atomically
+from blindpair.protocol.amendments import lineage
+from blindpair.protocol.config import Config, Group, Registry, Replica, Role, Rules
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from blindpair_lab.local.processes import Process
 
 PATIENCE_S = 60
+_GROUPS = {
+    "gateway": (Role.GATEWAY,),
+    "issuer": (Role.ISSUER,),
+    **dict.fromkeys(("registry", "keeper-0", "keeper-1", "keeper-2"), ()),
+}
 _PROLOGUE = """
 import asyncio, ctypes, msgspec, signal, sys
 from blindpair.ledger import node
@@ -60,13 +72,20 @@ class LocalLedger:
             for index, listen in enumerate(private)
         ]
         self.settings = StoreSettings(tuple(each.client for each in public), str(folder / "client"))
-        found_ledger(folder / "client", self.replicas)
+        self.signers = {name: Signer.generate() for name in _GROUPS}  # for amendments and rosters
+        self.config = self._genesis()
+        self.found()
 
-    def settings_of(self, role: str) -> StoreSettings:
-        """`settings` are the office's, which may do anything."""
+    def found(self) -> None:
+        found_ledger(Path(self.settings.credentials), self.replicas, self.config)
+
+    def settings_of(self, role: str, machine: str = "") -> StoreSettings:
+        """`settings` are the office's, which may do anything. Each role's group has its name."""
         office = Path(self.settings.credentials)
-        Authority(office).admit_client(office / role, role)
-        return StoreSettings(self.settings.replicas, str(office / role))
+        place = self.signers[role].public if role == "registry" else b""
+        holder = OFFICE if role == "office" else holder_in(self.config, role, role, place)
+        Authority(office).admit_client(folder := office / f"{role}{machine}", holder)
+        return StoreSettings(self.settings.replicas, str(folder))
 
     def __enter__(self) -> Self:
         return self
@@ -88,11 +107,12 @@ class LocalLedger:
         addresses, old = self._addresses(), self.replicas[index]
         a, b, c = (addresses if at == index else each for at, each in enumerate(old.replicas))
         self.replicas[index] = Settings(f"{old.folder}-successor", index, addresses, (a, b, c))
-        self.replicas = [msgspec.structs.replace(s, replicas=(a, b, c)) for s in self.replicas]
+        self.replicas = [replace(s, replicas=(a, b, c)) for s in self.replicas]
         self.settings = StoreSettings((a.client, b.client, c.client), self.settings.credentials)
-        credentials = Credentials(Path(self.replicas[index].folder))
-        authority = Authority(Path(self.settings.credentials))
-        credentials.install(authority.certify_replica(credentials.public_key(), [LOOPBACK]))
+        self.config = replace(self.config, replicas=self._seats(), previous=lineage(self.config))
+        equip_replica(Authority(Path(self.settings.credentials)), self.replicas[index], self.config)
+        for each in self.replicas:
+            write_atomically(Path(each.folder, CONFIG_FILE), encode(self.config))
 
     def pid(self, index: int) -> int:
         return self._running[index].pid
@@ -131,6 +151,16 @@ class LocalLedger:
         keys = await store.list("")
         await asyncio.gather(*(store.compare_and_set(k, e.version, None) for k, e in keys.items()))
         return store
+
+    def _genesis(self) -> Config:
+        groups = (Group(name, self.signers[name].public, roles) for name, roles in _GROUPS.items())
+        registry = Registry(self.signers["registry"].public, f"{LOOPBACK}:1", "registry")
+        return Config("test", (registry,), tuple(groups), Rules("tiny", bytes(32)), self._seats())
+
+    def _seats(self) -> tuple[Replica, ...]:
+        return tuple(
+            Replica(f"keeper-{each.index}", *astuple(each.advertised)) for each in self.replicas[:3]
+        )
 
     def _addresses(self) -> Addresses:
         client, supervisor, *peers = (f"{LOOPBACK}:{self._ports.reserve()}" for _ in range(4))

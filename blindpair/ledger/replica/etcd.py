@@ -20,6 +20,7 @@ from blindpair.ledger.replica.wal import Log, read_log
 from blindpair.net.folder import write_atomically
 
 SOCKET = "clients:0"  # etcd takes only a name of the form host:port, in its working folder
+PEER_SOCKETS = ("peers:0", "peers:1")  # behind each of our peer addresses
 
 _TOOLS = Path(__file__).parents[3] / ".tools"  # where `make install` puts one
 # Earlier releases of 3.5 can corrupt data when killed, and 3.6 lays out its disk differently.
@@ -40,9 +41,6 @@ _FIXED_FLAGS = {
     "max-txn-ops": 2048,  # A batch's length and that of its largest transaction count together.
     "max-request-bytes": MAX_REQUEST_BYTES,
     "enable-grpc-gateway": "false",
-    "peer-client-cert-auth": "true",
-    # A replica's calls may leave from another address than the one it is dialled at.
-    "experimental-peer-skip-client-san-verification": "true",
     "logger": "zap",
     "log-level": "error",  # Warnings quote the keys of slow requests.
 }
@@ -86,11 +84,11 @@ class Disk:
         self.sockets.chmod(0o700)
 
     @contextlib.contextmanager
-    def short_socket_path(self) -> Iterator[str]:
+    def short_socket_path(self, name: str = SOCKET) -> Iterator[str]:
         """A socket's path may have only 107 bytes, and the folder may be anywhere."""
         descriptor = os.open(self.sockets, os.O_PATH)
         try:
-            yield f"/proc/self/fd/{descriptor}/{SOCKET}"
+            yield f"/proc/self/fd/{descriptor}/{name}"
         finally:
             os.close(descriptor)
 
@@ -171,14 +169,15 @@ class Etcd:
 
     def _start(self, peer_urls: Sequence[str], state: str) -> None:
         assert not self.alive
-        (self._disk.sockets / SOCKET).unlink(missing_ok=True)  # A killed etcd leaves it behind.
+        for name in (SOCKET, *PEER_SOCKETS):  # A killed etcd leaves them behind.
+            (self._disk.sockets / name).unlink(missing_ok=True)
         credentials = Credentials(Path(self._settings.folder).absolute())
         flags = _FIXED_FLAGS | {
             "name": self._name(self._peer_url()),
             "data-dir": self._disk.data.absolute(),
             "listen-client-urls": f"unix://{SOCKET}",
             "advertise-client-urls": f"https://{self._settings.advertised.client}",
-            "listen-peer-urls": self._settings.listen.peer_urls()[self._disk.peer_port],
+            "listen-peer-urls": f"unix://{PEER_SOCKETS[self._disk.peer_port]}",
             "initial-advertise-peer-urls": self._peer_url(),
             "initial-cluster": ",".join(f"{self._name(url)}={url}" for url in peer_urls),
             "initial-cluster-state": state,

@@ -4,28 +4,34 @@ The gate offers the few calls that Blindpair makes, each to the roles that need 
 watch, snapshot, lease or page of metrics to tell one role what another is doing.
 """
 
+import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
+from functools import partial
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import grpc
 from aetcd import rpc
 
-from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.ledger import rights
-from blindpair.ledger.connection import MAX_REQUEST_BYTES, REDIAL_OPTIONS, call_once
-from blindpair.ledger.credentials import REPLICA_NAME, Credentials
+from blindpair.ledger.connection import GATE_SERVICE, MAX_REQUEST_BYTES, REDIAL_OPTIONS, call_once
+from blindpair.ledger.credentials import Credentials, holder_of
+from blindpair.ledger.membership import Membership, decode_proof
 from blindpair.ledger.replica.etcd import Disk
+from blindpair.ledger.replica.peer_gate import guarding_peers
 from blindpair.ledger.replica.settings import Settings
 from blindpair.ledger.rights import Rights
+from blindpair.net.member import background
 
 _SERVER_OPTIONS = (
     ("grpc.so_reuseport", 0),
     ("grpc.max_receive_message_length", MAX_REQUEST_BYTES),
     ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # Clients ping to find dead links.
 )
-# Only the replicas' authority signs a replica's name, and only the office chooses a client's.
-_RIGHTS_BY_NAME = rights.BY_ROLE | {REPLICA_NAME: rights.EVERYTHING}
+_LOOK_EVERY_S = 0.25
 
 
 class _Call(NamedTuple):
@@ -54,44 +60,69 @@ _SERVICES = {
 
 
 @contextlib.asynccontextmanager
-async def guarding(settings: Settings) -> AsyncIterator[None]:
-    """Serve the replica's client address. Calls fail as unavailable while etcd is stopped."""
-    credentials = Credentials(settings.folder)
+async def guarding(settings: Settings) -> AsyncIterator[Membership]:
+    """Serve the replica's client and peer addresses. Calls fail while etcd is stopped."""
+    credentials, membership = Credentials(settings.folder), Membership(Path(settings.folder))
     identity = credentials.key.read_bytes(), credentials.certificate.read_bytes()
     callers = credentials.trusted_callers.read_bytes()
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)
     with Disk(settings.folder).short_socket_path() as path:
         async with grpc.aio.insecure_channel(f"unix:{path}", REDIAL_OPTIONS) as etcd:
-            server = grpc.aio.server(options=_SERVER_OPTIONS)
-            for service, calls in _SERVICES.items():
-                handlers = {
-                    name: _handler(etcd.unary_unary(f"/{service}/{name}"), call)
-                    for name, call in calls.items()
-                }
-                server.add_generic_rpc_handlers(
-                    [grpc.method_handlers_generic_handler(service, handlers)]
-                )
+            gate, server = _Gate(etcd, membership), grpc.aio.server(options=_SERVER_OPTIONS)
+            server.add_generic_rpc_handlers(gate.handlers())
             server.add_secure_port(settings.listen.client, tls)
             await server.start()
             try:
-                yield
+                async with guarding_peers(settings, membership), background(gate.keep_current()):
+                    yield membership
             finally:
                 await server.stop(None)
 
 
-def _handler(upstream: Any, call: _Call) -> Any:
-    async def handle(request: Any, context: Any) -> Any:
+class _Gate:
+    def __init__(self, etcd: Any, membership: Membership) -> None:
+        self._etcd, self._membership = etcd, membership
+
+    def handlers(self) -> list[Any]:
+        services = {
+            service: {
+                name: grpc.unary_unary_rpc_method_handler(
+                    partial(self._pass_on, self._etcd.unary_unary(f"/{service}/{name}"), call),
+                    call.request.FromString,
+                )
+                for name, call in calls.items()
+            }
+            for service, calls in _SERVICES.items()
+        }
+        services[GATE_SERVICE] = {"Amend": grpc.unary_unary_rpc_method_handler(self._amend)}
+        return [grpc.method_handlers_generic_handler(*each) for each in services.items()]
+
+    async def keep_current(self) -> None:
+        while True:
+            self._membership.reread()
+            await asyncio.sleep(_LOOK_EVERY_S)
+
+    async def _amend(self, request: bytes, context: Any) -> bytes:
+        """Any holder of a certificate may call it: a proof speaks for itself."""
+        try:
+            if proof := decode_proof(request):
+                self._membership.take(proof)
+        except BlindpairError:
+            await context.abort(grpc.StatusCode.PERMISSION_DENIED)
+        return encode(self._membership.versions)
+
+    async def _pass_on(self, upstream: Any, call: _Call, request: Any, context: Any) -> Any:
         # etcd is sent what we checked, encoded afresh: it might read the caller's bytes otherwise.
         request.DiscardUnknownFields()
-        (name,) = context.auth_context()["x509_common_name"]
-        held, is_allowed = _RIGHTS_BY_NAME.get(name.decode()), False
+        (certificate,) = context.auth_context()["x509_pem_cert"]
+        holder, is_allowed = holder_of(certificate), False
         with contextlib.suppress(PeerFault):
-            is_allowed = held is not None and call.is_allowed(held, request)
+            is_allowed = self._membership.admits(holder) and call.is_allowed(
+                rights.BY_ROLE[holder.role], request
+            )
         if not is_allowed:
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
         try:
             return await call_once(upstream, request.SerializeToString())
         except Unavailable:
             await context.abort(grpc.StatusCode.UNAVAILABLE)
-
-    return grpc.unary_unary_rpc_method_handler(handle, call.request.FromString)

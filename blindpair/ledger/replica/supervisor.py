@@ -15,8 +15,10 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
+from blindpair.ledger.membership import Membership
 from blindpair.ledger.replica import recovery
 from blindpair.ledger.replica.etcd import Disk, Etcd
+from blindpair.ledger.replica.peer_gate import caller_of
 from blindpair.ledger.replica.recovery import Past, Report, Reports, Step
 from blindpair.ledger.replica.settings import Settings
 from blindpair.net.links import split_address
@@ -61,11 +63,14 @@ class Peers:
         self.sponsor = Replica(self._others[min(self._others)].client, self._credentials)
 
     @contextlib.asynccontextmanager
-    async def publishing(self, report: Callable[[], Report | None]) -> AsyncIterator[None]:
+    async def publishing(
+        self, report: Callable[[], Report | None], membership: Membership
+    ) -> AsyncIterator[None]:
         """Send our report to every replica that connects."""
 
         def answer(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            writer.write(encode(report()))
+            if membership.admits(caller_of(writer)):
+                writer.write(encode(report()))
             writer.close()
 
         server = await asyncio.start_server(

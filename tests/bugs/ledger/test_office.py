@@ -153,7 +153,6 @@ def test_a_grant_that_was_reported_as_failed_is_not_doubled(
     assert left(apart) == 1500
 
 
-@known_bug("L9", "")
 def test_a_restore_does_not_certify_a_replica_that_an_amendment_took_away(tmp_path: Path) -> None:
     """The guide's cure for a distrusted former replica is a restore. If its group stayed, by
     `join=` with a new application, the office still has the old one, and certifies its old key
@@ -186,7 +185,6 @@ def test_a_backup_can_be_restored_while_one_group_is_gone_for_good(apart: Apart)
     apart.office("restore", file)
 
 
-@known_bug("L9", "")
 def test_a_group_that_has_left_can_no_longer_draw_on_the_cover_account(apart: Apart) -> None:
     """`revoke` wants the code, of which the office has only the hash. Each grant to the cover
     account writes that hash again, and a restore brings it back."""

@@ -13,7 +13,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger import records
 from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import Authority, Credentials
-from blindpair.ledger.founding import found_ledger, start_afresh, write_off
+from blindpair.ledger.founding import start_afresh, write_off
 from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.recovery import Step
 from blindpair.ledger.store import Store, StoreSettings
@@ -151,7 +151,7 @@ async def test_a_disk_from_before_a_restore_does_not_displace_the_new_ledger(
         Authority(tmp_path / "client").renew()  # office new-ledger, and then group accept
         for each in ledger.replicas:
             start_afresh(Path(each.folder))
-        found_ledger(tmp_path / "client", ledger.replicas)
+        ledger.found()
         ledger.start(*EVERYONE)
         await ledger.serving(*EVERYONE)
         await save(ledger, "charge")
@@ -222,7 +222,6 @@ async def replace_c(ledger: LocalLedger) -> None:
         await ledger.serving(survivor)
 
 
-@known_bug("L9", "")
 async def test_a_replaced_replica_can_no_longer_touch_the_accounts(tmp_path: Path) -> None:
     async with rigged(tmp_path) as rig:
         former = rig.ledger.replicas[C].folder
@@ -232,7 +231,6 @@ async def test_a_replaced_replica_can_no_longer_touch_the_accounts(tmp_path: Pat
                 await store.put(records.FLOOR, msgspec.msgpack.encode(2**32))  # voids every token
 
 
-@known_bug("L9", "")
 async def test_a_replaced_machine_that_boots_again_does_not_evict_its_successor(
     tmp_path: Path,
 ) -> None:

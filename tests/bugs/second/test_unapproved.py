@@ -82,7 +82,6 @@ def test_no_member_is_sent_to_the_offices_server(apart: Apart) -> None:
     assert not named_by(apart, "birch", "office.example.org")
 
 
-@known_bug("S2", "")
 def test_the_relays_group_cannot_read_a_token_and_its_committee(apart: Apart) -> None:
     _follow_the_guide(apart)
     for person in ("ana", "ben", "cy", "di"):

@@ -1,0 +1,171 @@
+"""A certificate counts only while the signed configuration has its holder, on every port."""
+
+import asyncio
+import contextlib
+import ssl
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.base.signing import Signer
+from blindpair.ledger.connection import Replica, call_once
+from blindpair.ledger.credentials import REPLICA_NAME, Authority, Credentials, Holder, holder_in
+from blindpair.ledger.membership import CONFIG_FILE, Membership, Proof
+from blindpair.net.links import split_address
+from blindpair.protocol import amendments
+from blindpair.protocol.config import Config, Registry
+from blindpair.protocol.roster import Certificate, RosterVersion, sign_version
+from tests.support.ledger import PATIENCE_S, LocalLedger
+
+NEW_REGISTRY = Signer(bytes(32))
+
+
+@pytest.fixture
+async def running(tmp_path: Path) -> AsyncIterator[LocalLedger]:
+    with LocalLedger(tmp_path) as ledger:
+        ledger.start(0, 1, 2)
+        await ledger.serving(0, 1, 2)
+        yield ledger
+
+
+def amended(ledger: LocalLedger) -> Config:
+    """The registry has a new key, the last replica moves, and no gateway or issuer is left."""
+    config = ledger.config
+    *kept, last = config.replicas
+    return replace(
+        config,
+        previous=amendments.lineage(config),
+        registries=(Registry(NEW_REGISTRY.public, "127.0.0.1:1", "registry"),),
+        replicas=(*kept, replace(last, client="127.0.0.1:2")),
+        groups=tuple(replace(group, roles=()) for group in config.groups),
+    )
+
+
+def proof(ledger: LocalLedger, registry: Signer | None = None, signers: int = 99) -> Proof:
+    config, signatures = amended(ledger), {}
+    for signer in list(ledger.signers.values())[:signers]:
+        signatures |= amendments.sign(signer, config)
+    chain = amendments.extend(amendments.extend(None, ledger.config, {}), config, signatures)
+    if registry is None:
+        return Proof(chain, None)
+    version = RosterVersion(config.epochs[0], 0, bytes(32), (), ())
+    return Proof(chain, Certificate(version, ((0, sign_version(config, registry, version)),)))
+
+
+def registry_of(config: Config) -> Holder:
+    return holder_in(config, "registry", "registry", config.registries[0].key)
+
+
+def test_an_amendment_admits_once_it_is_signed_and_bars_once_it_is_in_force(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with LocalLedger(tmp_path) as ledger:
+        folder, config = Path(ledger.replicas[0].folder), ledger.config
+        old, new = registry_of(config), registry_of(amended(ledger))
+        gateway, issuer = (holder_in(config, role, role) for role in ("gateway", "issuer"))
+
+        def admitted(membership: Membership) -> set[Holder]:
+            return set(filter(membership.admits, (old, new, gateway, issuer)))
+
+        membership = Membership(folder)
+        with pytest.raises(PeerFault):
+            membership.take(proof(ledger, signers=config.threshold - 1))
+        assert admitted(membership) == {old, gateway, issuer}
+        membership.take(proof(ledger))
+        with pytest.raises(PeerFault):
+            membership.take(proof(ledger, ledger.signers["registry"]))
+        assert admitted(membership) == admitted(Membership(folder)) == {old, new, gateway, issuer}
+        membership.take(proof(ledger, NEW_REGISTRY))
+        assert admitted(membership) == {new, gateway}  # It has answers in hand.
+        monkeypatch.setattr("time.monotonic", lambda: 1e12)
+        assert admitted(membership) == admitted(Membership(folder)) == {new}
+        (folder / CONFIG_FILE).write_bytes(encode(config))
+        membership.reread()
+        membership.take(Proof(amendments.extend(None, config, {}), None))
+        assert admitted(membership) == {new}
+
+
+async def commits(ledger: LocalLedger, folder: str | Path, at: int = 0) -> bool:
+    replica = Replica(ledger.settings.replicas[at], Credentials(folder))
+    try:
+        await replica.commit_nothing()
+    except Unavailable as error:
+        assert "PERMISSION_DENIED" in str(error)
+        return False
+    finally:
+        await replica.close()
+    return True
+
+
+@contextlib.asynccontextmanager
+async def dialled(
+    address: str, folder: str | Path
+) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
+    tls = Credentials(folder).among_replicas(server=False)
+    reader, writer = await asyncio.open_connection(
+        *split_address(address), ssl=tls, server_hostname=REPLICA_NAME
+    )
+    with contextlib.closing(writer):
+        yield reader, writer
+
+
+async def answers(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> bool:
+    with contextlib.suppress(ssl.SSLError, ConnectionError):
+        writer.write(b"GET /version HTTP/1.1\r\nHost: ledger\r\n\r\n")
+        async with asyncio.timeout(PATIENCE_S):
+            return bool(await reader.read(1 << 16))
+    return False
+
+
+async def open_ports(ledger: LocalLedger, folder: str | Path) -> list[bool]:
+    found, addresses = [await commits(ledger, folder)], ledger.replicas[0].advertised
+    for address in (addresses.supervisor, addresses.peers[0]):
+        async with dialled(address, folder) as link:
+            found.append(await answers(*link))
+    return found
+
+
+async def test_a_replica_that_only_the_office_approved_is_served_on_no_port(
+    running: LocalLedger, tmp_path: Path
+) -> None:
+    seated = running.config.replicas[2]
+    for holder in (
+        holder_in(running.config, "ledger", "issuer", seated.client.encode()),
+        holder_in(running.config, "ledger", seated.operator, b"127.0.0.1:2"),
+        Holder.of("ledger", seated.operator, bytes(32), seated.client.encode()),
+    ):
+        papers, office = Credentials(tmp_path / "applicant"), Path(running.settings.credentials)
+        papers.install(Authority(office).certify_replica(papers.public_key(), holder, []))
+        assert await open_ports(running, tmp_path / "applicant") == [False] * 3
+    assert await open_ports(running, running.replicas[2].folder) == [True] * 3
+
+
+async def test_running_replicas_follow_an_amendment_that_a_new_registry_shows_them(
+    running: LocalLedger, tmp_path: Path
+) -> None:
+    new, leaver = tmp_path / "new", running.replicas[2].folder
+    old = running.settings_of("registry").credentials
+    Authority(Path(running.settings.credentials)).admit_client(new, registry_of(amended(running)))
+
+    async def show(proof: Proof) -> None:
+        for address in running.settings.replicas:
+            replica = Replica(address, Credentials(new))
+            await call_once(replica.amend, encode(proof))
+            await replica.close()
+
+    assert not await commits(running, new)
+    await show(proof(running))
+    assert await commits(running, new)
+    assert await commits(running, old)
+    async with dialled(running.replicas[0].advertised.peers[0], leaver) as link:
+        assert await answers(*link)
+        await show(proof(running, NEW_REGISTRY))
+        assert not await answers(*link)
+    await running.serving(0, 1)
+    assert await commits(running, new)
+    assert not await commits(running, old)
+    assert await open_ports(running, leaver) == [False] * 3
