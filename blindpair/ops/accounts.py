@@ -14,7 +14,7 @@ from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.store import Store
 from blindpair.net.folder import read_file, write_atomically
-from blindpair.ops.founding import check_name, running
+from blindpair.ops.founding import Application, check_name, running
 from blindpair.ops.office import Office
 from blindpair.protocol.config import Config
 from blindpair.protocol.notices import Verdict, check_notice
@@ -43,14 +43,29 @@ class Treasurer:
     async def grant(self, group: str, count: int, reference: str) -> int:
         """Returns the new balance. A `reference` that was used before grants nothing more."""
         await self._require_group(group)
-        if group == COVER_ACCOUNT:  # Cover nodes make their own codes, and apply with the hashes.
-            nodes = running(self.office.applications(), "cover")
-            await self._codes.put({each.cover_code_hash: group for each in nodes})
+        if group == COVER_ACCOUNT:
+            await self._codes.put({each.cover_code_hash: group for each in self._cover_nodes()})
         await self._accounts.grant(group, count, reference.encode())
         return await self._accounts.balance(group)
 
+    async def revoke_former_cover(self) -> None:
+        """Cover nodes make their own codes, so one that has left must be barred by its hash.
+
+        That is for good, so it waits while we lack a group's application.
+        """
+        nodes = self._cover_nodes()
+        if not {each.name for each in self.office.applications()}.issuperset(
+            group.name for group in self.office.config.groups
+        ):
+            return
+        kept, known = {each.cover_code_hash for each in nodes}, await self._codes.list()
+        former = {key for key, group in known.items() if group == COVER_ACCOUNT} - kept
+        await self._codes.put(dict.fromkeys(former, codes.REVOKED))
+
     async def make_codes(self, group: str, count: int) -> list[str]:
         """Only their hashes are kept."""
+        if group == COVER_ACCOUNT:
+            raise BadInput("a cover node makes its own code, as its group applies")
         await self._require_group(group)
         made = [new_code() for _ in range(count)]
         await self._codes.put({code_hash(code): group for code in made})
@@ -88,6 +103,10 @@ class Treasurer:
             raise Unavailable("the new ledger does not answer: start all three replicas") from None
         self.office.open_ledger(floor)
         return copy.taken_at_s
+
+    def _cover_nodes(self) -> list[Application]:
+        nodes = running(self.office.applications(), "cover")
+        return [each for each in nodes if self.office.config.group(each.name)]
 
     async def _is_group(self, name: str) -> bool:
         known = [COVER_ACCOUNT, *(each.name for each in self.office.applications())]

@@ -46,7 +46,7 @@ def amended(ledger: LocalLedger) -> Config:
 
 
 def proof(ledger: LocalLedger, registry: Signer | None = None, signers: int = 99) -> Proof:
-    config, signatures = amended(ledger), {}
+    config, signatures = amended(ledger), dict[str, str]()
     for signer in list(ledger.signers.values())[:signers]:
         signatures |= amendments.sign(signer, config)
     chain = amendments.extend(amendments.extend(None, ledger.config, {}), config, signatures)

@@ -217,7 +217,9 @@ def _in_ledger(
                 await store.revision()
             except Unavailable:
                 raise Unavailable("the ledger does not answer: two replicas must be up") from None
-            return await work(Treasurer(office, store))
+            treasurer = Treasurer(office, store)
+            await treasurer.revoke_former_cover()
+            return await work(treasurer)
 
     return asyncio.run(run(_office(folder)))
 
