@@ -94,7 +94,8 @@ async def commits(ledger: LocalLedger, folder: str | Path, at: int = 0) -> bool:
     try:
         await replica.commit_nothing()
     except Unavailable as error:
-        assert "PERMISSION_DENIED" in str(error)
+        if "PERMISSION_DENIED" not in str(error):
+            raise
         return False
     finally:
         await replica.close()
