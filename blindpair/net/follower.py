@@ -19,7 +19,7 @@ from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
-from blindpair.protocol.notices import Notice
+from blindpair.protocol.notices import Complaint, Notice
 from blindpair.protocol.roster import Certificate, Machine, Roster, SignedRoster
 
 REQUEST_TIMEOUT_S = 30.0
@@ -207,7 +207,7 @@ class Follower:
             if update.chain:
                 self.directory.add_chain(update.chain)
                 self._announce()
-            for notice in update.notices:
+            for notice in filter(self._may_concern_us, update.notices):
                 # Around an amendment, an honest registry may know of other groups than we do.
                 with contextlib.suppress(PeerFault):
                     self._take_notices((notice,))
@@ -217,6 +217,12 @@ class Follower:
             for certificate in update.certificates:
                 if not self._take_certificate(certificate):
                     await session.wanted.put(certificate)
+
+    def _may_concern_us(self, notice: Notice) -> bool:
+        """A registry's group can make up accusers without end, and we keep a complaint an hour."""
+        if not (isinstance(notice, Complaint) and self.directory.rosters):
+            return True
+        return self.directory.machine(notice.accusation.accuser) is not None
 
     async def _download(self, session: Session) -> None:
         while True:

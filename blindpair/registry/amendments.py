@@ -6,6 +6,7 @@ chain that it can find between its folder and the ledger, so losing either loses
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -62,6 +63,7 @@ async def hand_over(store: Store, directory: Directory) -> None:
     with contextlib.suppress(PeerFault):
         signed = decode_signed_roster(entry.value if entry else b"")
         directory.add_roster(signed)
+        directory.forget(time.time())  # It may be of any age, and must give nobody standing.
         epoch = signed.certificate.version.epoch
     if directory.rosters and epoch < directory.newest.epoch:
         version = entry.version if entry else ABSENT

@@ -1,8 +1,11 @@
 """What a registry must not forget: the notices that it was given, and the rosters still honoured.
 
-Notices are kept in the ledger, and those that never lapse on disk too. Rosters are kept on disk,
-since the ledger has only the newest, and none during a draw. Without them, no question from such an
-epoch could go on after every registry had restarted.
+Notices are kept on disk, and shared through the ledger. Any registry can write there, so what we
+read is checked as if a stranger had reported it. Only our own disk vouches for a complaint whose
+epoch is past.
+
+Rosters are kept on disk, since the ledger has only the newest, and none during a draw. Without
+them, no question from such an epoch could go on after every registry had restarted.
 """
 
 import asyncio
@@ -38,7 +41,8 @@ _TURN_PREFIX = "registry/conflict/"
 _decode_turn: Decoder[tuple[bytes, float]] = Decoder(tuple[bytes, float])
 
 PREFIX = "registry/notice/"
-decode_notice: Decoder[Notice] = Decoder(Notice)
+LastingNotice = Verdict | Complaint | Revocation
+decode_notice: Decoder[LastingNotice] = Decoder(LastingNotice)
 
 
 class Evicted(Event):
@@ -51,26 +55,22 @@ class Archive:
     ) -> None:
         self._store, self._directory, self._announce = store, directory, announce
         self._verdicts = Folder(folder.path / "verdicts").path
+        self._complaints = Folder(folder.path / "complaints").path
         self._rosters = Folder(folder.path / "rosters").path
         self._kept_epochs: list[int] | None = None  # until those on disk have been restored
         self._has_news = asyncio.Event()
-        self._unsaved: set[Notice] = set()
+        self._unsaved: dict[LastingNotice, int] = {}  # with the version that each replaces
         self.is_read = asyncio.Event()  # set once we have all the notices in the ledger
-        for path in self._verdicts.glob("*.verdict"):
-            self._restore(path.read_bytes())
+        for path in (*self._verdicts.glob("*.verdict"), *self._complaints.glob("*.complaint")):
+            with contextlib.suppress(PeerFault):
+                directory.add_notice(decode_notice(path.read_bytes()), time.time())
 
     async def take(self, notice: Notice, reporter: bytes) -> None:
         """Put a notice in force at once, whatever the ledger does. `PeerFault` if it is unsound."""
         if isinstance(notice, ConflictNotice):
             await self._take_conflict(notice, reporter)
-        elif self._has_standing(notice) and self._directory.add_notice(notice, time.time()):
-            self._unsaved.add(notice)
-            self._announce()
-            if isinstance(notice, Verdict):
-                log(Evicted(notice.conviction.key))
-            if not isinstance(notice, Complaint):
-                path = self._verdicts / f"{notice.name.hex()}.verdict"
-                await asyncio.to_thread(write_if_room, path, encode(notice))
+        elif await self._adopt(notice):
+            self._unsaved[notice] = ABSENT
 
     def note_roster(self) -> None:
         """The disk is read once the newest is known, so that an old disk never passes for new."""
@@ -93,16 +93,20 @@ class Archive:
         return rosters
 
     async def _reread(self) -> None:
-        entries = await self._store.list(PREFIX)
-        directory = self._directory
+        entries, directory = await self._store.list(PREFIX), self._directory
         for key, entry in entries.items():
-            notice = self._restore(entry.value)
-            if isinstance(notice, Complaint) and not directory.is_current(notice, time.time()):
-                await self._store.compare_and_set(key, entry.version, None)
-        lasting: list[Notice] = [*directory.verdicts.values(), *directory.complaints.values()]
-        lasting += directory.revocations.values()
-        self._unsaved = {notice for notice in lasting if _key(notice) not in entries}
-        self._announce()
+            with contextlib.suppress(PeerFault):
+                notice = decode_notice(entry.value)
+                if isinstance(notice, Complaint) and not directory.is_current(notice, time.time()):
+                    await self._store.compare_and_set(key, entry.version, None)
+                else:
+                    await self._adopt(notice)
+        lasting: list[LastingNotice] = [*directory.verdicts.values()]
+        lasting += [*directory.complaints.values(), *directory.revocations.values()]
+        for notice in lasting:
+            found = entries.get(_key(notice))
+            if not found or found.value != encode(notice):
+                self._unsaved[notice] = found.version if found else ABSENT
         self.is_read.set()
 
     async def keep_notices(self) -> None:
@@ -112,9 +116,18 @@ class Archive:
                 if time.monotonic() > reread_at_s:
                     await self._reread()
                     reread_at_s = time.monotonic() + REREAD_S
-                for notice in list(self._unsaved):
-                    await self._store.compare_and_set(_key(notice), ABSENT, encode(notice))
-                    self._unsaved.discard(notice)
+                for notice, version in list(self._unsaved.items()):
+                    await self._store.compare_and_set(_key(notice), version, encode(notice))
+                    del self._unsaved[notice]
+            await asyncio.sleep(WRITE_S)
+
+    async def keep_complaints(self) -> None:
+        kept: list[Complaint] = []
+        while True:
+            if kept != (current := list(self._directory.complaints.values())):
+                kept = current
+                files = {f"{each.name.hex()}.complaint": encode(each) for each in kept}
+                await asyncio.to_thread(_mirror_into, self._complaints, files)
             await asyncio.sleep(WRITE_S)
 
     async def keep_rosters(self) -> None:
@@ -128,15 +141,19 @@ class Archive:
                 files = {f"{epoch}.roster": encode(each.signed) for epoch, each in rosters.items()}
                 await asyncio.to_thread(_mirror_into, self._rosters, files)
 
-    def _restore(self, encoded: bytes) -> Notice | None:
-        try:
-            notice = decode_notice(encoded)
-            self._directory.add_notice(notice, time.time())
-        except PeerFault:
-            return None
-        return notice
+    async def _adopt(self, notice: LastingNotice) -> bool:
+        """Whether it was news. Every notice but a conflict comes into force here."""
+        if not (self._has_standing(notice) and self._directory.add_notice(notice, time.time())):
+            return False
+        self._announce()
+        if isinstance(notice, Verdict):
+            log(Evicted(notice.conviction.key))
+        if not isinstance(notice, Complaint):
+            path = self._verdicts / f"{notice.name.hex()}.verdict"
+            await asyncio.to_thread(write_if_room, path, encode(notice))
+        return True
 
-    def _has_standing(self, notice: Verdict | Complaint | Revocation) -> bool:
+    def _has_standing(self, notice: LastingNotice) -> bool:
         """A host may complain of its partner or a dealer. An absence explains a stall by itself."""
         if not isinstance(notice, Complaint):
             return True
@@ -144,6 +161,8 @@ class Archive:
         roster = self._directory.rosters.get(accusation.epoch)
         if roster is None or (partner := roster.partner(accusation.accuser)) is None:
             return False
+        if notice.accuser.enrolment.machine.operator != roster[accusation.accuser].operator:
+            return False  # Several groups can enrol one key, and it must count for one of them.
         is_seated = accusation.accused in ((partner,) if accusation.is_partner else roster.dealers)
         are_serving = all(map(self._directory.is_serving, accusation.couple))
         return is_seated and (accusation.is_deliberate or are_serving)
@@ -191,5 +210,5 @@ def _mirror_into(folder: Path, files: dict[str, bytes]) -> None:
             write_if_room(path, content)
 
 
-def _key(notice: Notice) -> str:
+def _key(notice: LastingNotice) -> str:
     return PREFIX + digest("notice name", encode(notice)).hex()

@@ -107,9 +107,8 @@ class Node:
             serve_metrics(self._settings.metrics_listen),
             self._links.serve(self._settings.listen, server.handle),
             background(self._keep_time(), self._watcher.run(), amendments, *informing),
-            background(
-                self._archive.keep_notices(), self._archive.keep_rosters(), work_in_bursts()
-            ),
+            background(self._archive.keep_notices(), self._archive.keep_complaints()),
+            background(self._archive.keep_rosters(), work_in_bursts()),
         ):
             await self._archive.is_read.wait()  # Our first vote must leave out whoever was evicted.
             await self._keep_seat()

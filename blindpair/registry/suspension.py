@@ -1,7 +1,7 @@
 """What follows from complaints: couples are separated, and repeat offenders are suspended.
 
 A complaint is one host's word, and proves nothing. Separation needs no proof, since any machine can
-refuse to work with another anyway. Suspension does, so it takes the word of several owners.
+refuse to work with another anyway. Suspension does, so it takes the word of several groups.
 """
 
 from collections import Counter, defaultdict
@@ -64,7 +64,7 @@ class _Mark(NamedTuple):
     """One side of a complaint, as it counts against one machine."""
 
     other: bytes
-    owner: str  # of the other machine
+    group: str  # of the other machine
     points: int
     at_s: int
 
@@ -75,20 +75,14 @@ def _marks(directory: Directory, complaints: list[Complaint]) -> Iterator[tuple[
     for complaint in complaints:
         accusation = complaint.accusation
         accuser, accused, at_s = accusation.accuser, accusation.accused, accusation.at_s
-        yield accuser, _Mark(accused, _owner(directory, accused), 1, at_s)
+        # Keys and operators' names cost nothing, so only groups are counted.
+        group, listed = complaint.accuser.enrolment.machine.group, directory.machine(accused)
+        yield accuser, _Mark(accused, listed.group if listed else "", 1, at_s)
         if accusation.is_partner:
-            yield accused, _Mark(accuser, _owner(directory, accuser), PARTNER_POINTS, at_s)
+            yield accused, _Mark(accuser, group, PARTNER_POINTS, at_s)
         elif dealers_accused[accuser] < DEALERS_PER_ACCUSER:
             dealers_accused[accuser] += 1
-            yield accused, _Mark(accuser, _owner(directory, accuser), 1, at_s)
-
-
-def _owner(directory: Directory, key: bytes) -> str:
-    """As `Roster.owner`, for a machine that the newest roster may have left out."""
-    machine = directory.machine(key)
-    if machine is None:
-        return key.hex()
-    return machine.group if directory.newest.has_many_groups else machine.operator
+            yield accused, _Mark(accuser, group, 1, at_s)
 
 
 def _is_offender(marks: list[_Mark]) -> bool:
@@ -96,8 +90,8 @@ def _is_offender(marks: list[_Mark]) -> bool:
 
 
 def _points(marks: list[_Mark]) -> int:
-    """Each owner counts once, by its weightiest complaint."""
-    return sum({mark.owner: mark.points for mark in sorted(marks, key=lambda m: m.points)}.values())
+    """Each group counts once, by its weightiest complaint."""
+    return sum({mark.group: mark.points for mark in sorted(marks, key=lambda m: m.points)}.values())
 
 
 def _incidents(marks: list[_Mark]) -> int:

@@ -14,7 +14,9 @@ from blindpair.net.follower import Follower
 from blindpair.net.links import FRAMES_PER_S, Handler, Link, Links
 from blindpair.net.member import background
 from blindpair.protocol import heartbeat
-from blindpair.protocol.roster import SignedRoster
+from blindpair.protocol.config import Role
+from blindpair.protocol.notices import Accusation, Complaint, attest
+from blindpair.protocol.roster import Machine, SignedRoster
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from tests.support.amending import amended
 from tests.support.federation import Federation
@@ -51,6 +53,15 @@ def offering(roster: SignedRoster, asked: asyncio.Event, delivers: bool = True) 
                 asked.set()
                 if delivers:
                     link.post(encode(heartbeat.Fetched(roster)))
+
+    return handle
+
+
+def telling(update: heartbeat.Update) -> Handler:
+    async def handle(link: Link) -> None:
+        await link.call(heartbeat.Ruling(), heartbeat.decode_request, PATIENCE_S)
+        link.post(encode(update))
+        await asyncio.Event().wait()
 
     return handle
 
@@ -126,3 +137,24 @@ async def test_a_node_that_is_too_old_stops_and_says_what_to_install(
         with pytest.raises(Outdated, match=r"protocol 99.* install blindpair 9\.0\.0"):
             async with background(follower_of(federation).run()):
                 await asyncio.Event().wait()
+
+
+async def test_a_registry_cannot_fill_us_with_made_up_accusers(federation: Federation) -> None:
+    follower, roster = follower_of(federation), federation.roster()
+    follower.directory.add_roster(roster.signed)
+    listed, made_up = roster[roster.pairs[0][0]], federation.add(Role.VOLUNTEER, "gate/nobody")
+
+    def complaint(by: Machine) -> Complaint:
+        accusation = Accusation(1, int(time.time()), by.key, roster.pairs[0][1], True, True)
+        signer, enrolment = federation.signers[by.key], federation.enrolment(by)
+        return Complaint(accusation, attest(signer, enrolment, accusation))
+
+    update = heartbeat.Update(notices=(complaint(made_up), complaint(listed)))
+    async with (
+        asyncio.timeout(PATIENCE_S),
+        registry(federation, 0, telling(update)),
+        background(follower.run()),
+    ):
+        await follower.until(lambda: follower.directory.complaints)
+    kept = follower.directory.complaints.values()
+    assert [each.accusation.accuser for each in kept] == [listed.key]

@@ -15,10 +15,8 @@ from tests.support.federation import Federation
 from tests.support.known_bugs import known_bug
 
 
-@known_bug("F1", "")
 def test_one_volunteer_cannot_suspend_a_dealer_by_changing_its_key() -> None:
-    """A key that no kept roster lists counts as an owner of its own. SECURITY says that it takes
-    "six hosts of different groups". Each complaint here has standing when it is made."""
+    """It takes hosts of six groups. Each complaint here has standing when it is made."""
     federation = Federation().populate(41)
     victim, directory, start_s = (
         federation.machines[-1],

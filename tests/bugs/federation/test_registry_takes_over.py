@@ -1,7 +1,7 @@
-"""One group with a registry puts every honest volunteer out, and then reads and alters the answers.
+"""One group with a registry cannot put honest volunteers out, by complaints in the ledger.
 
-Registries take complaints from the ledger without asking whether their maker was ever a host. The
-liar uses only its own group's key and its own registry's ledger certificate."""
+The liar uses only its own group's key and its own registry's ledger certificate.
+"""
 
 import asyncio
 import contextlib
@@ -28,7 +28,6 @@ from blindpair_lab.cheating.colluders import Coalition, Ring
 from blindpair_lab.local.network import launch
 from blindpair_lab.local.office import group_signer
 from blindpair_lab.local.plan import Plan
-from tests.support.known_bugs import known_bug
 
 
 def made_up_complaint(group: Signer, name: str, victim: bytes, ago_s: int) -> Complaint:
@@ -42,7 +41,6 @@ def made_up_complaint(group: Signer, name: str, victim: bytes, ago_s: int) -> Co
     return Complaint(accusation, attest(signer, enrolment, accusation))
 
 
-@known_bug("F1", "")
 async def test_one_registrys_group_cannot_take_every_seat(tmp_path: Path) -> None:
     async with launch(tmp_path, Plan(volunteers=12, colluding=True)) as network, Caller() as caller:
         liar, office = network.of_role("registry")[0].site, network.office

@@ -1,0 +1,121 @@
+"""What a registry believes of the ledger, to which every other registry can write."""
+
+import time
+from pathlib import Path
+from typing import cast
+
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.ledger.store import ABSENT, Entry, Store
+from blindpair.mpc.job import Side
+from blindpair.net.folder import Folder
+from blindpair.net.member import background
+from blindpair.protocol.assignment import draw_committee
+from blindpair.protocol.config import Role
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.dispatch import TokenConflict, Tokens
+from blindpair.protocol.notices import (
+    Accusation,
+    Complaint,
+    ConflictNotice,
+    Notice,
+    Verdict,
+    attest,
+    convict,
+)
+from blindpair.protocol.roster import Machine
+from blindpair.registry.archive import PREFIX, Archive
+from tests.support.asking import Asking
+from tests.support.federation import Federation
+from tests.support.waiting import eventually
+
+
+class Ledger:
+    def __init__(self, *notices: Notice) -> None:
+        self.values = {f"{PREFIX}{at}": encode(each) for at, each in enumerate(notices)}
+
+    async def list(self, prefix: str) -> dict[str, Entry]:
+        return {key: Entry(value, 1) for key, value in self.values.items()}
+
+    async def compare_and_set(self, key: str, version: int, value: bytes) -> None:
+        if (version == ABSENT) == (key not in self.values):
+            self.values[key] = value
+
+
+class Town:
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.federation = Folder(folder), Federation().populate(8)
+        self.roster = self.federation.roster()
+        self.host, self.partner = (self.roster[key] for key in self.roster.pairs[0])
+
+    def start(self, ledger: Ledger) -> tuple[Archive, Directory]:
+        directory = Directory(self.federation.config)
+        archive = Archive(self.folder, cast(Store, ledger), directory, lambda: None)
+        directory.add_roster(self.roster.signed)
+        return archive, directory
+
+    async def read(self, ledger: Ledger) -> Directory:
+        archive, directory = self.start(ledger)
+        async with background(archive.keep_notices()):
+            await archive.is_read.wait()
+        return directory
+
+    def complaint(self, by: Machine, of: Machine) -> Complaint:
+        accusation = Accusation(1, int(time.time()), by.key, of.key, True, False)
+        signer, enrolment = self.federation.signers[by.key], self.federation.enrolment(by)
+        return Complaint(accusation, attest(signer, enrolment, accusation))
+
+    def verdict(self) -> Verdict:
+        conviction, federation = convict(self.roster, self.host.key, bytes(32)), self.federation
+        first, second = (
+            attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
+            for judge in federation.machines[:2]
+        )
+        return Verdict(conviction, (first, second))
+
+    def conflict(self) -> ConflictNotice:
+        committee = draw_committee(self.roster, bytes(32))
+        asking = Asking(self.roster, committee, dict.fromkeys(committee.members, bytes(8)))
+        signers = [self.federation.signers[host] for host in committee.hosts]
+        a, b = (Tokens.signed(signers[side], asking.id, 0, bytes([side]) * 6) for side in Side)
+        return ConflictNotice(asking.sealed.question.manifest, TokenConflict((a, b)))
+
+
+async def test_a_complaint_in_the_ledger_needs_standing_like_any_other(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    made_up = town.federation.add(Role.VOLUNTEER, "gate/nobody")
+    renamed = replace(town.host, operator="gate/another")
+    stranger = town.roster[town.roster.pairs[1][0]]
+    false = [town.complaint(by, town.partner) for by in (made_up, renamed, stranger)]
+    true = town.complaint(town.host, town.partner)
+    assert list((await town.read(Ledger(*false, true))).complaints.values()) == [true]
+
+
+async def test_a_complaint_outlasts_a_restart_on_our_own_disk(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    archive, _ = town.start(Ledger())
+    await archive.take(complaint := town.complaint(town.host, town.partner), town.host.key)
+    async with background(archive.keep_complaints()):
+        await eventually(lambda: town.start(Ledger())[1].complaints, 10)
+    assert list(town.start(Ledger())[1].complaints.values()) == [complaint]
+
+
+async def test_a_conflict_in_the_ledger_is_not_passed_on(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    assert not (await town.read(Ledger(town.conflict()))).conflicts
+
+
+async def test_a_verdict_that_was_read_from_the_ledger_outlasts_its_removal(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    await town.read(Ledger(town.verdict()))
+    assert town.host.key in (await town.read(Ledger())).verdicts
+
+
+async def test_a_verdict_that_is_overwritten_in_the_ledger_is_put_back(tmp_path: Path) -> None:
+    town, ledger = Town(tmp_path), Ledger()
+    await town.start(ledger)[0].take(verdict := town.verdict(), b"")
+    for _ in range(2):
+        ledger.values = dict.fromkeys(ledger.values, b"junk")
+        await town.read(ledger)
+        assert list(ledger.values.values()) == [encode(verdict)]
