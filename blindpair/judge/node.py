@@ -14,7 +14,7 @@ from weakref import WeakValueDictionary
 from prometheus_client import Counter
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.judge.rulings import rule_on_canary, rule_on_dealers, rule_on_host
 from blindpair.judge.standing import Case, Heard, admit, admit_canary
@@ -120,6 +120,7 @@ class Node:
         self._settings = settings
         self.member = make_member(settings, Role.JUDGE)
         self._follower = self.member.follower
+        self._verdicts = self.member.folder.path / "verdicts"
         self._heard, self._witnesses = Heard(), Witnesses()
         # Separate queues, or two busy judges would each wait for the other to second a verdict.
         self._charges, self._referrals = DisputeQueue(), DisputeQueue()
@@ -128,6 +129,9 @@ class Node:
         self._replayer = ThreadPoolExecutor(max_workers=1)
 
     async def run(self) -> None:
+        for path in sorted(self._verdicts.glob("[0-9a-f]*")):
+            with contextlib.suppress(PeerFault):  # A damaged file must not hide the others.
+                self._follower.uphold(evidence.decode_judgement(path.read_bytes())[0])
         try:
             async with (
                 self.member.links.serve(self._settings.listen, self._attend),
@@ -256,8 +260,7 @@ class Node:
 
     async def _publish(self, verdict: Verdict, charge: Charge) -> None:
         """The view is not kept. The charge is, for the judge's own group to inspect."""
-        path = self.member.folder.path / "verdicts" / verdict.conviction.key.hex()
-        write_if_room(path, encode((verdict, charge)))
+        write_if_room(self._verdicts / verdict.conviction.key.hex(), encode((verdict, charge)))
         await self._follower.insist(verdict)
 
     async def _check_canary(self, canary: Canary, gateway: Machine, link: Link) -> None:

@@ -19,7 +19,7 @@ from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.directory import MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
-from blindpair.protocol.notices import Complaint, Notice
+from blindpair.protocol.notices import Complaint, Notice, Verdict
 from blindpair.protocol.roster import Certificate, Machine, Roster, SignedRoster
 
 REQUEST_TIMEOUT_S = 30.0
@@ -89,6 +89,8 @@ class Follower:
         self._links, self._enrolment = links, enrolment
         self._changed = asyncio.Event()
         self._sessions: dict[Registry, Session] = {}
+        self._upheld: dict[bytes, Verdict] = {}  # by the convict
+        self._untold: dict[bytes, Verdict] = {}
 
     @property
     def roster(self) -> Roster:
@@ -104,6 +106,7 @@ class Follower:
         """Follows the registries in force, and those that an amendment is about to bring in."""
         following: dict[Registry, asyncio.Task[None]] = {}
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._keep_telling())
             while True:
                 # Not a set, whose order would differ between two runs of one simulated seed.
                 wanted = (*self.directory.config.registries, *self.directory.latest.registries)
@@ -148,12 +151,36 @@ class Follower:
             raise Unavailable("too few registries took the report")
 
     async def insist(self, notice: Notice) -> None:
-        """Report it until a majority has taken it, for a while."""
+        """Report it until a majority has taken it, for a while. A verdict is upheld after that."""
+        self._take_notices((notice,))
+        if isinstance(notice, Verdict):
+            self._upheld[notice.conviction.key] = notice
         for _ in range(REPORT_TRIES):
             with contextlib.suppress(Unavailable):
-                await self.report(notice)
+                await self.tell(notice)
                 return
             await asyncio.sleep(REPORT_PAUSE_S)
+        if isinstance(notice, Verdict):
+            self.uphold(notice)
+
+    def uphold(self, verdict: Verdict) -> None:
+        """Tell it until a majority has taken it, and again whenever we link to a registry.
+
+        That registry may have lost its disk, or have been away for any length of time.
+        """
+        key = verdict.conviction.key
+        self._upheld[key] = self._untold[key] = verdict
+        self._announce()
+
+    async def _keep_telling(self) -> None:
+        while True:
+            await self.until(lambda: self._untold)
+            verdict = self._untold.pop(key := next(iter(self._untold)))
+            try:
+                await self.report(verdict)
+            except (Unavailable, PeerFault):  # Its judges may be of an amendment yet to reach us.
+                self._untold[key] = verdict
+                await asyncio.sleep(REPORT_PAUSE_S)
 
     async def _follow_forever(self, registry: Registry) -> None:
         retry_s = FIRST_RETRY_S
@@ -182,6 +209,8 @@ class Follower:
 
     async def _follow(self, registry: Registry, session: Session) -> None:
         self._sessions[registry] = session
+        for verdict in list(self._upheld.values()):
+            self.uphold(verdict)
         jobs = (self._heartbeat, self._listen, self._download)
         tasks = [asyncio.create_task(job(session)) for job in jobs]
         try:

@@ -4,19 +4,16 @@ from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 
-from blindpair.base.codec import Decoder
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.protocol.config import Config
-from blindpair.protocol.evidence import Charge, HostCharge, charge_digest
+from blindpair.protocol.evidence import Charge, HostCharge, charge_digest, decode_judgement
 from blindpair.protocol.notices import Verdict, check_notice
-
-_decode_case: Decoder[tuple[Verdict, Charge]] = Decoder(tuple[Verdict, Charge])
 
 
 def describe_evidence(config: Config, judge_folder: Path) -> Iterator[str]:
     for path in sorted((judge_folder / "verdicts").glob("[0-9a-f]*")):
         try:
-            verdict, charge = _decode_case(path.read_bytes())
+            verdict, charge = decode_judgement(path.read_bytes())
             _check(config, verdict, charge)
         except PeerFault as fault:
             raise BadInput(f"the evidence in {path} does not hold: {fault}") from None

@@ -19,7 +19,7 @@ from blindpair.protocol import envelopes
 from blindpair.protocol.assignment import View
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
 from blindpair.protocol.envelopes import SECRET_BYTES, Envelope, Manifest, SealedInput
-from blindpair.protocol.notices import Attestation, Conviction, Spared
+from blindpair.protocol.notices import Attestation, Conviction, Spared, Verdict
 
 MAX_OPENING_BYTES = 2**17  # a `Referral` with the longest transcript, and the most machines spared
 MAX_VIEWED_BYTES = 64 * 2**20
@@ -138,6 +138,8 @@ decode_proceed: Decoder[Proceed] = Decoder(Proceed)
 decode_viewed_messages: Decoder[ViewedMessages] = Decoder(ViewedMessages)
 decode_seed: Decoder[Seed] = Decoder(Seed)
 decode_seconding: Decoder[Attestation] = Decoder(Attestation)
+# As a judge keeps it on disk.
+decode_judgement: Decoder[tuple[Verdict, Charge]] = Decoder(tuple[Verdict, Charge])
 
 
 def charge_digest(charge: Charge) -> bytes:

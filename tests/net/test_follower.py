@@ -15,7 +15,7 @@ from blindpair.net.links import FRAMES_PER_S, Handler, Link, Links
 from blindpair.net.member import background
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Role
-from blindpair.protocol.notices import Accusation, Complaint, attest
+from blindpair.protocol.notices import Accusation, Complaint, Notice, Verdict, attest, convict
 from blindpair.protocol.roster import Machine, SignedRoster
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from tests.support.amending import amended
@@ -62,6 +62,20 @@ def telling(update: heartbeat.Update) -> Handler:
         await link.call(heartbeat.Ruling(), heartbeat.decode_request, PATIENCE_S)
         link.post(encode(update))
         await asyncio.Event().wait()
+
+    return handle
+
+
+def taking(told: asyncio.Queue[Notice]) -> Handler:
+    async def handle(link: Link) -> None:
+        await link.receive()
+        link.post(encode(heartbeat.Ruling()))
+        while True:
+            if isinstance(
+                request := heartbeat.decode_request(await link.receive()), heartbeat.Report
+            ):
+                told.put_nowait(request.notice)
+                link.post(encode(heartbeat.Ruling()))
 
     return handle
 
@@ -158,3 +172,24 @@ async def test_a_registry_cannot_fill_us_with_made_up_accusers(federation: Feder
         await follower.until(lambda: follower.directory.complaints)
     kept = follower.directory.complaints.values()
     assert [each.accusation.accuser for each in kept] == [listed.key]
+
+
+async def test_a_verdict_is_told_again_to_a_registry_that_comes_back(
+    federation: Federation,
+) -> None:
+    follower, told = follower_of(federation), asyncio.Queue[Notice]()
+    conviction = convict(federation.roster(), federation.machines[-2].key, bytes(32))
+    first, second = (
+        attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
+        for judge in federation.machines[:2]
+    )
+    verdict = Verdict(conviction, (first, second))
+    async with (
+        asyncio.timeout(PATIENCE_S),
+        registry(federation, 0, taking(asyncio.Queue())),
+        background(follower.run()),
+    ):
+        async with registry(federation, 1, taking(asyncio.Queue())):
+            await follower.insist(verdict)
+        async with registry(federation, 1, taking(told)):
+            assert await told.get() == verdict

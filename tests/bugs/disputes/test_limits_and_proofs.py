@@ -45,12 +45,10 @@ def test_a_volunteer_that_pauses_keeps_nothing_of_its_shift(tmp_path: Path) -> N
     assert not any(core() for core in cores), f"{len(parts)} secrets and {kept / 1e6:.0f} MB stay"
 
 
-@known_bug("D11", "")
 def test_a_verdict_outlasts_three_minutes_without_registries(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """Both judges try 90 times, 2 s apart, and never again, though it is on their disks. Each
-    then closes every later charge against that host unheard, since it holds a verdict."""
+    """The judges close every later charge against that host unheard, so none would mend it."""
     monkeypatch.setattr(follower, "REPORT_PAUSE_S", 0.02)  # so three minutes pass in two seconds
     told: list[Verdict] = []
     are_back = False
@@ -105,3 +103,22 @@ def test_a_judge_takes_the_transcript_of_a_usual_answer(name: str) -> None:
     steps = chain(*engine.chunks(Job(640, 300)))
     words = (step.rows * engine.host_script(Side.A, step.form).words[Region.SENT] for step in steps)
     assert 8 * sum(words) <= MAX_VIEWED_BYTES
+
+
+async def test_a_judge_that_restarts_tells_the_verdicts_on_its_disk(tmp_path: Path) -> None:
+    told: list[Notice] = []
+
+    async def tell(notice: Notice) -> None:
+        told.append(notice)
+
+    async with LiveCommittee(tmp_path).running() as live:
+        cheater, judge = live.committee().hosts[0], live.committee().judges[View.HOST_A]
+        live.orders[cheater] = Orders(1, (Trick.OPENING,))
+        live.ask()
+        verdicts = live.judges[judge].member.follower.directory.verdicts
+        await eventually(lambda: verdicts)
+        await live.kill(judge)
+        live.restart_judge(judge)
+        live.judges[judge].member.follower.tell = tell  # type: ignore[method-assign]
+        await eventually(lambda: told, 10)
+    assert told == [verdicts[cheater]]

@@ -1,0 +1,12 @@
+# D11: a verdict was lost if no registry answered for 180 s
+
+**How it showed.** With the registries away for three minutes, a convicted host stayed in service. Its judges then closed every later charge against it unheard, since they held a verdict.
+
+**Cause.** `Follower.insist` gave up after 90 tries, and nothing read a judge's `verdicts/` again.
+
+**Fix.** A follower *upholds* each verdict that it has reported: it tells it until a majority has taken it, and again whenever it links to a registry. A judge upholds all those on its disk when it starts.
+A gateway upholds a canary's verdict in memory alone, so that one is still lost if the gateway restarts before any registry is back. The next canary convicts the pair again.
+
+**Tests.** In `bugs/disputes/test_limits_and_proofs.py`, the outage and a judge's restart. In `net/test_follower.py`, a registry that comes back.
+
+**Cost.** One message to each registry for each of a judge's verdicts, at each new link.
