@@ -133,3 +133,4 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [H4 and O5b: after a change of model, an answer could not get past lost machines](bug-h4-o5b-members-that-leave-at-a-change-of-model.md)
 - [F1, F1b: made-up complaints suspended every honest volunteer](bug-f1-made-up-complaints.md): a registry believed what another had written to the ledger.
 - [D11: a verdict was lost if no registry answered for 180 s](bug-d11-a-lost-verdict.md): judges now tell their verdicts again at every new link.
+- [D1, E1: two dealers made honest hosts accuse each other](bug-d1-false-coins.md): a false coin is now a conflict, and the first cure would have let any lie pass.

@@ -61,7 +61,6 @@ _FOR_CHEATING = (Removal.SUSPENDED, Removal.EVICTED)
 _POINTS = {
     Outcome.SILENT: health.STALL,
     Outcome.MISBEHAVED: health.BREACH,
-    Outcome.DISPUTED: health.BREACH,
 }
 
 
@@ -350,6 +349,9 @@ class Core:
             attempt.members[seat].said_full = True
         elif ended.outcome is Outcome.DECLINED:
             self.health.note_decline(attempt.committee.members[seat], attempt.epoch, now_s)
+        elif ended.outcome is Outcome.DISPUTED:
+            # Two dealers can cause it, and must not be able to close every pair.
+            self.health.note_failure(attempt.committee.members, health.BREACH, now_s)
         elif ended.outcome in _POINTS:
             couple = attempt.couple(seat, ended.suspect)
             self.health.note_failure(couple, _POINTS[ended.outcome], now_s)

@@ -103,7 +103,7 @@ class Health:
         return members
 
     def note_failure(self, suspects: Sequence[bytes], points: int, now_s: float) -> None:
-        """Two suspects lose only their work together, so one cannot shut the other out."""
+        """Several suspects lose only their work together, so one cannot shut the other out."""
         self._add_points(frozenset(suspects), points, now_s)
 
     def note_decline(self, member: bytes, epoch: int, now_s: float) -> None:
@@ -139,6 +139,7 @@ class Health:
 
 def _circuit_names(committee: Committee, epoch: int) -> list[_Name]:
     return [
+        frozenset(committee.members),
         *map(frozenset, committee.couples),
         *(frozenset([key]) for key in committee.members),
         *((key, epoch) for key in committee.members),

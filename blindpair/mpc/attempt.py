@@ -83,9 +83,14 @@ class Outcome:
 
         A liar cannot compute the key of a false edge, so then the digest tells it nothing. The
         blinder keeps a dealer, who knows all the rest, from testing guesses against it.
+
+        A false coin may be the dealers' doing. So it too ends in a conflict, for a replay to judge.
         """
         view, side = self.attempt.assignment, self.attempt.side
-        result = digest("check", view.blinder, self.path, self.macs.differences(their_sums))
+        if self.macs.is_their_coin(self._their_coin):
+            result = digest("check", view.blinder, self.path, self.macs.differences(their_sums))
+        else:
+            result = _failing_digest(view, self.number)
         self.opening = check.Opening(result, seeds.check_salt(view.seed, view.blinder, self.number))
         # The statement covers the check's own messages too, or a judge could be given other ones.
         self.check_sent = self.macs.coin + self.sums
@@ -114,6 +119,11 @@ class Outcome:
         view = self.attempt.assignment
         round_hashes = b"".join([step.round_hashes(view.manifest) for step in self.exchanged])
         return transcript.blind(round_hashes, view.blinder, view.manifest, self.token[0])
+
+
+def _failing_digest(view: Assignment, step: int) -> bytes:
+    """It comes from our own seed, or the partner could commit to it too, and pass the check."""
+    return digest("false coin", view.blinder, view.seed, step.to_bytes(4, "little"))
 
 
 class Attempt:

@@ -66,7 +66,7 @@ class Disputed:
 
 @dataclass(frozen=True)
 class Aborted:
-    """The partner's coin or opening is false, unless both dealers lied. Nobody can be shown so."""
+    """The partner did not open its commitment. That is its own doing, but cannot be proved."""
 
     manifest: bytes
 
@@ -327,10 +327,8 @@ class Host:
                 continue
             elif self._round is Round.SUMS:
                 outcome.commit(note)
-            elif self._round is Round.COINS and outcome.macs.is_their_coin(note):
-                outcome.open_sums(note)
             elif self._round is Round.COINS:
-                events.append(self._fail(Aborted(attempt.manifest)))
+                outcome.open_sums(note)
         if self._round is Round.OPENINGS:
             self._checking = []
         else:

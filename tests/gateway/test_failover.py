@@ -4,6 +4,7 @@ from collections.abc import Callable
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.client.events import Accepted, Failed
 from blindpair.ledger.meter import SPARE_TOKENS
@@ -159,7 +160,7 @@ def test_without_the_rosters_word_a_question_goes_round_three_committees() -> No
     assert len({attempt.committee for attempt in person.attempts}) == MAX_COMMITTEES
 
 
-@pytest.mark.parametrize("outcome", [None, Outcome.SILENT, Outcome.MISBEHAVED, Outcome.DISPUTED])
+@pytest.mark.parametrize("outcome", [None, Outcome.SILENT, Outcome.MISBEHAVED])
 def test_a_pair_that_has_failed_gets_no_work_for_a_time_that_suits_the_fault(
     outcome: Outcome | None,
 ) -> None:
@@ -182,6 +183,22 @@ def test_a_pair_that_has_failed_gets_no_work_for_a_time_that_suits_the_fault(
     world.run_until(lambda: len(person.attempts) == 2)
     assert not is_used(0)
     assert is_used(60) == (outcome in (None, Outcome.SILENT))
+    assert person.is_answered
+
+
+def test_a_conflict_stops_its_committee_but_two_dealers_cannot_close_the_pair() -> None:
+    world = Rehearsal(seats=20)
+    person = midway(world)
+    first = person.attempts[0]
+    disputed = Ended(first.manifest, Outcome.DISPUTED, Seat.HOST_B)
+    world.core.hear(first.committee.hosts[0], disputed, world.now_s)
+    world.run_until(lambda: len(person.attempts) == 2)
+    other = next(key for key in world.roster.dealers if key not in first.committee.members)
+    reseated = replace(first.committee, dealers=(first.committee.dealers[0], other))
+    for after_s in (0, 66):
+        world.run(after_s)
+        assert not world.core.health.members(first.committee, world.roster.epoch, world.now_s)
+        assert world.core.health.members(reseated, world.roster.epoch, world.now_s)
     assert person.is_answered
 
 

@@ -12,7 +12,7 @@ from blindpair.model import reference
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment, Attempt
 from blindpair.mpc.dealer import Chunk, deal, sign_chunk
-from blindpair.mpc.host import Aborted, ChunksDiffer, Disputed, Event, Finished, Frame, Round
+from blindpair.mpc.host import ChunksDiffer, Disputed, Event, Finished, Frame, Round
 from blindpair.mpc.host_gates import HostGates
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
 from blindpair.mpc.kernel.script import Region
@@ -194,7 +194,9 @@ class Brawl:
             return
         outcome = self.rng.choice(live)
         self.asked[outcome.attempt.manifest].is_touched = True
-        if self.liar._round is Round.SUMS:
+        if self.liar._round is Round.COINS:
+            outcome.macs.coin = flipped(outcome.macs.coin, 0)
+        elif self.liar._round is Round.SUMS:
             engine.lie_in_sums(outcome, self.rng.getrandbits(8), self.rng.getrandbits(40))
         elif self.liar._round is Round.COMMITMENTS:
             miscount(outcome, self.rng.randbytes(32))
@@ -211,7 +213,7 @@ class Brawl:
         if self._note_at is not None and self._note_at < len(notes):
             notes[self._note_at] = flipped(notes[self._note_at], 0)
             self.asked[self.liar._checking[self._note_at].attempt.manifest].is_touched = True
-            self.has_broken_step |= self.liar._round in (Round.SUMS, Round.COMMITMENTS)
+            self.has_broken_step |= self.liar._round is not Round.OPENINGS
         if self._is_forging_drops and self.asked:
             dropped = tuple(self.rng.choices(sorted(self.asked), k=self.rng.randrange(3)))
             for manifest in (*dropped, *frame.dropped):
@@ -285,9 +287,9 @@ def test_a_bad_chunk_can_surface_at_any_point_of_a_check(side: Side) -> None:
         assert engine.convicted(committee, spoilt, records) == set()
 
 
-@pytest.mark.parametrize(("part", "ending"), [("a coin", Aborted), ("a DPF", Disputed)])
-def test_two_dealers_cannot_get_a_host_convicted(part: str, ending: type) -> None:
-    """They can make a true coin look false, though. So `Aborted` does not prove who cheated."""
+@pytest.mark.parametrize("part", ["a coin", "a DPF"])
+def test_two_dealers_cannot_get_a_host_convicted(part: str) -> None:
+    """Nor accused: they can make a true coin look false, but that is a conflict like any other."""
     committee = Committee(TINY, 1)
     request = committee.ask("help", 1, 1)
     records, steps = engine.records(committee, request), engine_for(TINY).chunks(request.asker.job)
@@ -302,7 +304,7 @@ def test_two_dealers_cannot_get_a_host_convicted(part: str, ending: type) -> Non
 
     committee.on_chunk = on_chunk
     committee.run()
-    assert isinstance(request.endings[Side.A], ending)
+    assert isinstance(request.endings[Side.A], Disputed)
     for side in Side:
         if evidence := records[side.other].evidence():
             view, key = request.assignments[side], committee.host_signers[side].public

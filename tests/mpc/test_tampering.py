@@ -150,7 +150,7 @@ def an_unsigned_check_value(case: Case) -> None:
     case.run_to_any_opening()
     engine.run_to_round(case.committee, case.cheater, Round.COMMITMENTS if at is None else at)
     engine.rewrite_frames(case.committee, case.cheater, changes)
-    if at in (Round.COINS, Round.OPENINGS):
+    if at is Round.OPENINGS:
         case.committee.exchange()
         assert isinstance(case.request.endings[case.cheater.other], Aborted)
         return

@@ -25,7 +25,6 @@ from blindpair.mpc import host as host_module
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.attempt import Assignment, Cohort
 from blindpair.mpc.host import (
-    Aborted,
     ChunksDiffer,
     Disputed,
     Dropped,
@@ -44,7 +43,7 @@ from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES, MacCheck
 from blindpair.mpc.replay import BadEvidence, Evidence, deviated
 from blindpair.protocol import envelopes
 from blindpair_lab.bench.committee import Committee, Request
-from blindpair_lab.cheating.cheaters import flipped
+from blindpair_lab.cheating.cheaters import flipped, miscount
 from tests.support import engine
 from tests.support.engine import FIRST_OPENING, FIRST_TOKEN_EXCHANGE, TINY, convicts, run_until
 from tests.support.traps import Remove
@@ -144,18 +143,33 @@ def _frames_from_a(committee: Committee) -> list[Frame]:
     return frames
 
 
-def test_choosing_the_subsets_with_a_false_coin(defended: bool, remove: Remove) -> None:
-    """Even then the check fails, since the dealers used the true coin. Nobody honest is framed."""
-    remove(MacCheck, "is_their_coin", lambda self, coin: True)
+def _after_a_false_coin() -> tuple[Committee, Request, attempt.Outcome, attempt.Outcome]:
+    """Host B has sent it, and neither host has yet sent its commitment. A's outcome comes first."""
     committee, request = _at_the_last_opening()
-    records = engine.records(committee, request)
     macs = engine.run_to_round(committee, Side.B, Round.COINS).macs
     macs.coin = macs.coin[::-1]
-    _, sums, *later = _frames_from_a(committee)
-    assert any(sums.notes[0]) != defended
-    assert any(frame.signature for frame in later) != defended
-    assert isinstance(request.endings[Side.A], Aborted if defended else Disputed)
-    assert engine.convicted(committee, request, records) == (set() if defended else {Side.B})
+    of_b = engine.run_to_round(committee, Side.B, Round.COMMITMENTS)
+    return committee, request, committee.hosts[Side.A]._checking[0], of_b
+
+
+def test_choosing_the_subsets_with_a_false_coin(defended: bool, remove: Remove) -> None:
+    """Host A commits to nothing that depends on those subsets, and nobody honest is framed."""
+    remove(MacCheck, "is_their_coin", lambda self, coin: True)
+    committee, request, of_a, _ = _after_a_false_coin()
+    records = engine.records(committee, request)
+    failing = attempt._failing_digest(of_a.attempt.assignment, of_a.number)
+    assert (of_a.opening.digest == failing) == defended
+    committee.run()
+    assert isinstance(request.endings[Side.A], Disputed)
+    assert engine.convicted(committee, request, records) == {Side.B}
+
+
+def test_foreseeing_the_digest_for_a_false_coin(defended: bool, remove: Remove) -> None:
+    remove(attempt, "_failing_digest", lambda view, step: digest("false coin", view.blinder))
+    committee, request, _, of_b = _after_a_false_coin()
+    miscount(of_b, attempt._failing_digest(of_b.attempt.assignment, of_b.number))
+    committee.run()
+    assert bool(request.released[Side.A]) != defended
 
 
 @pytest.mark.parametrize("at", [0, COIN_BYTES], ids=["coin", "sums"])
@@ -185,8 +199,11 @@ def test_watching_a_failed_request_run_on(failure: str, defended: bool, remove: 
     committee, request = _at_the_last_opening(tokens=3)
     if failure == "a false word":
         engine.lie(committee, Side.B, 0, 1)
+    elif failure == "a false coin":
+        macs = engine.run_to_round(committee, Side.B, Round.COINS).macs
+        macs.coin = macs.coin[::-1]
     else:
-        engine.run_to_round(committee, Side.B, Round.COINS if "coin" in failure else Round.OPENINGS)
+        engine.run_to_round(committee, Side.B, Round.OPENINGS)
         engine.rewrite_frames(
             committee, Side.B, lambda frame: {"notes": tuple(note[::-1] for note in frame.notes)}
         )
@@ -483,8 +500,8 @@ def _used_memory(*form: Any, **options: Any) -> np.ndarray:
 @pytest.mark.parametrize(
     ("name", "path", "pinned"),
     [
-        *(("tiny", path, "13 dab0383afa04fec6aaae88e093975a49") for path in supported_paths()),
-        ("small", None, "13 0ddc342461ed7d0f0d1e19215835348b"),
+        *(("tiny", path, "14 dab0383afa04fec6aaae88e093975a49") for path in supported_paths()),
+        ("small", None, "14 0ddc342461ed7d0f0d1e19215835348b"),
     ],
 )
 def test_preprocessing_and_shares_are_the_same_on_every_processor(

@@ -1,7 +1,6 @@
-"""Two dealers, with a member's code, have every honest host suspended, at no cost to themselves.
+"""Two dealers, with a member's code, cannot have honest hosts suspended at no cost to themselves.
 
-They alter the digests of the check's coins alike. Each honest host then finds its partner's coin
-false, and complains of deliberate misconduct. A client may seat its dealers beside any pair.
+They alter the digests of the check's coins alike, and their client seats them beside every pair.
 """
 
 import asyncio
@@ -23,7 +22,6 @@ from blindpair_lab.cheating import cheaters
 from blindpair_lab.cheating.cheaters import flipped
 from tests.bugs.disputes.test_escapes import running
 from tests.support.asking import MODEL
-from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 from tests.support.waiting import eventually
 
@@ -39,7 +37,6 @@ class FalseCoins(Dealer):
         yield from true
 
 
-@known_bug("D1", "")
 def test_two_dealers_cannot_make_honest_hosts_accuse_each_other() -> None:
     rig = Rig()
     dealers = rig.committee().dealers
@@ -56,7 +53,6 @@ def test_two_dealers_cannot_make_honest_hosts_accuse_each_other() -> None:
     assert not framed, f"{len(framed)} of 6 honest hosts are accused, and {len(blamed)} dealers"
 
 
-@known_bug("D1", "")
 def test_two_dealers_cannot_have_honest_hosts_suspended(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,8 +1,7 @@
-"""Two dealers make honest hosts accuse each other of deliberate misconduct.
+"""Two dealers cannot make honest hosts accuse each other of deliberate misconduct.
 
-Both dealers misstate the digests of the hosts' coins in the first step. Each host then takes its
-partner's true coin for a false one, and signs a deliberate complaint. The dealers sign nothing that
-anyone can hold against them, and a dishonest client can seat them beside any pair.
+Both misstate the digests of the hosts' coins in the first step, so that each host takes its
+partner's true coin for a false one. A dishonest client can seat them beside any pair.
 """
 
 from collections.abc import Iterator
@@ -16,7 +15,6 @@ from blindpair.protocol.config import Role
 from blindpair.registry.suspension import separated, suspended
 from blindpair.volunteer.channels import Engine
 from tests.support.asking import MODEL
-from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 
 
@@ -49,7 +47,6 @@ def _ask_every_honest_pair(rig: Rig, liars: tuple[bytes, bytes]) -> list[tuple[b
     return pairs
 
 
-@known_bug("E1", "")
 def test_two_dealers_cannot_break_up_every_honest_pair() -> None:
     rig, liars = _two_lying_dealers()
     pairs = _ask_every_honest_pair(rig, liars)
@@ -57,7 +54,6 @@ def test_two_dealers_cannot_break_up_every_honest_pair() -> None:
     assert not broken, f"{len(broken)} of {len(pairs)} honest pairs are separated for an hour"
 
 
-@known_bug("E1", "")
 def test_two_dealers_cannot_have_honest_hosts_suspended() -> None:
     rig, liars = _two_lying_dealers()
     for epoch in range(2, 10):
