@@ -19,13 +19,13 @@ def test_one_volunteer_cannot_suspend_a_dealer_by_changing_its_key() -> None:
     """It takes hosts of six groups. Each complaint here has standing when it is made."""
     federation = Federation().populate(41)
     victim, directory, start_s = (
-        federation.machines[-1],
+        federation.machines[-2],
         Directory(federation.config),
         int(time.time()),
     )
     for epoch in range(1, 8):
         now_s = start_s + 300 * epoch
-        host = federation.add(Role.VOLUNTEER, "gate/mallory", address="x:1")
+        host = federation.add(Role.VOLUNTEER, "lender5/mallory", address="x:1")
         listing = replace(federation.listing(epoch), starts_at_s=now_s)
         directory.add_roster(federation.sign(listing))
         assert directory.newest.partner(host.key)
