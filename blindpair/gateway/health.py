@@ -62,7 +62,7 @@ class Volunteer:
 
 Hosts = tuple[bytes, bytes]
 Pair = tuple[Volunteer, Volunteer]
-_Name = frozenset[bytes] | tuple[bytes, int]  # one member, a couple, or a member in one epoch
+_Name = frozenset[bytes] | tuple[bytes, int]  # one, two or all members, or one in one epoch
 
 
 @dataclass(slots=True)
