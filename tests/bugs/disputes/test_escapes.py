@@ -271,7 +271,7 @@ def test_a_clients_false_objections_do_not_make_a_host_drop_true_evidence(tmp_pa
     asyncio.run(play())
 
 
-@known_bug("D8", "")
+@known_bug("D8", "may work 45 s after the lie")
 def test_a_witness_on_a_slow_line_is_heard(tmp_path: Path) -> None:
     """Nobody interferes. The lie comes late in a usual answer, whose preprocessing takes 24 s at
     3 Mbit/s. The second hearing halves the line after 8 s, and each judge gives up after 30."""
@@ -284,7 +284,7 @@ def test_a_witness_on_a_slow_line_is_heard(tmp_path: Path) -> None:
     asyncio.run(play())
 
 
-@known_bug("D8", "")
+@known_bug("D8", "may work 45 s after the lie")
 def test_a_lie_in_a_committee_of_the_last_epoch_is_judged(tmp_path: Path) -> None:
     """Registries forget an epoch two deadlines after its end. Gateways and volunteers forget it
     only when another roster comes, 120 s later by default, and "Try again" names such committees.

@@ -27,7 +27,7 @@ from tests.support.rig import Rig
 from tests.support.waiting import eventually
 
 
-@known_bug("D13", "")
+@known_bug("D13", r"\d+ secrets and \d+ MB stay")
 def test_a_volunteer_that_pauses_keeps_nothing_of_its_shift(tmp_path: Path) -> None:
     """`--hours` and `--monthly-gb` make a new node for each shift. `gc.freeze` has put the last one
     beyond the collector, with its rosters, and the seeds and transcripts of its last attempts."""
@@ -78,7 +78,7 @@ def test_a_verdict_outlasts_three_minutes_without_registries(
     asyncio.run(play())
 
 
-@known_bug("D15b", "")
+@known_bug("D15b", "tokens do not conflict")
 def test_false_round_hashes_are_proof_however_the_liar_pads_them() -> None:
     """SECURITY.md lists this. The gateway sees the conflict, and what it sends on is no proof."""
     rig = Rig()
@@ -95,7 +95,12 @@ def test_false_round_hashes_are_proof_however_the_liar_pads_them() -> None:
 
 
 @pytest.mark.parametrize(
-    "name", ["tiny", "dictionary", pytest.param("small", marks=known_bug("D8", ""))]
+    "name",
+    [
+        "tiny",
+        "dictionary",
+        pytest.param("small", marks=known_bug("D8", r"assert \(8 \* \d+\) <= ")),
+    ],
 )
 def test_a_judge_takes_the_transcript_of_a_usual_answer(name: str) -> None:
     """On `small` it is 211 MB, so no lie that is told after the prompt can be judged."""

@@ -43,7 +43,7 @@ def peak_mb(process: subprocess.Popen[bytes]) -> float:
     ("memory_mb", "length", "has_retries"),
     [(200, 300, False), (200, 300, True), (600, 300, True)],
 )
-@known_bug("D13", "")
+@known_bug("D13", r"assert [\d.]+ <= [26]00")
 def test_a_full_volunteer_keeps_to_its_memory(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, memory_mb: int, length: int, has_retries: bool
 ) -> None:

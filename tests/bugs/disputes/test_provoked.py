@@ -80,7 +80,7 @@ def test_a_dealer_cannot_make_two_honest_hosts_accuse_each_other(
     asyncio.run(play())
 
 
-@known_bug("D7", "")
+@known_bug("D7", "MB; link kept")
 def test_one_frame_of_a_partners_neither_freezes_a_host_nor_takes_its_memory() -> None:
     """`dropped` has no limit. The frame is lawful, so it can be sent again and again."""
     rig = Rig()

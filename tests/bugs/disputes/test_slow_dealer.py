@@ -18,7 +18,9 @@ from tests.support.known_bugs import known_bug
 from tests.support.waiting import eventually
 
 
-@pytest.mark.parametrize("upload_mbit_s", [pytest.param(2, marks=known_bug("D14", "")), 4])
+@pytest.mark.parametrize(
+    "upload_mbit_s", [pytest.param(2, marks=known_bug("D14", "SILENT.*DEALER_B")), 4]
+)
 def test_a_dealer_on_a_slow_line_starts_its_host(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, upload_mbit_s: int
 ) -> None:

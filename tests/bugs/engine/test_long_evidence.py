@@ -63,7 +63,7 @@ async def _hear(charge: Submission, witness: Submission) -> object:
 
 @pytest.mark.parametrize(
     "prompt_bytes",
-    [60, pytest.param(600, marks=known_bug("E2", ""))],
+    [60, pytest.param(600, marks=known_bug("E2", "the frame is too large"))],
     ids=["short, as a control", "usual"],
 )
 def test_a_signed_lie_is_convicted_on_small(

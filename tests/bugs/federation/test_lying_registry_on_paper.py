@@ -74,7 +74,7 @@ class Liar(Chamber):
             self.meddle()
 
 
-@known_bug("F8", "")
+@known_bug("F8", "nothing signed in 900 s")
 def test_a_registry_that_withholds_its_vote_does_not_stop_the_rosters() -> None:
     """After 15 minutes without one, the last roster has expired and nobody can ask."""
     chamber = Liar()
@@ -85,7 +85,7 @@ def test_a_registry_that_withholds_its_vote_does_not_stop_the_rosters() -> None:
     )
 
 
-@known_bug("F8", "")
+@known_bug("F8", r"\d+ of \d+ pairs cannot work")
 def test_one_registry_cannot_make_hosts_of_machines_that_nobody_can_reach() -> None:
     """They send heartbeats, so they are never removed, and every pair with one of them is dead."""
     chamber = Liar()
@@ -101,7 +101,7 @@ def test_one_registry_cannot_make_hosts_of_machines_that_nobody_can_reach() -> N
     assert not dead, f"{dead} of {len(pairs)} pairs cannot work"
 
 
-@known_bug("F8", "")
+@known_bug("F8", r"1 == 1 and \{<RosterVersion>\} != ")
 def test_a_wiped_registry_beside_a_liar_signs_no_second_roster_of_one_version() -> None:
     chamber = Chamber(4)
     while not all(each.reveal for each in chamber.statements):

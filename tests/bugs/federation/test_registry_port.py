@@ -51,7 +51,7 @@ async def is_let_in(registry: Registry) -> bool:
     return False
 
 
-@known_bug("F4", "")
+@known_bug("F4", "sockets are held 30 s after")
 async def test_a_stranger_that_asks_for_files_and_hangs_up_leaves_nothing_behind(
     registries: Registries, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -88,7 +88,7 @@ async def test_a_stranger_that_asks_for_files_and_hangs_up_leaves_nothing_behind
     )
 
 
-@known_bug("F5", "")
+@known_bug("F5", r"assert \d+ <= 1\b")
 async def test_an_invitation_for_one_machine_holds_one_link(registries: Registries) -> None:
     """A new key at the same address replaces the presence, but the old link is served for ever."""
     federation, held = registries.federation, list[Link]()

@@ -10,7 +10,7 @@ from tests.support.federation import Federation
 from tests.support.known_bugs import known_bug
 
 
-@known_bug("F16", "")
+@known_bug("F16", "the epoch lasts on")
 def test_an_epoch_dated_tomorrow_does_not_last_until_then() -> None:
     """Meanwhile machines are removed, and none is ever added."""
     federation, now_s = Federation().populate(8), int(time.time())
@@ -18,4 +18,4 @@ def test_an_epoch_dated_tomorrow_does_not_last_until_then() -> None:
     directory = Directory(federation.config)
     directory.add_roster(federation.sign(listing))
     is_wanted = Attendance(directory, 0).wants_new_epoch(directory.newest, now_s + 3600)
-    assert is_wanted
+    assert is_wanted, "the epoch lasts on"

@@ -10,7 +10,7 @@ from tests.support.known_bugs import known_bug
 
 
 @pytest.mark.parametrize("seed", [402209, 80347027])
-@known_bug("H7", "")
+@known_bug("H7", r"ends: failed \(the answer did not finish")
 def test_nothing_fails_without_a_fault(seed: int) -> None:
     [result] = simulate([seed], 1)
     assert not any(name.startswith("fault") for name in result.tally)

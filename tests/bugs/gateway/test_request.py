@@ -25,7 +25,7 @@ from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
 
 
-@known_bug("G4", "")
+@known_bug("G4", "did not finish within 90 s; the gateway said")
 def test_an_answer_goes_on_if_its_gateway_alone_has_lost_the_volunteers() -> None:
     """Its status says nothing of that, so no client ever leaves it for the well one."""
     world = Rehearsal(gateways=2)
@@ -38,7 +38,7 @@ def test_an_answer_goes_on_if_its_gateway_alone_has_lost_the_volunteers() -> Non
     assert person.is_answered, f"{person.request.error}; the gateway said {cut_off.status}"
 
 
-@known_bug("G4", "")
+@known_bug("G4", "the network is busy")
 def test_clients_leave_a_gateway_that_alone_has_lost_the_registries() -> None:
     """It has not heard of the new epoch, so it calls itself busy to all, while the other idles."""
     world = Rehearsal(gateways=2)
@@ -53,7 +53,7 @@ def test_clients_leave_a_gateway_that_alone_has_lost_the_registries() -> None:
     assert all(each.is_answered for each in people), {str(each.request.error) for each in people}
 
 
-@known_bug("G11", "")
+@known_bug("G11", "did not finish within 90 s, after")
 def test_on_a_quiet_day_a_retry_is_moved_off_a_slow_pair_too() -> None:
     """`is_blind` forbids it, although this retry followed a lost host and has tried no other."""
     world = Rehearsal(volunteers=24)
@@ -111,7 +111,7 @@ def test_a_refusal_stays_free_however_many_others_follow(monkeypatch: pytest.Mon
     assert not world.ledger.meters, "the client was told that it was refused, and is charged"
 
 
-@known_bug("O4", "")
+@known_bug("O4", "s from its acceptance, and got")
 def test_a_wait_for_the_ledger_does_not_use_up_the_time_of_an_accepted_answer() -> None:
     """The answer takes 50 s. It is accepted after 43 s, and given up 45 s later."""
     world = Rehearsal()
@@ -128,7 +128,7 @@ def test_a_wait_for_the_ledger_does_not_use_up_the_time_of_an_accepted_answer() 
     assert person.is_answered, f"it had {had_s} s from its acceptance, and got {len(person.text)}"
 
 
-@known_bug("K(e)", "")
+@known_bug("K(e)", "the two open ones took")
 def test_the_clients_of_a_dead_gateway_go_to_the_one_that_stands_by() -> None:
     """Otherwise the open ones carry its load, for the minute that it stays on the roster."""
     roster = Rehearsal(gateways=4, seats_per_gateway=8).roster
@@ -145,7 +145,7 @@ def test_the_clients_of_a_dead_gateway_go_to_the_one_that_stands_by() -> None:
     assert moved[standby.key] > 0, f"the two open ones took {sorted(moved.values())}"
 
 
-@known_bug("H7", "")
+@known_bug("H7", "did not finish within 90 s")
 def test_a_long_answer_is_not_admitted_on_a_guess_that_was_just_seen_to_be_wrong() -> None:
     """As seed 402209. Fewer than a third of the pairs have been measured, so all that is ignored.
 
@@ -162,7 +162,7 @@ def test_a_long_answer_is_not_admitted_on_a_guess_that_was_just_seen_to_be_wrong
 
 
 @pytest.mark.parametrize("write_s", [0.75, 1.75])
-@known_bug("G9", "")
+@known_bug("G9", r"assert 1\.5 == ")
 def test_the_reported_wait_for_a_batch_is_the_wait_until_the_committee_starts(
     write_s: float,
 ) -> None:

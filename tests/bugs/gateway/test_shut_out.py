@@ -50,7 +50,7 @@ def test_unsound_envelopes_do_not_open_the_circuits_of_honest_hosts() -> None:
     assert lost == 0, f"{len(tokens)} tokens shut out {lost} of {len(people)}, over eight minutes"
 
 
-@known_bug("G5", "")
+@known_bug("G5", r"assert \[\d+.*\] == \[\]")
 def test_one_answer_that_cannot_finish_closes_the_gateway_to_nobody() -> None:
     """With under ten answers running, the one furthest behind sets the limit, even below zero.
 

@@ -22,7 +22,7 @@ from tests.support.known_bugs import known_bug
 
 
 @pytest.mark.asyncio
-@known_bug("G10", "")
+@known_bug("G10", "lets one volunteer ask for")
 async def test_a_flood_of_small_outputs_takes_a_small_share_of_the_server(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

@@ -162,7 +162,7 @@ async def test_a_disk_from_before_a_restore_does_not_displace_the_new_ledger(
         assert await read_within(ledger, "charge", 60) == b"saved"
 
 
-@known_bug("L8", "")
+@known_bug("L8", "the ledger is still down")
 async def test_two_healthy_replicas_go_on_when_the_third_has_long_been_gone(
     tmp_path: Path,
 ) -> None:
@@ -202,7 +202,7 @@ async def test_a_write_off_works_if_the_replica_was_lost_while_another_rejoined(
         assert await read_within(ledger, "charge", 90) == b"saved"
 
 
-@known_bug("L12", "")
+@known_bug("L12", r"assert \[<Step\.RESUME")
 def test_a_replica_with_an_old_log_is_not_started_as_a_voter() -> None:
     """The letter of the rule. No saved entry was lost by it: only the furthest log can be
     elected.

@@ -49,7 +49,7 @@ async def longest_outage_s(apart: Apart, addresses: tuple[str, ...], seconds: fl
         return max(longest_s, time.monotonic() - last_s)
 
 
-@known_bug("L7", "")
+@known_bug("L7", r"assert [\d.]+ < 5\b")
 def test_the_ledger_serves_while_an_amendment_replaces_a_replica(apart: Apart) -> None:
     """The leaver stops and the first group restarts in the same second, before the newcomer has a
     vote. Recovery then needs the other survivor, which has the old addresses until its turn."""

@@ -32,7 +32,7 @@ def test_a_restarted_host_does_not_rest_until_it_calls_its_partner_silent() -> N
     assert throttle_after(13, 3, cores=0.4).rest_after_reading(Peer.HOST_A, 20) < SILENCE_S
 
 
-@known_bug("O5", "")
+@known_bug("O5", r"assert \[Capacity\(")
 def test_a_model_that_is_not_in_force_takes_no_seats() -> None:
     """The roster still promises them, so gateways send retries that are then turned away as
     FULL.

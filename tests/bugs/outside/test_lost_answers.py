@@ -44,7 +44,7 @@ def test_an_answer_outlives_three_volunteers_that_leave_at_an_amendment(change: 
     assert person.is_answered, person.request.error
 
 
-@known_bug("O4", "")
+@known_bug("O4", r"given up [\d.]+ s after acceptance")
 def test_an_accepted_request_gets_its_90_seconds() -> None:
     """The client counts from sending, so the wait for admission is taken from the answer's time."""
     world = Rehearsal()
@@ -91,7 +91,7 @@ def test_an_answer_outlives_three_restarts_of_its_gateway() -> None:
     assert person.is_answered, person.request.error
 
 
-@known_bug("O7", "")
+@known_bug("O7", "did not finish within 90 s")
 def test_a_request_that_nobody_accepted_is_told_when_to_come_back() -> None:
     """Its gateway died before deciding. The next is busy, and the client hides that for 88 s."""
     world = Rehearsal(gateways=2)
