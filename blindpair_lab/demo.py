@@ -88,7 +88,7 @@ def _heading(console: Console, text: str) -> None:
 async def _ask(network: Network) -> tuple[str, Audit]:
     settings = client_settings.load(network.layout.client_file)
     config, answer = decode_config(read_file(settings.config)), ""
-    async with Caller() as caller, follow(config, settings.mirrors, caller) as mirror:
+    async with Caller() as caller, follow(config, caller) as mirror:
         client = Client(mirror, Wallet(settings.code, caller, batch=1), caller)
         with contextlib.ExitStack() as stack:
             stack.callback(client.hang_up)

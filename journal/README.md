@@ -134,3 +134,7 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [F1, F1b: made-up complaints suspended every honest volunteer](bug-f1-made-up-complaints.md): a registry believed what another had written to the ledger.
 - [D11: a verdict was lost if no registry answered for 180 s](bug-d11-a-lost-verdict.md): judges now tell their verdicts again at every new link.
 - [D1, E1: two dealers made honest hosts accuse each other](bug-d1-false-coins.md): a false coin is now a conflict, and the first cure would have let any lie pass.
+- [C5, and the clients' half of F7: one relay marked an asker with an old epoch, or hid the honest relay](bug-c5-one-relay-marks-an-asker.md)
+- [C16, the clients' half: a relay that was removed went on seeing addresses](bug-c16-clients-and-a-former-relay.md)
+- [C15: a replayed chain of amendments stopped a client](bug-c15-a-replayed-chain.md)
+- [C6: one relay crashed the page](bug-c6-one-relay-crashed-the-page.md)

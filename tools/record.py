@@ -225,7 +225,7 @@ async def _ask_for(
 ) -> None:
     config = decode_config(await asyncio.to_thread(Path(member.config).read_bytes))
     arrivals, ends_at_s, tasks = Random(seed), time.monotonic() + seconds, []
-    async with Caller() as caller, follow(config, member.mirrors, caller) as mirror:
+    async with Caller() as caller, follow(config, caller) as mirror:
         wallet_file = Path(member.dir) / f"{seed}-{settings.WALLET_FILE}"
         asker = _Asker(member.code, caller, wallet_file, Random(~seed), twice)
         _outbid_on_replays(asker)

@@ -1,6 +1,6 @@
 """Asking Blindpair a question.
 
-    async with Caller() as caller, follow(config, mirror_urls, caller) as mirror:
+    async with Caller() as caller, follow(config, caller) as mirror:
         async with Client(mirror, Wallet(code, caller), caller) as client:
             async for piece in client.ask("May my landlord ...", seed=1, max_tokens=300):
                 show(piece.text)
@@ -223,7 +223,7 @@ async def connect(
     config = decode_config(read_file(settings.config))
     async with Caller() as caller:
         wallet = Wallet(settings.code, caller, Path(settings.dir, WALLET_FILE), batch, on_wait)
-        async with follow(config, settings.mirrors, caller, settings.config) as mirror:
+        async with follow(config, caller, settings.config) as mirror:
             async with Client(mirror, wallet, caller) as client:
                 yield client
             if await wallet.is_low():

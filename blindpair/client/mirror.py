@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import time
+from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from blindpair.base.codec import encode
@@ -12,7 +15,7 @@ from blindpair.base.errors import BlindpairError, Outdated, Unavailable
 from blindpair.net.calls import Caller
 from blindpair.net.folder import write_if_room
 from blindpair.net.member import background
-from blindpair.protocol.config import Config, Role
+from blindpair.protocol.config import Config, Group
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MAX_ROSTER_BYTES,
@@ -29,25 +32,36 @@ _MOST_PERIOD_S = 15.0
 _MACHINES_PER_S = 100
 _LEAST_GAP_S = 1.0
 _FETCH_TIMEOUT_S = 5.0
-_MIRRORS_TRIED_MAX = 5
+_RELAYS_HEARD = 2
+_RELAYS_TRIED_MAX = 5
+
+
+@dataclass
+class _Relay:
+    """Our last call to one group's relay."""
+
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    ended_at_s: float = -math.inf  # monotonic
+    began_at_s: float = 0.0  # Unix time, which goes on while a device sleeps
+    epoch: int | None = None  # of the roster that it served, unless it failed
 
 
 class Mirror:
-    """`urls` are needed only for the first roster, which names the relays itself.
+    """It calls only the relays that `config` names, since a group could enrol any number of others.
 
     `config` is the latest that we know of, and no roster of an earlier one is taken. `config_file`
-    keeps it for the next run.
+    keeps it for the next run. `spare_urls` are for an operator whose configuration may be older
+    than every relay that is left. An asker has none, since they would see her address.
     """
 
     def __init__(
-        self, config: Config, urls: Sequence[str], caller: Caller, config_file: str = ""
+        self, config: Config, caller: Caller, config_file: str = "", spare_urls: Sequence[str] = ()
     ) -> None:
-        self.config, self._urls, self._caller = config, urls, caller
-        self._config_file = config_file
+        self.config, self._caller = config, caller
+        self._config_file, self._spare_urls = config_file, spare_urls
         self._outdated: Outdated | None = None
         self._roster: Roster | None = None
-        self._lock = asyncio.Lock()
-        self._tried_at_s = -_LEAST_GAP_S
+        self._relays: defaultdict[str, _Relay] = defaultdict(_Relay)  # by group
 
     @property
     def roster(self) -> Roster:
@@ -56,12 +70,25 @@ class Mirror:
             raise self._outdated or Unavailable(reason)
         return self._roster
 
+    @property
+    def is_confirmed(self) -> bool:
+        """Whether two groups' relays have just served our epoch.
+
+        One alone could hold us in a past epoch, whose number would then mark our question.
+        """
+        recent_s = self._period_s + _LEAST_GAP_S
+        agree = [
+            relay.epoch == self.roster.epoch and abs(time.time() - relay.began_at_s) <= recent_s
+            for relay in self._relays.values()
+        ]
+        return sum(agree) >= _RELAYS_HEARD
+
     async def refresh(self) -> Roster:
-        """The newest roster that is to be had. Those who call at once share one download."""
-        async with self._lock:
-            if time.monotonic() - self._tried_at_s >= _LEAST_GAP_S:
-                await self._fetch_from_any()
-                self._tried_at_s = time.monotonic()
+        """The newest roster that is to be had. Those who call at once share their downloads."""
+        await self._hear_relays()
+        for url in self._spare_urls if self._roster is None else ():
+            if await self._fetch_from(url) is not None:
+                break
         return self.roster
 
     async def require_fresh(self) -> None:
@@ -73,34 +100,51 @@ class Mirror:
             (await self.refresh()).check_fresh(time.time())
 
     async def keep_fresh(self) -> None:
-        """By the clock alone: a download at the time of a question would give that time away."""
-        while True:
-            period_s = len(self.roster.listing.machines) / _MACHINES_PER_S
-            await asyncio.sleep(min(max(period_s, _LEAST_PERIOD_S), _MOST_PERIOD_S))
-            await self.refresh()
+        """By the clock alone: a download at the time of a question would give that time away.
 
-    async def _fetch_from_any(self) -> None:
-        """A client that starts afresh hears two relays.
-
-        One alone could give it the previous epoch, whose number would then mark its question.
+        No round waits for the one before, or a slow relay could keep us from hearing the others.
         """
-        is_current = self._roster and time.time() < self._roster.listing.expires_at_s
-        wanted, tried = 1 if is_current else 2, set[str]()
-        while wanted and len(tried) < _MIRRORS_TRIED_MAX and (urls := self._known_urls() - tried):
-            tried.add(url := random.choice(sorted(urls)))
-            try:
-                if not await self._amend_from(url):
-                    data = await self._get(url + MIRROR_PATH)
-                    self._adopt(open_roster(self.config, data, time.time()))
-                wanted -= 1
-            except Outdated as outdated:
-                self._outdated = outdated
-            except BlindpairError:
-                continue
+        async with asyncio.TaskGroup() as rounds:
+            while True:
+                await asyncio.sleep(self._period_s)
+                rounds.create_task(self._hear_relays())
 
-    def _known_urls(self) -> set[str]:
-        relays = self._roster.serving(Role.RELAY) if self._roster else []
-        return {*self._urls, *self.config.relays, *(relay.url for relay in relays)}
+    @property
+    def _period_s(self) -> float:
+        period_s = len(self.roster.listing.machines) / _MACHINES_PER_S
+        return min(max(period_s, _LEAST_PERIOD_S), _MOST_PERIOD_S)
+
+    async def _hear_relays(self) -> None:
+        """Those of two groups. A reply may bring an amendment, which names other relays."""
+        wanted, tried = _RELAYS_HEARD, set[str]()
+        while wanted and len(tried) < _RELAYS_TRIED_MAX:
+            untried = [g for g in self.config.groups if g.relay_url and g.name not in tried]
+            if not untried:
+                return
+            groups = random.sample(untried, min(wanted, len(untried)))
+            tried |= {group.name for group in groups}
+            wanted -= sum(await asyncio.gather(*map(self._hear, groups)))
+
+    async def _hear(self, group: Group) -> bool:
+        relay = self._relays[group.name]
+        async with relay.lock:
+            if time.monotonic() - relay.ended_at_s >= _LEAST_GAP_S:
+                began_at_s = time.time()
+                relay.epoch = await self._fetch_from(group.relay_url)
+                relay.began_at_s, relay.ended_at_s = began_at_s, time.monotonic()
+        return relay.epoch is not None
+
+    async def _fetch_from(self, url: str) -> int | None:
+        """The epoch that the relay serves, unless it fails or is behind."""
+        try:
+            if not await self._amend_from(url):
+                data = await self._get(url + MIRROR_PATH)
+                self._adopt(open_roster(self.config, data, time.time()))
+        except BlindpairError as error:
+            if isinstance(error, Outdated):
+                self._outdated = error
+            return None
+        return self.roster.epoch
 
     async def _amend_from(self, url: str) -> bool:
         """Whether the mirror's epoch is ours. Then its certificate is all that we lack."""
@@ -128,11 +172,9 @@ class Mirror:
 
 
 @contextlib.asynccontextmanager
-async def follow(
-    config: Config, urls: Sequence[str], caller: Caller, config_file: str = ""
-) -> AsyncIterator[Mirror]:
+async def follow(config: Config, caller: Caller, config_file: str = "") -> AsyncIterator[Mirror]:
     """A mirror that has a roster, and keeps it fresh for as long as the block runs."""
-    mirror = Mirror(config, urls, caller, config_file)
+    mirror = Mirror(config, caller, config_file)
     await mirror.refresh()
     async with background(mirror.keep_fresh()):
         yield mirror

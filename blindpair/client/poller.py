@@ -1,6 +1,7 @@
 """The shell around a session: it sends the polls, with requests aboard or without."""
 
 import asyncio
+import math
 import random
 import time
 from collections import deque
@@ -37,6 +38,8 @@ class Poller:
         self._session = Session(mirror.roster, random.SystemRandom(), first_at_s, gateway, is_early)
         self._statuses: dict[bytes, GatewayStatus] = {}
         self._aboard: deque[_Aboard] = deque()
+        self._is_boarding = False  # A request waits until our epoch is confirmed.
+        self._gateway_epoch, self._heard_at_s = 0, -math.inf
         self.task = asyncio.create_task(self._run())
 
     @property
@@ -61,6 +64,7 @@ class Poller:
     def carry(self, request: Request, on_change: Callable[[], None]) -> None:
         """Send its polls until it is over. `request` keeps its time by `time.monotonic`."""
         self._aboard.append(_Aboard(request, on_change))
+        self._is_boarding = True
         self.prolong()
 
     def drop(self, request: Request) -> None:
@@ -87,7 +91,19 @@ class Poller:
             on_change()
         self._aboard = deque(each for each in self._aboard if not each.request.is_over)
         self._aboard.rotate()
-        return self._aboard[0] if self._aboard and self._session.is_placed else None
+        self._is_boarding = self._is_boarding and not self._is_epoch_confirmed()
+        is_ready = self._session.is_placed and not self._is_boarding
+        return self._aboard[0] if self._aboard and is_ready else None
+
+    def _is_epoch_confirmed(self) -> bool:
+        """A question names its epoch, so a relay could mark it by withholding the next roster.
+
+        If no second relay vouches for our epoch, the gateway must, in a recent reply.
+        """
+        recent_s = _REPLY_TIMEOUT_POLLS * self._rules.poll_period_s
+        is_recent = abs(time.time() - self._heard_at_s) <= recent_s
+        is_newest = is_recent and self._gateway_epoch <= self._mirror.roster.epoch
+        return is_newest or self._mirror.is_confirmed
 
     async def _exchange(self, route: Route, aboard: _Aboard | None, at_s: float) -> None:
         await (self._carry(route, aboard, at_s) if aboard else self._post(route, None, at_s))
@@ -130,6 +146,7 @@ class Poller:
         if not status.lacks_ledger:
             self._session.answered(route)
         if route.gateway.key == self.gateway:
+            self._gateway_epoch, self._heard_at_s = status.epoch, time.time()
             self._session.place(self._mirror.roster, status.size)
 
     async def _send(self, route: Route, request: bytes) -> bytes:

@@ -168,7 +168,10 @@ class Request:
             self.stop(f"the answer did not finish within {self._rules.deadline_s:.0f} s")
 
     def stop(self, reason: str) -> None:
-        lack = "no gateway took the question" if self._asked else "too few volunteers are online"
+        lacks_committee = self._gateway and not self._asked
+        lack = (
+            "too few volunteers are online" if lacks_committee else "no gateway took the question"
+        )
         error = Refused(lack, _RETRY_S) if self.state is State.UNSPENT else Failed(reason)
         self._change(_Change.STOPPED, error)
 

@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from random import Random
 
 from blindpair.base.errors import Refused
+from blindpair.client.turns import in_turns
 from blindpair.protocol.assignment import in_order, places_in_line
 from blindpair.protocol.config import Role
 from blindpair.protocol.polls import next_multiple
@@ -61,8 +62,8 @@ class Session:
         self._probed: list[Machine] = []  # the gateway behind each probe that was answered
         self._has_failed = False  # the latest poll met an error
         first = next(iter(in_order(roster)), None) if is_early else roster.machine(gateway)
-        first = first or self._pick(roster, Role.GATEWAY)
-        self.route = Route(self._pick(roster, Role.RELAY), first)
+        first = first or self._pick_gateway(roster)
+        self.route = Route(self._pick_relay(roster), first)
         self.next_at_s = now_s
         self.ends_at_s = now_s
         self.prolong(now_s)
@@ -84,7 +85,7 @@ class Session:
             return
         self.is_placed = True
         if anonymity_set >= BUSY_DAY_BATCH:
-            self._settle(Route(self.route.relay, self._pick(roster, Role.GATEWAY)))
+            self._settle(Route(self.route.relay, self._pick_gateway(roster)))
         else:
             self._linger_s = self._random.uniform(0, _LINGER_DEADLINES * self._rules.deadline_s)
             self.ends_at_s += self._linger_s
@@ -98,6 +99,8 @@ class Session:
         late_s = max(0.0, now_s - self.next_at_s)
         period_s = self._rules.poll_period_s
         self.next_at_s += next_multiple(late_s + period_s / 2, period_s)
+        if not roster.machine(self.route.relay.key):  # Its group may have been expelled.
+            self.route = Route(self._pick_relay(roster, self.route.relay), self.route.gateway)
         patience = 1 if self._has_failed else _PATIENCE
         if len(self._probed) >= patience:
             self._settle(Route(self.route.relay, self._probed[-1]))
@@ -134,7 +137,8 @@ class Session:
         if self._is_early and route == self.route:
             self._slow_relays.add(route.relay.key)
             if others := [m for m in roster.serving(Role.RELAY) if m.key not in self._slow_relays]:
-                self.route = Route(self._random.choice(others), route.gateway)
+                relay = self._least_tried(roster, others, self._slow_relays)
+                self.route = Route(relay, route.gateway)
 
     def _settle(self, route: Route) -> None:
         self.route = route
@@ -146,17 +150,34 @@ class Session:
         """Take another relay. Returns the route of a probe, if there is another gateway."""
         ours = self.route.gateway
         self._tried |= {self.route.relay.key, ours.key}
-        self.route = Route(self._pick(roster, Role.RELAY, self.route.relay), ours)
-        other = self._probed[-1] if self._probed else self._pick(roster, Role.GATEWAY, ours)
+        self.route = Route(self._pick_relay(roster, self.route.relay), ours)
+        other = self._probed[-1] if self._probed else self._pick_gateway(roster, ours)
         self._tried.add(other.key)
         return None if other.key == ours.key else Route(self.route.relay, other)
 
-    def _pick(self, roster: Roster, role: Role, present: Machine | None = None) -> Machine:
+    def _pick_relay(self, roster: Roster, present: Machine | None = None) -> Machine:
+        others = [m for m in roster.listed(Role.RELAY) if not present or m.key != present.key]
+        if others:
+            return self._least_tried(roster, others, self._tried)
+        if present is None:
+            raise Refused("no relay is online", _RETRY_S)
+        return present
+
+    def _least_tried(self, roster: Roster, relays: list[Machine], tried: set[bytes]) -> Machine:
+        """Of a group that has not been tried, if there is one. Otherwise of any."""
+        groups = {m.group for m in roster.listed(Role.RELAY) if m.key in tried}
+        if fresh := [relay for relay in relays if relay.group not in groups]:
+            return in_turns(roster, fresh, self._random)[0]
+        group = self._random.choice(sorted({relay.group for relay in relays}))
+        own = [relay for relay in relays if relay.group == group]
+        return self._random.choice([relay for relay in own if relay.key not in tried] or own)
+
+    def _pick_gateway(self, roster: Roster, present: Machine | None = None) -> Machine:
         """The most promising that has not been tried, or else any, but `present` last of all.
 
         Ties go by chance, so that a lost machine's clients spread out.
         """
-        others = [m for m in roster.listed(role) if not present or m.key != present.key]
+        others = [m for m in roster.listed(Role.GATEWAY) if not present or m.key != present.key]
         untried = [machine for machine in others if machine.key not in self._tried]
         if untried:
             places = places_in_line(roster)
@@ -165,5 +186,5 @@ class Session:
         if others:
             return self._random.choice(others)
         if present is None:
-            raise Refused(f"no {role.value} is online", _RETRY_S)
+            raise Refused("no gateway is online", _RETRY_S)
         return present

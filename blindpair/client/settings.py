@@ -13,7 +13,6 @@ WALLET_FILE = "wallet"
 
 class Settings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     config: str  # a file
-    mirrors: list[str]  # relays' URLs, from which to fetch the first roster
     code: str  # the member's
     dir: str  # where the wallet is kept
 

@@ -20,6 +20,7 @@ from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.client.mirror import Mirror
 from blindpair.client.offered import Offered
+from blindpair.client.turns import in_turns
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.folder import write_atomically
 from blindpair.protocol import privacy_pass
@@ -248,10 +249,7 @@ def _unexpired(contents: Contents, ring: Keyring) -> Contents:
 
 
 def _issuer_urls(roster: Roster) -> list[str]:
-    """In random order, so that load spreads; those removed are the last resort."""
-    issuers = list(roster.listed(Role.ISSUER))
-    random.shuffle(issuers)
-    issuers.sort(key=lambda issuer: not roster.is_serving(issuer.key))
+    issuers = in_turns(roster, roster.listed(Role.ISSUER), random.SystemRandom())
     return [issuer.url for issuer in issuers[:_ISSUERS_TRIED_MAX]]
 
 

@@ -89,8 +89,8 @@ class Node:
         wallet_file = Path(settings.dir) / client.WALLET_FILE
         self._wallet = make_wallet(settings.code, self._caller, wallet_file, _BATCH)
         # As real clients' rosters are: fetched just now, or by a page that has been open a while.
-        self._fresh = Mirror(config, settings.mirrors, self._caller, settings.config)
-        self._aged = Mirror(config, settings.mirrors, self._caller)
+        self._fresh = Mirror(config, self._caller, settings.config)
+        self._aged = Mirror(config, self._caller)
         share = math.ceil(self._rules.cover_floor / settings.nodes)
         self._stock: asyncio.Queue[Query] = asyncio.Queue(1 + _STOCK_PER_SHARE * share)
         self._allowance = Allowance()

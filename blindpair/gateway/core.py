@@ -383,7 +383,10 @@ class Core:
             self._fail(attempt, Ending.SET_ASIDE, now_s)
         seats = sum(min(a.heartbeat.hosting, b.heartbeat.hosting) for a, b in pairs)
         is_busy = 2 * len(self.in_flight) >= min(self.admission.limit, seats)
-        self.status = GatewayStatus(self.queue.usual_size, is_busy, self.accounts.lacks_ledger)
+        epoch = max(self._directory.rosters, default=0)
+        self.status = GatewayStatus(
+            self.queue.usual_size, is_busy, self.accounts.lacks_ledger, epoch
+        )
 
     def _write_batch(self) -> None:
         for attempt in self.queue.release(len(self.health.volunteers)):

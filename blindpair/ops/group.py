@@ -202,7 +202,7 @@ class GroupFolder(Anchored):
         site = Site(role, self.application.name, self.path / role, ports, options)
         if role == "cover":
             nodes = len(founding.running(self.applications(), "cover"))
-            return sites.cover_settings(site, config.relays, _cover_code(self.path), nodes)
+            return sites.cover_settings(site, _cover_code(self.path), nodes)
         if role == "ledger":
             return sites.replica_settings(site, config.replicas)
         return sites.node_settings(site, [replica.client for replica in config.replicas])

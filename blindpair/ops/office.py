@@ -47,7 +47,7 @@ class Anchored:
     def mirror(self, caller: Caller) -> Mirror:
         # The bundle knows of relays that joined after our configuration was made.
         relays = founding.urls_of(self.applications(), "relay")
-        return Mirror(self.config, relays, caller, str(self.path / CONFIG_FILE))
+        return Mirror(self.config, caller, str(self.path / CONFIG_FILE), relays)
 
     async def roster(self) -> Roster:
         """Fetching it also brings `config` up to date."""

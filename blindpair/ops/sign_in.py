@@ -36,10 +36,10 @@ async def sign_in(card_file: Path, code: str, folder: Path) -> str:
     card, home = read_card(card_file), Folder(folder).path.absolute()
     latest = _later_config(card.config, config := home / CONFIG_FILE)
     async with Caller() as caller:
-        roster = await Mirror(latest, card.mirrors, caller).refresh()
+        roster = await Mirror(latest, caller).refresh()
         await _try_code(code, caller, home / WALLET_FILE, roster)
     write_atomically(config, encode(roster.config))
-    settings = Settings(config=str(config), mirrors=list(card.mirrors), code=code, dir=str(home))
+    settings = Settings(config=str(config), code=code, dir=str(home))
     write_settings(home / SETTINGS_FILE, settings)
     return card.config.name
 

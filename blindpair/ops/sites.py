@@ -95,9 +95,9 @@ def _addresses(replica: Replica) -> Addresses:
     return Addresses(replica.client, replica.supervisor, replica.peers)
 
 
-def cover_settings(site: Site, mirrors: Sequence[str], code: str, nodes: int = 1) -> Any:
+def cover_settings(site: Site, code: str, nodes: int = 1) -> Any:
     fields = {"config": CONFIG_FILE, "dir": ".", "code": code, "nodes": nodes, **site.options}
-    return module_of("cover").Settings(mirrors=list(mirrors), **fields)
+    return module_of("cover").Settings(**fields)
 
 
 def node_settings(site: Site, ledger: Sequence[str]) -> Any:

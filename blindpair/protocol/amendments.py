@@ -20,7 +20,7 @@ from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
-from blindpair.protocol.config import Config, require_protocol
+from blindpair.protocol.config import PROTOCOLS, Config, require_protocol
 
 _PURPOSE = "launcher root"
 
@@ -122,6 +122,9 @@ def open_chain(known: Config, chain: Chain) -> Config:
     last = _read(signed[-1])
     if last.config != digest("config", chain.config).hex():
         raise PeerFault("the groups signed another configuration")
+    if len(hashes) <= len(known.previous) and last.protocol not in PROTOCOLS:
+        # Anyone can replay it, so it is no sign that this release is too old.
+        raise PeerFault("the configuration is an earlier one, of a protocol that has been dropped")
     require_protocol(last.protocol, last.release)
     config = _decode_config(chain.config)
     if lineage(config) != hashes:

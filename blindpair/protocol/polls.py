@@ -199,7 +199,7 @@ BATCHES_COUNTED = 10
 """The anonymity set is counted over this many batches, and its size changes only between counts."""
 
 _FIELD = b"status"
-_VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?")
+_VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?(?:;e([0-9]{1,10}))?")
 
 
 @dataclass(frozen=True)
@@ -208,22 +208,26 @@ class GatewayStatus:
 
     `is_busy` says that half of its seats are taken, and the rest are for real askers.
     Idle clients are told `lacks_ledger` too, so that to change gateway does not mark an asker.
+    `epoch` is the newest that the gateway knows. The relay can neither change nor hide it.
     """
 
     size: int = 0
     is_busy: bool = False
     lacks_ledger: bool = False
+    epoch: int = 0
 
     def fields(self) -> Fields:
         busy = b";busy" if self.is_busy else b""
         ledger = b";no-ledger" if self.lacks_ledger else b""
-        return ((_FIELD, b"%d%s%s" % (self.size, busy, ledger)),)
+        return ((_FIELD, b"%d%s%s;e%d" % (self.size, busy, ledger, self.epoch)),)
 
     @classmethod
     def read(cls, fields: Fields) -> "GatewayStatus":
         """A gateway that says nothing intelligible has promised no company."""
         found = _VALUE.fullmatch(dict(fields).get(_FIELD, b""))
-        return cls(int(found[1]), bool(found[2]), bool(found[3])) if found else cls()
+        if not found:
+            return cls()
+        return cls(int(found[1]), bool(found[2]), bool(found[3]), int(found[4] or 0))
 
 
 def coarse_size(count: int) -> int:

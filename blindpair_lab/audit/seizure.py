@@ -79,7 +79,7 @@ class Seizures:
         """A draw that is refused and a poll that idles put HTTP's own words on the wires."""
         settings = client_settings.load(self._network.layout.client_file)
         config = decode_config(read_file(settings.config))
-        async with Caller() as caller, follow(config, settings.mirrors, caller) as mirror:
+        async with Caller() as caller, follow(config, caller) as mirror:
             with contextlib.suppress(BlindpairError):
                 await Wallet(new_code(), caller).top_up(mirror.roster)
             poller = Poller(mirror, caller)

@@ -177,5 +177,5 @@ async def stage(
     async with launch(folder, plan) as network, Caller() as caller:
         settings = client_settings.load(network.layout.client_file)
         config = decode_config(read_file(settings.config))
-        async with follow(config, settings.mirrors, caller) as mirror:
+        async with follow(config, caller) as mirror:
             yield Scene(network, mirror, coalition)

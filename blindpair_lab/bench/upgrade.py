@@ -150,7 +150,7 @@ class Upgrade:
         settings = client_settings.load(self._network.layout.client_file)
         async with (
             Caller() as caller,
-            follow(self._network.office.config, settings.mirrors, caller) as mirror,
+            follow(self._network.office.config, caller) as mirror,
             asyncio.TaskGroup() as asks,
         ):
             wallet, chance = Wallet(settings.code, caller, batch=BATCH_MAX), random.Random(1)

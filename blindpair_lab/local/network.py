@@ -191,7 +191,7 @@ class Network:
         """As `sign-in` does, but amply, since a client that has to draw then waits."""
         settings = client_settings.load(self.layout.client_file)
         async with Caller() as caller:
-            mirror = Mirror(self.office.config, settings.mirrors, caller)
+            mirror = Mirror(self.office.config, caller)
             wallet = Wallet(settings.code, caller, self.layout.wallet / WALLET_FILE, BATCH_MAX)
             while await wallet.count() < OPENING_TOKENS:
                 with contextlib.suppress(Refused, Unavailable):

@@ -76,7 +76,7 @@ class LocalOffice(Office):
         folder = Folder(site.folder).path
         shutil.copy(self.path / CONFIG_FILE, folder)
         if site.role == "cover":
-            settings = sites.cover_settings(site, list(self.config.relays), self.cover_code)
+            settings = sites.cover_settings(site, self.cover_code)
             write_settings(folder / SETTINGS_FILE, settings)
             return
         if site.role == "registry":
@@ -99,7 +99,6 @@ class LocalOffice(Office):
     def equip_client(self, path: Path, group: str, wallet: Path) -> None:
         settings = client.Settings(
             config=str(shutil.copy(self.path / CONFIG_FILE, Folder(wallet).path)),
-            mirrors=list(self.config.relays),
             code=self.code_by_group[group],
             dir=str(wallet),
         )

@@ -138,7 +138,7 @@ class Scenario:
         world = self._world
         async with (
             Caller() as caller,
-            follow(world.config, world.mirrors, caller) as mirror,
+            follow(world.config, caller) as mirror,
             background(asker.play(mirror)),
         ):
             await asker.done.wait()

@@ -92,10 +92,6 @@ class World:
     def now_s(self) -> float:
         return self.scheduler.now_s
 
-    @property
-    def mirrors(self) -> list[str]:
-        return [sites.url_of(site) for site in self._sites.values() if site.role == "relay"]
-
     def living(self, role: str) -> list[Machine]:
         machines = self.machines.values()
         return [
@@ -198,7 +194,9 @@ class World:
         if site.role == "issuer":
             issuer_folder.add_key(site.folder, token_key())
             issuer_folder.add_members(site.folder, {MEMBER_CODE: name})
-        return Group(name, signer.public, () if site.role == "volunteer" else (Role(site.role),))
+        roles = () if site.role == "volunteer" else (Role(site.role),)
+        relay_url = sites.url_of(site) if site.role == "relay" else ""
+        return Group(name, signer.public, roles, relay_url=relay_url)
 
 
 async def _grant_credit() -> None:

@@ -82,7 +82,7 @@ class _Crowd:
         # On a fleet, the clock does not wait for the first roster.
         for _ in range(_ROSTER_TRIES):
             with contextlib.suppress(Unavailable):
-                following = follow(config, settings.mirrors, caller)
+                following = follow(config, caller)
                 self._mirror = await self._stack.enter_async_context(following)
                 return
             await asyncio.sleep(1)

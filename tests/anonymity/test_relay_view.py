@@ -85,7 +85,7 @@ class Audience:
 
     async def play(self) -> None:
         config = decode_config(read_file(self._settings.config))
-        async with Caller() as caller, follow(config, self._settings.mirrors, caller) as mirror:
+        async with Caller() as caller, follow(config, caller) as mirror:
             people = [asyncio.create_task(self._be(n, mirror)) for n in range(IDLERS + ASKERS)]
             await eventually(lambda: min(map(self.count, KINDS)) >= self._least, within_s=600)
             for person in people:

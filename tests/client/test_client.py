@@ -15,6 +15,7 @@ from msgspec.structs import replace
 import blindpair
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
+from blindpair.base.signing import Signer
 from blindpair.client.client import Client
 from blindpair.client.detach import stop_detached
 from blindpair.client.events import AnonymitySet, Attempting, Event, Failed, Reconnecting
@@ -25,15 +26,17 @@ from blindpair.net import http
 from blindpair.net.calls import Caller
 from blindpair.net.member import background
 from blindpair.protocol import ohttp, polls
-from blindpair.protocol.config import Role
+from blindpair.protocol.config import Group, Role
 from blindpair.protocol.polls import GatewayStatus, Poll, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Listing, Removal, SignedRoster
 from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from tests.client.test_question import offers_then_says_spent
 from tests.support import stand_ins
+from tests.support.amending import with_relays
 from tests.support.network import COMMAND
 from tests.support.tokens import mint
 from tests.support.waiting import eventually
+from tests.support.web import recorder
 from tests.web.world import World
 
 PERIOD_S, DEADLINE_S = 0.2, 10.0
@@ -62,8 +65,17 @@ class Front:
         config = self.federation.config
         self.federation.config = replace(config, rules=replace(config.rules, **rules))
 
+    def name_relays(self, *urls: str) -> None:
+        """The first is the group `front`'s. Each of the others has a group of its own."""
+        config = with_relays(self.federation.config, front=urls[0])
+        groups = {group.name: group for group in config.groups}
+        for at, url in enumerate(urls[1:]):
+            signer = self.federation.groups.setdefault(name := f"front{at}", Signer.generate())
+            groups[name] = Group(name, signer.public, (Role.RELAY,), url)
+        self.federation.config = replace(config, groups=tuple(groups.values()))
+
     async def client(self, tokens: int) -> Client:
-        mirror = Mirror(self.federation.config, [self.url], self.caller)
+        mirror = Mirror(self.federation.config, self.caller)
         await mirror.refresh()
         for _ in range(tokens):
             await self.wallet.give_back(mint(self.world.issuer_key))
@@ -105,6 +117,7 @@ async def front() -> AsyncIterator[Front]:
         ]
         async with http.serve("127.0.0.1", 0, routes) as port:
             front.url = f"http://127.0.0.1:{port}"
+            front.name_relays(front.url)
             yield front
 
 
@@ -129,7 +142,7 @@ async def test_a_client_that_stays_online_polls_no_differently_when_it_asks(fron
 
 def signed_in(front: Front, folder: Path) -> None:
     (config := folder / "config").write_bytes(encode(front.federation.config))
-    settings = Settings(config=str(config), mirrors=[front.url], code="code", dir=str(folder))
+    settings = Settings(config=str(config), code="code", dir=str(folder))
     (folder / SETTINGS_FILE).write_bytes(msgspec.toml.encode(settings))
 
 
@@ -303,8 +316,7 @@ async def test_a_roster_without_a_majority_is_not_used(front: Front) -> None:
 
 
 async def test_one_relay_cannot_start_a_client_in_the_previous_epoch(front: Front) -> None:
-    previous = front.signed()
-    front.epoch += 1
+    previous: SignedRoster
 
     async def lie(request: http.Request) -> http.Reply:
         asked = previous if request.path == MIRROR_PATH else previous.certificate
@@ -312,8 +324,50 @@ async def test_one_relay_cannot_start_a_client_in_the_previous_epoch(front: Fron
 
     routes = [http.Route("GET", path, lie) for path in (MIRROR_PATH, CERTIFICATE_PATH)]
     async with http.serve("127.0.0.1", 0, routes) as port:
-        mirror = Mirror(front.federation.config, [f"http://127.0.0.1:{port}"], front.caller)
+        front.name_relays(f"http://127.0.0.1:{port}", front.url)
+        previous = front.signed()
+        front.epoch += 1
+        mirror = Mirror(front.federation.config, front.caller)
         assert (await mirror.refresh()).epoch == front.epoch
+
+
+async def test_the_only_relay_that_answers_cannot_have_a_question_asked_in_a_past_epoch(
+    front: Front,
+) -> None:
+    """It withholds the next roster, but cannot hide the gateway's word that there is one."""
+    epochs: set[int] = set()
+
+    def note_epoch(poll: Poll) -> Reply:
+        epochs.update([poll.step.epoch] if isinstance(poll.step, polls.Ask) else [])
+        return front.honest.say(poll)
+
+    front.name_relays(front.url, "http://127.0.0.1:1")
+    front.say, front.status = note_epoch, GatewayStatus(epoch=front.epoch + 1)
+    client = await front.client(tokens=1)
+    with pytest.raises(Refused, match="no gateway took"):
+        await answer(client, [])
+    assert not epochs
+    front.epoch += 1
+    await client.mirror.refresh()
+    assert await answer(client, []) == ANSWER
+    assert epochs == {front.epoch}
+    client.hang_up()
+
+
+async def test_a_relay_that_hangs_does_not_delay_the_others_news(
+    front: Front, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name, value in (("_LEAST_PERIOD_S", 0.1), ("_LEAST_GAP_S", 0), ("_FETCH_TIMEOUT_S", 999)):
+        monkeypatch.setattr(f"blindpair.client.mirror.{name}", value)
+    async with recorder(None) as (port, calls):
+        front.name_relays(front.url, f"http://127.0.0.1:{port}")
+        mirror = Mirror(front.federation.config, front.caller)
+        async with background(mirror._hear_relays()):
+            await eventually(lambda: front.downloads and calls and mirror._roster)
+            async with background(mirror.keep_fresh()):
+                for front.epoch in (2, 3):
+                    await eventually(lambda: mirror.roster.epoch == front.epoch)
+        assert not mirror.is_confirmed
 
 
 async def test_a_fast_clock_is_named(front: Front, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -337,7 +391,7 @@ async def test_a_listing_is_downloaded_once_and_its_removals_still_arrive(
     front: Front, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("blindpair.client.mirror._LEAST_GAP_S", 0)
-    mirror = Mirror(front.federation.config, [front.url], front.caller)
+    mirror = Mirror(front.federation.config, front.caller)
     first, second, *_ = (await mirror.refresh()).dealers
     front.removals[first] = Removal.EVICTED
     assert ((await mirror.refresh()).removals, front.downloads) == (front.removals, 1)

@@ -196,6 +196,29 @@ def test_on_a_busy_day_they_spread_out_and_cost_no_more_polls(wide: Roster) -> N
     assert {session.ends_at_s for session in sessions} == {Session(wide, Random(), 0).ends_at_s}
 
 
+def test_a_session_leaves_a_relay_that_the_roster_no_longer_lists() -> None:
+    """One that lasts an hour would otherwise go on showing its address to an expelled group."""
+    federation = Federation()
+    federation.add(Role.GATEWAY, "gate")
+    former = federation.add(Role.RELAY, "front")
+    session = Session(federation.roster(), Random(1), 0)
+    federation.machines.remove(former)
+    present = federation.add(Role.RELAY, "front")
+    assert session.depart(federation.roster(2), 0)[0].relay == present
+
+
+@pytest.mark.parametrize("trouble", ["silence", "error"])
+def test_a_group_of_many_dead_relays_costs_one_try(trouble: str) -> None:
+    federation = Federation()
+    federation.add(Role.GATEWAY, "gate")
+    honest = federation.add(Role.RELAY, "front")
+    dead = [federation.add(Role.RELAY, "other") for _ in range(100)]
+    roster = federation.roster()
+    for seed in range(20):
+        session = Session(roster, Random(seed), 0)
+        assert play(session, roster, 3, unless(trouble, *dead))[-1].relay == honest
+
+
 def test_an_early_session_leaves_each_slow_relay_once_and_keeps_its_gateway(roster: Roster) -> None:
     session, routes = Session(roster, Random(1), 0, is_early=True), []
     for _ in range(10):

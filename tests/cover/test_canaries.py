@@ -29,7 +29,7 @@ async def test_a_canary_is_asked_at_the_temperature_of_its_expected_answer(tmp_p
         yield Piece(0, max_tokens, "")
 
     (config := tmp_path / "config").write_bytes(encode(Federation().config))
-    cover = node.Node(node.Settings(config=str(config), mirrors=[], code="1", dir=str(tmp_path)))
+    cover = node.Node(node.Settings(config=str(config), code="1", dir=str(tmp_path)))
     composer = Composer(model, [(20, 16)], [], Random(1))
     canaries = [composer.compose_canary() for _ in range(6)]
     for canary in canaries:

@@ -57,6 +57,12 @@ def test_at_three_times_capacity_the_excess_is_refused_and_the_rest_is_answered(
     assert len(world.ledger.meters) == len(world.close()) == answered
 
 
+def test_a_gateway_tells_every_client_its_newest_epoch() -> None:
+    world = Rehearsal()
+    world.run(2)
+    assert world.core.status.epoch == world.directory.newest.epoch > 0
+
+
 def test_what_cannot_finish_is_refused_with_what_would_fit_and_that_does_fit() -> None:
     world = Rehearsal()
     world.set_pace(0.35, round_trip_ms_for(0.35))

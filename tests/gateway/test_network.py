@@ -112,7 +112,7 @@ class Outsider:
 async def outsider(network: LocalNetwork) -> AsyncIterator[Outsider]:
     settings = client_settings.load(network.layout.client_file)
     async with Caller() as caller:
-        mirror = Mirror(decode_config(read_file(settings.config)), settings.mirrors, caller)
+        mirror = Mirror(decode_config(read_file(settings.config)), caller)
         await mirror.refresh()
         yield Outsider(caller, mirror, Wallet(settings.code, caller, batch=1))
 

@@ -58,7 +58,7 @@ async def caller() -> AsyncIterator[Caller]:
 
 @pytest.fixture
 async def mirror(settings: client_settings.Settings, caller: Caller) -> Mirror:
-    mirror = Mirror(decode_config(read_file(settings.config)), settings.mirrors, caller)
+    mirror = Mirror(decode_config(read_file(settings.config)), caller)
     await mirror.refresh()
     return mirror
 

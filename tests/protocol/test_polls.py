@@ -75,7 +75,7 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
     assert room >= polls._REST_OF_REPLY_BYTES
     for reply in (None, Reply(), Reply(stream, OFFER), Reply(stream, largest)):
         packed = polls.pack_reply(
-            RULES, reply, GatewayStatus(999_999, is_busy=True, lacks_ledger=True)
+            RULES, reply, GatewayStatus(999_999, is_busy=True, lacks_ledger=True, epoch=2**32 - 1)
         )
         assert len(packed.rstrip(b"\0")) + ohttp.RESPONSE_OVERHEAD_BYTES + 8 < (
             len(encode(removals)) + polls._REST_OF_REPLY_BYTES

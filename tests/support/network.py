@@ -67,7 +67,7 @@ class LocalNetwork:
         settings = client_settings.load(self.layout.client_file)
         async with (
             Caller() as caller,
-            follow(self.config(), settings.mirrors, caller) as mirror,
+            follow(self.config(), caller) as mirror,
             Client(mirror, Wallet(settings.code, caller, batch=1), caller) as client,
         ):
             try:

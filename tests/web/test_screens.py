@@ -176,8 +176,9 @@ async def test_hiding_and_stopping_change_nothing_that_the_relay_sees(
 
     calls, rules = await phone.evaluate("calls"), network.config().rules
     # The roster is refreshed every 3 s by the clock. That too must go on unmoved, with none missed.
-    refreshed_s = [call["atMs"] / 1000 for call in calls if call["url"].endswith(CERTIFICATE_PATH)]
-    assert all(round(later - earlier) == 3 for earlier, later in pairwise(refreshed_s))
+    for url in (relay + CERTIFICATE_PATH for relay in network.config().relays):
+        refreshed_s = [call["atMs"] / 1000 for call in calls if call["url"] == url]
+        assert {round(later - earlier) for earlier, later in pairwise(refreshed_s)} == {3}
     calls = [call for call in calls if not call["url"].endswith(CERTIFICATE_PATH)]
     assert all(ohttp.RELAY_PREFIX in call["url"] for call in calls)
     shapes = {(call["size"], call["headers"]) for call in calls}

@@ -315,7 +315,8 @@ def _replies(world: World) -> Iterator[Case]:
         reply = polls.unpack_reply(data)
         crowd = polls.unpack_status(data)
         said = reply and encode(reply)
-        return {"reply": said, "anonymitySet": crowd.size, "lacksLedger": crowd.lacks_ledger}
+        status = {"anonymitySet": crowd.size, "lacksLedger": crowd.lacks_ledger}
+        return {"reply": said, **status, "epoch": crowd.epoch}
 
     def carrying(content: object) -> bytes:
         return bhttp.encode_response(bhttp.Response(200, encode(content)))
@@ -325,7 +326,7 @@ def _replies(world: World) -> Iterator[Case]:
         "idle": polls.pack_reply(rules, None, GatewayStatus(12)),
         "a stream": polls.pack_reply(rules, polls.Reply(stream, OFFER), GatewayStatus(8, True)),
         "a refusal": carrying(polls.Reply(None, polls.Refusal(polls.Reason.TOO_LONG, 4, 90))),
-        "no ledger": polls.pack_reply(rules, None, GatewayStatus(3, lacks_ledger=True)),
+        "no ledger": polls.pack_reply(rules, None, GatewayStatus(3, False, True, 2**32 - 1)),
         "a crowd in words": bhttp.encode_response(
             bhttp.Response(200, b"", ((b"status", b"9 or so"),))
         ),

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { item } from "../src/base/bytes.ts";
 import { type Route, Session } from "../src/client/session.ts";
+import { inTurns } from "../src/client/turns.ts";
 import { config, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
@@ -86,4 +88,28 @@ test("each slow relay is left once", () => {
   });
   assert.equal(new Set(relays.slice(0, count)).size, count);
   assert.equal(new Set(relays.slice(count - 1)).size, 1);
+});
+
+test("a group of many relays gets no more sessions than any other, and costs one try", () => {
+  const crowded = rosterOf();
+  const honest = item(roster.listed("relay"), 0);
+  const dead = Array.from({ length: 100 }, (_, at) => ({ ...honest, key: `${at}`, operator: "x" }));
+  crowded.listed = (role) => (role === "relay" ? [honest, ...dead] : roster.listed(role));
+  crowded.isServing = () => true;
+  const sessions = Array.from({ length: 400 }, () => new Session(crowded, 0));
+  const misled = sessions.filter(({ route }) => route.relay !== honest);
+  assert(100 < misled.length && misled.length < 300);
+  for (const session of misled) {
+    session.failed(session.depart(crowded, 0)[0]);
+    assert.equal(session.depart(crowded, 1)[0].relay, honest);
+  }
+  const firstTwo = inTurns(crowded, crowded.listed("relay")).slice(0, 2); // as issuers are tried
+  assert(firstTwo.includes(honest));
+});
+
+test("a session leaves a relay that the roster no longer lists", () => {
+  const [session, later] = [new Session(roster, 0), rosterOf()];
+  const present = { ...session.route.relay, key: "another" };
+  later.listed = (role) => (role === "relay" ? [present] : roster.listed(role));
+  assert.equal(session.depart(later, 0)[0].relay, present);
 });

@@ -71,7 +71,7 @@ async def test_each_failed_request_continues_on_its_credit(stage: Stage) -> None
 def test_signing_in_again_tries_the_code(network: LocalNetwork, tmp_path: Path) -> None:
     """Although the wallet has tokens, a typing error must not replace the only good code."""
     known, home = settings.load(network.layout.client_file), tmp_path / "me"
-    (card := tmp_path / "card").write_bytes(encode(Card(network.config(), tuple(known.mirrors))))
+    (card := tmp_path / "card").write_bytes(encode(Card(network.config(), network.config().relays)))
     assert blindpair("sign-in", card, "--dir", home, "--code", known.code).returncode == 0
     again = blindpair("sign-in", card, "--dir", home, "--code", "AAAA-BBBB")
     saved = settings.load(home / settings.SETTINGS_FILE).code

@@ -8,13 +8,13 @@ import pytest
 from playwright.async_api import Error, Page
 
 from blindpair.net import http
-from blindpair.protocol.polls import Ask, Poll, Reason, Refusal, Reply
+from blindpair.protocol.polls import Ask, GatewayStatus, Poll, Reason, Refusal, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, MIRROR_PATH
 from blindpair_lab.local import control
 from tests.bugs.clients.conftest import Stage
 from tests.support.browser import PROMPT, Meddler, expected, visiting
-from tests.support.known_bugs import known_bug
 from tests.support.network import LocalNetwork
+from tests.support.waiting import eventually
 
 
 async def enter(tab: Page, url: str) -> None:
@@ -60,9 +60,36 @@ async def test_one_gateway_cannot_cut_an_answer_that_is_then_called_finished(
         assert answer == expected(300), f"{len(answer)} of 300 letters, under {status!r}"  # type: ignore[arg-type]
 
 
-@known_bug("C6", "")
+async def test_the_only_relay_cannot_have_the_page_ask_in_a_past_epoch(
+    stage: Stage, tab: Page, tmp_path: Path
+) -> None:
+    """It withholds the next roster, but cannot hide the gateway's word that there is one."""
+    epochs: set[int] = set()
+
+    def note_epoch(poll: Poll) -> Reply:
+        epochs.update([poll.step.epoch] if isinstance(poll.step, Ask) else [])
+        return stage.honest.say(poll)
+
+    stage.set_rules(poll_period_s=0.5, deadline_s=60.0)
+    stage.say, stage.status = note_epoch, GatewayStatus(epoch=stage.epoch + 1)
+    await enter(tab, stage.launcher(tmp_path))
+    await tab.fill("#question", "why")
+    await tab.click("#options summary")
+    await tab.select_option("#length", "100")
+    await tab.uncheck("#take-time")
+    await tab.evaluate("skewMs += 30_000")
+    await tab.click("#ask")
+    await tab.wait_for_selector("#status [data-text=sending]")
+    polled = len(stage.seen)
+    await eventually(lambda: len(stage.seen) > polled + 4)
+    assert not epochs
+    stage.epoch += 1
+    await tab.wait_for_selector("[data-mood=done]")
+    assert epochs == {stage.epoch}
+
+
 async def test_one_relay_cannot_crash_the_page(stage: Stage, tab: Page, tmp_path: Path) -> None:
-    """Its roster is 2,000 nested array headers, for each of which the decoder sets 16 MB aside."""
+    """Its roster is 2,000 nested array headers, each of which claims 16 MB."""
     size = MAX_ROSTER_BYTES - 1
     bomb = ((b"\xdd" + size.to_bytes(4)) * 2000).ljust(size, b"\xc0")
 

@@ -105,14 +105,12 @@ def crowded(role: Role, count: int) -> Roster:
     return agreed(federation)
 
 
-@known_bug("F7", "")
 def test_one_issuing_group_cannot_hide_the_honest_issuer() -> None:
     roster = crowded(Role.ISSUER, 500)
     tries = [wallet._issuer_urls(roster) for _ in range(1000)]
     assert sum("https://front.example.org" in each for each in tries) / len(tries) == 1
 
 
-@known_bug("F7", "")
 def test_one_of_two_relaying_groups_gets_about_half_of_the_clients() -> None:
     roster, chance = crowded(Role.RELAY, 500), random.Random(1)
     relays = [Session(roster, chance, 0).route.relay.operator for _ in range(1000)]

@@ -72,7 +72,7 @@ async def test_one_registrys_group_cannot_take_every_seat(tmp_path: Path) -> Non
                     )
                 client.hang_up()
 
-        async with follow(office.config, settings.mirrors, caller) as mirror:
+        async with follow(office.config, caller) as mirror:
             await asyncio.gather(*(ask() for _ in range(8)))
         wrong = sum(
             each != reference.answer(catalogue.load("tiny"), "why", 1, 16) for each in shown

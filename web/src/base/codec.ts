@@ -4,6 +4,10 @@ import * as msgpack from "@msgpack/msgpack";
 import { type Bytes, fromHex, type Id, item, toHex } from "./bytes.ts";
 import { PeerFault } from "./errors.ts";
 
+// Twice what the largest roster needs.
+const VALUES_MAX = 2 ** 20;
+const DEPTH_MAX = 16;
+
 export interface Codec<T> {
   /** Throws unless `raw` has the declared shape. */
   read(raw: unknown): T;
@@ -21,10 +25,47 @@ export function encode<T>(codec: Codec<T>, value: NoInfer<T>): Bytes {
 
 export function decode<T>(codec: Codec<T>, data: Bytes): T {
   try {
-    return codec.read(msgpack.decode(data, { maxArrayLength: data.length, maxMapLength: 0 }));
+    checkExtent(data);
+    return codec.read(msgpack.decode(data));
   } catch {
     throw new PeerFault("malformed message");
   }
+}
+
+/**
+ * Walks the message without building it. The library sets memory aside for whatever length an array
+ * claims, so a few bytes could otherwise crash the page. Maps and extensions have no place here.
+ */
+function checkExtent(data: Bytes): void {
+  let at = 0;
+  let values = 0;
+  const take = (size: number) => {
+    let number = 0;
+    for (const end = at + size; at < end; at++) number = 256 * number + item(data, at);
+    return number;
+  };
+  const skip = (size: number) => {
+    at += size;
+  };
+  const walk = (length: number, depth: number): void => {
+    values += length;
+    check(values <= VALUES_MAX && depth <= DEPTH_MAX);
+    for (let left = length; left; left--) {
+      const type = take(1);
+      if (0x90 <= type && type <= 0x9f) walk(type - 0x90, depth + 1);
+      else if (0xdc <= type && type <= 0xdd) walk(take(2 << (type - 0xdc)), depth + 1);
+      else if (0xa0 <= type && type <= 0xbf)
+        skip(type - 0xa0); // short text
+      else if (0xd9 <= type && type <= 0xdb)
+        skip(take(1 << (type - 0xd9))); // text
+      else if (0xc4 <= type && type <= 0xc6)
+        skip(take(1 << (type - 0xc4))); // bytes
+      else if (0xca <= type && type <= 0xd3)
+        skip(1 << (type % 4)); // a number
+      else check(type <= 0x7f || type >= 0xe0 || (0xc0 <= type && type <= 0xc3));
+    }
+  };
+  walk(1, 0);
 }
 
 function check(holds: unknown): asserts holds {

@@ -21,21 +21,23 @@ const LEAST_PERIOD_S = 3;
 const MOST_PERIOD_S = 15;
 const MACHINES_PER_S = 100;
 const FETCH_TIMEOUT_S = 15; // a large roster, over a phone's link
-const MIRRORS_TRIED_MAX = 5;
+const RELAYS_HEARD = 2;
+const RELAYS_TRIED_MAX = 5;
+const LATENESS_S = 1; // of a timer
 const LIMITS = { timeoutS: FETCH_TIMEOUT_S, maxBytes: MAX_ROSTER_BYTES };
 
-/** `urls` are needed only for the first roster, which names the relays itself. */
+/** It calls only the relays that `config` names, since a group could enrol any number of others. */
 export class Mirror {
-  readonly #urls: readonly string[];
   /** The latest that we know of. No roster of an earlier one is taken. */
   config: Config;
   #outdated: Outdated | null = null;
   #roster: Roster | null = null;
-  #download: Promise<void> | null = null;
+  // Both by group:
+  readonly #downloads = new Map<string, Promise<boolean>>();
+  readonly #served = new Map<string, { epoch: number | null; atS: number }>();
 
-  constructor(config: Config, urls: readonly string[]) {
+  constructor(config: Config) {
     this.config = config;
-    this.#urls = urls;
   }
 
   get roster(): Roster {
@@ -44,12 +46,29 @@ export class Mirror {
     return this.#roster;
   }
 
-  /** The newest that is to be had. Those who call at once share one download. */
+  /**
+   * Whether two groups' relays have just served our epoch. One alone could hold us in a past epoch,
+   * whose number would then mark our question.
+   */
+  get isConfirmed(): boolean {
+    const recentS = periodS(this.roster) + LATENESS_S;
+    const agree = [...this.#served.values()].filter(
+      ({ epoch, atS }) => epoch === this.roster.epoch && Math.abs(wallNowS() - atS) <= recentS,
+    );
+    return agree.length >= RELAYS_HEARD;
+  }
+
+  /** The newest that two groups' relays have. A reply may bring an amendment, which names others. */
   async refresh(): Promise<Roster> {
-    this.#download ??= this.#fetchFromAny().finally(() => {
-      this.#download = null;
-    });
-    await this.#download;
+    const tried = new Set<string>();
+    for (let wanted = RELAYS_HEARD; wanted && tried.size < RELAYS_TRIED_MAX; ) {
+      const untried = this.config.groups.filter((each) => each.relayUrl && !tried.has(each.name));
+      if (!untried.length) break;
+      const groups = shuffled(untried).slice(0, wanted);
+      for (const { name } of groups) tried.add(name);
+      const heard = await Promise.all(groups.map((each) => this.#hear(each.name, each.relayUrl)));
+      wanted -= heard.filter(Boolean).length;
+    }
     return this.roster;
   }
 
@@ -63,43 +82,47 @@ export class Mirror {
   }
 
   /** By the clock alone: a download at the time of a question would give that time away. */
-  #keepFresh({ listing }: Roster): void {
-    const periodS = Math.max(listing.machines.length / MACHINES_PER_S, LEAST_PERIOD_S);
-    setInterval(() => this.refresh(), Math.min(periodS, MOST_PERIOD_S) * 1000);
+  #keepFresh(roster: Roster): void {
+    setInterval(() => this.refresh(), periodS(roster) * 1000);
   }
 
-  /**
-   * A client that starts afresh hears two relays. One alone could give it the previous epoch, whose
-   * number would then mark its question.
-   */
-  async #fetchFromAny(): Promise<void> {
-    let wanted = this.#roster && wallNowS() < this.#roster.listing.expiresAtS ? 1 : 2;
-    const tried = new Set<string>();
-    while (wanted && tried.size < MIRRORS_TRIED_MAX) {
-      const relays = this.#roster?.serving("relay") ?? [];
-      const urls = new Set([...this.#urls, ...relays.map(({ url }) => url)]);
-      const url = shuffled(urls).find((each) => !tried.has(each));
-      if (!url) return;
-      tried.add(url);
-      try {
-        if (!(await this.#amendFrom(url))) {
-          this.#adopt(openRoster(this.config, await call(url + MIRROR_PATH, LIMITS), wallNowS()));
-        }
-        wanted--;
-      } catch (error) {
-        if (expected(error) instanceof Outdated) this.#outdated = error as Outdated;
-      }
+  /** Those who call a relay at once share one download, and a slow relay holds up no other. */
+  #hear(group: string, url: string): Promise<boolean> {
+    const atS = wallNowS();
+    const download =
+      this.#downloads.get(group) ??
+      this.#fetchFrom(url)
+        .then((epoch) => {
+          this.#served.set(group, { epoch, atS });
+          return epoch !== null;
+        })
+        .finally(() => this.#downloads.delete(group));
+    this.#downloads.set(group, download);
+    return download;
+  }
+
+  /** The epoch that the relay serves, unless it fails or is behind. */
+  async #fetchFrom(url: string): Promise<number | null> {
+    try {
+      const epoch = await this.#amendFrom(url);
+      if (epoch !== null) return epoch;
+      const roster = openRoster(this.config, await call(url + MIRROR_PATH, LIMITS), wallNowS());
+      this.#adopt(roster);
+      return roster.epoch;
+    } catch (error) {
+      if (expected(error) instanceof Outdated) this.#outdated = error as Outdated;
+      return null;
     }
   }
 
-  /** Whether the mirror's epoch is ours. Then its certificate is all that we lack. */
-  async #amendFrom(url: string): Promise<boolean> {
-    if (!this.#roster) return false;
+  /** The mirror's epoch, if that is ours. Then its certificate is all that we lack. */
+  async #amendFrom(url: string): Promise<number | null> {
+    if (!this.#roster) return null;
     const certificate = decode(Certificate, await call(url + CERTIFICATE_PATH, LIMITS));
-    if (certificate.version.epoch !== this.#roster.epoch) return false;
+    if (certificate.version.epoch !== this.#roster.epoch) return null;
     this.#roster.checkFresh(wallNowS());
     this.#roster.amend(certificate);
-    return true;
+    return this.#roster.epoch;
   }
 
   #adopt(roster: Roster): void {
@@ -109,4 +132,9 @@ export class Mirror {
     else throw new Unavailable("the mirror is behind");
     this.config = this.#roster.config;
   }
+}
+
+function periodS({ listing }: Roster): number {
+  const bySizeS = listing.machines.length / MACHINES_PER_S;
+  return Math.min(Math.max(bySizeS, LEAST_PERIOD_S), MOST_PERIOD_S);
 }

@@ -31,6 +31,8 @@ export class Poller {
   readonly #session: Session;
   readonly #onAnonymitySet: (anonymitySet: number) => void;
   #aboard: Aboard[] = [];
+  #isBoarding = false; // A request waits until our epoch is confirmed.
+  #heard = { epoch: 0, atS: -Infinity }; // from our gateway
 
   constructor(mirror: Mirror, onAnonymitySet: (anonymitySet: number) => void) {
     this.#mirror = mirror;
@@ -52,6 +54,7 @@ export class Poller {
     // It may be aboard from before it was resumed.
     const others = this.#aboard.filter((each) => each.request !== request);
     this.#aboard = [{ request, onChange }, ...others];
+    this.#isBoarding = true;
     this.prolong();
   }
 
@@ -91,7 +94,19 @@ export class Poller {
     }
     const [next, ...others] = this.#aboard.filter(({ request }) => !request.isOver);
     this.#aboard = next ? [...others, next] : [];
-    return this.#session.isPlaced ? next : undefined;
+    this.#isBoarding &&= !this.#isEpochConfirmed();
+    return this.#session.isPlaced && !this.#isBoarding ? next : undefined;
+  }
+
+  /**
+   * A question names its epoch, so a relay could mark it by withholding the next roster.
+   * If no second relay vouches for our epoch, the gateway must, in a recent reply.
+   */
+  #isEpochConfirmed(): boolean {
+    const recentS = REPLY_TIMEOUT_POLLS * this.#mirror.config.rules.pollPeriodS;
+    const isRecent = Math.abs(wallNowS() - this.#heard.atS) <= recentS;
+    const isNewest = isRecent && this.#heard.epoch <= this.#mirror.roster.epoch;
+    return isNewest || this.#mirror.isConfirmed;
   }
 
   async #exchange(route: Route, { request, onChange }: Aboard, atS: number): Promise<void> {
@@ -106,9 +121,10 @@ export class Poller {
   /** The session hears only of what an idle poll would also have met. */
   async #post(route: Route, poll: SignedPoll | null, atS: number): Promise<Reply | null> {
     try {
-      const { reply, anonymitySet, lacksLedger } = await this.#send(route, poll, atS);
+      const { reply, anonymitySet, lacksLedger, epoch } = await this.#send(route, poll, atS);
       if (!lacksLedger) this.#session.answered(route);
       if (route.gateway.key === this.#session.route.gateway.key) {
+        this.#heard = { epoch, atS: wallNowS() };
         this.#session.place(this.#mirror.roster, anonymitySet);
         this.#onAnonymitySet(anonymitySet);
       }

@@ -146,7 +146,8 @@ export class Request {
   }
 
   stop(reason: string): void {
-    const lack = this.#asked ? "no gateway took the question" : "too few volunteers are online";
+    const lacksCommittee = this.#gateway && !this.#asked;
+    const lack = lacksCommittee ? "too few volunteers are online" : "no gateway took the question";
     const error = this.state === "unspent" ? new Refused(lack, RETRY_S) : new Failed(reason);
     this.#change("stopped", error);
   }

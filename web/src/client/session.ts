@@ -14,11 +14,12 @@
 
 import type { Id } from "../base/bytes.ts";
 import { Refused } from "../base/errors.ts";
-import type { Role, Rules } from "../protocol/config.ts";
+import type { Rules } from "../protocol/config.ts";
 import { inOrder, placesInLine } from "../protocol/gateways.ts";
 import { nextMultiple } from "../protocol/polls.ts";
-import type { Machine, Roster } from "../protocol/roster.ts";
+import { groupOf, type Machine, type Roster } from "../protocol/roster.ts";
 import { shuffled, uniform } from "./chance.ts";
+import { inTurns } from "./turns.ts";
 
 // Silence counts once it has lasted for so many polls, or so many probes. An error counts at once.
 const PATIENCE = 2;
@@ -49,8 +50,8 @@ export class Session {
 
   constructor(roster: Roster, nowS: number) {
     this.#rules = roster.config.rules;
-    const gateway = inOrder(roster)[0] ?? this.#pick(roster, "gateway");
-    this.route = { relay: this.#pick(roster, "relay"), gateway };
+    const gateway = inOrder(roster)[0] ?? this.#pickGateway(roster);
+    this.route = { relay: this.#pickRelay(roster), gateway };
     this.nextAtS = nowS;
     this.prolong(nowS);
   }
@@ -71,7 +72,7 @@ export class Session {
     if (this.isPlaced || this.isOver) return;
     this.isPlaced = true;
     if (anonymitySet >= BUSY_DAY_BATCH) {
-      this.#settle({ ...this.route, gateway: this.#pick(roster, "gateway") });
+      this.#settle({ ...this.route, gateway: this.#pickGateway(roster) });
     } else {
       this.#lingerS = uniform() * LINGER_DEADLINES * this.#rules.deadlineS;
       this.endsAtS += this.#lingerS;
@@ -87,6 +88,11 @@ export class Session {
     const lateS = Math.max(0, nowS - this.nextAtS);
     const periodS = this.#rules.pollPeriodS;
     this.nextAtS += nextMultiple(lateS + periodS / 2, periodS);
+    const { relay } = this.route;
+    if (!roster.listed("relay").some(({ key }) => key === relay.key)) {
+      // Its group may have been expelled.
+      this.route = { ...this.route, relay: this.#pickRelay(roster, relay) };
+    }
     const patience = this.#hasFailed ? 1 : PATIENCE;
     const spare = this.#probed.at(-1);
     if (spare && this.#probed.length >= patience) this.#settle({ ...this.route, gateway: spare });
@@ -122,9 +128,8 @@ export class Session {
   slowed(roster: Roster, route: Route): void {
     if (!this.#isOurs(route)) return;
     this.#slowRelays.add(route.relay.key);
-    const [relay] = shuffled(
-      roster.serving("relay").filter(({ key }) => !this.#slowRelays.has(key)),
-    );
+    const others = roster.serving("relay").filter(({ key }) => !this.#slowRelays.has(key));
+    const relay = leastTried(roster, others, this.#slowRelays);
     if (relay) this.route = { ...route, relay };
   }
 
@@ -143,24 +148,42 @@ export class Session {
   #lookAround(roster: Roster): Route | null {
     const ours = this.route.gateway;
     this.#tried.add(this.route.relay.key).add(ours.key);
-    this.route = { relay: this.#pick(roster, "relay", this.route.relay), gateway: ours };
-    const other = this.#probed.at(-1) ?? this.#pick(roster, "gateway", ours);
+    this.route = { relay: this.#pickRelay(roster, this.route.relay), gateway: ours };
+    const other = this.#probed.at(-1) ?? this.#pickGateway(roster, ours);
     this.#tried.add(other.key);
     return other.key === ours.key ? null : { ...this.route, gateway: other };
+  }
+
+  #pickRelay(roster: Roster, present?: Machine): Machine {
+    const others = roster.listed("relay").filter(({ key }) => key !== present?.key);
+    const best = leastTried(roster, others, this.#tried) ?? present;
+    if (!best) throw new Refused("no relay is online", RETRY_S);
+    return best;
   }
 
   /**
    * The most promising that has not been tried, or else any, but `present` last of all.
    * Ties go by chance, so that a lost machine's clients spread out.
    */
-  #pick(roster: Roster, role: Role, present?: Machine): Machine {
-    const others = roster.listed(role).filter(({ key }) => key !== present?.key);
+  #pickGateway(roster: Roster, present?: Machine): Machine {
+    const others = roster.listed("gateway").filter(({ key }) => key !== present?.key);
     const untried = others.filter(({ key }) => !this.#tried.has(key));
     const places = placesInLine(roster);
     const rank = ({ key }: Machine) =>
       roster.isServing(key) ? (places.get(key) ?? 0) : Number.MAX_SAFE_INTEGER;
     const best = shuffled(untried, rank)[0] ?? shuffled(others)[0] ?? present;
-    if (!best) throw new Refused(`no ${role} is online`, RETRY_S);
+    if (!best) throw new Refused("no gateway is online", RETRY_S);
     return best;
   }
+}
+
+/** Of a group that has not been tried, if there is one. Otherwise of any. */
+function leastTried(roster: Roster, relays: Machine[], tried: Set<Id>): Machine | undefined {
+  const isTried = ({ key }: Machine) => tried.has(key);
+  const groups = new Set(roster.listed("relay").filter(isTried).map(groupOf));
+  const fresh = relays.filter((relay) => !groups.has(groupOf(relay)));
+  if (fresh.length) return inTurns(roster, fresh)[0];
+  const [group] = shuffled(new Set(relays.map(groupOf)));
+  const own = relays.filter((relay) => groupOf(relay) === group);
+  return shuffled(own, (relay) => Number(isTried(relay)))[0];
 }

@@ -12,8 +12,8 @@ import type { Roster } from "../protocol/roster.ts";
 import type { Credit, Draw, TokenKey } from "../protocol/tokens.ts";
 import { BATCH_PREFIX, BATCH_REQUEST_TYPE, MODULUS_BYTES } from "../protocol/tokens.ts";
 import { call, Rejected } from "./calls.ts";
-import { shuffled } from "./chance.ts";
 import type { Contents, Purse } from "./purse.ts";
+import { inTurns } from "./turns.ts";
 
 const ISSUER_TIMEOUT_S = 8;
 const ISSUERS_TRIED_MAX = 5;
@@ -98,9 +98,7 @@ export class Wallet {
   }
 
   async #fromAnyIssuer(roster: Roster, key: TokenKey, draw: Draw): Promise<Credit[]> {
-    const issuers = shuffled(roster.listed("issuer"), (issuer) =>
-      Number(!roster.isServing(issuer.key)),
-    );
+    const issuers = inTurns(roster, roster.listed("issuer"));
     const failures: BlindpairError[] = [];
     for (const { url } of issuers.slice(0, ISSUERS_TRIED_MAX)) {
       try {

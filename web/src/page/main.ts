@@ -2,7 +2,7 @@ import { isCutOff } from "../client/calls.ts";
 import { Mirror } from "../client/mirror.ts";
 import type { Purse } from "../client/purse.ts";
 import { Wallet } from "../client/wallet.ts";
-import { openConfig, relaysOf } from "../protocol/config.ts";
+import { openConfig } from "../protocol/config.ts";
 import { isAtWebsite } from "./address.ts";
 import { invite } from "./compose.ts";
 import { blank, page, welcome } from "./elements.ts";
@@ -19,7 +19,7 @@ const LOOK_EVERY_MS = 500;
 
 const federation = readFederation();
 const config = openConfig(federation.config, federation.root);
-const mirror = new Mirror(config, relaysOf(config));
+const mirror = new Mirror(config);
 
 async function open(purse: Purse): Promise<void> {
   const visit = new Visit(mirror, new Wallet(purse), showCrowd);

@@ -121,11 +121,6 @@ function follow(known: Config, encoded: Bytes) {
   }
 }
 
-/** The relays' URLs, each of another group. */
-export function relaysOf(config: Config): string[] {
-  return config.groups.map(({ relayUrl }) => relayUrl).filter(Boolean);
-}
-
 export function isOnIdentitySide(role: Role): boolean {
   return role === "relay" || role === "issuer" || role === "mirror";
 }

@@ -115,6 +115,8 @@ export interface Heard {
   readonly reply: Reply | null;
   readonly anonymitySet: number;
   readonly lacksLedger: boolean;
+  /** The newest that the gateway knows. The relay can neither change nor hide it. */
+  readonly epoch: number;
 }
 
 export function signPoll(holder: Signer, gateway: Id, poll: Poll): SignedPoll {
@@ -169,9 +171,12 @@ export function packPoll(rules: Rules, poll: SignedPoll | null): Bytes {
 export function unpackReply(plaintext: Bytes): Heard {
   const { status, headers, content } = decodeResponse(plaintext);
   if (status !== 200) throw new PeerFault("the response is not a reply to a poll");
-  const found = /^(\d{1,6})(;busy)?(;no-ledger)?$/.exec(headers.get("status") ?? "");
+  const found = /^(\d{1,6})(;busy)?(;no-ledger)?(?:;e(\d{1,10}))?$/.exec(
+    headers.get("status") ?? "",
+  );
   const reply = content.length ? wire.decode(Reply, content) : null;
-  return { reply, anonymitySet: Number(found?.[1] ?? 0), lacksLedger: Boolean(found?.[3]) };
+  const [anonymitySet, epoch] = [Number(found?.[1] ?? 0), Number(found?.[4] ?? 0)];
+  return { reply, anonymitySet, lacksLedger: Boolean(found?.[3]), epoch };
 }
 
 /** The first moment after `nowS` on a clock that all share. */
