@@ -138,3 +138,7 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [C16, the clients' half: a relay that was removed went on seeing addresses](bug-c16-clients-and-a-former-relay.md)
 - [C15: a replayed chain of amendments stopped a client](bug-c15-a-replayed-chain.md)
 - [C6: one relay crashed the page](bug-c6-one-relay-crashed-the-page.md)
+- [S1](bug-s1-every-dealer.md): one group became every dealer.
+- [F3, D10, S5](bug-f3-made-up-names.md): a group's made-up names counted as strangers.
+- [C3, F3b](bug-c3-both-sides.md): a relay's group could seat its own volunteers.
+- [N-owners-1](bug-n-owners-1-capped-side-by-side.md): two large groups were paired with each other.

@@ -19,14 +19,22 @@ from blindpair.ledger.credentials import Admission
 from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.net.folder import read_file
 from blindpair.ops import sites
-from blindpair.protocol.assignment import FEWEST_JUDGES
-from blindpair.protocol.config import Address, Config, Group, Registry, Replica, Role, Rules
+from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, may_lend
+from blindpair.protocol.config import (
+    IDENTITY_SIDE,
+    Address,
+    Config,
+    Group,
+    Registry,
+    Replica,
+    Role,
+    Rules,
+)
 from blindpair.protocol.enrolment import may_serve_at
 
 BUNDLE_FILE = "federation.bundle"
 ROLES = ("ledger", "registry", "gateway", "judge", "issuer", "relay", "cover", "mirror")
-# A cover node is a client. On the content side, its operator could subtract the cover.
-IDENTITY_SIDE = frozenset({"issuer", "relay", "cover", "mirror"})
+_IDENTITY_SIDE = {role.value for role in IDENTITY_SIDE}
 # Each role has the same ports in every group, so that one firewall rule serves them all.
 PORT_NUMBERS = {
     place: 7400 + at
@@ -152,7 +160,7 @@ def check_name(name: str) -> str:
 def check_roles(name: str, roles: Sequence[str], host: str) -> None:
     if not set(roles) <= set(ROLES):
         raise BadInput(f"a role is one of: {', '.join(ROLES)}")
-    if (who := set(roles) & IDENTITY_SIDE) and (what := set(roles) - IDENTITY_SIDE):
+    if (who := set(roles) & _IDENTITY_SIDE) and (what := set(roles) - _IDENTITY_SIDE):
         raise BadInput(
             f"{name} would be on both sides: its {min(who)} is on the side that sees who asks, "
             f"and its {min(what)} on the side that handles questions. Give one to another group"
@@ -186,6 +194,19 @@ def check_roles_filled(config: Config) -> None:
     for role, fewest in _FEWEST.items():
         if counts[role] < fewest:
             raise BadInput(f"at least {fewest} must run the role {role}, and {counts[role]} do")
+    if (count := len(lenders(config))) < config.rules.min_groups:
+        raise BadInput(
+            f"at least {config.rules.min_groups} groups must be able to invite volunteers, and "
+            f"{count} are. A group that sees who asks cannot, nor one with a judge unless "
+            f"{JUDGES_TO_LEND} run one"
+        )
+
+
+def lenders(config: Config) -> list[str]:
+    """The groups whose volunteers would be given seats."""
+    judges = {group.name for group in config.groups if Role.JUDGE in group.roles}
+    others = (group.name for group in config.groups if not group.is_on_identity_side)
+    return [name for name in others if may_lend(name, judges)]
 
 
 def _spoken(hashed: bytes) -> str:

@@ -29,7 +29,8 @@ from blindpair.ops.sign_in import CARD_FILE, Card
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
 from blindpair.protocol import heartbeat
-from blindpair.protocol.config import Config, Registry, Role, Rules
+from blindpair.protocol.assignment import JUDGES_TO_LEND
+from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role, Rules
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.notices import revoke
 from blindpair.protocol.roster import Publication
@@ -37,7 +38,7 @@ from blindpair.protocol.roster import Publication
 RECORD_FILE = "group.json"
 METRICS_PORTS = {role: 7420 + at for at, role in enumerate(("supervisor", *ROLES[1:]))}
 _REPORT_TIMEOUT_S = 10.0
-_ENROLLING = {role.value for role in Role}
+_ENROLLING = {role.value for role in LISTED_ROLES}
 
 _decode_publication: Decoder[Publication] = Decoder(Publication, BadInput)
 
@@ -61,7 +62,7 @@ class GroupFolder(Anchored):
         ours, config = self.application, self.config
         if not (group := config.group(ours.name)):
             return []
-        given = {"cover", *(role.value for role in group.roles)}
+        given = {role.value for role in group.roles}
         if any(registry.key == ours.registry_key for registry in config.registries):
             given.add("registry")
         if any(each.client == ours.addresses("ledger")["client"] for each in config.replicas):
@@ -130,14 +131,22 @@ class GroupFolder(Anchored):
                     sites.write_settings(path, changed)
 
     async def invite(self, person: str, machine_limit: int) -> bytes:
-        """One name for one person: two names could be drawn as both hosts of a question."""
-        if founding.IDENTITY_SIDE & set(self.application.roles):
+        """These refusals only save a volunteer's time. Registries and clients enforce the rules."""
+        name = self.application.name
+        if name not in founding.lenders(self.config):  # An amendment may have changed that.
+            await self.catch_up()
+        if name in self.config.identity_side():
             raise BadInput(
                 "this group sees who asks, so it may not choose who works on questions: "
                 "that would put it on both sides. Ask another group to invite them"
             )
-        if not self.config.group(self.application.name):  # We joined by an amendment.
-            await self.roster()
+        if not self.config.group(name):
+            raise BadInput("this group can invite once an amendment has made it a member")
+        if name not in founding.lenders(self.config):
+            raise BadInput(
+                f"this group runs a judge and fewer than {JUDGES_TO_LEND} do, so its volunteers "
+                "would be given no work. Ask a group without a judge to invite them"
+            )
         credential = invite(Folder(self.path).signer(), self._operator(person), machine_limit)
         return encode(InvitationFile(self.config, credential))
 
@@ -246,11 +255,12 @@ def describe(bundle: Bundle) -> Iterator[str]:
     for role in Role:
         if names := [group.name for group in config.groups if role in group.roles]:
             yield f"  {role.value}: {', '.join(names)}"
-    yield f"  nobody may ask until {config.rules.min_operators} people lend their machines"
     rules = config.rules
+    yield f"  volunteers may come from: {', '.join(founding.lenders(config))}"
+    yield f"  nobody may ask until {rules.min_operators} people of {rules.min_groups} groups lend"
     usual = Rules(rules.model_name, rules.model_digest, alphabet=rules.alphabet)
     for name, value in msgspec.structs.asdict(rules).items():
-        if value != getattr(usual, name) and name != "min_operators":
+        if value != getattr(usual, name) and name not in ("min_operators", "min_groups"):
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
     if floor := bundle.token_key_floor:
         yield f"  the ledger was restored, which voids every token key numbered below {floor}"

@@ -24,6 +24,7 @@ _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be posit
     "protocol_version": (min(PROTOCOLS), max(PROTOCOLS)),
     "engine_version": (ENGINE_VERSION, ENGINE_VERSION),
     "min_operators": (COMMITTEE_SIZE, 10_000),
+    "min_groups": (COMMITTEE_SIZE, 10_000),
     "plain_http": (0, 1),
     "has_temperature": (0, 1),
     "token_key_floor": (0, 2**32 - 2**16),
@@ -85,5 +86,7 @@ def _conflicts(rules: Rules) -> Iterator[str]:
         yield f"deadline_s must allow {_FEWEST_POLLS} polls or more"
     if rules.roster_grace_s < rules.deadline_s:
         yield "roster_grace_s must cover deadline_s, or a roster would expire under an answer"
+    if 2 * rules.max_pairs < rules.min_groups:
+        yield "max_pairs must be half of min_groups or more, or too few groups would host"
     if rules.aim_s > rules.deadline_s:
         yield "aim_s must not be later than deadline_s"

@@ -20,7 +20,6 @@ from blindpair.base.codec import Count, Decoder
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
-from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.ledger.reports import COVER_DREW_AT, HourlyReport, read_reports
 from blindpair.ledger.store import Store, StoreSettings
@@ -28,8 +27,8 @@ from blindpair.net.calls import Caller
 from blindpair.net.links import Links
 from blindpair.net.metrics import STEP
 from blindpair.ops import accounts, founding, group, office, page, roles, volunteering
-from blindpair.protocol.assignment import judges_needed
-from blindpair.protocol.config import Config, Registry, Role
+from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee, judges_needed
+from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role
 from blindpair.protocol.launching import PROOF_PATH
 from blindpair.protocol.privacy_pass import DIRECTORY_PATH
 from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, Machine, Removal, Roster
@@ -178,10 +177,12 @@ def assess_ledger(status: Status, sizes: Sequence[int]) -> None:
 def assess_roster(status: Status, roster: Roster) -> None:
     volunteers, pairs = roster.serving(Role.VOLUNTEER), roster.working_pairs()
     operators, publication = {each.operator for each in volunteers}, roster.listing.publication
-    if len(operators) < COMMITTEE_SIZE or not pairs or roster.is_thin:
+    rules = roster.config.rules
+    if not has_committee(roster):
         status.problems["volunteers"] = (
-            f"Too few volunteers: nobody can ask until {roster.config.rules.min_operators} people "
-            "take part, and two of their machines can be reached."
+            f"Too few volunteers: nobody can ask until {rules.min_operators} people of "
+            f"{rules.min_groups} groups take part, machines of {rules.min_host_groups} of those "
+            f"groups can be reached, and {FEWEST_JUDGES} other groups' judges have joined."
         )
     if due_key_epoch(roster) is not None:
         status.problems["token_key"] = (
@@ -281,7 +282,7 @@ def _duties(
     if roster is None:
         return
     for each in config.groups:
-        for role in each.roles:
+        for role in (role for role in each.roles if role in LISTED_ROLES):
             yield (
                 role.value,
                 each.name,

@@ -29,6 +29,12 @@ VIEWS = 3
 FEWEST_JUDGES = 2 * VIEWS
 """A verdict takes two judges, and no judge may see two views."""
 
+MEMBERS = 4
+"""Of as many groups, since any two of them together can alter an answer."""
+
+JUDGES_TO_LEND = FEWEST_JUDGES + MEMBERS
+"""With this many, judges' groups may have volunteers: any committee leaves enough to judge it."""
+
 _LOTS_PER_SEAT = 32
 
 
@@ -74,8 +80,9 @@ def draw_committee(
         for avoided in (tried, ()):
             for keys in lottery.winners(lots):
                 is_free = all(k not in avoided and roster[k].operator not in excluded for k in keys)
-                if is_free and (taken or keys in working) and _may_serve(roster, [*taken, *keys]):
-                    yield [*taken, *keys]
+                members = [*taken, *keys]
+                if is_free and (taken or keys in working) and _may_serve(roster, members, excluded):
+                    yield members
 
     for hosts in seat(roster.pair_lottery, for_pair, []):
         for three in seat(roster.dealer_lottery, for_a, hosts):
@@ -102,7 +109,7 @@ def check_committee(roster: Roster, committee: Committee) -> None:
     )
     if roster.is_thin or not is_listed:
         raise PeerFault("the committee's members do not have those seats in this epoch")
-    if not _are_strangers(roster, committee.members):
+    if not _are_strangers(roster, [roster[key].group for key in committee.members]):
         raise PeerFault("the committee's members are related, or leave too few unrelated judges")
     impartial = {judge.key for judge in impartial_judges(roster, committee.members)}
     if len(impartial.intersection(committee.judges)) != VIEWS:
@@ -110,20 +117,31 @@ def check_committee(roster: Roster, committee: Committee) -> None:
 
 
 def impartial_judges(roster: Roster, members: Sequence[bytes]) -> list[Machine]:
-    """One listed judge of each owner that has no member in the committee."""
-    owners = {roster.owner(key) for key in members}
-    return [judge for owner, judge in roster.judges_by_owner.items() if owner not in owners]
+    """One listed judge of each group that has no member in the committee."""
+    groups = {roster[key].group for key in members}
+    return [judge for group, judge in roster.judges_by_group.items() if group not in groups]
 
 
-def _may_serve(roster: Roster, members: Sequence[bytes]) -> bool:
-    return roster.allows(members) and _are_strangers(roster, members)
+def _may_serve(roster: Roster, members: Sequence[bytes], excluded: Collection[str]) -> bool:
+    """Whether they may serve together, and other groups have dealers for the seats that are left.
+
+    Looking ahead by group spares a search that must fail from trying every couple of dealers.
+    """
+    if not roster.allows(members):
+        return False
+    groups = [roster[key].group for key in members]
+    for group, dealers in roster.dealers_by_group.items():
+        if len(groups) == MEMBERS:
+            break
+        free = (key for key in dealers if roster[key].operator not in excluded)
+        if group not in groups and any(roster.allows([*members, key]) for key in free):
+            groups.append(group)
+    return _are_strangers(roster, groups)
 
 
-def _are_strangers(roster: Roster, members: Sequence[bytes]) -> bool:
-    """Dealers are unrelated to everyone. The hosts were kept apart when they were paired."""
-    owners = [roster.owner(key) for key in members]
-    has_kin = any(owners[at] in owners[:at] for at in range(2, len(owners)))
-    return not has_kin and len(roster.judges_by_owner.keys() - owners) >= FEWEST_JUDGES
+def _are_strangers(roster: Roster, groups: Sequence[str]) -> bool:
+    judges = roster.judges_by_group.keys() - groups
+    return len(set(groups)) == MEMBERS and len(judges) >= FEWEST_JUDGES
 
 
 def _draw_judges(roster: Roster, members: Sequence[bytes], number: int) -> tuple[bytes, ...]:
@@ -164,10 +182,15 @@ def panel(roster: Roster, committee: Committee, view: View) -> list[bytes]:
 
 
 def judges_needed(roster: Roster) -> int:
-    """How many owners must run a judge, for every committee to have `AMPLE_JUDGES`."""
-    lenders = {roster.owner(machine.key) for machine in roster.listed(Role.VOLUNTEER)}
-    doing_both = lenders & roster.judges_by_owner.keys()
-    return AMPLE_JUDGES + min(len(doing_both), 4)  # each of four members may rule out a judge
+    """How many groups must run a judge, for every committee to have `AMPLE_JUDGES`."""
+    lenders = {machine.group for machine in roster.listed(Role.VOLUNTEER)}
+    doing_both = lenders & roster.judges_by_group.keys()
+    return AMPLE_JUDGES + min(len(doing_both), MEMBERS)  # each member may rule out a judge
+
+
+def may_lend(group: str, judges: Collection[str]) -> bool:
+    """Whether the volunteers of a group on the content side get seats, given the judges' groups."""
+    return group not in judges or len(judges) >= JUDGES_TO_LEND
 
 
 # Which gateways take newcomers. It follows from the roster, so all clients agree.

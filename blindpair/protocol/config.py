@@ -42,10 +42,13 @@ class Role(Enum):
     RELAY = "relay"
     ISSUER = "issuer"
     MIRROR = "mirror"  # of the web page
+    COVER = "cover"  # a client, which no roster lists
 
 
-IDENTITY_SIDE = frozenset({Role.RELAY, Role.ISSUER, Role.MIRROR})
+# On the content side, a cover node's group could subtract the cover.
+IDENTITY_SIDE = frozenset({Role.RELAY, Role.ISSUER, Role.MIRROR, Role.COVER})
 CONTENT_SIDE = frozenset(Role) - IDENTITY_SIDE
+LISTED_ROLES = tuple(role for role in Role if role is not Role.COVER)
 
 
 class Rules(Message):
@@ -75,6 +78,7 @@ class Rules(Message):
     protocol_version: int = max(PROTOCOLS)
     engine_version: int = ENGINE_VERSION
     min_operators: int = 4  # of hosts and dealers; with fewer, nobody is given a question
+    min_groups: int = 4  # likewise. A group can make up operators, but it cannot make up groups.
     plain_http: bool = False  # off loopback, where it shows members' codes to the network
 
     aim_s: float = 60.0  # if usual pairs make it, a gateway moves answers off those that do not
@@ -89,6 +93,11 @@ class Rules(Message):
     token_key_s: float = 30 * 86400.0  # a key is drawn under for so long, and spent for twice it
     token_key_floor: Count = 0  # raising it voids the token keys below that number at once
     token_key_after_s: Count = 0  # Unix time; a key from before gets a successor, and stays good
+
+    @property
+    def min_host_groups(self) -> int:
+        """Hosts have half of the seats. They are also the easiest machines to flood."""
+        return (self.min_groups + 1) // 2
 
 
 class ModelCard(NamedTuple):
@@ -149,6 +158,16 @@ class Group(Message):
             if url and not is_url(url):
                 raise BadInput(f"the URL of {self.name}'s {role.value} is malformed")
 
+    @property
+    def is_on_identity_side(self) -> bool:
+        """Such a group may have no volunteer, registry or replica."""
+        return not IDENTITY_SIDE.isdisjoint(self.roles)
+
+
+def group_of(operator: str) -> str:
+    """The one that invited the operator, and could have made that name up."""
+    return operator.partition("/")[0]
+
 
 class Registry(Message):
     key: Bytes32
@@ -180,16 +199,17 @@ class Config(Message, cache_hash=True):
 
     def __post_init__(self) -> None:
         _require_distinct([registry.key for registry in self.registries], "registry's key")
-        _require_distinct([registry.operator for registry in self.registries], "registry's group")
+        _require_distinct([group_of(each.operator) for each in self.registries], "registry's group")
         _require_distinct([group.name for group in self.groups], "group's name")
         _require_distinct([group.key for group in self.groups], "group's key")
         _require_distinct(list(self.relays), "relay's URL")
         if not self.registries:
             raise BadInput("a federation needs registries")
+        content_side = self.content_side()
         for group in self.groups:
             if "/" in group.name:
                 raise BadInput("a group's name may not hold a slash")
-            if is_on_both_sides(set(group.roles)):
+            if group.is_on_identity_side and group.name in content_side:
                 raise BadInput(f"{group.name} would run machines on both sides")
             if {Role.ISSUER, Role.MIRROR} <= set(group.roles):
                 raise BadInput(f"{group.name} runs an issuer, so it may not serve the page")
@@ -226,6 +246,15 @@ class Config(Message, cache_hash=True):
         """It is part of every roster's signature, so that none counts under another one."""
         return digest("config", encode(self))
 
+    def identity_side(self) -> set[str]:
+        return {group.name for group in self.groups if group.is_on_identity_side}
+
+    def content_side(self) -> set[str]:
+        """The groups with a server there. A roster adds those that have volunteers."""
+        keepers = {group_of(each.operator) for each in self.registries}
+        keepers |= {group_of(each.operator) for each in self.replicas}
+        return keepers | {each.name for each in self.groups if CONTENT_SIDE & set(each.roles)}
+
     def group(self, name: str) -> Group | None:
         return next((group for group in self.groups if group.name == name), None)
 
@@ -261,10 +290,6 @@ def is_url(text: str) -> bool:
         return bool(_URL.fullmatch(text)) and urlsplit(text).port != 0
     except ValueError:
         return False
-
-
-def is_on_both_sides(roles: set[Role]) -> bool:
-    return bool(roles & IDENTITY_SIDE and roles & CONTENT_SIDE)
 
 
 def _require_distinct(values: list[bytes] | list[str], what: str) -> None:

@@ -5,8 +5,9 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Sequence
 
 from blindpair.base.hashing import digest
+from blindpair.protocol.assignment import MEMBERS, may_lend
 from blindpair.protocol.config import Role, Rules
-from blindpair.protocol.roster import MANY_GROUPS, Machine
+from blindpair.protocol.roster import Machine
 
 Pair = tuple[Machine, Machine]
 Couples = Collection[frozenset[bytes]]
@@ -22,15 +23,15 @@ def draw(
     rules: Rules, machines: Sequence[Machine], randomness: bytes, former: Couples = ()
 ) -> tuple[tuple[tuple[int, int], ...], tuple[int, ...]]:
     """Pairs and dealers, as positions in `machines`. `former` couples part, if they can."""
-    volunteers = [machine for machine in machines if machine.role is Role.VOLUNTEER]
+    judges = {machine.group for machine in machines if machine.role is Role.JUDGE}
+    volunteers = [m for m in machines if m.role is Role.VOLUNTEER and may_lend(m.group, judges)]
     volunteers.sort(key=lambda machine: digest("draw", randomness, machine.key))
-    pairs = _draw_pairs(rules, volunteers, former) or _draw_pairs(rules, volunteers, ())
+    regions = _draw_hosts(rules, volunteers, randomness)
+    pairs = _draw_pairs(regions, former) or _draw_pairs(regions, ())
     if len(pairs) > rules.max_pairs:
         pairs = _reserve_last(rules, pairs, randomness)
     hosts = {host.key for pair in pairs[: rules.max_pairs] for host in pair}
-    dealers = _capped(rules, [machine for machine in volunteers if machine.key not in hosts])
-    if len(dealers) < DEALERS_PER_HOST * len(hosts):
-        dealers = _capped(rules, volunteers)
+    dealers = _draw_dealers(rules, volunteers, hosts)
     position = {machine.key: at for at, machine in enumerate(machines)}
     return (
         tuple((position[a.key], position[b.key]) for a, b in pairs),
@@ -38,16 +39,36 @@ def draw(
     )
 
 
-def _draw_pairs(rules: Rules, shuffled: list[Machine], former: Couples) -> list[Pair]:
+def _draw_hosts(rules: Rules, shuffled: list[Machine], randomness: bytes) -> list[list[Machine]]:
+    """By region, each in the order in which they are to be paired."""
     reachable = [machine for machine in shuffled if machine.address]
     most_pairs = rules.max_pairs + rules.max_pairs // PAIRS_PER_RESERVE
     hosts = _capped(rules, reachable, room=2 * most_pairs)[: 2 * most_pairs]
+    # Large groups fill their caps early, and so lie side by side until they are shuffled again.
+    hosts.sort(key=lambda host: digest("pairing", randomness, host.key))
     regions = _regions(rules, reachable)
     by_region: dict[str, list[Machine]] = defaultdict(list)
     for host in hosts:
         by_region[regions[host.region]].append(host)
-    suit = _matchmaker(hosts, former)
-    return [pair for members in by_region.values() for pair in _pair_up(members, suit)]
+    return list(by_region.values())
+
+
+def _draw_pairs(regions: list[list[Machine]], former: Couples) -> list[Pair]:
+    def suit(one: Machine, other: Machine) -> bool:
+        return one.group != other.group and frozenset((one.key, other.key)) not in former
+
+    return [pair for hosts in regions for pair in _pair_up(hosts, suit)]
+
+
+def _draw_dealers(rules: Rules, shuffled: list[Machine], hosts: Collection[bytes]) -> list[Machine]:
+    """The caps are first applied to all volunteers. One group may have all those that do not host.
+
+    Hosts are spared only if the others are of enough groups to deal for any pair.
+    """
+    everyone = _capped(rules, shuffled)
+    others = _capped(rules, [machine for machine in everyone if machine.key not in hosts])
+    is_enough = len(others) >= DEALERS_PER_HOST * len(hosts)
+    return others if is_enough and len({each.group for each in others}) >= MEMBERS else everyone
 
 
 def _reserve_last(rules: Rules, pairs: list[Pair], randomness: bytes) -> list[Pair]:
@@ -77,8 +98,8 @@ def _capped(rules: Rules, shuffled: list[Machine], room: int = sys.maxsize) -> l
 
 
 def _cap(rules: Rules, sizes: Collection[int], room: int) -> int:
-    # Among few owners nobody can be under the cap, so allow twice an even share.
-    share = max(rules.operator_share, 2 / max(1, len(sizes)))
+    # Among few, nobody can be under the cap, so allow twice an even share, up to a half.
+    share = max(rules.operator_share, 2 / max(MEMBERS, len(sizes)))
     cap = max(sizes, default=0)
     while cap > 1 and cap > share * (total := min(room, sum(min(size, cap) for size in sizes))):
         cap = max(1, int(share * total))
@@ -88,11 +109,13 @@ def _cap(rules: Rules, sizes: Collection[int], room: int) -> int:
 def _regions(rules: Rules, machines: list[Machine]) -> dict[str, str]:
     """A machine names its own region. Small ones join the largest, or colluders would pick one."""
     operators = Counter(region for region, _ in {(m.region, m.operator) for m in machines})
-    largest = max(sorted(operators), key=operators.__getitem__, default="")
-    return {
-        region: region if count >= rules.region_floor else largest
-        for region, count in operators.items()
-    }
+    groups = Counter(region for region, _ in {(m.region, m.group) for m in machines})
+    largest = max(sorted(groups), key=lambda name: (groups[name], operators[name]), default="")
+
+    def is_large(region: str) -> bool:
+        return operators[region] >= rules.region_floor and groups[region] >= rules.min_host_groups
+
+    return {region: region if is_large(region) else largest for region in groups}
 
 
 def _pair_up(shuffled: list[Machine], suit: Suit) -> list[Pair]:
@@ -115,13 +138,3 @@ def _swap_in(pairs: list[Pair], first: Machine, second: Machine, suit: Suit) -> 
         if suit(a, first) and suit(second, b):
             pairs[at : at + 1] = [(a, first), (second, b)]
             return
-
-
-def _matchmaker(hosts: list[Machine], former: Couples) -> Suit:
-    by_group = len({host.group for host in hosts}) >= MANY_GROUPS
-
-    def suit(one: Machine, other: Machine) -> bool:
-        are_kin = one.group == other.group if by_group else one.operator == other.operator
-        return not are_kin and frozenset((one.key, other.key)) not in former
-
-    return suit

@@ -12,7 +12,7 @@ from nacl.exceptions import CryptoError
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.signing import Signer, is_signed
-from blindpair.protocol.config import Config, Group, Name, Role, Rules
+from blindpair.protocol.config import LISTED_ROLES, Config, Group, Name, Role, Rules, group_of
 from blindpair.protocol.roster import Machine
 
 _LOOPBACK_URL = re.compile(r"http://(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?(/.*)?")
@@ -61,7 +61,7 @@ def enrol(credential: Credential, signer: Signer, machine: Machine) -> Enrolment
 
 def check_enrolment(config: Config, enrolment: Enrolment) -> None:
     machine, terms = enrolment.machine, enrolment.invitation.terms
-    group = config.group(terms.operator.partition("/")[0])
+    group = config.group(group_of(terms.operator))
     if group is None or machine.operator != terms.operator:
         raise PeerFault("no group of this federation invited the operator")
     if not _may_run(group, machine):
@@ -80,8 +80,8 @@ def may_serve_at(rules: Rules, url: str) -> bool:
 
 def _may_run(group: Group, machine: Machine) -> bool:
     if machine.operator == group.name:
-        return machine.role in group.roles
-    return machine.role is Role.VOLUNTEER
+        return machine.role in group.roles and machine.role in LISTED_ROLES
+    return machine.role is Role.VOLUNTEER and not group.is_on_identity_side
 
 
 @lru_cache(maxsize=2**14)  # a registry meets each enrolment several times in every epoch

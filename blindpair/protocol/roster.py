@@ -19,11 +19,18 @@ from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.amendments import Chain, open_chain
-from blindpair.protocol.config import Address, Config, Name, Role, is_on_both_sides
+from blindpair.protocol.config import (
+    CONTENT_SIDE,
+    IDENTITY_SIDE,
+    Address,
+    Config,
+    Name,
+    Role,
+    Rules,
+    group_of,
+)
 
 MAX_ROSTER_BYTES = 4 * 2**20
-# With fewer groups than this, keeping each group's machines apart would leave many idle.
-MANY_GROUPS = 8
 _MOST_MEDIANS = 4
 MIRROR_PATH = "/roster"  # on every relay
 CERTIFICATE_PATH = "/certificate"  # of the same roster, without its listing
@@ -42,8 +49,8 @@ class Machine(Message):
 
     @property
     def group(self) -> str:
-        """The one that invited its operator, and could have made that name up."""
-        return self.operator.partition("/")[0]
+        """Machines count as strangers only if their groups differ."""
+        return group_of(self.operator)
 
 
 class Publication(Message):
@@ -150,7 +157,7 @@ class Roster:
         self.config = config = open_chain(known, signed.chain) if signed.chain else known
         check_certificate(config, signed.certificate)
         self.listing = _decode_listing(signed.listing)
-        check_listing(self.listing)
+        check_listing(config, self.listing)
         self.epoch = self.listing.epoch
         if self.epoch not in config.epochs:
             raise PeerFault("the roster's epoch belongs to another configuration")
@@ -164,14 +171,11 @@ class Roster:
         self.pairs = tuple((keys[a], keys[b]) for a, b in self.listing.pairs)
         self.dealers = tuple(keys[position] for position in self.listing.dealers)
         self.seats = self.seats_at(self.pairs[: config.rules.max_pairs])
-        workers = (*self.dealers, *(host for pair in self.pairs for host in pair))
-        # Whoever can keep honest machines from the registries would be left with its friends.
-        self.is_thin = len({self[key].operator for key in workers}) < config.rules.min_operators
-        self.has_many_groups = len({self[key].group for key in self.dealers}) >= MANY_GROUPS
+        self.is_thin = _is_thin(config.rules, self.listing)
         self._partners = dict(self.pairs) | {b: a for a, b in self.pairs}
         self.pair_lottery = Lottery([(self[a], self[b]) for a, b in self.pairs])
         self.dealer_lottery = Lottery([(self[key],) for key in self.dealers])
-        self.judges_by_owner = {self.owner(judge.key): judge for judge in self.listed(Role.JUDGE)}
+        self.judges_by_group = {judge.group: judge for judge in self.listed(Role.JUDGE)}
         self.removals: dict[bytes, Removal] = {}
         self.separated: set[frozenset[bytes]] = set()
         self._adopt(signed)
@@ -217,10 +221,6 @@ class Roster:
         couples = map(frozenset, combinations(members, 2))
         return all(map(self.is_serving, members)) and self.separated.isdisjoint(couples)
 
-    def owner(self, key: bytes) -> str:
-        """Whose machine it counts as: its group's, or its operator's if there are few groups."""
-        return self[key].group if self.has_many_groups else self[key].operator
-
     def partner(self, key: bytes) -> bytes | None:
         return self._partners.get(key)
 
@@ -255,6 +255,14 @@ class Roster:
             raise PeerFault("a later version may only remove machines")
         self.signed, self.removals, self.separated = signed, removals, separated
         self._whole_pairs = [pair for pair in self.pairs if self.allows(pair)]
+        self.dealers_by_group = self._group_dealers()
+
+    def _group_dealers(self) -> dict[str, list[bytes]]:
+        """Those in service. Judges' groups come last, since a seat for one rules out its judge."""
+        dealers: dict[str, list[bytes]] = defaultdict(list)
+        for key in filter(self.is_serving, self.dealers):
+            dealers[self[key].group].append(key)
+        return dict(sorted(dealers.items(), key=lambda each: each[0] in self.judges_by_group))
 
 
 def open_roster(config: Config, data: bytes, now_s: float) -> Roster:
@@ -292,26 +300,37 @@ def check_certificate(config: Config, certificate: Certificate) -> None:
         raise PeerFault("the roster lacks the signatures of a majority of registries")
 
 
-def check_listing(listing: Listing) -> None:
+def check_listing(config: Config, listing: Listing) -> None:
     machines = listing.machines
     hosts = [position for pair in listing.pairs for position in pair]
     if len({machine.key for machine in machines}) != len(machines):
         raise PeerFault("the roster lists a key twice")
-    _check_sides(machines)
+    _check_sides(config, machines)
     _check_volunteers(machines, hosts)
     _check_volunteers(machines, list(listing.dealers))
-    if any(machines[a].operator == machines[b].operator for a, b in listing.pairs):
-        raise PeerFault("the roster pairs two machines of one operator")
+    if any(machines[a].group == machines[b].group for a, b in listing.pairs):
+        raise PeerFault("the roster pairs two machines of one group")
     if not all(machines[position].address for position in hosts):
         raise PeerFault("the roster has a host that cannot be reached")
 
 
-def _check_sides(machines: Iterable[Machine]) -> None:
-    roles: dict[str, set[Role]] = defaultdict(set)
-    for machine in machines:
-        roles[machine.operator].add(machine.role)
-    if any(is_on_both_sides(held) for held in roles.values()):
-        raise PeerFault("the roster puts one operator on both sides")
+def _is_thin(rules: Rules, listing: Listing) -> bool:
+    """Whoever can keep honest machines from the registries would be left with its friends."""
+    hosts = [listing.machines[at] for pair in listing.pairs for at in pair]
+    workers = [*hosts, *(listing.machines[at] for at in listing.dealers)]
+    return (
+        len({each.operator for each in workers}) < rules.min_operators
+        or len({each.group for each in workers}) < rules.min_groups
+        or len({each.group for each in hosts}) < rules.min_host_groups
+    )
+
+
+def _check_sides(config: Config, machines: Sequence[Machine]) -> None:
+    """The configuration counts too: a group keeps its side while its server is off the roster."""
+    identity = config.identity_side() | {m.group for m in machines if m.role in IDENTITY_SIDE}
+    content = config.content_side() | {m.group for m in machines if m.role in CONTENT_SIDE}
+    if identity & content:
+        raise PeerFault("the roster puts one group on both sides")
 
 
 def _check_volunteers(machines: tuple[Machine, ...], positions: list[int]) -> None:

@@ -1,11 +1,12 @@
 """One registry's own view: who is here, who should be removed, and whether to draw anew."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
-from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee
+from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, has_committee
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
@@ -75,7 +76,8 @@ class Attendance:
         self._ticked_s = now_s
         is_quiet = self._clock_s - self._last_arrival_s > QUIET_S
         self.has_heard_all |= is_quiet or self._clock_s > STARTUP_S
-        self._needed = self._last_judges()
+        enrolments = (presence.enrolment for presence in self._presences.values())
+        self._needed = self._last_judges(self._judges_to_keep(enrolments))
         for key, presence in list(self._presences.items()):
             if not presence.linked and self._is_silent(presence.enrolment.machine):
                 del self._presences[key]
@@ -104,9 +106,11 @@ class Attendance:
 
     def recall_judges(self, vote: Vote) -> None:
         """From any registry's vote, or after a restart we would forget a silent judge we need."""
+        count = self._judges_to_keep(vote.enrolments)
         for enrolment in (each for each in vote.enrolments if each.machine.role is Role.JUDGE):
-            known = {self._presences[key].enrolment.machine.operator for key in self._last_judges()}
-            is_needed = len(known) < FEWEST_JUDGES
+            last = self._last_judges(count)
+            known = {self._presences[key].enrolment.machine.operator for key in last}
+            is_needed = len(known) < count
             if is_needed and enrolment.machine.operator not in known:
                 presence = Presence(enrolment, heard_s=0.0, reachable=False, linked=False)
                 self._presences.setdefault(enrolment.machine.key, presence)
@@ -159,19 +163,26 @@ class Attendance:
         shares = ((len(changed), len(volunteers)), (idle, len(roster.pairs)))
         if any(part and part >= UPHEAVAL_SHARE * total for part, total in shares):
             return True
-        return bool(parted) and not has_committee(roster)
+        return bool(parted or changed) and not has_committee(roster)
 
     def _recent_quarrels(self, epoch: int) -> set[frozenset[bytes]]:
         accusations = (complaint.accusation for complaint in self.directory.complaints.values())
         return {each.couple for each in accusations if epoch - each.epoch < _EPOCHS_LOOKED_BACK}
 
-    def _last_judges(self) -> set[bytes]:
-        """No committee can be drawn with fewer, so these stay listed even when they are silent."""
+    def _judges_to_keep(self, enrolments: Iterable[Enrolment]) -> int:
+        """With fewer there would be no committee, or none with the judges' own volunteers."""
+        judges = {group.name for group in self._config.groups if Role.JUDGE in group.roles}
+        lenders = (each.machine.group for each in enrolments if each.machine.role is Role.VOLUNTEER)
+        do_judges_lend = len(judges) >= JUDGES_TO_LEND and not judges.isdisjoint(lenders)
+        return JUDGES_TO_LEND if do_judges_lend else FEWEST_JUDGES
+
+    def _last_judges(self, count: int) -> set[bytes]:
+        """Those heard last, which stay listed even when they are silent."""
         judges = (p for p in self._presences.values() if p.enrolment.machine.role is Role.JUDGE)
         latest: dict[str, bytes] = {}
         for judge in sorted(judges, key=lambda presence: -presence.heard_s):
             latest.setdefault(judge.enrolment.machine.operator, judge.enrolment.machine.key)
-        return set(list(latest.values())[:FEWEST_JUDGES])
+        return set(list(latest.values())[:count])
 
     def _fit(self) -> list[Presence]:
         # Otherwise a suspended machine would come straight back under a new key.

@@ -23,7 +23,7 @@ from blindpair.net.logs import Event, Key, log
 from blindpair.net.member import State, background, read_config, status_of, write_status
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.amendments import Chain
-from blindpair.protocol.config import Config, Role
+from blindpair.protocol.config import LISTED_ROLES, Config, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Removal, Roster, SignedRoster
 from blindpair.registry.amendments import hand_over, spread
@@ -202,7 +202,7 @@ class Node:
             log(Separated(roster.epoch, *sorted(couple)))
         EPOCH.set(roster.epoch)
         EVICTIONS.set(len(self._directory.verdicts))
-        for role in Role:
+        for role in LISTED_ROLES:
             SERVING.labels(role.value).set(len(roster.serving(role)))
 
     def _write_status(self) -> None:

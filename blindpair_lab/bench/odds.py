@@ -4,7 +4,7 @@ A gateway can refuse, stall or lie until the client has gone through its whole l
 more than that. So with a gateway's help, a coalition has the best committee on the list.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from random import Random
 from typing import NamedTuple
@@ -43,16 +43,33 @@ Flags = NDArray[np.bool_]
 
 
 @dataclass(frozen=True)
+class Size:
+    """A federation's content side."""
+
+    machines: int
+    operators: int
+    lenders: Sequence[str]
+    judges: Sequence[str]
+
+
+# Six of the sixty groups see who asks, so they lend nothing.
+FULL = Size(MACHINES, OPERATORS, GROUP_NAMES[:54], GROUP_NAMES[:12])
+TEN_LENDERS = Size(120, 120, GROUP_NAMES[:10], GROUP_NAMES[10:16])
+GUIDE = Size(120, 120, GROUP_NAMES[:4], GROUP_NAMES[4:10])
+
+
+@dataclass(frozen=True)
 class Coalition:
     name: str
     share: float = 0.0  # of the volunteers' machines, at random; none of them admits to being small
     giant: Callable[[int], str] | None = None  # the operator of each of a further 23%
     judges: int = 0  # of the federation's
-    judges_in_all: int = 12
     floods: bool = False  # honest judges, so that a substitute hears the case, or nobody does
     slanders: bool = False  # to have as many honest machines suspended as it can
     leaves: bool = False  # a member that cannot read quits the roster, which buys another committee
     small_share: float = 0.0  # of the machines, which have a quarter of the usual capacity
+    groups: int = 0  # whole ones, with their judges, and a further 23% each under made-up names
+    size: Size = FULL
 
 
 class Odds(msgspec.Struct):
@@ -66,20 +83,12 @@ class Odds(msgspec.Struct):
     reads_for_a_machine: float  # further ones, each at the price of a host that is evicted for it
 
 
-def _honest(number: int) -> str:
-    return f"{GROUP_NAMES[number % len(GROUP_NAMES)]}/operator-{number}"
-
-
 def _one_operator(_: int) -> str:
     return f"{GROUP_NAMES[0]}/giant"
 
 
-def _one_group(number: int) -> str:
-    return f"{GROUP_NAMES[0]}/alias-{number}"
-
-
 def _many_groups(number: int) -> str:
-    return f"{GROUP_NAMES[number % len(GROUP_NAMES)]}/alias-{number}"
+    return f"{FULL.lenders[number % len(FULL.lenders)]}/alias-{number}"
 
 
 COALITIONS = (
@@ -90,11 +99,20 @@ COALITIONS = (
     Coalition("10% of machines", share=0.10),
     Coalition("One operator with 23%", giant=_one_operator),
     Coalition("That operator and 3% more", share=0.03, giant=_one_operator),
-    Coalition("One group with 23%, under many names", giant=_one_group),
+    Coalition("One group with 23%, under many names", groups=1),
+    Coalition("Two such groups", groups=2),
     Coalition("23% under many names, in every group", giant=_many_groups),
     Coalition("2 judges of 12", judges=2),
     Coalition("3% and 1 judge of 12", share=0.03, judges=1),
     Coalition("3% and 1 judge of 12, flooding the others", share=0.03, judges=1, floods=True),
+)
+SMALL_COALITIONS = (
+    Coalition("One group of the guide's 4 that lend", groups=1, size=GUIDE),
+    Coalition("Two of the guide's 4", groups=2, size=GUIDE),
+    Coalition("3 of the guide's 120 machines", share=0.025, size=GUIDE),
+    Coalition("A group and a judge there, flooding", groups=1, judges=1, floods=True, size=GUIDE),
+    Coalition("One group of 10 that lend", groups=1, size=TEN_LENDERS),
+    Coalition("Two of those 10", groups=2, size=TEN_LENDERS),
 )
 _COLUMNS = ("Reads", "Alters", "Reads, forcing retries", "Reads, with a gateway", "For a machine")
 
@@ -185,13 +203,14 @@ def seats_of(rings: Flags, roster: Roster, lists: list[list[Committee]], floods:
 def draw_rings(coalition: Coalition, roster: Roster, random: Random) -> Flags:
     """(machines, rings): who colludes, by position in the listing."""
     machines = roster.listing.machines
-    giants = _giant_count(coalition)
+    giants, size = len(_giants(coalition)), coalition.size
     usual = [at for at, m in enumerate(machines) if m.capacity == _USUAL_CAPACITY and at >= giants]
     judges = [at for at, machine in enumerate(machines) if machine.role is Role.JUDGE]
     rings = np.zeros((RINGS_PER_EPOCH, len(machines)), np.bool_)
     rings[:, :giants] = True
+    rings[:, [at for at in judges if machines[at].group in size.lenders[: coalition.groups]]] = True
     dice = np.random.default_rng(random.getrandbits(64))
-    for pool, count in ((usual, int(coalition.share * MACHINES)), (judges, coalition.judges)):
+    for pool, count in ((usual, int(coalition.share * size.machines)), (judges, coalition.judges)):
         places = np.array(pool)
         for ring in rings:
             ring[dice.choice(places, count, replace=False)] = True
@@ -203,20 +222,27 @@ def draw_roster(coalition: Coalition, random: Random) -> Roster:
         key, sealing_key = random.randbytes(32), random.randbytes(32)
         return Machine(key, sealing_key, operator, role, "somewhere:1", capacity=capacity)
 
-    giants = [coalition.giant(n) for n in range(_giant_count(coalition)) if coalition.giant]
-    slandered = coalition.share * MACHINES * DEALERS_PER_ACCUSER // POINTS_TO_SUSPEND
-    count = MACHINES - len(giants) - (int(slandered) if coalition.slanders else 0)
+    giants, size = _giants(coalition), coalition.size
+    honest = size.lenders[coalition.groups :]
+    slandered = coalition.share * size.machines * DEALERS_PER_ACCUSER // POINTS_TO_SUSPEND
+    count = size.machines - len(giants) - (int(slandered) if coalition.slanders else 0)
     small = set(random.sample(range(count), int(coalition.small_share * count)))
     machines = [machine(operator, Role.VOLUNTEER, _USUAL_CAPACITY) for operator in giants]
     for number in range(count):
         capacity = _SMALL_CAPACITY if number in small else _USUAL_CAPACITY
-        machines.append(machine(_honest(number % OPERATORS), Role.VOLUNTEER, capacity))
-    machines += [machine(group, Role.JUDGE) for group in GROUP_NAMES[: coalition.judges_in_all]]
+        person = number % size.operators
+        operator = f"{honest[person % len(honest)]}/operator-{person}"
+        machines.append(machine(operator, Role.VOLUNTEER, capacity))
+    machines += [machine(group, Role.JUDGE) for group in size.judges]
     return _signed(tuple(machines), random.randbytes(32))
 
 
-def _giant_count(coalition: Coalition) -> int:
-    return int(_LARGE_SHARE * MACHINES) if coalition.giant else 0
+def _giants(coalition: Coalition) -> list[str]:
+    """The operator of each machine that is sure to collude."""
+    numbers = range(int(_LARGE_SHARE * coalition.size.machines))
+    groups = coalition.size.lenders[: coalition.groups]
+    aliases = [f"{group}/alias-{number}" for group in groups for number in numbers]
+    return aliases + (list(map(coalition.giant, numbers)) if coalition.giant else [])
 
 
 def _signed(machines: tuple[Machine, ...], randomness: bytes) -> Roster:

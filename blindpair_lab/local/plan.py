@@ -8,8 +8,7 @@ from typing import Any
 
 from blindpair.base.errors import BadInput
 from blindpair.cover.pacing import useful_floor
-from blindpair.ops.founding import IDENTITY_SIDE
-from blindpair.protocol.config import Rules
+from blindpair.protocol.config import IDENTITY_SIDE, Role, Rules
 from blindpair.volunteer.capacity import USUAL_ANSWER_TOKENS, capacity_for
 from blindpair_lab.workloads.workload import GROUPS
 
@@ -157,7 +156,8 @@ def _services(cover_nodes: int) -> list[tuple[str, str]]:
 def _lending_groups() -> list[str]:
     """All but the identity side's, and the judges', who are too few to spare any."""
     services = _services(math.ceil(COVER_FLOOR_MAX / _COVER_FLOOR_PER_NODE))
-    barred = {group for role, group in services if role in IDENTITY_SIDE or role == "judge"}
+    roles = {role.value for role in (*IDENTITY_SIDE, Role.JUDGE)}
+    barred = {group for role, group in services if role in roles}
     return [group for group in GROUP_NAMES if group not in barred]
 
 

@@ -19,7 +19,7 @@ from blindpair.protocol.polls import Ask, Reply
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Roster
 from blindpair_lab.bench import odds
-from blindpair_lab.bench.odds import COALITIONS, MACHINES, Coalition, measure
+from blindpair_lab.bench.odds import COALITIONS, MACHINES, SMALL_COALITIONS, Coalition, measure
 from blindpair_lab.cheating.fisher import OFFER, Fisher
 from tests.support.asking import MODEL
 from tests.support.tokens import mint
@@ -39,10 +39,18 @@ def test_random_colluders_have_the_odds_of_four_seats_three_times_over() -> None
     assert found.reads_with_gateway == pytest.approx(1 - (1 - reading) ** 3, rel=0.03)
 
 
-@pytest.mark.parametrize("giant", [each for each in COALITIONS if each.name.startswith("One ")])
+@pytest.mark.parametrize(
+    "giant", [each for each in (*COALITIONS, *SMALL_COALITIONS) if each.name.startswith("One ")]
+)
 def test_one_operator_or_group_never_reads_or_alters(giant: Coalition) -> None:
     found = measure(giant, 2, Random(0))
-    assert found.alters == found.reads_with_gateway == 0
+    assert found.alters == found.reads_with_gateway == found.reads_for_a_machine == 0
+
+
+def test_two_of_only_four_lending_groups_sit_in_every_committee() -> None:
+    printed = CliRunner().invoke(app, ["odds", "--small", "--json", "--epochs", "1"]).stdout
+    [two] = (row for row in json.loads(printed) if row["coalition"] == "Two of the guide's 4")
+    assert two["alters"] == 1
 
 
 def test_the_command_prints_shares_and_judges_without_a_cheater_read_nothing() -> None:

@@ -22,7 +22,7 @@ from blindpair.ops import founding, sign_in, volunteering
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
 from blindpair.protocol.config import Group, Role
-from tests.support.apart import GROUPS, Apart, command
+from tests.support.apart import GROUPS, LENDERS, Apart, command
 
 
 def applied(root: Path, **changes: str) -> Apart:
@@ -246,3 +246,26 @@ def test_an_issuers_group_may_not_serve_the_page(tmp_path: Path) -> None:
 
 def test_every_group_makes_the_same_launcher(founded: Apart) -> None:
     assert len({(founded.root / group / "launcher.html").read_bytes() for group in GROUPS}) == 1
+
+
+def test_a_federation_that_could_never_seat_four_groups_is_not_founded(tmp_path: Path) -> None:
+    apart = applied(tmp_path)
+    for group in LENDERS[1:]:
+        apart.group(group, "apply", group)
+    with pytest.raises(BadInput, match="at least 4 groups must be able to invite volunteers"):
+        apart.office("found", "test", *tmp_path.glob("*/*.application"))
+
+
+def test_min_groups_is_half_of_those_that_may_lend_unless_it_is_given(tmp_path: Path) -> None:
+    apart = applied(tmp_path, **{f"court{number}": "judge" for number in range(4)})
+    apart.found()
+    assert "people of 7 groups" in apart.accept("alder")
+    apart.group("alder", "invite", "ana")  # since ten groups run a judge
+
+
+@pytest.mark.parametrize(("group", "reason"), [("birch", "runs a judge"), ("elms", "both sides")])
+def test_a_group_whose_volunteers_would_get_no_seat_is_told(
+    founded: Apart, group: str, reason: str
+) -> None:
+    with pytest.raises(BadInput, match=reason):
+        founded.group(group, "invite", "ben")

@@ -35,7 +35,7 @@ def test_a_page_is_made_when_nothing_answers(tmp_path: Path) -> None:
     apart = Apart(tmp_path)
     for group, roles in GROUPS.items():
         apart.apply(group, roles)
-    apart.office("found", "<test>", *tmp_path.glob("*/*.application"))
+    apart.found(name="<test>")
     problems = apart.status("office", "--page", tmp_path / "status.html").problems
     page = (tmp_path / "status.html").read_text()
     assert problems.keys() == {"ledger", "roster", "registry"}

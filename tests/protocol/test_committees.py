@@ -41,7 +41,7 @@ def test_a_committee_that_no_draw_could_give_is_rejected() -> None:
     committee = draw_committee(roster, SEED)
     check_committee(roster, committee)
     host, (_, dealer), (first, second, _) = committee.hosts[0], committee.dealers, committee.judges
-    twin = next(k for k in roster.dealers if k != host and roster.owner(k) == roster.owner(host))
+    twin = next(k for k in roster.dealers if k != host and roster[k].group == roster[host].group)
     for unlawful in (
         replace(committee, hosts=committee.hosts[::-1]),
         replace(committee, dealers=(twin, dealer)),
@@ -96,10 +96,10 @@ def test_any_population_gives_a_valid_listing_and_valid_committees(
     federation = Federation().populate(0)
     for operator, is_reachable in population:
         federation.add(Role.VOLUNTEER, operator_of(operator), address="x:1" * is_reachable)
-    check_listing(federation.listing())
+    check_listing(federation.config, federation.listing())
     if has_committee(roster := federation.roster()):
         check_committee(roster, committee := draw_committee(roster, seed))
-        assert len({roster[key].operator for key in (*committee.members, *committee.judges)}) == 7
+        assert len({roster[key].group for key in (*committee.members, *committee.judges)}) == 7
 
 
 @pytest.mark.parametrize(("count", "operators"), [(8, 8), (200, 70)])

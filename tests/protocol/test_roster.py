@@ -63,7 +63,7 @@ def with_machine(**changes: Any) -> dict[str, Any]:
     [
         (with_machine(role=Role.RELAY), "both sides"),
         (with_machine(key=JUDGE.key), "twice"),
-        (with_machine() | {"pairs": ((6, 14),)}, "one operator"),
+        (with_machine() | {"pairs": ((6, 14),)}, "one group"),
         (with_machine(address="") | {"pairs": ((7, 14),)}, "cannot be reached"),
         ({"pairs": ((6, 7), (7, 8))}, "two places"),
         ({"pairs": ((0, 7),)}, "not a volunteer"),

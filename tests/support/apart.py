@@ -55,11 +55,11 @@ class Apart:
     def apply(self, group: str, roles: str, host: str = "") -> None:
         self.group(group, "apply", group, "--run", roles, "--host", host or self.new_host())
 
-    def found(self, *options: str) -> str:
+    def found(self, *options: str, name: str = "test") -> str:
         """The `LENDERS` apply and accept here. The other groups do so for themselves."""
         for group in LENDERS:
             self.group(group, "apply", group)
-        said = self.office("found", "test", *sorted(self.root.glob("*/*.application")), *options)
+        said = self.office("found", name, *sorted(self.root.glob("*/*.application")), *options)
         for group in LENDERS:
             self.accept(group)
         return said

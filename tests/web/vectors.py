@@ -35,7 +35,7 @@ from blindpair.protocol.launching import Federation
 from blindpair.protocol.polls import GatewayStatus
 from blindpair.protocol.roster import Certificate, Listing, Removal, SignedRoster
 from blindpair_lab.cheating.fisher import OFFER
-from tests.support.amending import chains
+from tests.support.amending import amended, chains, roster_under
 from tests.support.models import PIECES
 from tests.web import scenes
 from tests.web.world import EPHEMERAL_SEED, NOW_S, World, fixed_randomness
@@ -144,11 +144,32 @@ def _listings(world: World) -> dict[str, Listing]:
     first, twin = (machines.index(world.volunteers[number]) for number in (0, 10))
     (a, b), relay = good.pairs[0], machines[-1]
     unreachable = tuple(replace(machine, address="") for machine in machines)
+
+    def renamed(position: int, operator: str) -> tuple[roster.Machine, ...]:
+        renaming = replace(machines[position], operator=operator)
+        return (*machines[:position], renaming, *machines[position + 1 :])
+
+    def with_relay_of(group: str) -> Listing:
+        return replace(good, machines=renamed(len(machines) - 1, group))
+
     return {
         "good": good,
         "expired": replace(good, expires_at_s=NOW_S),
         "a key twice": replace(good, machines=(*machines, relay)),
-        "both sides": replace(good, machines=(*machines[:-1], replace(relay, operator="gate"))),
+        "both sides": with_relay_of("gate"),
+        "a lending group's relay": with_relay_of(machines[twin - 1].group),
+        "a registry's relay": with_relay_of(world.config.registries[0].operator),
+        "an absent judge's relay": with_relay_of("court8"),
+        "a relay's volunteer": replace(good, machines=renamed(first, "front/ana")),
+        "an absent relay's volunteer": replace(good, machines=renamed(first, "front/ana")[:-1]),
+        "a cover node's volunteer": replace(
+            good,
+            machines=(
+                *machines,
+                replace(machines[twin - 1], key=bytes(32), role=config.Role.COVER),
+            ),
+        ),
+        "a pair of one group": replace(good, machines=renamed(b, f"{machines[a].group}/made-up")),
         "a name in capitals": replace(
             good, machines=(*machines[:-1], replace(relay, operator="X"))
         ),
@@ -240,23 +261,47 @@ def _committees(world: World) -> Iterator[Case]:
     good, sign = world.listing, world.federation.sign
     judges = [judge.key for judge in world.roster.listed(config.Role.JUDGE)]
 
-    def with_volunteers(change: Callable[[int], Case]) -> SignedRoster:
-        machines = (
-            replace(machine, **change(at)) if machine in world.volunteers else machine
+    def with_volunteers(change: Callable[[int], Case], more_judges: int = 0) -> SignedRoster:
+        """`change` is given the volunteer's place among the hosts, so partners' places differ."""
+        hosts = [host for pair in good.pairs for host in pair]
+        places = {at: place for place, at in enumerate(dict.fromkeys((*hosts, *good.dealers)))}
+        machines = [
+            replace(machine, **change(places[at])) if at in places else machine
             for at, machine in enumerate(good.machines)
-        )
+        ]
+        for at in range(len(judges), len(judges) + more_judges):
+            machines.append(replace(machines[0], key=bytes([at]) * 32, operator=f"court{at}"))
         return sign(replace(good, machines=tuple(machines)))
 
+    def among(*groups: str) -> Callable[[int], Case]:
+        return lambda at: {"operator": f"{groups[at % len(groups)]}/v{at}"}
+
+    def with_floor(min_groups: int, listing: Listing) -> SignedRoster:
+        federation, rules = world.federation, replace(world.config.rules, min_groups=min_groups)
+        amendment = amended(world.config, federation.groups.values(), rules=rules)
+        return roster_under(*amendment, listing, federation.registries)
+
+    last = good.machines.index(world.volunteers[-1])  # the only one to share its group
+    two_pairs = tuple(pair for pair in good.pairs if last not in pair)[:2]
+    courts = [f"court{at}" for at in range(10)]
     apart = replace(world.roster.signed.certificate.version, separated=good.pairs[:3])
     for name, signed in {
-        "one group": sign(good),
-        "many groups": with_volunteers(lambda at: {"operator": f"group{at % 9}/v{at}"}),
-        "judges' groups": with_volunteers(lambda at: {"operator": f"court{at % 11}/v{at}"}),
+        "many groups": sign(good),
+        "four groups": with_volunteers(among("a", "b", "c", "d")),
+        "three groups": with_volunteers(among("a", "b", "c")),
+        "six judges who lend": with_volunteers(among(*courts[:6], "a", "b", "c", "d")),
+        "eight judges who lend": with_volunteers(among(*courts[:5], "a", "b"), more_judges=2),
+        "nine judges who alone lend": with_volunteers(among(*courts[:9]), more_judges=3),
+        "ten judges who alone lend": with_volunteers(among(*courts), more_judges=4),
         "uneven capacities": with_volunteers(lambda at: {"capacity": (at % 5) ** 3}),
         "removed machines": sign(good, dict.fromkeys(world.roster.dealers[:3], Removal.GONE)),
         "absent judges": sign(good, dict.fromkeys(judges[1:], Removal.GONE)),
         "separated pairs": SignedRoster(encode(good), _certify(world, apart)),
         "too few operators": sign(replace(good, pairs=good.pairs[:1], dealers=good.pairs[1][:1])),
+        "enough groups": with_floor(10, good),
+        "too few groups": with_floor(11, good),
+        "enough hosts' groups": with_floor(8, replace(good, pairs=two_pairs)),
+        "too few hosts' groups": with_floor(9, replace(good, pairs=two_pairs)),
     }.items():
         seed = os.urandom(32)
         found = _draws(roster.Roster(world.config, signed), seed)

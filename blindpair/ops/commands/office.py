@@ -39,10 +39,12 @@ def found(
     from blindpair.model import catalogue
     from blindpair.ops import founding, office
     from blindpair.ops.rules import make_rules
-    from blindpair.protocol.assignment import AMPLE_JUDGES
+    from blindpair.protocol.assignment import AMPLE_JUDGES, MEMBERS
 
     groups = [founding.read_application(path) for path in applications]
-    rules = make_rules(model, dict(each.partition("=")[::2] for each in rule or ()))
+    changes = dict(each.partition("=")[::2] for each in rule or ())
+    lenders = founding.lenders(founding.config_of(name, groups, make_rules(model, {})))
+    rules = make_rules(model, {"min_groups": str(max(MEMBERS, len(lenders) // 2)), **changes})
     files = [] if model in catalogue.SHIPPED else [catalogue.read(model)]
     founded = office.found(folder, founding.config_of(name, groups, rules), groups, files)
     rows = [(each.name, ",".join(each.roles) or "-", each.fingerprint()) for each in groups]

@@ -1,8 +1,4 @@
-"""The group that runs the relay and the issuer can seat volunteers of its own, and read questions.
-
-`group invite` refuses this ("that would put it on both sides"), but that runs on the group's own
-server. Registries, rosters and both clients compare operators' names, and "dunes/x" is not "dunes".
-"""
+"""C3. The group that runs the relay gets no seat, though it signs invitations for itself."""
 
 import contextlib
 import os
@@ -21,11 +17,9 @@ from blindpair.protocol.enrolment import check_enrolment, invite
 from tests.ops.test_apart import _ask, _audit, _follow_the_guide
 from tests.support.apart import Apart
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 from tests.support.waiting import wait_until
 
 
-@known_bug("C3", "")
 def test_a_registry_refuses_a_volunteer_that_a_relays_group_invited() -> None:
     federation = Federation()
     machine = federation.add(Role.VOLUNTEER, "front/made-up")  # "front" runs the issuer and relay
@@ -34,9 +28,7 @@ def test_a_registry_refuses_a_volunteer_that_a_relays_group_invited() -> None:
 
 
 @pytest.mark.parametrize("groups", [6, 9])
-@known_bug("C3", "")
 def test_a_client_never_draws_a_committee_with_the_relays_group_in_it(groups: int) -> None:
-    """Six is the founding guide's federation. From eight on, a group has one seat at most."""
     federation = Federation().populate(0)
     federation.add(Role.RELAY, "front")
     for number in range(240):
@@ -53,7 +45,6 @@ def test_a_client_never_draws_a_committee_with_the_relays_group_in_it(groups: in
     assert not sits, f"the relay's group sits in {sits} of 2000 committees, and alone reads {reads}"
 
 
-@known_bug("C3", "")
 def test_a_federation_founded_by_the_guide_gives_the_relays_group_no_question(
     tmp_path: Path,
 ) -> None:
@@ -78,9 +69,14 @@ def test_a_federation_founded_by_the_guide_gives_the_relays_group_no_question(
         apart.office("grant", "alder", 100)
         wait_until(lambda: not apart.status().problems)
         ours = {Folder(tmp_path / name).signer().public for name in made_up}
+        wait_until(lambda: all(_has_heard_back(apart.said(name)) for name in made_up))
         seats = []
         for _ in range(4):
             token = _ask(apart)
             committee = _audit(apart).meters[token].entries[-1].attempt.committee
             seats.append([key in ours for key in committee])
     assert not any(map(any, seats)), f"dunes held these seats (hosts, dealers): {seats}"
+
+
+def _has_heard_back(said: str) -> bool:
+    return "Serving." in said or "does not let this operator run a volunteer" in said

@@ -88,7 +88,7 @@ class World:
     async def begin(self) -> None:
         def is_whole() -> bool:
             roster = self.directory.rosters and self.directory.newest
-            return bool(roster) and (2 * len(roster.pairs), len(roster.judges_by_owner)) == (  # type: ignore[union-attr]
+            return bool(roster) and (2 * len(roster.pairs), len(roster.judges_by_group)) == (  # type: ignore[union-attr]
                 size,
                 9,
             )

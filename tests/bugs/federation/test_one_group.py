@@ -60,18 +60,16 @@ def share_read_by(roster: Roster, group: str) -> float:
     return sum(any(seats[:2]) and sum(seats) > 1 for seats in ours) / len(ours)
 
 
-@known_bug("F3", "")
 def test_a_group_that_sees_who_asks_cannot_enrol_volunteers() -> None:
-    """Only the `group invite` command refuses this. Registries and clients take it."""
+    """Whatever its own `group invite` would say."""
     federation = Federation().populate(8)
     federation.add(Role.RELAY, "front", url="https://front.example.org")
     host = federation.add(Role.VOLUNTEER, "front/ana", address="front.example.org:7440")
     assert agreed(federation).machine(host.key) is None, "the relay's own server is a volunteer"
 
 
-@known_bug("F3", "")
 def test_one_group_reads_nothing_in_the_guides_federation() -> None:
-    """Of the guide's eight groups six may invite, so owners are never groups, but made-up names."""
+    """However many names it makes up."""
     names = ("alder", "birch", "cedar", "gorse", "hazel", "larch")
     federation = with_groups(Federation(min_operators=100), **dict.fromkeys(names, ())).populate(0)
     for at in range(120):
@@ -81,16 +79,15 @@ def test_one_group_reads_nothing_in_the_guides_federation() -> None:
     assert share_read_by(agreed(federation), "larch") == 0
 
 
-@known_bug("F3", "")
 def test_a_pair_never_has_two_hosts_of_one_owner() -> None:
-    """With 20 groups owners are groups. But the pairing counts only groups that can be reached."""
+    """Though only six groups of twenty can be reached."""
     names = [f"g{at}" for at in range(20)]
     federation = with_groups(Federation(), **dict.fromkeys(names, ())).populate(0)
     for at in range(400):  # Most are behind NAT.
         federation.add(Role.VOLUNTEER, f"g{at % 20}/v{at}", address="x:1" if at % 20 < 6 else "")
     roster = agreed(federation)
-    assert roster.has_many_groups
-    kin = [pair for pair in roster.pairs if len(set(map(roster.owner, pair))) == 1]
+    assert roster.pairs
+    kin = [pair for pair in roster.pairs if len({roster[key].group for key in pair}) == 1]
     assert not len(kin), f"{len(kin)} of {len(roster.pairs)} pairs"
 
 

@@ -1,10 +1,4 @@
-"""One group becomes the only source of dealers, in a federation of any number of groups.
-
-`draw` spares hosts from dealing once the other machines number twice the hosts, and caps a group
-only against those other machines. If nearly all honest volunteers host, one group's machines with
-no address are the whole list. The roster then counts one dealing group, and so takes the group's
-made-up names for strangers. It needs no role, and no registry lies.
-"""
+"""S1. One group gets no second seat, though it has every machine that does not host."""
 
 import asyncio
 import contextlib
@@ -12,7 +6,6 @@ import os
 import subprocess
 import sys
 from pathlib import Path
-from typing import Any
 
 import pytest
 
@@ -23,21 +16,19 @@ from blindpair.ops.office import Office
 from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import invite
+from blindpair.protocol.roster import Roster
 from tests.ops.test_apart import ANSWER, _new_member
-from tests.support.apart import GROUPS, Apart
+from tests.support.apart import GROUPS, LENDERS, Apart
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 from tests.support.network import blindpair
 from tests.support.waiting import wait_until
 
 
 @pytest.mark.parametrize(("groups", "honest", "made_up"), [(20, 120, 300), (59, 470, 1100)])
-@known_bug("S1", "")
 def test_one_group_of_many_never_holds_two_seats(groups: int, honest: int, made_up: int) -> None:
     federation = Federation(min_operators=100).populate(0)
     for at in range(honest):
         federation.add(Role.VOLUNTEER, f"g{at % groups}/v{at}", address="x:1")
-    assert federation.roster().has_many_groups
     for at in range(made_up):  # a dozen of them can be reached, and host
         federation.add(Role.VOLUNTEER, f"rogue/v{at}", address="x:1" if at < 12 else "")
     roster = federation.roster()
@@ -46,6 +37,8 @@ def test_one_group_of_many_never_holds_two_seats(groups: int, honest: int, made_
     alters = sum(sum(each) > 1 for each in seats)
     reads = sum(any(each[:2]) and sum(each) > 1 for each in seats)
     assert not alters, f"of 1000 questions it can alter {alters}, and read {reads}"
+    share = sum(roster[key].group == "rogue" for key in roster.dealers) / len(roster.dealers)
+    assert share <= max(roster.config.rules.operator_share, 2 / (groups + 1))
 
 
 FORGING_DEALERS = """
@@ -63,16 +56,16 @@ asyncio.run(main())
 """
 
 
-@known_bug("S1", "")
 def test_one_group_of_eighteen_cannot_alter_the_answers_of_a_real_network(tmp_path: Path) -> None:
-    lenders = [f"lender{at}" for at in range(9)]
+    more = [f"lender{at}" for at in range(5)]
+    lenders = [*LENDERS, *more]
     with contextlib.closing(Apart(tmp_path)) as apart:
         for group, roles in GROUPS.items():
             apart.apply(group, roles)
-        for group in (*lenders, "rogue"):
+        for group in (*more, "rogue"):
             apart.group(group, "apply", group)
         apart.found("--rule=min_operators=8", "--rule=epoch_s=10", "--rule=cover_floor=0")
-        for group in (*GROUPS, *lenders, "rogue"):
+        for group in (*GROUPS, *more, "rogue"):
             apart.accept(group)
         apart.supervise(*GROUPS)
         for at in range(10):
@@ -87,7 +80,7 @@ def test_one_group_of_eighteen_cannot_alter_the_answers_of_a_real_network(tmp_pa
         wait_until(lambda: not apart.status().problems)
         member = _new_member(apart)
 
-        def roster() -> Any:
+        def roster() -> Roster:
             return asyncio.run(Office(tmp_path / "office").roster())
 
         def answer() -> str:
@@ -102,7 +95,6 @@ def test_one_group_of_eighteen_cannot_alter_the_answers_of_a_real_network(tmp_pa
             wait_until(is_answered)
             return said[-1].stdout
 
-        assert roster().has_many_groups
         assert answer() == ANSWER
 
         rogue, folders = GroupFolder(tmp_path / "rogue"), []

@@ -3,11 +3,12 @@
 import { type Bytes, type Id, item, numbersIn } from "../base/bytes.ts";
 import { id, list, message, type Of, tuple } from "../base/codec.ts";
 import { expand } from "../base/hashing.ts";
-import type { Lottery, Machine, Roster } from "./roster.ts";
+import { groupOf, type Lottery, type Machine, type Roster } from "./roster.ts";
 
 export const MAX_COMMITTEES = 3;
 const VIEWS = 3; // host A's, host B's and the dealers', each with judges of its own
 const FEWEST_JUDGES = 2 * VIEWS;
+const MEMBERS = 4; // of as many groups, since any two of them together can alter an answer
 const LOTS_PER_SEAT = 32;
 
 export const Committee = message({
@@ -39,6 +40,23 @@ export function drawCommittee(
   const numbers = numbersIn(stream, 4);
   const lotsFor = (seat: number) => numbers.slice(0, -1).filter((_, at) => at % 3 === seat);
   const working = new Set<readonly Machine[]>(roster.isThin ? [] : roster.workingPairs());
+  const dealers = roster.dealersByGroup();
+
+  /**
+   * Whether they may serve together, and other groups have dealers for the seats that are left.
+   * Looking ahead by group spares a search that must fail from trying every couple of dealers.
+   */
+  function mayServe(members: readonly Machine[]): boolean {
+    if (!roster.allows(members)) return false;
+    const groups = members.map(groupOf);
+    const fits = (each: Machine) =>
+      !excluded.has(each.operator) && roster.allows([...members, each]);
+    for (const [group, machines] of dealers) {
+      if (groups.length === MEMBERS) break;
+      if (!groups.includes(group) && machines.some(fits)) groups.push(group);
+    }
+    return areStrangers(roster, groups);
+  }
 
   function* seat(lottery: Lottery, lots: number[], taken: Machine[]): Generator<Machine[]> {
     for (const avoided of [tried, new Set<Id>()]) {
@@ -47,7 +65,7 @@ export function drawCommittee(
           (each) => !avoided.has(each.key) && !excluded.has(each.operator),
         );
         const members = [...taken, ...entry];
-        if (isFree && (taken.length || working.has(entry)) && mayServe(roster, members)) {
+        if (isFree && (taken.length || working.has(entry)) && mayServe(members)) {
           yield members;
         }
       }
@@ -69,19 +87,15 @@ export function drawCommittee(
   return null;
 }
 
-/** Dealers are unrelated to everyone. The hosts were kept apart when they were paired. */
-function mayServe(roster: Roster, members: readonly Machine[]): boolean {
-  const owners = members.map((member) => roster.owner(member));
-  const hasKin = owners.some((owner, at) => at >= 2 && owners.indexOf(owner) < at);
-  const hasJudges = impartialJudges(roster, members).length >= FEWEST_JUDGES;
-  return roster.allows(members) && !hasKin && hasJudges;
+function areStrangers(roster: Roster, groups: readonly string[]): boolean {
+  const judges = impartialJudges(roster, groups);
+  return new Set(groups).size === MEMBERS && judges.length >= FEWEST_JUDGES;
 }
 
-/** One listed judge of each owner that has no member in the committee. */
-function impartialJudges(roster: Roster, members: readonly Machine[]): Id[] {
-  const owners = members.map((member) => roster.owner(member));
-  return [...roster.judgesByOwner].flatMap(([owner, { key }]) =>
-    owners.includes(owner) ? [] : key,
+/** One listed judge of each group but the members' `groups`. */
+function impartialJudges(roster: Roster, groups: readonly string[]): Id[] {
+  return [...roster.judgesByGroup].flatMap(([group, { key }]) =>
+    groups.includes(group) ? [] : key,
   );
 }
 
@@ -89,7 +103,9 @@ function impartialJudges(roster: Roster, members: readonly Machine[]): Id[] {
 function drawJudges(roster: Roster, members: readonly Machine[], lot: number): Id[] {
   const named: Id[] = [];
   for (let number = lot; named.length < VIEWS; ) {
-    const left = impartialJudges(roster, members).filter((key) => !named.includes(key));
+    const left = impartialJudges(roster, members.map(groupOf)).filter(
+      (key) => !named.includes(key),
+    );
     const serving = left.filter((key) => roster.isServing(key));
     const pool = serving.length ? serving : left;
     named.push(item(pool, number % pool.length));

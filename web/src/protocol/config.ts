@@ -27,7 +27,7 @@ export const EPOCHS_PER_CONFIG = 2 ** 20;
 export const Name = text(/^[a-z0-9][a-z0-9./_-]{0,63}$/);
 export const Address = text(/^.{0,200}$/su);
 
-export const Role = oneOf("volunteer", "gateway", "judge", "relay", "issuer", "mirror");
+export const Role = oneOf("volunteer", "gateway", "judge", "relay", "issuer", "mirror", "cover");
 export type Role = Of<typeof Role>;
 
 export const Rules = message({
@@ -51,6 +51,7 @@ export const Rules = message({
   protocolVersion: count,
   engineVersion: count,
   minOperators: count,
+  minGroups: count,
   plainHttp: flag,
   aimS: real,
   seatsPerGateway: count,
@@ -122,5 +123,5 @@ function follow(known: Config, encoded: Bytes) {
 }
 
 export function isOnIdentitySide(role: Role): boolean {
-  return role === "relay" || role === "issuer" || role === "mirror";
+  return role === "relay" || role === "issuer" || role === "mirror" || role === "cover";
 }

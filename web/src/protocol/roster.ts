@@ -16,6 +16,7 @@ import {
   Name,
   openChain,
   Role,
+  type Rules,
 } from "./config.ts";
 
 export const MAX_ROSTER_BYTES = 4 * 2 ** 20;
@@ -78,8 +79,6 @@ export const SignedRoster = message({
 });
 
 const MOST_MEDIANS = 4;
-// With fewer groups than this, keeping each group's machines apart would leave many idle.
-const MANY_GROUPS = 8;
 
 function lowerMedian(values: readonly number[]): number {
   return [...values].sort((a, b) => a - b)[(values.length - 1) >> 1] ?? 0;
@@ -92,7 +91,7 @@ function believed(seatsByPair: number[]): number {
 }
 
 /** The one that invited its operator, and could have made that name up. */
-export function groupOf({ operator }: Machine): string {
+export function groupOf({ operator }: { readonly operator: string }): string {
   return item(operator.split("/"), 0);
 }
 
@@ -127,12 +126,11 @@ export class Roster {
   readonly listing: Listing;
   readonly pairs: readonly Pair<Machine>[];
   readonly seats: number;
-  /** Whoever can keep honest machines from the registries would be left with its friends. */
   readonly isThin: boolean;
   readonly pairLottery: Lottery;
   readonly dealerLottery: Lottery;
-  readonly judgesByOwner: ReadonlyMap<string, Machine>;
-  readonly #hasManyGroups: boolean;
+  readonly judgesByGroup: ReadonlyMap<string, Machine>;
+  readonly #dealers: readonly Machine[];
   readonly #encodedListing: Bytes;
   readonly #listingDigest: Id;
   readonly #byKey: ReadonlyMap<Id, Machine>;
@@ -144,7 +142,7 @@ export class Roster {
     const config = signed.chain ? openChain(known, signed.chain) : known;
     checkCertificate(config, signed.certificate);
     const listing = wire.decode(Listing, signed.listing);
-    checkListing(listing);
+    checkListing(config, listing);
     if (Math.floor(listing.epoch / EPOCHS_PER_CONFIG) !== config.previous.length) {
       throw new PeerFault("the roster's epoch belongs to another configuration");
     }
@@ -153,12 +151,11 @@ export class Roster {
     this.listing = listing;
     this.pairs = listing.pairs.map(([a, b]) => [at(a), at(b)]);
     const dealers = listing.dealers.map(at);
-    const operators = new Set([...this.pairs.flat(), ...dealers].map(({ operator }) => operator));
-    this.isThin = operators.size < config.rules.minOperators;
-    this.#hasManyGroups = new Set(dealers.map(groupOf)).size >= MANY_GROUPS;
+    this.#dealers = dealers;
+    this.isThin = isThin(config.rules, this.pairs.flat(), dealers);
     this.pairLottery = new Lottery(this.pairs);
     this.dealerLottery = new Lottery(dealers.map((dealer) => [dealer]));
-    this.judgesByOwner = new Map(this.listed("judge").map((judge) => [this.owner(judge), judge]));
+    this.judgesByGroup = new Map(this.listed("judge").map((judge) => [groupOf(judge), judge]));
     const working = this.pairs.slice(0, config.rules.maxPairs);
     this.seats = believed(working.map(([a, b]) => Math.min(a.capacity, b.capacity)));
     this.#encodedListing = signed.listing;
@@ -218,9 +215,16 @@ export class Roster {
     );
   }
 
-  /** Whose machine it counts as: its group's, or its operator's if there are few groups. */
-  owner(machine: Machine): string {
-    return this.#hasManyGroups ? groupOf(machine) : machine.operator;
+  /** Those in service. Judges' groups come last, since a seat for one rules out its judge. */
+  dealersByGroup(): [string, Machine[]][] {
+    const dealers = new Map<string, Machine[]>();
+    for (const dealer of this.#dealers.filter(({ key }) => this.isServing(key))) {
+      const kin = dealers.get(groupOf(dealer)) ?? [];
+      kin.push(dealer);
+      dealers.set(groupOf(dealer), kin);
+    }
+    const rank = (group: string) => Number(this.judgesByGroup.has(group));
+    return [...dealers].sort(([one], [other]) => rank(one) - rank(other));
   }
 
   workingPairs(): Pair<Machine>[] {
@@ -279,27 +283,47 @@ function checkCertificate(config: Config, certificate: Certificate): void {
   }
 }
 
-function checkListing({ machines, pairs, dealers }: Listing): void {
+function checkListing(config: Config, { machines, pairs, dealers }: Listing): void {
   const hosts = pairs.flat();
   if (hasRepeats(machines.map(({ key }) => key))) {
     throw new PeerFault("the roster lists a key twice");
   }
-  checkSides(machines);
+  checkSides(config, machines);
   checkVolunteers(machines, hosts);
   checkVolunteers(machines, dealers);
-  if (pairs.some(([a, b]) => item(machines, a).operator === item(machines, b).operator)) {
-    throw new PeerFault("the roster pairs two machines of one operator");
+  if (pairs.some(([a, b]) => groupOf(item(machines, a)) === groupOf(item(machines, b)))) {
+    throw new PeerFault("the roster pairs two machines of one group");
   }
   if (!hosts.every((position) => item(machines, position).address)) {
     throw new PeerFault("the roster has a host that cannot be reached");
   }
 }
 
-function checkSides(machines: readonly Machine[]): void {
-  const identitySide = machines.filter(({ role }) => isOnIdentitySide(role));
-  const operators = new Set(identitySide.map(({ operator }) => operator));
-  if (machines.some(({ role, operator }) => !isOnIdentitySide(role) && operators.has(operator))) {
-    throw new PeerFault("the roster puts one operator on both sides");
+/** Whoever can keep honest machines from the registries would be left with its friends. */
+function isThin(rules: Rules, hosts: readonly Machine[], dealers: readonly Machine[]): boolean {
+  const workers = [...hosts, ...dealers];
+  return (
+    new Set(workers.map(({ operator }) => operator)).size < rules.minOperators ||
+    new Set(workers.map(groupOf)).size < rules.minGroups ||
+    // Hosts have half of the seats. They are also the easiest machines to flood.
+    2 * new Set(hosts.map(groupOf)).size < rules.minGroups
+  );
+}
+
+/** The configuration counts too: a group keeps its side while its server is off the roster. */
+function checkSides(config: Config, machines: readonly Machine[]): void {
+  const given = config.groups.flatMap(({ name, roles }) =>
+    roles.map((role) => ({ operator: name, role })),
+  );
+  const parties = [...given, ...machines];
+  const identity = new Set(parties.filter(({ role }) => isOnIdentitySide(role)).map(groupOf));
+  const content = parties.filter(({ role }) => !isOnIdentitySide(role));
+  if (
+    [...config.registries, ...config.replicas, ...content].some((each) =>
+      identity.has(groupOf(each)),
+    )
+  ) {
+    throw new PeerFault("the roster puts one group on both sides");
   }
 }
 
