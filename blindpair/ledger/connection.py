@@ -1,6 +1,7 @@
 """Calls to etcd over gRPC, with short deadlines, moving on when a replica does not answer."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -15,6 +16,7 @@ MAX_REQUEST_BYTES = 8 << 20
 CALL_TIMEOUT_S = 1.0
 # Long enough for an election, and for one call lost on each side of it.
 PATIENCE_S = 5.0
+HASH_TIMEOUT_S = 120.0  # etcd reads its whole database
 _RETRY_PAUSE_S = 0.05
 
 # Without this, a replica that has no leader keeps the caller waiting until the deadline.
@@ -51,11 +53,22 @@ class Replica:
 
     async def commit_nothing(self) -> int:
         """Pass an entry through the log, proving that a majority is there. Returns the revision."""
-        reply = await call_once(self.keys.Txn, through_log([rpc.TxnRequest()]))
+        reply = await call_once(self.keys.Txn, empty_batch())
         return int(reply.header.revision)
 
     async def status(self) -> Any:
         return await call_once(self._maintenance.Status, rpc.StatusRequest())
+
+    async def hash_at(self, revision: int) -> Any:
+        """Of all the history that etcd has kept, up to `revision`."""
+        method = self._maintenance.HashKV
+        with contextlib.suppress(Unavailable):
+            return await call_once(method, rpc.HashKVRequest(revision=revision), HASH_TIMEOUT_S)
+        # An idle ledger is compacted up to its present revision, which etcd then takes only as 0.
+        reply = await call_once(method, rpc.HashKVRequest(), HASH_TIMEOUT_S)
+        if reply.header.revision != revision:
+            raise Unavailable("a ledger replica no longer has that revision")
+        return reply
 
     async def leads(self) -> bool:
         try:
@@ -115,3 +128,7 @@ def through_log(transactions: Sequence[Any]) -> Any:
     That matters, because etcd 3.4 can answer a plain read from stale state after a pause.
     """
     return rpc.TxnRequest(success=[rpc.RequestOp(request_txn=each) for each in transactions])
+
+
+def empty_batch() -> Any:
+    return through_log([rpc.TxnRequest()])

@@ -56,9 +56,19 @@ PLANS = {
         (disk(1, 2, 9), replace(disk(2, 2, 8), will_not_start=True), disk(3, 2, 7)),
         [RESUME, WAIT, RESUME],
     ),
+    "an equal log that can start": (
+        (replace(disk(1, 2, 9), will_not_start=True), disk(2, 2, 9), disk(3, 2, 7)),
+        [WAIT, RESUME, RESUME],
+    ),
+    "the furthest log, though it will not start": (
+        (replace(disk(1, 2, 9), will_not_start=True), disk(2, 2, 8), disk(3, 2, 7)),
+        [RESUME, RESUME, WAIT],
+    ),
     "two wiped": ((disk(1, 2, 9), BLANK, BLANK), [OPERATOR] * 3),
     "two back at founding": ((disk(1, 2, 9), NEW, NEW), [OPERATOR] * 3),
     "all wiped": ((BLANK, BLANK, BLANK), [OPERATOR] * 3),
+    "founding with one absent": ((None, NEW, without_first(NEW)), [WAIT, WAIT]),
+    "founding without one": ((None, without_first(NEW), without_first(NEW)), [Step.FOUND] * 2),
     "one absent": ((None, disk(2, 2, 8), disk(3, 2, 7)), [WAIT, WAIT]),
     "one consent": ((None, without_first(disk(2, 2, 8)), disk(3, 2, 7)), [WAIT, WAIT]),
     "two consents": (

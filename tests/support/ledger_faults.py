@@ -3,6 +3,8 @@
 Run this module for a longer trial of each fault than the tests have time for:
 
     python -m tests.support.ledger_faults ROUNDS TOKENS_A_SECOND [FAULT...]
+
+That adds `HARSHER`. It needs root, since it gives each replica a small file system of its own.
 """
 
 import asyncio
@@ -10,9 +12,10 @@ import contextlib
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from pathlib import Path
 
 from blindpair.ledger.node import Addresses
@@ -49,6 +52,30 @@ class Rig:
         root = self.disk(index).root
         self.wipe(index)
         root.with_name("backup").replace(root)
+
+    def tear_log(self, index: int) -> None:
+        """Its last records are cut off, or zeroed."""
+        segment = max(self.disk(index).data.glob("member/wal/*.wal"))
+        whole = segment.read_bytes()
+        kept = whole.rstrip(b"\0")[: -random.randint(1, 20_000)]
+        segment.write_bytes(kept.ljust(random.choice((0, len(whole))), b"\0"))
+
+    def misspell(self, index: int, text: bytes) -> None:
+        """Flips one bit of `text`, wherever its database has it."""
+        database = self.disk(index).data / "member/snap/db"
+        database.write_bytes(database.read_bytes().replace(text, text[:-1] + bytes([text[-1] ^ 1])))
+
+    @contextlib.contextmanager
+    def full(self, *indexes: int) -> Iterator[None]:
+        ballasts = [Path(self.ledger.replicas[index].folder, "ballast") for index in indexes]
+        for ballast in ballasts:
+            assert ballast.parent.is_mount()
+            with contextlib.suppress(OSError), ballast.open("wb", buffering=0) as file:
+                while True:
+                    file.write(bytes(1 << 20))
+        yield
+        for ballast in ballasts:
+            ballast.unlink()
 
     async def cut(self, *indexes: int) -> None:
         nodes = {str(index): Process.of(self.ledger.pid(index)) for index in indexes}
@@ -144,6 +171,41 @@ async def restarts_during_recovery(rig: Rig, load: Load) -> None:
         rig.ledger.start(victim)
 
 
+async def some_killed_and_one_disk_spoilt(rig: Rig, load: Load) -> None:
+    """A replica may lag, and the recovery may be interrupted."""
+    spoilt, *others = random.sample(EVERYONE, 3)
+    rig.back_up(spoilt)
+    await progress(load)
+    token = random.choice(list(load.history.closed))
+    if random.random() < 0.3:
+        await rig.cut(random.choice(EVERYONE))
+        await progress(load)
+    rig.ledger.kill(*(victims := [spoilt, *others[: random.choice((0, 1, 2, 2))]]))
+    await rig.cut()
+    damages: list[Callable[[int], object]] = [
+        rig.wipe,
+        rig.rewind,
+        rig.tear_log,
+        lambda index: rig.misspell(index, token.digest.hex().encode()),
+        lambda index: (rig.disk(index).data / "member/snap/db").write_bytes(bytes(1 << 16)),
+    ]
+    random.choice(damages)(spoilt)
+    rig.ledger.start(*victims)
+    for _ in range(random.choice((0, 0, 1, 2))):
+        await asyncio.sleep(random.uniform(0.3, 3))
+        rig.ledger.kill(victim := random.choice(EVERYONE))
+        rig.ledger.start(victim)
+
+
+async def disks_full(rig: Rig, _: Load) -> None:
+    """Some replicas restart while there is no room. None needs help once there is."""
+    with rig.full(*random.sample(EVERYONE, random.choice((1, 1, 2, 3)))):
+        await asyncio.sleep(random.uniform(1, 5))
+        rig.ledger.kill(*(victims := random.sample(EVERYONE, random.randint(0, 3))))
+        rig.ledger.start(*victims)
+        await asyncio.sleep(random.uniform(3, 10))
+
+
 Fault = Callable[[Rig, Load], Awaitable[None]]
 FAULTS: list[Fault] = [
     leader_killed,
@@ -156,6 +218,18 @@ FAULTS: list[Fault] = [
     two_restarted,
     restarts_during_recovery,
 ]
+HARSHER: list[Fault] = [some_killed_and_one_disk_spoilt, disks_full]
+
+
+@contextlib.contextmanager
+def _small_disks(folder: Path) -> Iterator[None]:
+    with contextlib.ExitStack() as mounts:
+        for index in EVERYONE:
+            (disk := folder / f"ledger-{index}").mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", disk], check=True)
+            mounts.callback(subprocess.check_call, ["umount", "--lazy", str(disk)])
+            mounts.callback(shutil.copy, disk / "log", folder / f"log-{index}")
+        yield
 
 
 async def endure(folder: Path, faults: list[Fault], rate: float) -> Findings:
@@ -169,10 +243,12 @@ async def endure(folder: Path, faults: list[Fault], rate: float) -> Findings:
 
 
 def _main(rounds: str, rate: str, *names: str) -> None:
-    for fault in (each for each in FAULTS if not names or each.__name__ in names):
+    for fault in (each for each in FAULTS + HARSHER if not names or each.__name__ in names):
         folder = Path(tempfile.mkdtemp(prefix="ledger-"))  # It stays if the trial raises.
-        findings = asyncio.run(endure(folder, [fault] * int(rounds), float(rate)))
+        with _small_disks(folder) if fault in HARSHER else contextlib.nullcontext():
+            findings = asyncio.run(endure(folder, [fault] * int(rounds), float(rate)))
         sys.stdout.write(f"{fault.__name__} {findings}\n")
+        sys.stdout.flush()
         shutil.rmtree(folder)
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import functools
+import hashlib
 import os
 import re
 import shutil
@@ -16,11 +17,15 @@ from blindpair.ledger.connection import MAX_REQUEST_BYTES
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.replica.settings import Settings
-from blindpair.ledger.replica.wal import Log, read_log
+from blindpair.ledger.replica.wal import DATABASE_HEAD, Log, is_database_whole, read_log
 from blindpair.net.folder import write_atomically
 
 SOCKET = "clients:0"  # etcd takes only a name of the form host:port, in its working folder
 PEER_SOCKETS = ("peers:0", "peers:1")  # behind each of our peer addresses
+
+# These two are inside etcd's folder, so that they go wherever its data goes.
+_LEDGER_NOTE = "etcd/ledger"
+_DATABASE_NOTE = "etcd/pinned-database"
 
 _TOOLS = Path(__file__).parents[3] / ".tools"  # where `make install` puts one
 # Earlier releases of 3.5 can corrupt data when killed, and 3.6 lays out its disk differently.
@@ -78,6 +83,8 @@ class Disk:
     def __init__(self, folder: str | Path) -> None:
         self.root = Path(folder) / "replica"
         self.data = self.root / "etcd"
+        self._database = self.data / "member/snap/db"
+        self._authority = Credentials(folder).trusted_replicas
         self.sockets = Path(folder) / "sockets"  # Whoever can enter it has the whole ledger.
         for each in (self.root, self.sockets):
             each.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -93,9 +100,44 @@ class Disk:
             os.close(descriptor)
 
     def log(self) -> Log | None:
+        if self._is_foreign() or self.has_replaced_database():
+            return None
         segments = sorted(self.data.glob("member/wal/*.wal"))
         snapshots = self.data.glob("member/snap/*.snap")
         return read_log(map(Path.read_bytes, segments), map(Path.read_bytes, snapshots))
+
+    def has_whole_database(self) -> bool:
+        with contextlib.suppress(OSError), self._database.open("rb") as file:
+            return is_database_whole(file.read(DATABASE_HEAD.size), self._database.stat().st_size)
+        return False
+
+    def claim(self) -> None:
+        """Note which ledger `data` belongs to. Its log cannot tell, since every ledger at these
+        addresses has the same ids. But each has an authority of its own."""
+        self.data.mkdir(mode=0o700, exist_ok=True)
+        self._write_note(_LEDGER_NOTE, self._ledger())
+
+    def _is_foreign(self) -> bool:
+        noted = self._note(_LEDGER_NOTE)
+        return bool(noted) and noted != self._ledger()
+
+    def _ledger(self) -> str:
+        return hashlib.sha256(self._authority.read_bytes()).hexdigest()
+
+    def pin_database(self) -> None:
+        """etcd gives a replica that is far behind the leader's database, in a new file. Until
+        `unpin_database`, that would pass a damaged database off as a second opinion."""
+        self._write_note(_DATABASE_NOTE, self._database_file())
+
+    def unpin_database(self) -> None:
+        if self._note(_DATABASE_NOTE):
+            self._write_note(_DATABASE_NOTE, "")
+
+    def has_replaced_database(self) -> bool:
+        return self._note(_DATABASE_NOTE) not in ("", self._database_file())
+
+    def _database_file(self) -> str:
+        return str(self._database.stat().st_ino) if self._database.exists() else "none"
 
     def set_aside(self) -> None:
         """The last data that we gave up stays for an operator to look at."""
@@ -106,7 +148,7 @@ class Disk:
     @property
     def past(self) -> Past:
         with contextlib.suppress(ValueError):
-            return Past(self._note("past"))
+            return Past.UNKNOWN if self._is_foreign() else Past(self._note("past"))
         return Past.UNKNOWN
 
     @past.setter
@@ -169,6 +211,7 @@ class Etcd:
 
     def _start(self, peer_urls: Sequence[str], state: str) -> None:
         assert not self.alive
+        self._disk.claim()
         for name in (SOCKET, *PEER_SOCKETS):  # A killed etcd leaves them behind.
             (self._disk.sockets / name).unlink(missing_ok=True)
         credentials = Credentials(Path(self._settings.folder).absolute())

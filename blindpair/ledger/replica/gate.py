@@ -17,7 +17,15 @@ from aetcd import rpc
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.ledger import rights
-from blindpair.ledger.connection import GATE_SERVICE, MAX_REQUEST_BYTES, REDIAL_OPTIONS, call_once
+from blindpair.ledger.connection import (
+    CALL_TIMEOUT_S,
+    GATE_SERVICE,
+    HASH_TIMEOUT_S,
+    MAX_REQUEST_BYTES,
+    REDIAL_OPTIONS,
+    call_once,
+    empty_batch,
+)
 from blindpair.ledger.credentials import Credentials, holder_of
 from blindpair.ledger.membership import Membership, decode_proof
 from blindpair.ledger.replica.etcd import Disk
@@ -37,6 +45,7 @@ _LOOK_EVERY_S = 0.25
 class _Call(NamedTuple):
     request: Any  # the type of its message
     is_allowed: Callable[[Rights, Any], bool]
+    timeout_s: float = CALL_TIMEOUT_S
 
 
 def _may_manage(held: Rights, _: object) -> bool:
@@ -44,12 +53,19 @@ def _may_manage(held: Rights, _: object) -> bool:
     return held == rights.EVERYTHING
 
 
+def _touches_data(request: Any) -> bool:
+    return isinstance(request, rpc.RangeRequest | rpc.TxnRequest) and request != empty_batch()
+
+
 _SERVICES = {
     "etcdserverpb.KV": {
         "Txn": _Call(rpc.TxnRequest, rights.may_transact),
         "Range": _Call(rpc.RangeRequest, rights.may_list),
     },
-    "etcdserverpb.Maintenance": {"Status": _Call(rpc.StatusRequest, _may_manage)},
+    "etcdserverpb.Maintenance": {
+        "Status": _Call(rpc.StatusRequest, _may_manage),
+        "HashKV": _Call(rpc.HashKVRequest, _may_manage, HASH_TIMEOUT_S),
+    },
     "etcdserverpb.Cluster": {
         "MemberList": _Call(rpc.MemberListRequest, _may_manage),
         "MemberAdd": _Call(rpc.MemberAddRequest, _may_manage),
@@ -60,15 +76,23 @@ _SERVICES = {
 
 
 @contextlib.asynccontextmanager
-async def guarding(settings: Settings) -> AsyncIterator[Membership]:
-    """Serve the replica's client and peer addresses. Calls fail while etcd is stopped."""
+async def guarding(
+    settings: Settings, is_open: Callable[[], bool] = lambda: True
+) -> AsyncIterator[Membership]:
+    """Serve the replica's client and peer addresses. Calls fail while etcd is stopped.
+
+    So do those that read or write, until `is_open` says that its database is sound.
+    """
     credentials, membership = Credentials(settings.folder), Membership(Path(settings.folder))
     identity = credentials.key.read_bytes(), credentials.certificate.read_bytes()
     callers = credentials.trusted_callers.read_bytes()
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)
     with Disk(settings.folder).short_socket_path() as path:
         async with grpc.aio.insecure_channel(f"unix:{path}", REDIAL_OPTIONS) as etcd:
-            gate, server = _Gate(etcd, membership), grpc.aio.server(options=_SERVER_OPTIONS)
+            gate, server = (
+                _Gate(etcd, membership, is_open),
+                grpc.aio.server(options=_SERVER_OPTIONS),
+            )
             server.add_generic_rpc_handlers(gate.handlers())
             server.add_secure_port(settings.listen.client, tls)
             await server.start()
@@ -80,8 +104,8 @@ async def guarding(settings: Settings) -> AsyncIterator[Membership]:
 
 
 class _Gate:
-    def __init__(self, etcd: Any, membership: Membership) -> None:
-        self._etcd, self._membership = etcd, membership
+    def __init__(self, etcd: Any, membership: Membership, is_open: Callable[[], bool]) -> None:
+        self._etcd, self._membership, self._is_open = etcd, membership, is_open
 
     def handlers(self) -> list[Any]:
         services = {
@@ -122,7 +146,9 @@ class _Gate:
             )
         if not is_allowed:
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
+        if not self._is_open() and _touches_data(request):
+            await context.abort(grpc.StatusCode.UNAVAILABLE)
         try:
-            return await call_once(upstream, request.SerializeToString())
+            return await call_once(upstream, request.SerializeToString(), call.timeout_s)
         except Unavailable:
             await context.abort(grpc.StatusCode.UNAVAILABLE)

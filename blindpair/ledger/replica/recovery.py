@@ -9,6 +9,9 @@ can commit, it joins them as a new member. If they cannot, all three stop and co
 
 So there is no coordinator, and a supervisor that wakes late is harmless: nobody can have agreed to
 a newer plan without it. journal/ledger-supervisor.md argues why the plan loses nothing.
+
+A database can be damaged under a sound log. So a replica that starts from its own disk answers no
+client until another's database matches it, and none gives up its data while the other two differ.
 """
 
 import enum
@@ -30,7 +33,7 @@ class Past(enum.Enum):
 
 
 class Report(Message):
-    """Only `agreed` and `running` change during the life of a ticket."""
+    """Only `agreed` and the fields after it change during the life of a ticket."""
 
     ticket: Bytes32
     log: Log | None
@@ -39,6 +42,8 @@ class Report(Message):
     written_off: int | None = None  # a replica that this one's operator says is gone for good
     agreed: Mapping[int, Bytes32] | None = None
     running: bool = False
+    has_caught_up: bool = False  # so that its database can be compared
+    is_arbiter: bool = False  # It runs to tell which of the other two databases is damaged.
 
     @property
     def asking(self) -> bool:
@@ -51,7 +56,7 @@ Reports = Mapping[int, Report]  # by index: our own, and those of the supervisor
 
 class Step(enum.Enum):
     WAIT = enum.auto()
-    WAIT_FOR_OPERATOR = enum.auto()  # More than one disk is lost, so saved entries may be too.
+    WAIT_FOR_OPERATOR = enum.auto()  # No disk that is left is known to hold all that was saved.
     AGREE = enum.auto()
     NEW_TICKET = enum.auto()
     JOIN = enum.auto()  # as a learner, provided that the others do commit
@@ -89,11 +94,16 @@ def _all_present(me: int, reports: Reports) -> bool:
 
 def _plan(present: Reports) -> Mapping[int, Step]:
     """Start the furthest log and one helper. Raft then elects no log that reaches less far."""
-    if len(present) == REPLICA_COUNT and all(map(_never_served, present.values())):
+    if all(map(_never_served, present.values())):  # Any that is absent has been written off.
         return dict.fromkeys(present, Step.FOUND)
     logs = {index: each.log for index, each in present.items() if each.log}
     electable = [index for index, log in logs.items() if log.member in log.voters]
-    best = max(electable, key=lambda index: logs[index].reach, default=None)
+    # Failing to start is no proof of a bad disk, so it only decides between equal logs.
+    best = max(
+        electable,
+        key=lambda index: (logs[index].reach, not present[index].will_not_start),
+        default=None,
+    )
     if best is None or sum(_is_lost(each, logs[best]) for each in present.values()) > 1:
         return dict.fromkeys(present, Step.WAIT_FOR_OPERATOR)
     others = [index for index in present if index != best]

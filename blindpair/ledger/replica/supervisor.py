@@ -5,7 +5,7 @@ import contextlib
 import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from aetcd import rpc
@@ -17,6 +17,7 @@ from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
 from blindpair.ledger.membership import Membership
 from blindpair.ledger.replica import recovery
+from blindpair.ledger.replica.comparison import fingerprints
 from blindpair.ledger.replica.etcd import Disk, Etcd
 from blindpair.ledger.replica.peer_gate import caller_of
 from blindpair.ledger.replica.recovery import Past, Report, Reports, Step
@@ -29,6 +30,9 @@ _PROBE_EVERY_S = 0.5
 _ELECTION_PATIENCE_S = 4.0  # Without a commit for this long, an election is not going to help.
 _PLAN_PATIENCE_S = 60.0
 _CATCH_UP_PATIENCE_S = 600.0
+_LOOK_FOR_ARBITER_EVERY_S = 5.0
+_COMPARISON_LIFETIME_S = 600.0
+_DISK_PAUSE_S = 2.0
 _TIMEOUT_S = 2.0
 _MAX_REPLY_BYTES = 16 << 10
 
@@ -46,6 +50,26 @@ class Serving(Event):
     pass
 
 
+class DatabasesDiffer(Event):
+    replicas: tuple[int, ...]
+
+
+class DatabaseDamaged(Event):
+    """The other two agree against ours, so we copy theirs."""
+
+
+class DiskFailed(Event):
+    errno: int
+
+
+class _Comparison(NamedTuple):
+    """Of the other two replicas' databases."""
+
+    tickets: dict[int, bytes]
+    are_equal: bool
+    expires_at_s: float
+
+
 class _Member(msgspec.Struct):
     peer_urls: list[str] = msgspec.field(name="peerURLs")
 
@@ -59,8 +83,15 @@ class Peers:
         self._tls = self._credentials.among_replicas(server=False)
         self._others = dict(enumerate(settings.replicas))
         del self._others[settings.index]
+        self.replicas = {
+            index: Replica(each.client, self._credentials) for index, each in self._others.items()
+        }
         # The others commit only if both are there, so either will do to speak for them.
-        self.sponsor = Replica(self._others[min(self._others)].client, self._credentials)
+        self.sponsor = self.replicas[min(self.replicas)]
+
+    async def close(self) -> None:
+        for replica in self.replicas.values():
+            await replica.close()
 
     @contextlib.asynccontextmanager
     async def publishing(
@@ -134,29 +165,41 @@ class Peers:
 
 
 class Supervisor:
-    def __init__(self, settings: Settings, peers: Peers, own: Replica) -> None:
-        self._settings, self._peers, self._own = settings, peers, own
+    """`is_open` tells the gate whether clients may use our etcd."""
+
+    def __init__(
+        self, settings: Settings, peers: Peers, own: Replica, is_open: asyncio.Event
+    ) -> None:
+        self._settings, self._peers, self._own, self._is_open = settings, peers, own, is_open
         self._disk = Disk(settings.folder)
         self._etcd = Etcd(settings, self._disk)
         self._will_not_start = False
+        self._patience_s = _PLAN_PATIENCE_S
+        self._comparison: _Comparison | None = None
         self._logged: Step | None = None
         self.report: Report | None = None
 
     async def run(self) -> None:
         while True:
+            pause_s = _POLL_S
             try:
                 await self._draw_ticket()
                 await self._use_ticket()
             except Unavailable:
                 pass  # Whatever was under way, a new ticket is a safe place to start again.
+            except OSError as error:  # Most likely the disk is full, and will not stay so.
+                log(DiskFailed(error.errno or 0))
+                pause_s = _DISK_PAUSE_S
             finally:
+                self._is_open.clear()
                 self._etcd.stop()
-            await asyncio.sleep(_POLL_S)
+            await asyncio.sleep(pause_s)
 
     async def _draw_ticket(self) -> None:
         self.report = None
         disk = self._disk
-        found = await asyncio.to_thread(disk.log)
+        is_ruined = self._will_not_start and not disk.has_whole_database()
+        found = None if is_ruined else await asyncio.to_thread(disk.log)
         log(Stopped(*(found.reach if found else (0, 0))))
         self.report = Report(
             os.urandom(32), found, disk.past, self._will_not_start, disk.written_off
@@ -167,25 +210,36 @@ class Supervisor:
             Step.FOUND: self._found,
             Step.RESUME: self._resume,
             Step.STAND_IN: self._stand_in,
-            Step.JOIN: self._join,
+            Step.JOIN: self._join_or_arbitrate,
         }
-        deadline = time.monotonic() + _PLAN_PATIENCE_S
+        deadline = time.monotonic() + self._patience_s
         while (step := await self._decide()) not in starts:
             assert self.report
-            outdated = self.report.written_off != self._disk.written_off
-            if step is Step.NEW_TICKET or outdated or time.monotonic() > deadline:
+            if step is Step.NEW_TICKET or self.report.written_off != self._disk.written_off:
+                return
+            if time.monotonic() > deadline:
+                if step is Step.WAIT and self.report.agreed:
+                    self._grow_patient()
                 return
             await asyncio.sleep(_POLL_S)
         self._amend(running=True)
         await starts[step]()
+
+    def _grow_patient(self) -> None:
+        """Our next ticket stops the plan's replicas, which may only be slow to load their data."""
+        self._patience_s *= 2
 
     async def _decide(self) -> Step:
         me, reports = self._settings.index, await self._reports()
         step = recovery.next_step(me, reports)
         if step is Step.AGREE:
             self._amend(agreed=recovery.tickets(reports))
-        if step is Step.JOIN and not await _commits(self._peers.sponsor):
-            step = Step.WAIT
+        if step is Step.JOIN:
+            others = _caught_up(me, reports)
+            if len(others) < len(self._peers.replicas) or not await _commits(self._peers.sponsor):
+                step = Step.WAIT
+            elif (earlier := self._comparison_of(others)) and not earlier.are_equal:
+                step = Step.WAIT_FOR_OPERATOR  # We could not tell which of them is damaged.
         if step is not self._logged:
             log(Decided(step))
         self._logged = step
@@ -196,16 +250,21 @@ class Supervisor:
         await self._watch()
 
     async def _resume(self) -> None:
+        self._disk.unpin_database()
         self._etcd.resume()
-        served = await self._watch()
-        self._will_not_start = not served and not self._etcd.alive
+        await self._watch()
+        assert self.report
+        self._will_not_start = not self.report.has_caught_up and not self._etcd.alive
 
     async def _stand_in(self) -> None:
         mine = self._settings.advertised.peer_urls()
-        deadline = time.monotonic() + _PLAN_PATIENCE_S
+        deadline = time.monotonic() + self._patience_s
         peer_urls: set[str] = set()
         while peer_urls.isdisjoint(mine):
-            if time.monotonic() > deadline or await self._is_needed():
+            if time.monotonic() > deadline:
+                self._grow_patient()
+                return
+            if await self._is_needed():
                 return
             await asyncio.sleep(_PROBE_EVERY_S)
             with contextlib.suppress(Unavailable):
@@ -214,6 +273,44 @@ class Supervisor:
         self._disk.peer_port = int(mine[1] in peer_urls)
         self._etcd.enter(sorted(peer_urls))
         await self._watch()
+
+    async def _join_or_arbitrate(self) -> None:
+        """We would copy whichever of the others leads, so first we see that both are sound."""
+        others = _caught_up(self._settings.index, await self._reports())
+        if len(others) < len(self._peers.replicas):
+            return
+        if not (comparison := self._comparison_of(others)):
+            found = await fingerprints(self._peers.replicas)
+            expires_at_s = time.monotonic() + _COMPARISON_LIFETIME_S
+            comparison = _Comparison(others, len(set(found.values())) == 1, expires_at_s)
+            self._comparison = comparison
+        if comparison.are_equal:
+            await self._join()
+        else:
+            log(DatabasesDiffer(tuple(others)))
+            await self._arbitrate()
+
+    def _comparison_of(self, tickets: dict[int, bytes]) -> _Comparison | None:
+        """Hashing holds the others up, so a replica that keeps failing does not keep asking."""
+        last = self._comparison
+        return (
+            last
+            if last and last.tickets == tickets and time.monotonic() < last.expires_at_s
+            else None
+        )
+
+    async def _arbitrate(self) -> None:
+        """Start from our own disk, whose database then tells which of the others' is damaged.
+
+        Our log may be old, but it can outvote nothing: the others have committed without us, so
+        each has every saved entry.
+        """
+        assert self.report
+        if (found := self.report.log) and found.member in found.voters:
+            self._disk.pin_database()
+            self._amend(is_arbiter=True)
+            self._etcd.resume()
+            await self._watch()
 
     async def _join(self) -> None:
         self._disk.past = Past.HANDED_OVER
@@ -232,27 +329,68 @@ class Supervisor:
 
         await self._watch(seek_promotion)
 
-    async def _watch(self, until_serving: Callable[[], Awaitable[None]] | None = None) -> bool:
-        """Returns when etcd has exited or should be stopped, and says whether it ever served."""
-        served, last_commit = False, time.monotonic()
+    async def _watch(self, seek_promotion: Callable[[], Awaitable[None]] | None = None) -> None:
+        """Returns when etcd has exited or should be stopped."""
+        has_committed, last_commit = False, time.monotonic()
+        compared: dict[int, bytes] = {}
+        look_at_s = 0.0
         while self._etcd.alive:
-            if until_serving and not served:
+            if seek_promotion and not has_committed:
                 with contextlib.suppress(Unavailable):
-                    await until_serving()
+                    await seek_promotion()
             if await _commits(self._own):
-                if not served:
-                    self._begin_serving()
-                served, last_commit = True, time.monotonic()
+                if not has_committed:
+                    self._note_first_commit(is_copy=seek_promotion is not None)
+                if not self._is_open.is_set() or time.monotonic() > look_at_s:
+                    compared = await self._check_database(compared)
+                    look_at_s = time.monotonic() + _LOOK_FOR_ARBITER_EVERY_S
+                has_committed, last_commit = True, time.monotonic()
             elif time.monotonic() > last_commit + _ELECTION_PATIENCE_S and await self._is_needed():
                 break
-            await asyncio.sleep(_PROBE_EVERY_S if served else _POLL_S)
-        return served
+            await asyncio.sleep(_PROBE_EVERY_S if self._is_open.is_set() else _POLL_S)
 
-    def _begin_serving(self) -> None:
+    def _note_first_commit(self, *, is_copy: bool) -> None:
+        if self._disk.has_replaced_database():
+            raise Unavailable("we were too far behind to have an opinion of our own")
         self._disk.past = Past.UNKNOWN
         self._disk.written_off = None  # An operator's consent is good for one recovery.
-        self._will_not_start = False
-        log(Serving())
+        self._will_not_start, self._patience_s = False, _PLAN_PATIENCE_S
+        self._amend(has_caught_up=True)
+        if is_copy:  # of two databases that we have just compared
+            self._open()
+
+    async def _check_database(self, compared: dict[int, bytes]) -> dict[int, bytes]:
+        """Opens if another replica agrees with us, and stops etcd if two agree against us.
+
+        Returns the tickets of those that we have now been compared with.
+        """
+        me, reports = self._settings.index, await self._reports()
+        others = _caught_up(me, reports)
+        is_in_doubt = not self._is_open.is_set() or any(reports[i].is_arbiter for i in others)
+        if not others or others == compared or not is_in_doubt:
+            return compared
+        try:
+            found = await fingerprints(
+                {me: self._own} | {i: self._peers.replicas[i] for i in others}
+            )
+        except Unavailable:
+            return compared
+        ours, theirs = found.pop(me), list(found.values())
+        if ours in theirs:
+            self._open()
+        elif len(set(theirs)) < len(theirs):
+            log(DatabaseDamaged())
+            self._is_open.clear()
+            self._etcd.stop()
+        else:
+            log(DatabasesDiffer((me, *others)))
+        return others
+
+    def _open(self) -> None:
+        if not self._is_open.is_set():
+            self._disk.unpin_database()
+            self._is_open.set()
+            log(Serving())
 
     async def _is_needed(self) -> bool:
         """Whether the others wait for us to stop, going by our operator's latest word."""
@@ -268,6 +406,11 @@ class Supervisor:
     def _amend(self, **changes: object) -> None:
         assert self.report
         self.report = replace(self.report, **changes)
+
+
+def _caught_up(me: int, reports: Reports) -> dict[int, bytes]:
+    """The tickets of the other replicas whose databases can be compared."""
+    return {i: each.ticket for i, each in reports.items() if i != me and each.has_caught_up}
 
 
 async def _commits(replica: Replica) -> bool:

@@ -23,6 +23,9 @@ T = TypeVar("T")
 _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = range(1, 6)
 _MEMBERSHIP_ENTRY = 1
 _ADD_VOTER, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
+# From bbolt's db.go: the first page's magic number, the size of a page, and how many are in use.
+DATABASE_HEAD = struct.Struct("=16xI4xI28xQ")
+_DATABASE_MAGIC = 0xED0CDAED
 
 _Members = Annotated[frozenset[int], Meta(max_length=64)]
 
@@ -51,6 +54,14 @@ def read_log(segments: Iterable[bytes], snapshots: Iterable[bytes]) -> Log | Non
     return replay.finish(max(usable, key=lambda each: each.index, default=_NO_SNAPSHOT))
 
 
+def is_database_whole(head: bytes, size_bytes: int) -> bool:
+    """Whether a file of that size, which begins with `head`, can be etcd's database."""
+    if len(head) < DATABASE_HEAD.size:
+        return False
+    magic, page_bytes, pages = DATABASE_HEAD.unpack_from(head)
+    return bool(magic == _DATABASE_MAGIC and pages * page_bytes <= size_bytes)
+
+
 _NO_SNAPSHOT = Log(0, 0, 0, frozenset(), frozenset())
 
 
@@ -58,6 +69,7 @@ _NO_SNAPSHOT = Log(0, 0, 0, frozenset(), frozenset())
 class _Replay:
     member: int = 0
     last: tuple[int, int] = (0, 0)
+    first_index: int = 1  # of the entries that follow one another up to the last
     committed: int = 0
     snapshots: set[tuple[int, int]] = field(default_factory=set)
     changes: list[tuple[int, int, int]] = field(default_factory=list)  # index, kind, member
@@ -74,6 +86,8 @@ class _Replay:
 
     def _take_entry(self, entry: "_Fields") -> None:
         index = entry.number(3)
+        if index > self.last[1] + 1:
+            self.first_index = index
         self.last = (entry.number(2), index)
         while self.changes and self.changes[-1][0] >= index:  # A new leader overwrote these.
             self.changes.pop()
@@ -85,6 +99,8 @@ class _Replay:
         return snapshot.reach in self.snapshots and snapshot.index <= self.committed
 
     def finish(self, snapshot: Log) -> Log | None:
+        if self.first_index > snapshot.index + 1:  # What came before is in a damaged snapshot.
+            return None
         roles = dict.fromkeys(snapshot.voters, _ADD_VOTER)
         roles |= dict.fromkeys(snapshot.learners, _ADD_LEARNER)
         for index, kind, member in self.changes:

@@ -21,7 +21,6 @@ from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import TokenId
 from blindpair.ops.office import Office
 from tests.support.apart import GROUPS, Apart, command
-from tests.support.known_bugs import known_bug
 from tests.support.waiting import wait_until
 
 KEEPERS = ("alder", "birch", "cedar")
@@ -170,7 +169,6 @@ def test_a_restore_does_not_certify_a_replica_that_an_amendment_took_away(tmp_pa
     assert "cedar/ledger" not in office.bundle().certificates
 
 
-@known_bug("L8", "")
 def test_a_backup_can_be_restored_while_one_group_is_gone_for_good(apart: Apart) -> None:
     """A new ledger needs all three groups, and replacing one needs a ledger for the amendment."""
     apart.office("backup", file := apart.root / "accounts.backup")

@@ -49,11 +49,10 @@ async def members(ledger: LocalLedger, asked: int) -> list[tuple[str, bool]]:
 
 
 @pytest.mark.parametrize("damage", ["zeroed", "cut short"])
-@known_bug("L6", "")
 async def test_a_power_cut_that_damages_one_database_is_survived(
     tmp_path: Path, damage: str
 ) -> None:
-    """The plan always names the furthest log, even once its etcd has failed to start."""
+    """It is the database of the furthest log, which a plan would start first."""
     async with rigged(tmp_path) as rig:
         await save(rig.ledger, "charge")
         await asyncio.sleep(1)
@@ -66,10 +65,8 @@ async def test_a_power_cut_that_damages_one_database_is_survived(
         assert await read_within(rig.ledger, "charge", 90) == b"saved"
 
 
-@known_bug("L6", "")
 async def test_one_damaged_snapshot_is_not_taken_for_two_lost_disks(tmp_path: Path) -> None:
-    """A's log begins at a snapshot. Without it, `read_log` takes the few later changes for the
-    whole membership. So the two sound disks look like strangers, and all wait for an operator."""
+    """A's log begins at a snapshot. Without it, later changes are not the whole membership."""
     often = (
         "from blindpair.ledger.replica import etcd\netcd._FIXED_FLAGS['snapshot-count'] = 5000\n"
     )
@@ -94,13 +91,11 @@ async def test_one_damaged_snapshot_is_not_taken_for_two_lost_disks(tmp_path: Pa
         assert await read_within(ledger, "charge", 60) == b"saved"
 
 
-@known_bug("L5", "")
 async def test_a_ledger_that_takes_over_a_minute_to_load_returns_after_a_power_cut(
     tmp_path: Path,
 ) -> None:
     """etcd indexes every key as it starts, which took 100 s of processor time for 3 million tokens.
-    A pause stands for that here. After 60 s the third supervisor draws a new ticket, and the two
-    that are loading are killed for it, again and again."""
+    A pause stands for that here."""
     slow = tmp_path / "slow-etcd"
     slow.write_text(
         f'#!/bin/sh\n[ -e {tmp_path}/large ] && /bin/sleep 70\nexec {find_etcd()} "$@"\n'
@@ -115,10 +110,8 @@ async def test_a_ledger_that_takes_over_a_minute_to_load_returns_after_a_power_c
         assert await read_within(rig.ledger, "charge", 200) == b"saved"
 
 
-@known_bug("L11", "")
 async def test_one_flipped_bit_in_one_database_loses_no_charge(tmp_path: Path) -> None:
-    """Only logs are compared, and the database has no checksum. The damaged replica answers from
-    it, and whoever joins while it leads copies it."""
+    """The database has no checksum, and this one's log is the furthest."""
     async with rigged(tmp_path) as rig:
         await save(rig.ledger, "charge")
         await asyncio.sleep(1)
@@ -133,12 +126,11 @@ async def test_one_flipped_bit_in_one_database_loses_no_charge(tmp_path: Path) -
                 assert await store.get("charge")
 
 
-@known_bug("L11", "")
 async def test_a_disk_from_before_a_restore_does_not_displace_the_new_ledger(
     tmp_path: Path,
 ) -> None:
-    """Every ledger at these addresses has the same cluster and member ids, so the old ledger's log
-    passes for the furthest. Then all that the new ledger confirmed is gone from all three."""
+    """Every ledger at these addresses has the same cluster and member ids, and the old one's log
+    reaches further."""
     async with rigged(tmp_path) as rig:
         ledger = rig.ledger
         ledger.kill(*EVERYONE)  # A second term, as any ledger soon has.

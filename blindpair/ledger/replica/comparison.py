@@ -1,0 +1,25 @@
+"""Whether running replicas hold the same data.
+
+etcd's log has checksums and its database has none. So a damaged database shows only beside another.
+"""
+
+from collections.abc import Mapping
+
+from blindpair.base.errors import Unavailable
+from blindpair.ledger.connection import Replica
+
+Fingerprint = tuple[int, int]  # a revision, and the hash of the database as of it
+
+
+async def fingerprints(replicas: Mapping[int, Replica]) -> dict[int, Fingerprint]:
+    """Those of sound replicas are equal, also under load. They hash one at a time, because a
+    replica applies no write while it does."""
+    common = max([await each.commit_nothing() for each in replicas.values()])
+    # At a second try, one falls short only if it has made something else of the same log.
+    revisions = {
+        index: min(common, await each.commit_nothing()) for index, each in replicas.items()
+    }
+    replies = {index: await each.hash_at(revisions[index]) for index, each in replicas.items()}
+    if len({reply.compact_revision for reply in replies.values()}) > 1:
+        raise Unavailable("the ledger dropped its history during a comparison")
+    return {index: (revisions[index], reply.hash) for index, reply in replies.items()}

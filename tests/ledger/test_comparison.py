@@ -1,0 +1,99 @@
+"""One damaged database under a sound log is never served after a restart, and never copied."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from blindpair.base.errors import Unavailable
+from blindpair.ledger.connection import Replica
+from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.founding import write_off
+from blindpair.ledger.store import Store, StoreSettings
+from tests.support.ledger import PATIENCE_S, SUPERVISED
+from tests.support.ledger_faults import EVERYONE, Rig, rigged
+
+A, B, C = EVERYONE
+VALUE = b"a confirmed charge"
+OFTEN_SNAPSHOTS = SUPERVISED.replace(
+    "asyncio.run(",
+    "from blindpair.ledger.replica import etcd\n"
+    "etcd._FIXED_FLAGS['snapshot-count'] = 100\nasyncio.run(",
+)
+
+
+async def save(rig: Rig) -> None:
+    async with Store(rig.ledger.settings) as store:
+        await store.put("key", VALUE)
+    await asyncio.sleep(1)  # Each etcd then has it in its database.
+
+
+async def read(rig: Rig, index: int) -> bytes | None:
+    settings = rig.ledger.settings
+    async with Store(StoreSettings((settings.replicas[index],), settings.credentials)) as store:
+        return entry.value if (entry := await store.get("key")) else None
+
+
+async def logged(rig: Rig, index: int, word: str) -> None:
+    log = Path(rig.ledger.replicas[index].folder, "log")
+    async with asyncio.timeout(PATIENCE_S):
+        while word not in log.read_text():  # noqa: ASYNC110, ASYNC240
+            await asyncio.sleep(0.1)
+
+
+async def assert_all_sound(rig: Rig) -> None:
+    await rig.ledger.serving(*EVERYONE)
+    assert [await read(rig, index) for index in EVERYONE] == [VALUE] * 3
+
+
+async def test_a_database_that_rots_while_it_leads_is_outvoted_and_not_copied(
+    tmp_path: Path,
+) -> None:
+    async with rigged(tmp_path) as rig:
+        await save(rig)
+        leader = await rig.ledger.leader()
+        with (rig.disk(leader).data / "member/snap/db").open("r+b") as database:
+            whole = database.read()
+            for at in (at for at in range(len(whole)) if whole.startswith(VALUE, at)):
+                database.seek(at)
+                database.write(b"A")
+        assert await read(rig, leader) != VALUE
+        rig.ledger.kill(restarted := (leader + 1) % 3)
+        rig.ledger.start(restarted)
+        await logged(rig, leader, "atabase")
+        await assert_all_sound(rig)
+
+
+@pytest.mark.parametrize("third", ["wiped", "far behind"])
+async def test_without_a_third_opinion_the_two_wait_for_an_operator(
+    tmp_path: Path, third: str
+) -> None:
+    """One that is far behind is sent the leader's database, and must not then vouch for it."""
+    async with rigged(tmp_path, OFTEN_SNAPSHOTS) as rig:
+        ledger = rig.ledger
+        await save(rig)
+        ledger.kill(C)
+        await ledger.serving(A, B)
+        own = Replica(ledger.settings.replicas[A], Credentials(ledger.settings.credentials))
+        for _ in range(3):
+            await asyncio.gather(
+                *(own.commit_nothing() for _ in range(100)), return_exceptions=True
+            )
+        await own.close()
+        ledger.kill(A, B)
+        rig.misspell(A, VALUE)
+        if third == "wiped":
+            rig.wipe(C)
+        ledger.start(*EVERYONE)
+        await logged(rig, C, "wait_for_operator")
+        with pytest.raises(Unavailable):
+            await read(rig, A)
+        assert VALUE in (rig.disk(B).data / "member/snap/db").read_bytes()
+
+        ledger.kill(A)  # as the runbook says
+        write_off(ledger.replicas[B], A)
+        write_off(ledger.replicas[C], A)
+        await ledger.serving(B, C)
+        rig.wipe(A)
+        ledger.start(A)
+        await assert_all_sound(rig)
