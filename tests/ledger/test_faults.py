@@ -24,6 +24,7 @@ async def test_no_fault_loses_or_doubles_a_charge(tmp_path: Path) -> None:
     findings = await endure(tmp_path, FAULTS, rate=100)
     assert findings.violations == []
     assert findings.respends_refused > 0
+    assert not any("DatabasesDiffer" in log.read_text() for log in tmp_path.glob("ledger-*/log"))  # noqa: ASYNC240
 
 
 @pytest.mark.parametrize(

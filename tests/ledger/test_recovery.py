@@ -64,6 +64,10 @@ PLANS = {
         (replace(disk(1, 2, 9), will_not_start=True), disk(2, 2, 8), disk(3, 2, 7)),
         [RESUME, RESUME, WAIT],
     ),
+    "no second disk is given up": (
+        (disk(1, 2, 9), replace(disk(2, 2, 9), will_not_start=True), BLANK),
+        [RESUME, WAIT, STAND_IN],
+    ),
     "two wiped": ((disk(1, 2, 9), BLANK, BLANK), [OPERATOR] * 3),
     "two back at founding": ((disk(1, 2, 9), NEW, NEW), [OPERATOR] * 3),
     "all wiped": ((BLANK, BLANK, BLANK), [OPERATOR] * 3),

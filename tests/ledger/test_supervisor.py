@@ -16,10 +16,11 @@ from blindpair.ledger.founding import write_off
 from blindpair.ledger.meter import Attempt, Debit, Refusal, Settle
 from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import Committee, TokenId
+from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.wal import read_log
 from blindpair.ledger.store import Change, Store
 from blindpair_lab.local.processes import Process
-from tests.support.ledger import PATIENCE_S, PLAIN_ETCD
+from tests.support.ledger import PATIENCE_S, PLAIN_ETCD, SUPERVISED
 from tests.support.ledger_faults import EVERYONE, Rig, rigged
 
 A, B, C = EVERYONE
@@ -106,6 +107,39 @@ async def test_operators_can_write_off_a_replica_that_is_gone(tmp_path: Path) ->
         rig.ledger.start(A)
         await rig.ledger.serving(A)
         assert rig.disk(B).written_off is rig.disk(C).written_off is None
+
+
+async def test_no_replica_gives_up_its_data_for_want_of_room(tmp_path: Path) -> None:
+    """A file named `full` in a replica's folder stands for a full disk."""
+    (program := tmp_path / "etcd").write_text(
+        f'#!/bin/sh\n[ -e ../full ] && exit 1\nexec {find_etcd()} "$@"\n'
+    )
+    program.chmod(0o700)
+    patch = (
+        f"from blindpair.ledger.replica import etcd\netcd.find_etcd = lambda: '{program}'\n"
+        "etcd.Disk.has_room = lambda disk: not disk.root.with_name('full').exists()\n"
+    )
+    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+        await charge(rig)
+        rig.ledger.kill(*EVERYONE)
+        _, *others = sorted(EVERYONE, key=lambda index: -_reach(rig, index))
+        for index in others:
+            rig.disk(index).root.with_name("full").touch()
+        before = [rig.disk(index).log() for index in others]
+        rig.ledger.start(*EVERYONE)
+        await asyncio.sleep(15)  # time for three plans
+        assert [rig.disk(index).log() for index in others] == before
+        for index in others:
+            rig.disk(index).root.with_name("full").unlink()
+        await rig.ledger.serving(*EVERYONE)
+        with pytest.raises(TokenSpent):
+            await charge(rig)
+
+
+def _reach(rig: Rig, index: int) -> int:
+    log = rig.disk(index).log()
+    assert log
+    return log.index
 
 
 async def test_etcd_dies_with_its_supervisor_and_a_folder_has_one_owner(tmp_path: Path) -> None:

@@ -30,6 +30,7 @@ _DATABASE_NOTE = "etcd/pinned-database"
 _TOOLS = Path(__file__).parents[3] / ".tools"  # where `make install` puts one
 # Earlier releases of 3.5 can corrupt data when killed, and 3.6 lays out its disk differently.
 _LOWEST_PATCH = {(3, 4): 23, (3, 5): 7}
+_LEAST_ROOM_BYTES = 16 << 20
 _TETHER = Path(__file__).with_name("tether.py")
 _ENVIRONMENT = {"GOMAXPROCS": "4"}  # And no ETCD_* or proxy variable that could override a flag.
 _FIXED_FLAGS = {
@@ -105,6 +106,9 @@ class Disk:
         segments = sorted(self.data.glob("member/wal/*.wal"))
         snapshots = self.data.glob("member/snap/*.snap")
         return read_log(map(Path.read_bytes, segments), map(Path.read_bytes, snapshots))
+
+    def has_room(self) -> bool:
+        return shutil.disk_usage(self.root).free >= _LEAST_ROOM_BYTES
 
     def has_whole_database(self) -> bool:
         with contextlib.suppress(OSError), self._database.open("rb") as file:

@@ -38,7 +38,7 @@ class Report(Message):
     ticket: Bytes32
     log: Log | None
     past: Past
-    will_not_start: bool = False  # etcd gave up on this log the last time
+    will_not_start: bool = False  # etcd gave up on this log the last time, or the disk is full
     written_off: int | None = None  # a replica that this one's operator says is gone for good
     agreed: Mapping[int, Bytes32] | None = None
     running: bool = False
@@ -130,5 +130,7 @@ def _can_resume(report: Report, best: Log) -> bool:
 
 
 def _fitness(report: Report, best: Log) -> tuple[bool, bool, bool, tuple[int, int]]:
+    """Standing in costs a disk, so it falls to one that is lost already, if its seat votes."""
     reach = report.log.reach if report.log else (0, 0)
-    return _can_resume(report, best), _is_voter(report, best), _is_lost(report, best), reach
+    has_vote = _is_voter(report, best) or len(best.voters) == REPLICA_COUNT
+    return _can_resume(report, best), has_vote, _is_lost(report, best), reach

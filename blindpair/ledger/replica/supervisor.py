@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
@@ -59,7 +60,7 @@ class DatabaseDamaged(Event):
 
 
 class DiskFailed(Event):
-    errno: int
+    error_number: int
 
 
 class _Comparison(NamedTuple):
@@ -201,9 +202,8 @@ class Supervisor:
         is_ruined = self._will_not_start and not disk.has_whole_database()
         found = None if is_ruined else await asyncio.to_thread(disk.log)
         log(Stopped(*(found.reach if found else (0, 0))))
-        self.report = Report(
-            os.urandom(32), found, disk.past, self._will_not_start, disk.written_off
-        )
+        will_not_start = self._will_not_start or not disk.has_room()
+        self.report = Report(os.urandom(32), found, disk.past, will_not_start, disk.written_off)
 
     async def _use_ticket(self) -> None:
         starts: dict[Step, Callable[[], Awaitable[None]]] = {
@@ -254,9 +254,13 @@ class Supervisor:
         self._etcd.resume()
         await self._watch()
         assert self.report
-        self._will_not_start = not self.report.has_caught_up and not self._etcd.alive
+        has_failed = not self.report.has_caught_up and not self._etcd.alive
+        self._will_not_start = has_failed and self._disk.has_room()
 
     async def _stand_in(self) -> None:
+        assert self.report
+        if self.report.log and not self._will_not_start and self.report.will_not_start:
+            raise OSError(errno.ENOSPC, "our data may be sound, and lacks only room")
         mine = self._settings.advertised.peer_urls()
         deadline = time.monotonic() + self._patience_s
         peer_urls: set[str] = set()

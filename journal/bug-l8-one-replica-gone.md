@@ -1,0 +1,17 @@
+# L8: with one replica gone, a restart stops the ledger, and two remedies failed
+
+**Partly fixed.** It showed in three ways.
+
+| Case | Now |
+|---|---|
+| With one replica's group gone for good, no backup could be restored. Founding needed all three, and an amendment needs a ledger | **Fixed.** Two replicas that never served found the ledger once both have written the third off. `test_a_backup_can_be_restored_while_one_group_is_gone_for_good`, in `tests/bugs/ledger/test_office.py` |
+| A second replica restarts while one has long been gone, and the ledger waits for a write-off | **Open.** From outside, that is the very case in which a token is charged twice. Removing a silent replica automatically can lose a saved write with one bad disk, as an independent review showed, so we did not build it |
+| A replica is lost for good while another has given up its vote to rejoin, and a write-off does nothing | **Open.** The operators must restore a backup, which they now can without the lost group |
+
+In the third case one voter of two is left, and changing the voters needs a commit. We weighed two ways on paper, and built neither.
+The rejoining replica could take the lost voter's id, but etcd sends a snapshot to the lost one's address.
+A forced new cluster leaves everything on one disk, whose term then rises unaided, so that logs can no longer be compared.
+
+The open cases' tests are expected failures in `tests/bugs/ledger/test_recovery_gaps.py`.
+
+**Cost.** If both survivors were rewound to before they first served, a write-off now founds an empty ledger. The runbook already forbids a write-off when two have lost their data.
