@@ -142,3 +142,14 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [F3, D10, S5](bug-f3-made-up-names.md): a group's made-up names counted as strangers.
 - [C3, F3b](bug-c3-both-sides.md): a relay's group could seat its own volunteers.
 - [N-owners-1](bug-n-owners-1-capped-side-by-side.md): two large groups were paired with each other.
+- [F2: the office alone could own every registry at founding](bug-f2-the-office-chose-the-registries.md)
+- [S2b, S2c: an application that no group approved sent members to the other side](bug-s2-cards-and-launchers.md)
+- [C16, F13: a relay's URL outlived its group, and a mistyped one ended every registry](bug-c16-a-url-outlived-its-group.md)
+- [F9, H3: an eviction lapsed when a judge's group changed](bug-f9-h3-evictions-lapsed.md)
+- [S4, F12: an amendment that could not be used ended every volunteer, or blocked all later ones](bug-s4-f12-amendments-that-cannot-be-used.md)
+- [N-founding-1: the office could give every launcher a root of its own](bug-n-founding-1-a-genesis-with-a-past.md)
+- [N-founding-2: only the proposer's and the office's commands checked the rules](bug-n-founding-2-the-rules-ranges.md)
+- [N-founding-3: only the proposer's and the office's commands checked who runs what](bug-n-founding-3-the-federations-shape.md)
+- [N-founding-4: only the office's commands kept relays on TLS and groups on separate machines](bug-n-founding-4-hosts-and-plain-http.md)
+- [F11: a lost sole relay could not be replaced](bug-f11-the-only-relay.md)
+- [F16: steps of the guides failed, and a role could read its group's key](bug-f16-steps-of-the-guides.md)

@@ -16,7 +16,7 @@ from typing import Annotated
 import msgspec
 from prometheus_client import Counter
 
-from blindpair.base.errors import BadInput, BlindpairError, Refused
+from blindpair.base.errors import BadInput, BlindpairError, ModelFault, Refused
 from blindpair.base.signing import Signer
 from blindpair.client import settings as client
 from blindpair.client.attempt import Query
@@ -32,7 +32,7 @@ from blindpair.net.files import Files
 from blindpair.net.folder import read_file
 from blindpair.net.links import Links
 from blindpair.net.logs import Event, log
-from blindpair.net.member import background
+from blindpair.net.member import Declined, background
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.config import Role, Rules, decode_config
 from blindpair.protocol.polls import GatewayStatus
@@ -120,7 +120,13 @@ class Node:
         files, links = Files(Path(self._settings.dir)), Links(Signer.generate())
         while True:
             config = self._fresh.config
-            model = await files.model(config, links)
+            try:
+                model = await files.model(config, links)
+            except ModelFault as fault:
+                log(Declined(config.version, str(fault)))
+                while self._fresh.config == config:  # noqa: ASYNC110
+                    await asyncio.sleep(_CHORES_EVERY_S)
+                continue
             composer = Composer(model, self._settings.lengths, self._texts, self._random)
             while self._fresh.config == config:
                 await self._stock.put(await asyncio.to_thread(composer.compose_canary))

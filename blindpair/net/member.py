@@ -12,12 +12,13 @@ import msgspec
 from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, PeerFault
+from blindpair.base.errors import BadInput, ModelFault, PeerFault
 from blindpair.base.signing import Signer
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, read_file, write_if_room
 from blindpair.net.follower import Follower
 from blindpair.net.links import Links
+from blindpair.net.logs import Event, log
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol import notices
 from blindpair.protocol.config import Config, Role, decode_config
@@ -40,6 +41,13 @@ class MemberSettings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     address: str = ""  # host:port that others dial to reach `listen`
     region: str = "main"
     metrics_listen: str = ""
+
+
+class Declined(Event):
+    """This machine cannot work under that version of the configuration."""
+
+    version: int
+    reason: str
 
 
 class State(Enum):
@@ -73,6 +81,7 @@ class Member:
     enrolment: Enrolment
     links: Links
     follower: Follower
+    declined: dict[int, str] = dataclasses.field(default_factory=dict)  # why, by version
 
     @property
     def config(self) -> Config:
@@ -127,6 +136,7 @@ async def belong(
     async with (
         serve_metrics(metrics_listen),
         background(member.follower.run(), _keep_status(member), _keep_prepared(member, prepare)),
+        background(_keep_saved(member)),
     ):
         yield
 
@@ -174,23 +184,43 @@ async def _keep_status(member: Member) -> None:
 
 
 async def _keep_prepared(member: Member, prepare: Prepare | None) -> None:
-    """For the latest configuration, and for earlier ones whose questions may still be under way."""
+    """For the latest configuration, and for earlier ones whose questions may still be under way.
+
+    Each is prepared for by itself, so one whose files cannot be had holds up no other.
+    """
     follower, directory = member.follower, member.follower.directory
-    prepared: set[Config] = set()
     follower.ready_version = 0
+    begun: dict[Config, asyncio.Task[None]] = {}
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            wanted = (directory.latest, *(each.config for each in directory.rosters.values()))
+            for config in (each for each in wanted if each not in begun):
+                begun[config] = tasks.create_task(_prepare_for(member, config, prepare))
+            for config in [each for each in begun if each not in wanted and not begun[each].done()]:
+                begun.pop(config).cancel()
+            await follower.changed()
 
-    def unprepared() -> set[Config]:
-        return {directory.latest, *(each.config for each in directory.rosters.values())} - prepared
 
-    while True:
-        await follower.until(unprepared)
-        config = max(unprepared(), key=lambda each: each.version)
-        if config.version > read_config(member.config_file).version:
-            await asyncio.to_thread(write_if_room, member.config_file, encode(config))
+async def _prepare_for(member: Member, config: Config, prepare: Prepare | None) -> None:
+    """If it cannot be used, we get no work under it, and go on following: another may mend it."""
+    try:
         if prepare:
             await prepare(config)
-        prepared.add(config)
-        follower.ready_version = max(follower.ready_version, config.version)
+    except (BadInput, ModelFault) as fault:
+        member.declined[config.version] = str(fault)
+        log(Declined(config.version, str(fault)))
+    else:
+        member.follower.ready_version = max(member.follower.ready_version, config.version)
+
+
+async def _keep_saved(member: Member) -> None:
+    directory, saved = member.follower.directory, read_config(member.config_file)
+    while True:
+        if directory.latest.version > saved.version:
+            saved = directory.latest
+            await asyncio.to_thread(write_if_room, member.config_file, encode(saved))
+        else:
+            await member.follower.changed()
 
 
 def _state(directory: Directory, machine: Machine) -> State:

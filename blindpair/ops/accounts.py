@@ -18,7 +18,7 @@ from blindpair.ops.founding import Application, check_name, running
 from blindpair.ops.office import Office
 from blindpair.protocol.config import Config
 from blindpair.protocol.notices import Verdict, check_notice
-from blindpair.registry import archive
+from blindpair.registry import archive, upholding
 
 
 class Backup(Message):
@@ -86,7 +86,7 @@ class Treasurer:
 
     async def back_up(self) -> bytes:
         values, now_s = await backup.copy_accounts(self.store), int(time.time())
-        values |= await backup.read(self.store, codes.ROOT, archive.PREFIX)
+        values |= await backup.read(self.store, codes.ROOT, archive.PREFIX, upholding.PREFIX)
         return encode(Backup(now_s, values, _digest(now_s, values)))
 
     async def restore(self, data: bytes) -> int:
@@ -121,7 +121,8 @@ class Treasurer:
 
 async def verdicts(store: Store, config: Config) -> list[Verdict]:
     """Those that two judges really signed: anyone who can write to the ledger might add one."""
-    found = {}
+    words = (entry.value for entry in (await store.list(upholding.PREFIX)).values())
+    found = {verdict.conviction.key: verdict for verdict in upholding.upheld(config, words)}
     for entry in (await store.list(archive.PREFIX)).values():
         with contextlib.suppress(PeerFault):
             if isinstance(notice := archive.decode_notice(entry.value), Verdict):

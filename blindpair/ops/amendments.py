@@ -15,17 +15,14 @@ from msgspec.structs import asdict, replace
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.model import catalogue
-from blindpair.model.model import parse
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, read_file, write_atomically
-from blindpair.ops import founding, page, sites
+from blindpair.ops import founding, page, review, sites
 from blindpair.ops.rules import amend_rules
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
-from blindpair.protocol.config import Config, Replica, Role, with_model
+from blindpair.protocol.config import Config, Replica, Role
 from blindpair.registry.amendments import CHAIN_FILE
-
-LIFETIME_S = 2 * 365 * 24 * 3600  # Any amendment, even an empty one, starts this afresh.
 
 
 class Amendment(Message):
@@ -90,8 +87,16 @@ def propose(known: Config, earlier: Chain | None, changes: Sequence[str]) -> Ame
     rules = _token_key_rule(present, config) | rules
     replicas = _seated(present.replicas, config.replicas)
     config = replace(config, rules=amend_rules(config.rules, rules), replicas=replicas)
+    config = replace(config, former_groups=review.former_groups(present, config.groups))
     founding.check_roles_filled(config)
     return Amendment(earlier, _dated(config), tuple(files))
+
+
+def examine(known: Config, amendment: Amendment) -> list[str]:
+    """What a group is shown before it signs. `BadInput` for an amendment that none should sign."""
+    lines = list(describe(known, amendment))
+    review.check_amendment(_open(known, amendment.earlier), amendment.config)
+    return lines
 
 
 def describe(known: Config, amendment: Amendment) -> Iterator[str]:
@@ -99,13 +104,13 @@ def describe(known: Config, amendment: Amendment) -> Iterator[str]:
     present, config = _open(known, amendment.earlier), amendment.config
     if config.previous != amendments.lineage(present) or config.version < known.version:
         raise BadInput("that amendment does not follow the latest configuration")
-    if config.expires_at_s < time.time() + LIFETIME_S / 2:
+    if config.expires_at_s < time.time() + review.LIFETIME_S / 2:
         raise BadInput("that amendment would expire within a year; propose it afresh")
-    _check_files(present, amendment)
+    review.check_files(present, config, amendment.files)
     yield f"Version {config.version} of {config.name!r}: {amendments.lineage(config)[-1].hex()}"
     before, after = (asdict(each) | asdict(each.rules) for each in (present, config))
     for name, new in after.items():
-        if name in ("rules", "previous") or (old := before[name]) == new:
+        if name in ("rules", "previous", "former_groups") or (old := before[name]) == new:
             continue
         if isinstance(new, tuple):
             yield from (f"- {name}: {_shown(each)}" for each in old if each not in new)
@@ -144,21 +149,11 @@ def publish(copies: Sequence[Amendment], known: Config, registry: Path) -> Confi
     config = _open(known, chain)
     if config.version <= known.version:
         raise BadInput(f"the federation already has version {known.version} of its configuration")
-    _check_files(_open(known, first.earlier), first)
+    review.check_files(_open(known, first.earlier), config, first.files)
     for content in first.files:
         Files(registry).add(content)
     write_atomically(registry / CHAIN_FILE, encode(chain))
     return config
-
-
-def _check_files(present: Config, amendment: Amendment) -> None:
-    """An amendment cannot be taken back, and without its files it could never take effect."""
-    files = {hashlib.sha256(content).digest(): content for content in amendment.files}
-    config, rules = amendment.config, amendment.config.rules
-    if not {config.page, rules.model_digest} <= {present.page, present.rules.model_digest, *files}:
-        raise BadInput("the amendment lacks the file of its page or its model")
-    if rules.model_digest in files and with_model(rules, parse(files[rules.model_digest])) != rules:
-        raise BadInput("the amendment's rules misdescribe its model")
 
 
 def _with_group(config: Config, application: founding.Application) -> Config:
@@ -228,7 +223,9 @@ def _shown(value: object) -> str:
 
 
 def _dated(config: Config) -> Config:
-    return replace(config, expires_at_s=int(time.time()) + LIFETIME_S, release=version("blindpair"))
+    return replace(
+        config, expires_at_s=int(time.time()) + review.LIFETIME_S, release=version("blindpair")
+    )
 
 
 def _own_page() -> bytes:

@@ -7,7 +7,7 @@ from pathlib import Path
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.protocol.config import Config
 from blindpair.protocol.evidence import Charge, HostCharge, charge_digest, decode_judgement
-from blindpair.protocol.notices import Verdict, check_notice
+from blindpair.protocol.notices import Verdict, check_past_verdict
 
 
 def describe_evidence(config: Config, judge_folder: Path) -> Iterator[str]:
@@ -36,7 +36,7 @@ def _day(path: Path) -> str:
 
 
 def _check(config: Config, verdict: Verdict, charge: Charge) -> None:
-    check_notice(config, verdict)
+    check_past_verdict(config, verdict)
     charge.check()
     if charge_digest(charge) != verdict.conviction.evidence_digest:
         raise PeerFault("the verdict is about other evidence")

@@ -95,8 +95,9 @@ class Bundle(Message):
     token_key_floor: Count = 0  # A restored ledger honours no key numbered below it.
 
     def fingerprint(self) -> str:
-        """Groups that read out the same one have accepted the same federation."""
-        return _spoken(digest("bundle", encode(self)))
+        """Groups that read out the same one have accepted the same federation, whether they
+        founded it or joined later. No later bundle can change what it covers."""
+        return _spoken(digest("federation", self.office_key, encode(self.genesis)))
 
     def signed_by(self, office: Signer) -> bytes:
         return encode((self, office.sign("bundle", encode(self))))
@@ -143,6 +144,15 @@ def entries_of(application: Application) -> tuple[Group, tuple[Registry, ...], t
     relay_url = application.url("relay") if Role.RELAY in roles else ""
     mirror_url = application.url("mirror") if Role.MIRROR in roles else ""
     return Group(name, application.key, roles, relay_url, mirror_url), registries, tuple(replicas)
+
+
+def entries_in(
+    config: Config, name: str
+) -> tuple[Group | None, tuple[Registry, ...], tuple[Replica, ...]]:
+    """All that stands under one group's name, to compare with `entries_of` its application."""
+    registries = tuple(each for each in config.registries if each.operator == name)
+    replicas = tuple(each for each in config.replicas if each.operator == name)
+    return config.group(name), registries, replicas
 
 
 def config_of(name: str, applications: Sequence[Application], rules: Rules) -> Config:

@@ -18,11 +18,11 @@ from blindpair.issuer.members import code_hash
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import start_afresh
 from blindpair.ledger.store import StoreSettings
-from blindpair.net.folder import Folder, read_file, write_atomically
+from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.http import server_tls
 from blindpair.net.links import Links
 from blindpair.net.member import read_config
-from blindpair.ops import amendments, founding, page, sites
+from blindpair.ops import amendments, founding, page, review, sites
 from blindpair.ops.founding import BUNDLE_FILE, ROLES, Application, Bundle
 from blindpair.ops.office import Anchored
 from blindpair.ops.sign_in import CARD_FILE, Card
@@ -33,7 +33,7 @@ from blindpair.protocol.assignment import JUDGES_TO_LEND
 from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role, Rules
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.notices import revoke
-from blindpair.protocol.roster import Publication
+from blindpair.protocol.roster import Publication, Roster
 
 RECORD_FILE = "group.json"
 METRICS_PORTS = {role: 7420 + at for at, role in enumerate(("supervisor", *ROLES[1:]))}
@@ -48,6 +48,8 @@ class Record(msgspec.Struct):
     listen: str
     tls: str
     helpline: str = ""
+    is_rejoining: bool = False  # the genesis holds an earlier application of this group's
+    has_moved: bool = False  # the roles' settings still have an earlier host, `listen` or `tls`
 
 
 class GroupFolder(Anchored):
@@ -60,7 +62,7 @@ class GroupFolder(Anchored):
     def duties(self) -> list[str]:
         """The roles that the group applied for, and that the configuration gives it."""
         ours, config = self.application, self.config
-        if not (group := config.group(ours.name)):
+        if not (group := config.group(ours.name)) or group.key != ours.key:
             return []
         given = {role.value for role in group.roles}
         if any(registry.key == ours.registry_key for registry in config.registries):
@@ -68,6 +70,12 @@ class GroupFolder(Anchored):
         if any(each.client == ours.addresses("ledger")["client"] for each in config.replicas):
             given.add("ledger")
         return [role for role in ours.roles if role in given]
+
+    def is_as_applied(self) -> bool:
+        """Whether the configuration holds this group's key, and gives it every role it wants."""
+        group = self.config.group(self.application.name)
+        has_key = group is not None and group.key == self.application.key
+        return has_key and self.duties() == list(self.application.roles)
 
     def metrics_listen(self, role: str) -> str:
         host = sites.loopback_or(self.record.listen, sites.LOOPBACK)
@@ -80,26 +88,37 @@ class GroupFolder(Anchored):
         self._check(bundle, earlier)
         if helpline is not None:
             self.record.helpline = helpline
-        # It is made here, because a launcher from the office could run any page.
-        page_mirrors = founding.urls_of(bundle.applications, "mirror")
-        launcher = page.render_launcher(bundle.genesis, page_mirrors, self.record.helpline)
+        handouts = self._handouts(self.config if earlier else bundle.genesis)
         # A replica that joins a ledger in use must start empty, and copy the others.
-        is_founder = any(each.operator == self.application.name for each in bundle.genesis.replicas)
+        is_founder = self._is_founder(bundle.genesis)
         is_new_ledger = bundle.ledger_number > earlier.ledger_number if earlier else is_founder
         if "ledger" in self.application.roles and is_new_ledger:
             start_afresh(self.path / "ledger")
         if not earlier:
             write_atomically(self.path / CONFIG_FILE, encode(bundle.genesis))
         write_atomically(self.path / BUNDLE_FILE, read_file(file))
-        write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
-        relays = tuple(founding.urls_of(bundle.applications, "relay"))
-        write_atomically(self.path / CARD_FILE, encode(Card(self.config, relays)))
-        write_atomically(self.path / page.LAUNCHER_FILE, launcher)
+        for path, content in handouts.items():
+            write_atomically(path, content)
         for role in self.application.roles:
             self._equip(role, bundle)
+            if self.record.has_moved:
+                self._move(role)
+        self.record.has_moved = False
+        write_atomically(self.path / RECORD_FILE, msgspec.json.encode(self.record))
         for role in self.duties():
             self.prepare(role)
         return bundle
+
+    async def roster(self) -> Roster:
+        roster = await super().roster()
+        self.renew_handouts()
+        return roster
+
+    def renew_handouts(self) -> None:
+        """Have the card and the launcher name the relays and mirrors of the latest amendment."""
+        for path, content in self._handouts(self.config).items():
+            if not path.exists() or path.read_bytes() != content:
+                write_if_room(path, content)
 
     def prepare(self, role: str) -> None:
         """Before a role starts. One that is running follows amendments by itself."""
@@ -162,23 +181,48 @@ class GroupFolder(Anchored):
     def _operator(self, person: str) -> str:
         return f"{self.application.name}/{founding.check_name(person)}"
 
+    def _handouts(self, config: Config) -> dict[Path, bytes]:
+        """For members. They send a member only where the groups have signed for, and are made here
+        because the office's could send one anywhere."""
+        launcher = page.render_launcher(config, config.mirrors, self.record.helpline)
+        return {
+            self.path / CARD_FILE: encode(Card(config)),
+            self.path / page.LAUNCHER_FILE: launcher,
+        }
+
+    def _is_founder(self, genesis: Config) -> bool:
+        ours = self.application
+        is_as_applied = founding.entries_in(genesis, ours.name) == founding.entries_of(ours)
+        return is_as_applied and not self.record.is_rejoining
+
     def _check(self, bundle: Bundle, earlier: Bundle | None) -> None:
         if earlier and (earlier.office_key, earlier.genesis) != (bundle.office_key, bundle.genesis):
             raise BadInput("that bundle is from another federation than this group joined")
         if earlier and bundle.serial < earlier.serial:
             raise BadInput("this group has already accepted a later bundle")
-        ours = bundle.genesis.group(self.application.name)
-        if self.application not in bundle.applications or (
-            ours and ours.key != self.application.key
-        ):
+        if self.application not in bundle.applications:
             raise BadInput("that bundle does not hold this group's application as it stands")
+        # A later group has the founders' word for the genesis, by its fingerprint.
+        is_named = any(founding.entries_in(bundle.genesis, self.application.name))
+        if is_named and not earlier and not self.record.is_rejoining:
+            self._check_founding(bundle)
+
+    def _check_founding(self, bundle: Bundle) -> None:
+        """Only we know our own keys and addresses. Once every founder has checked its entries and
+        read out the same fingerprint, the office has chosen none of them."""
+        if not self._is_founder(bundle.genesis):
+            raise BadInput(
+                "the federation in that bundle has other keys, roles or addresses under this "
+                "group's name than it applied with. Do not use it, and tell the other groups"
+            )
         # The office is not trusted with the page, which could send a question anywhere. Any later
         # page comes by an amendment, which the office cannot sign.
-        if ours and not earlier and amendments.genesis(bundle.genesis).page != bundle.genesis.page:
+        if amendments.genesis(bundle.genesis).page != bundle.genesis.page:
             raise BadInput(
                 "the office's web page is not the one in this release of Blindpair; "
                 "the office and every group must install the same release"
             )
+        review.check_genesis(bundle.genesis, bundle.files)
 
     def _equip(self, role: str, bundle: Bundle) -> None:
         folder = Folder(self.path / role).path
@@ -199,16 +243,26 @@ class GroupFolder(Anchored):
             for secret in ("signing", "sealing", "ohttp"):
                 Folder(folder).secret(secret)
 
-    def _settings(self, role: str, config: Config) -> Any:
+    def _move(self, role: str) -> None:
+        """Have its settings say where it now is. Whatever else their owner has edited stays."""
+        if (path := self.path / role / SETTINGS_FILE).exists():
+            saved = sites.read_settings(path, sites.module_of(role).Settings)
+            place = sites.place_of(self._site(role))
+            sites.write_settings(path, msgspec.structs.replace(saved, **place))
+
+    def _site(self, role: str) -> Site:
         listen, dialled = (
             founding.addresses_at(self.record.listen, role),
             self.application.addresses(role),
         )
         ports = {name: Port(listen[name], dialled[name]) for name in listen}
         options = {"metrics_listen": self.metrics_listen(role)} if role in METRICS_PORTS else {}
-        if "http" in ports and self.record.tls:
+        if "http" in ports:
             options["tls"] = self.record.tls
-        site = Site(role, self.application.name, self.path / role, ports, options)
+        return Site(role, self.application.name, self.path / role, ports, options)
+
+    def _settings(self, role: str, config: Config) -> Any:
+        site = self._site(role)
         if role == "cover":
             nodes = len(founding.running(self.applications(), "cover"))
             return sites.cover_settings(site, _cover_code(self.path), nodes)
@@ -218,7 +272,13 @@ class GroupFolder(Anchored):
 
 
 def apply(
-    path: Path, name: str, roles: Sequence[str], host: str, listen: str = "", tls: str = ""
+    path: Path,
+    name: str,
+    roles: Sequence[str],
+    host: str,
+    listen: str = "",
+    tls: str = "",
+    is_rejoining: bool = False,
 ) -> Application:
     """Make the keys of the group and of its roles. Applying again, with other roles, keeps them."""
     founding.check_roles(founding.check_name(name), roles, host)
@@ -241,7 +301,14 @@ def apply(
         code_hash(_cover_code(path)) if "cover" in roles else "",
     )
     listen = listen or sites.loopback_or(host, sites.EVERYWHERE)
-    record = Record(application, listen, tls, earlier.helpline if earlier else "")
+    record = Record(application, listen, tls, is_rejoining=is_rejoining)
+    if earlier:
+        is_elsewhere = (host, listen, tls) != (
+            earlier.application.host,
+            earlier.listen,
+            earlier.tls,
+        )
+        record.helpline, record.has_moved = earlier.helpline, earlier.has_moved or is_elsewhere
     write_atomically(path / RECORD_FILE, msgspec.json.encode(record))
     return application
 
@@ -250,6 +317,7 @@ def describe(bundle: Bundle) -> Iterator[str]:
     """What the office chose, for a person to check: it could have made groups up."""
     config = bundle.genesis
     yield f"The federation {config.name!r} was founded by {len(config.groups)} groups."
+    yield f"  groups: {', '.join(group.name for group in config.groups)}"
     yield f"  ledger: {', '.join(replica.operator for replica in config.replicas)}"
     yield f"  registry: {', '.join(registry.operator for registry in config.registries)}"
     for role in Role:
@@ -258,6 +326,7 @@ def describe(bundle: Bundle) -> Iterator[str]:
     rules = config.rules
     yield f"  volunteers may come from: {', '.join(founding.lenders(config))}"
     yield f"  nobody may ask until {rules.min_operators} people of {rules.min_groups} groups lend"
+    yield f"  the model is {rules.model_name!r}, whose SHA-256 is {rules.model_digest.hex()}"
     usual = Rules(rules.model_name, rules.model_digest, alphabet=rules.alphabet)
     for name, value in msgspec.structs.asdict(rules).items():
         if value != getattr(usual, name) and name not in ("min_operators", "min_groups"):

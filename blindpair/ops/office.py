@@ -3,27 +3,33 @@
 It holds no token key and no key of any group, and no node reads its folder.
 """
 
+import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BadInput, Unavailable
+from blindpair.base.errors import BadInput, PeerFault, Unavailable
+from blindpair.base.signing import Signer
 from blindpair.client.mirror import Mirror
 from blindpair.ledger.credentials import OFFICE, Authority, Holder, holders
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.calls import Caller
-from blindpair.net.folder import Folder, write_atomically
+from blindpair.net.folder import Folder, write_atomically, write_if_room
+from blindpair.net.links import Links
 from blindpair.net.member import read_config
 from blindpair.ops import amendments, founding
 from blindpair.ops.founding import BUNDLE_FILE, Application, Bundle
 from blindpair.ops.sites import CONFIG_FILE
-from blindpair.protocol.config import Config
-from blindpair.protocol.roster import Roster
+from blindpair.protocol import heartbeat
+from blindpair.protocol.config import Config, Registry
+from blindpair.protocol.roster import MAX_ROSTER_BYTES, Roster, open_roster
 
 AUTHORITY_FILE = "ledger-client-authority.pem"  # which only an office has
+_ASKING_S = 10.0
 
 
 class Anchored:
@@ -52,7 +58,25 @@ class Anchored:
     async def roster(self) -> Roster:
         """Fetching it also brings `config` up to date."""
         async with Caller() as caller:
+            try:
+                return await self.mirror(caller).refresh()
+            except Unavailable:
+                if not await self.ask_registries():
+                    raise
             return await self.mirror(caller).refresh()
+
+    async def ask_registries(self) -> bool:
+        """Whether they have a later configuration, which may have replaced every relay that we
+        know of. None need be trusted, since a roster proves its amendments."""
+        known = latest = self.config
+        asked = map(_newest_at, known.registries)
+        for reply in await asyncio.gather(*asked, return_exceptions=True):
+            with contextlib.suppress(PeerFault, Unavailable):
+                if isinstance(reply, bytes):
+                    latest = open_roster(latest, reply, time.time()).config
+        if latest.version > self.config.version:
+            write_if_room(self.path / CONFIG_FILE, encode(latest))
+        return latest != known
 
     async def catch_up(self) -> None:
         """With the amendments, if a relay can be reached."""
@@ -122,6 +146,12 @@ def _holder(group: Application, role: str) -> Holder:
     address = group.addresses("ledger")["client"]
     places = {"ledger": address.encode(), "registry": group.registry_key or b""}
     return Holder.of(role, group.name, group.key, places.get(role, b""))
+
+
+async def _newest_at(registry: Registry) -> bytes:
+    with await Links(Signer.generate()).dial(registry.address, registry.key) as link:
+        link.post(encode(heartbeat.Newest()))
+        return await link.receive(_ASKING_S, MAX_ROSTER_BYTES)
 
 
 def open_office(path: Path, config: Config) -> Office:

@@ -1,7 +1,7 @@
 """Changes to the rules. Every machine would obey them, so nonsense is refused here."""
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 
 from msgspec.structs import asdict, replace
 
@@ -43,9 +43,20 @@ def make_rules(model_name: str, changes: Mapping[str, str]) -> Rules:
 
 
 def amend_rules(rules: Rules, changes: Mapping[str, str]) -> Rules:
-    if fixed := next((name for name in _FIXED_AT_FOUNDING if name in changes), None):
-        raise BadInput(f"the rule {fixed} is fixed at founding")
+    _refuse_fixed(changes)
     return _changed(rules, changes)
+
+
+def check_rules(rules: Rules, present: Rules | None) -> None:
+    """For rules that somebody else drew up: the first, or those that would replace `present`."""
+    before = asdict(present) if present else {}
+    changed = {name: value for name, value in asdict(rules).items() if value != before.get(name)}
+    if present:
+        _refuse_fixed(changed)
+    for name, value in changed.items():
+        if isinstance(value, int | float):
+            _check_range(name, value)
+    _refuse_conflicts(rules)
 
 
 def _changed(rules: Rules, changes: Mapping[str, str]) -> Rules:
@@ -56,9 +67,18 @@ def _changed(rules: Rules, changes: Mapping[str, str]) -> Rules:
             raise BadInput("a rule that describes the model can change only with the model")
         else:
             rules = replace(rules, **{name: _parse(name, text)})
+    _refuse_conflicts(rules)
+    return rules
+
+
+def _refuse_fixed(names: Container[str]) -> None:
+    if fixed := next((name for name in _FIXED_AT_FOUNDING if name in names), None):
+        raise BadInput(f"the rule {fixed} is fixed at founding")
+
+
+def _refuse_conflicts(rules: Rules) -> None:
     if conflict := next(_conflicts(rules), None):
         raise BadInput(f"the rules do not fit together: {conflict}")
-    return rules
 
 
 def _parse(name: str, text: str) -> float:

@@ -11,7 +11,7 @@ from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder, write_atomically
 from blindpair.ops.sites import CONFIG_FILE, read_message, write_settings
 from blindpair.protocol.amendments import lineage
-from blindpair.protocol.config import Address, Config, decode_config
+from blindpair.protocol.config import Config, decode_config
 from blindpair.protocol.roster import Roster
 
 CARD_FILE = "federation.card"
@@ -21,7 +21,6 @@ class Card(Message):
     """All that an installed client needs to know of a federation. It holds no secret."""
 
     config: Config
-    mirrors: tuple[Address, ...]
 
 
 _decode_card: Decoder[Card] = Decoder(Card, BadInput)

@@ -86,9 +86,8 @@ def seat_in(replicas: Sequence[Replica], client_address: str) -> dict[str, Any]:
 
 
 def replica_settings(site: Site, replicas: Sequence[Replica]) -> Any:
-    bound = replica_at(site.operator, {name: port.listen for name, port in site.ports.items()})
-    fields = seat_in(replicas, site.ports["client"].address) | dict(site.options)
-    return module_of("ledger").Settings(folder=".", listen=_addresses(bound), **fields)
+    fields = seat_in(replicas, site.ports["client"].address) | place_of(site)
+    return module_of("ledger").Settings(folder=".", **fields)
 
 
 def _addresses(replica: Replica) -> Addresses:
@@ -102,24 +101,29 @@ def cover_settings(site: Site, code: str, nodes: int = 1) -> Any:
 
 def node_settings(site: Site, ledger: Sequence[str]) -> Any:
     """For any role but cover and the ledger, whose client addresses are `ledger`."""
-    fields: dict[str, Any] = {"dir": ".", "config": CONFIG_FILE, **_port_fields(site)}
+    fields: dict[str, Any] = {"dir": ".", "config": CONFIG_FILE}
     if site.role in LEDGER_CLIENTS:
         fields["store"] = StoreSettings(tuple(ledger), ".")
     if site.role == "registry":
         fields["publication"] = PUBLICATION_FILE
-        del fields["address"]  # It is in the configuration.
     else:
         fields["credential"] = CREDENTIAL_FILE
-    return module_of(site.role).Settings(**fields | dict(site.options))
+    return module_of(site.role).Settings(**fields | place_of(site))
 
 
-def _port_fields(site: Site) -> dict[str, str]:
-    fields: dict[str, str] = {}
+def place_of(site: Site) -> dict[str, Any]:
+    """The fields of its settings that say where it is, and its options."""
+    fields: dict[str, Any] = {}
+    if site.role == "ledger":
+        bound = {name: port.listen for name, port in site.ports.items()}
+        fields["listen"] = _addresses(replica_at(site.operator, bound))
     if links := site.ports.get("links"):
-        fields |= {"listen": links.listen, "address": links.address}
+        fields["listen"] = links.listen
+        if site.role != "registry":  # whose address is in the configuration
+            fields["address"] = links.address
     if http := site.ports.get("http"):
         fields |= {"http_listen" if links else "listen": http.listen, "url": url_of(site)}
-    return fields
+    return fields | dict(site.options)
 
 
 def url_of(site: Site) -> str:

@@ -123,6 +123,11 @@ async def _of_group(ours: group.GroupFolder) -> Status:
             status.problems[role] = f"The {role} runs, but is not in service."
     if not config.group(name):
         status.problems["group"] = "The configuration in force does not include this group."
+    elif not ours.is_as_applied():
+        status.problems["group"] = (
+            "The configuration in force does not give this group the key, the roles or the "
+            "addresses that it applied with. An amendment can."
+        )
     status.figures["free_disk_mb"] = shutil.disk_usage(ours.path).free // 10**6
     return status
 

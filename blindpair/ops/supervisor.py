@@ -15,7 +15,7 @@ from pathlib import Path
 
 from prometheus_client import Gauge
 
-from blindpair.base.errors import BadInput, BlindpairError
+from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.client.mirror import Mirror
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.credentials import Credentials
@@ -31,6 +31,7 @@ from blindpair.protocol.rotation import due_key_epoch
 
 _LOOK_EVERY_S = 1.0
 _ROSTER_EVERY_S = 3.0
+_ASK_REGISTRIES_EVERY_S = 15.0
 _LONGEST_PAUSE_S = 10.0  # before a role that keeps exiting is started again
 _TURN_S = 15.0
 _DRAIN_S = 95.0  # a role may finish the answers in hand, which have 90 s
@@ -63,7 +64,8 @@ class Supervisor:
         async with serve_metrics(self._group.metrics_listen("supervisor")), Caller() as caller:
             mirror = self._group.mirror(caller)
             keepers = map(self._keep, founding.ROLES)
-            async with background(*keepers, self._compact(mirror), self._follow_replicas(mirror)):
+            chores = (self._compact(mirror), self._follow_replicas(mirror))
+            async with background(*keepers, *chores, self._outlast_relays(mirror)):
                 await self._follow(mirror)
 
     async def _follow(self, mirror: Mirror) -> None:
@@ -74,12 +76,22 @@ class Supervisor:
                 _KEY_DUE.set(due_key_epoch(roster) is not None)
             self._group = group = GroupFolder(self._group.path)  # It may have applied again.
             self._duties = group.duties()
+            group.renew_handouts()
             _DISK_FREE.set(shutil.disk_usage(group.path).free)
             if "ledger" in self._duties:
                 _LEDGER.labels("ledger").set(await status.ledger_bytes(status.own_replica(group)))
             else:
                 _LEDGER.clear()
             await asyncio.sleep(_ROSTER_EVERY_S)
+
+    async def _outlast_relays(self, mirror: Mirror) -> None:
+        """A relay starts only once its group hears of its amendment, perhaps from no relay."""
+        while True:
+            await asyncio.sleep(_ASK_REGISTRIES_EVERY_S)
+            with contextlib.suppress(BlindpairError):
+                if _is_overdue(mirror):
+                    await self._group.ask_registries()
+                    mirror.config = max(mirror.config, self._group.config, key=lambda c: c.version)
 
     async def _follow_replicas(self, mirror: Mirror) -> None:
         """New addresses restart every role that uses the ledger, so the groups take turns."""
@@ -149,7 +161,23 @@ class Supervisor:
         files = [folder / SETTINGS_FILE, Credentials(folder).certificate]
         if tls and "http" in PORTS[role]:
             files.append(Path(tls))
-        return [file.read_bytes() for file in files if file.exists()]
+        return list(map(_content, files))
+
+
+def _content(file: Path) -> bytes:
+    """Empty for a file that cannot be read. The role that needs it will say so."""
+    try:
+        return file.read_bytes()
+    except OSError:
+        return b""
+
+
+def _is_overdue(mirror: Mirror) -> bool:
+    try:
+        listing, rules = mirror.roster.listing, mirror.config.rules
+    except Unavailable:
+        return True
+    return time.time() > listing.starts_at_s + rules.epoch_s + _ROSTER_EVERY_S
 
 
 async def _has_exited(child: asyncio.subprocess.Process, within_s: float) -> bool:

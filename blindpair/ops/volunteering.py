@@ -260,6 +260,8 @@ def _headline(node: Node, running_s: float) -> tuple[str, bool]:
         return "Finishing the work in hand, for up to 90 s. Ctrl-C stops it sooner.", True
     if roles.is_disk_full(Path()):
         return roles.DISK_FULL.capitalize() + ".", False
+    if reason := member.declined.get(member.config.version):
+        return f"This machine cannot take work: {reason}.", False
     if follower.objection and not is_linked:
         return f"The federation refused this machine: {follower.objection}.", False
     if running_s < _PATIENCE_S and not (is_linked and node.was_reached):

@@ -17,7 +17,7 @@ from itertools import pairwise
 import msgspec
 
 from blindpair.base.codec import Decoder, Message, encode
-from blindpair.base.errors import PeerFault
+from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.config import PROTOCOLS, Config, require_protocol
@@ -126,7 +126,10 @@ def open_chain(known: Config, chain: Chain) -> Config:
         # Anyone can replay it, so it is no sign that this release is too old.
         raise PeerFault("the configuration is an earlier one, of a protocol that has been dropped")
     require_protocol(last.protocol, last.release)
-    config = _decode_config(chain.config)
+    try:
+        config = _decode_config(chain.config)
+    except BadInput as error:
+        raise PeerFault(f"the groups signed a configuration that is unsound: {error}") from None
     if lineage(config) != hashes:
         raise PeerFault("the configuration does not agree with its root")
     return config

@@ -196,6 +196,9 @@ class Config(Message, cache_hash=True):
     # Unix time. It limits how long stolen keys of former registries can keep a client in the past.
     expires_at_s: Count = 2**32 - 1
     release: Name = "0"  # that of whoever proposed it
+    # Every entry of `groups` that an amendment has removed or changed. Saved launchers and old
+    # records outlast any amendment, so no group may ever change sides.
+    former_groups: tuple[Group, ...] = ()
 
     def __post_init__(self) -> None:
         _require_distinct([registry.key for registry in self.registries], "registry's key")
@@ -203,6 +206,7 @@ class Config(Message, cache_hash=True):
         _require_distinct([group.name for group in self.groups], "group's name")
         _require_distinct([group.key for group in self.groups], "group's key")
         _require_distinct(list(self.relays), "relay's URL")
+        _require_one_side_each((*self.groups, *self.former_groups))
         if not self.registries:
             raise BadInput("a federation needs registries")
         content_side = self.content_side()
@@ -290,6 +294,15 @@ def is_url(text: str) -> bool:
         return bool(_URL.fullmatch(text)) and urlsplit(text).port != 0
     except ValueError:
         return False
+
+
+def _require_one_side_each(entries: tuple[Group, ...]) -> None:
+    """A group with no role on the identity side may lend machines, which is the other side."""
+    sides: dict[str | bytes, bool] = {}
+    for group in entries:
+        side = group.is_on_identity_side
+        if any(sides.setdefault(each, side) != side for each in (group.name, group.key)):
+            raise BadInput(f"{group.name} would move to the other side, which no group may do")
 
 
 def _require_distinct(values: list[bytes] | list[str], what: str) -> None:

@@ -1,6 +1,5 @@
 """All that a machine knows of the federation: the last few rosters, and the notices in force."""
 
-import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import pairwise
@@ -71,9 +70,7 @@ class Directory:
         self.add_chain(chain)
         epochs = self.rosters | {roster.epoch: roster}
         self.rosters = {epoch: epochs[epoch] for epoch in sorted(epochs)[-MAX_EPOCHS:]}
-        if self.config != self.newest.config:
-            self.config = self.newest.config
-            self._review_verdicts()
+        self.config = self.newest.config
 
     def add_chain(self, chain: Chain) -> Config:
         """Returns its configuration. Replaying an earlier one changes nothing."""
@@ -85,12 +82,20 @@ class Directory:
     def add_notice(self, notice: Notice, now_s: float) -> bool:
         """Whether it was news."""
         if isinstance(notice, Verdict):
-            return self._add_verdict(notice)
+            return self._add_verdict(notice, now_s)
         if isinstance(notice, Complaint):
             return self._add_complaint(notice, now_s)
         if isinstance(notice, Revocation):
             return self._add_revocation(notice)
         return self._add_conflict(notice, now_s)
+
+    def uphold(self, verdict: Verdict) -> bool:
+        """For a verdict that the caller knows to have held. Returns whether it was news."""
+        if verdict.conviction.key in self.verdicts:
+            return False
+        self.verdicts[verdict.conviction.key] = verdict
+        self._by_operator[verdict.conviction.operator].append(verdict)
+        return True
 
     def forget(self, now_s: float) -> None:
         """Drop the epochs whose last request must be over, and the notices that have lapsed.
@@ -150,23 +155,13 @@ class Directory:
             -MAX_CLOCK_SKEW_S < now_s - complaint.accusation.at_s < self.config.rules.suspension_s
         )
 
-    def _add_verdict(self, verdict: Verdict) -> bool:
-        conviction = verdict.conviction
-        if self.verdicts.get(conviction.key) == verdict:
+    def _add_verdict(self, verdict: Verdict, now_s: float) -> bool:
+        if self.verdicts.get(verdict.conviction.key) == verdict:
             return False
-        check_notice(self.config, verdict)
-        if self.verdicts.setdefault(conviction.key, verdict) is not verdict:
-            return False
-        self._by_operator[conviction.operator].append(verdict)
-        return True
-
-    def _review_verdicts(self) -> None:
-        """A group that has left takes its judges' word with it, as no newcomer could check it."""
-        earlier, self.verdicts = self.verdicts, {}
-        self._by_operator.clear()
-        for verdict in earlier.values():
-            with contextlib.suppress(PeerFault):
-                self._add_verdict(verdict)
+        # None lapses, so an old roster that is replayed must not give former judges a say again.
+        is_current = bool(self.rosters) and now_s < self.newest.listing.expires_at_s
+        check_notice(self.config if is_current else self.latest, verdict)
+        return self.uphold(verdict)
 
     def _add_complaint(self, complaint: Complaint, now_s: float) -> bool:
         accusation = complaint.accusation

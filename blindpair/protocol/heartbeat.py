@@ -39,6 +39,10 @@ class Download(Message, tag="download"):
     digest: Bytes32
 
 
+class Newest(Message, tag="newest"):
+    """As `Download`, for the newest signed roster. It is for a group that knows no living relay."""
+
+
 class Fetch(Message, tag="fetch"):
     """Answered by `Fetched`, once for each epoch."""
 
@@ -69,7 +73,7 @@ class Update(Message, tag="update"):
     chain: Chain | None = None  # the latest amendment, so that the machine can prepare for it
 
 
-Request = Join | Download | Heartbeat | Fetch | Report
+Request = Join | Download | Newest | Heartbeat | Fetch | Report
 Reply = Ruling | Fetched | Update
 
 decode_request: Decoder[Request] = Decoder(Request)

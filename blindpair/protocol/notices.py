@@ -4,13 +4,16 @@ Each carries its own signatures, so it travels without the ledger. None lets one
 out of work.
 """
 
+import contextlib
 from collections.abc import Iterable
+from itertools import product
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
-from blindpair.base.errors import PeerFault
+from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.check import Conflict
@@ -146,6 +149,17 @@ def check_notice(config: Config, notice: Notice) -> None:
         _check_revocation(config, notice)
     else:
         _check_conflict(notice)
+
+
+def check_past_verdict(config: Config, verdict: Verdict) -> None:
+    """That its judges were once the federation's. Alone it evicts nobody: they may have left."""
+    names = [judge.enrolment.machine.group for judge in verdict.judges]
+    others = tuple(group for group in config.groups if group.name not in names)
+    every = (*config.groups, *config.former_groups)
+    for entries in product(*([each for each in every if each.name == name] for name in names)):
+        with contextlib.suppress(PeerFault, BadInput):
+            return _check_verdict(replace(config, groups=(*others, *entries)), verdict)
+    raise PeerFault("the verdict is not of two judges that the federation has had")
 
 
 def _check_revocation(config: Config, revocation: Revocation) -> None:

@@ -3,6 +3,7 @@
 its own view               attendance.py, suspension.py, and watcher.py for the page's mirrors
 agreeing with the others   agreement.py, on the `agenda` and the `votes`; seat.py does its I/O
 serving the machines       server.py
-what it keeps              archive.py for notices and past rosters; amendments.py for the chain
+what it keeps              archive.py for notices and past rosters; amendments.py for the chain;
+                           upholding.py for verdicts whose judges have left
 the process                node.py
 """

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, has_committee
 from blindpair.protocol.config import Config, Role
-from blindpair.protocol.directory import Directory
+from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
 from blindpair.registry.agenda import Changes, Removals
@@ -142,7 +142,7 @@ class Attendance:
         if roster is None or roster.config != self._config:
             return bool(self._fit())
         age_s, listed = now_s - roster.listing.starts_at_s, len(roster.listing.machines)
-        if age_s >= self._rules.epoch_s:
+        if not -MAX_CLOCK_SKEW_S < age_s < self._rules.epoch_s:  # Wrong clocks may have dated it.
             return True
         if age_s < 1 + max(listed, len(self._presences)) / LISTED_PER_SECOND:
             return False

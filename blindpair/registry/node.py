@@ -12,7 +12,7 @@ import msgspec
 from prometheus_client import Gauge
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.base.errors import ModelFault, PeerFault, Unavailable
 from blindpair.ledger.membership import keep_informed
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.files import Files
@@ -20,7 +20,7 @@ from blindpair.net.folder import Folder, add_page, write_if_room
 from blindpair.net.http import collect_seldom, work_in_bursts
 from blindpair.net.links import Links
 from blindpair.net.logs import Event, Key, log
-from blindpair.net.member import State, background, read_config, status_of, write_status
+from blindpair.net.member import Declined, State, background, read_config, status_of, write_status
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import LISTED_ROLES, Config, Role
@@ -31,6 +31,7 @@ from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.seat import Seat, has_opened
 from blindpair.registry.server import News, Server
+from blindpair.registry.upholding import Upholder
 from blindpair.registry.watcher import Watcher
 
 TICK_S = 0.25
@@ -95,6 +96,7 @@ class Node:
         self._directory, self._news = Directory(read_config(settings.config)), News()
         self._attendance = Attendance(self._directory, time.monotonic())
         self._archive = Archive(self._folder, store, self._directory, self._news.announce)
+        self._upholder = Upholder(self._folder, store, self._directory, self._news.announce)
         self._watcher = Watcher(self._folder.path, self._directory, settings.watch_proxy)
 
     async def run(self) -> None:
@@ -108,7 +110,7 @@ class Node:
             self._links.serve(self._settings.listen, server.handle),
             background(self._keep_time(), self._watcher.run(), amendments, *informing),
             background(self._archive.keep_notices(), self._archive.keep_complaints()),
-            background(self._archive.keep_rosters(), work_in_bursts()),
+            background(self._archive.keep_rosters(), self._upholder.run(), work_in_bursts()),
         ):
             await self._archive.is_read.wait()  # Our first vote must leave out whoever was evicted.
             await self._keep_seat()
@@ -124,15 +126,20 @@ class Node:
     async def _keep_seat(self) -> None:
         """Sit under one configuration, until all machines are ready for the next. We wait only
         so long for that, or one machine could hold an amendment up."""
-        config, chain = await self._first_seat()
-        page_hash = await self._fetch_files(config)
+        page_hash = None
+        while page_hash is None:
+            known_version = self._directory.latest.version
+            config, chain = await self._first_seat()
+            page_hash = await self._prepare(config, known_version)
         while True:
             first_keys = Path(self._settings.publication)
             seat = Seat(config, self._folder, self._store, self._attendance, first_keys)
             self._attendance.adopt(config)
             async with background(seat.run(page_hash, partial(self._publish, chain))):
-                config, chain = await self._latest(config.version)
-                page_hash = await self._fetch_files(config)
+                page_hash = None
+                while page_hash is None:
+                    config, chain = await self._latest(config.version)
+                    page_hash = await self._prepare(config, config.version)
                 due_s = time.monotonic() + PREPARATION_S
                 while time.monotonic() < due_s and not await self._may_move_to(config):  # noqa: ASYNC110
                     await asyncio.sleep(TICK_S)
@@ -143,6 +150,7 @@ class Node:
             with contextlib.suppress(Unavailable):
                 await hand_over(self._store, self._directory)
                 latest, chain = await self._latest(after_version=0)
+                await self._upholder.catch_up()
                 rosters = (*self._directory.rosters.values(), *self._archive.saved_rosters())
                 last = max(rosters, key=lambda roster: roster.epoch, default=None)
                 if not last or await has_opened(self._store, latest):
@@ -164,6 +172,23 @@ class Node:
         config, chain = directory.latest, directory.chain
         await asyncio.to_thread(write_if_room, Path(self._settings.config), encode(config))
         return config, chain
+
+    async def _prepare(self, config: Config, known_version: int) -> bytes | None:
+        """Its page's hash, or else None once there is an amendment after `known_version`. We never
+        sit under a configuration whose files cannot be had, or whose model we cannot use."""
+        fetching = asyncio.create_task(self._fetch_files(config))
+        overtaken = asyncio.create_task(self._latest(known_version))
+        try:
+            await asyncio.wait((fetching, overtaken), return_when=asyncio.FIRST_COMPLETED)
+            try:
+                return fetching.result() if fetching.done() else None
+            except ModelFault as fault:
+                log(Declined(config.version, str(fault)))
+                await overtaken
+                return None
+        finally:
+            fetching.cancel()
+            overtaken.cancel()
 
     async def _fetch_files(self, config: Config) -> bytes:
         """Gives its page's hash."""

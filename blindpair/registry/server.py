@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
@@ -135,19 +136,21 @@ class Server:
                     await self._take_notice(notice, link.peer)
                     link.post(encode(heartbeat.Ruling()))
                 case heartbeat.Download(digest):
-                    await self._send_file(link, digest)
+                    await self._send(link, partial(self._files.get, digest))
+                case heartbeat.Newest():
+                    await self._send(link, partial(encode, self._directory.newest.signed))
         except PeerFault as fault:
             link.post(encode(heartbeat.Ruling(str(fault))))
 
-    async def _send_file(self, link: Link, digest: bytes) -> None:
-        """Files are public. Strangers, such as cover nodes, take turns apart from members."""
+    async def _send(self, link: Link, read: Callable[[], bytes | None]) -> None:
+        """What is public. Strangers, such as cover nodes, take turns apart from members."""
         registries = [registry.key for registry in self._directory.latest.registries]
         is_known = link.peer in self._sessions or link.peer in registries
         if not is_known:
             async with self._strangers_turn:
                 await asyncio.sleep(STRANGER_GAP_S)
         async with self._downloads if is_known else contextlib.nullcontext():
-            content = await asyncio.to_thread(self._files.get, digest)
+            content = await asyncio.to_thread(read)
             await link.send(content or b"")
 
     async def _attend(self, link: Link, presence: Presence) -> None:

@@ -7,14 +7,16 @@ import gc
 import math
 import os
 import sys
+import threading
 import time
 from collections.abc import Callable
 
+from blindpair.base.errors import BadInput, ModelFault
 from blindpair.model.model import Model
 from blindpair.mpc.replay import warm_up
 from blindpair.net.links import Link
 from blindpair.net.member import MemberSettings, background, belong, make_member
-from blindpair.protocol.config import Config, Role
+from blindpair.protocol.config import Config, Role, model_to_run
 from blindpair.volunteer.capacity import Capacity, capacity_for, dearness
 from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.core import Equipment
@@ -27,6 +29,7 @@ _PREPARING_SHARE = 0.75  # of what is lent, at most: with all of it, the throttl
 _SLICE_S = 0.001  # the longest that preparing usually keeps the interpreter from the frames
 _TRIM_EVERY_S = 5.0
 _FAREWELL_S = 0.5  # for our last frame and tokens to be read before the links close
+_WARMING_UP = threading.Lock()  # after a restart, two configurations may be prepared for at once
 
 
 class Settings(MemberSettings, kw_only=True):
@@ -80,7 +83,10 @@ class Node:
 
     async def run(self) -> None:
         """Serve until cancelled, then drain. A second cancellation stops it at once."""
-        await self._prepare(self.member.config)
+        # Whatever keeps us from preparing now must not keep us from hearing of amendments.
+        with contextlib.suppress(BadInput, ModelFault):
+            model_to_run(self.member.config.rules, self.member.folder.path)
+            await self._prepare(self.member.config)
         gc.freeze()  # or each full collection would stall a frame to walk the engine's scripts
         gc.set_threshold(_OBJECTS_PER_COLLECTION)
         async with contextlib.AsyncExitStack() as stack:
@@ -101,7 +107,8 @@ class Node:
         model = await self.member.files.model(config, self.member.links)
 
         def get_ready() -> Capacity:
-            warm_up(model)
+            with _WARMING_UP:
+                warm_up(model)
             return self._settings.capacity(model)
 
         def is_ahead() -> bool:

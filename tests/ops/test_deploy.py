@@ -47,6 +47,13 @@ def test_the_ports_and_labels_are_those_of_the_code() -> None:
         assert set(named.upper().split("|")) <= kinds.__members__.keys()
 
 
+def test_no_service_can_reach_round_its_mounts_through_another_process() -> None:
+    units = [path.read_text() for path in (ROOT / "deploy/systemd").glob("*.service")]
+    hiding = [unit for unit in units if "TemporaryFileSystem=" in unit]
+    assert len(hiding) == 2
+    assert all("\nPrivateUsers=true\n" in unit for unit in hiding)
+
+
 def test_the_wheel_installs_and_runs_with_no_compiler_and_no_clone(tmp_path: Path) -> None:
     """Its dependencies are borrowed from our own environment, so that the test needs no network."""
     subprocess.run(["make", "wheel", f"DIST={tmp_path}"], cwd=ROOT, check=True, capture_output=True)

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Outdated, PeerFault, Unavailable
 from blindpair.ops import amendments as ops
+from blindpair.ops import review
 from blindpair.protocol import bhttp, config, polls
 from blindpair.protocol.amendments import Chain, extend, open_chain, roots_of
 from blindpair.protocol.directory import Directory
@@ -103,7 +104,7 @@ def test_two_protocols_serve_side_by_side_and_an_old_release_says_what_to_instal
 
 
 def test_a_group_sees_every_change_and_signs_one_amendment_of_a_version(tmp_path: Path) -> None:
-    earlier, expires_at_s = extend(None, GENESIS, {}), int(time.time()) + ops.LIFETIME_S
+    earlier, expires_at_s = extend(None, GENESIS, {}), int(time.time()) + review.LIFETIME_S
     rules = replace(GENESIS.rules, min_operators=5)
     draft = replace(SECOND, rules=rules, groups=GENESIS.groups[1:], expires_at_s=expires_at_s)
     shown = "\n".join(ops.describe(GENESIS, amendment := ops.Amendment(earlier, draft, ())))

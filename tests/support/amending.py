@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
+from blindpair.ops.review import former_groups
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import Config, Group, Registry
@@ -25,7 +26,9 @@ def amended(
     config: Config, signers: Iterable[Signer], chain: Chain | None = None, **changes: Any
 ) -> tuple[Config, Chain]:
     """`chain` is that of `config`, unless that is the genesis."""
-    later = replace(config, **{"previous": amendments.lineage(config), **changes})
+    former = former_groups(config, changes.get("groups", config.groups))
+    usual = {"previous": amendments.lineage(config), "former_groups": former}
+    later = replace(config, **usual | changes)
     signatures = {k: v for each in signers for k, v in amendments.sign(each, later).items()}
     return later, amendments.extend(chain or amendments.extend(None, config, {}), later, signatures)
 

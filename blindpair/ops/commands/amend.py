@@ -27,7 +27,7 @@ def propose(folder: Folder, out: Annotated[Path, typer.Option()], changes: Chang
     ours = group.GroupFolder(folder)
     chain = amendments.own_chain(folder) or asyncio.run(ours.roster()).signed.chain
     amendment = amendments.propose(ours.config, chain, changes or [])
-    typer.echo("\n".join(amendments.describe(ours.config, amendment)))
+    typer.echo("\n".join(amendments.examine(ours.config, amendment)))
     amendments.write(out, amendment)
 
 
@@ -41,7 +41,7 @@ def sign(
     from blindpair.ops import amendments, group
 
     amendment = amendments.read(file)
-    typer.echo("\n".join(amendments.describe(group.GroupFolder(folder).config, amendment)))
+    typer.echo("\n".join(amendments.examine(group.GroupFolder(folder).config, amendment)))
     if yes or typer.confirm("Sign it?", abort=True):
         amendments.write(file, amendments.sign_once(amendment, folder))
 

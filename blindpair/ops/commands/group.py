@@ -27,13 +27,21 @@ def apply(
         Path | None, typer.Option(help="A PEM file with the host's private key and certificates.")
     ] = None,
     listen: Annotated[str, typer.Option(help="The address to bind, if not all of them.")] = "",
+    rejoin: Annotated[
+        bool,
+        typer.Option(
+            "--rejoin", help="For a founding group that starts a new folder, after the founding."
+        ),
+    ] = False,
 ) -> None:
     """Make the group's keys, and an application to send to the office."""
     from blindpair.net.folder import write_atomically
     from blindpair.ops import founding, group
 
     roles = run.replace(",", " ").split()
-    made = group.apply(folder, name, roles, host, listen, str(tls.absolute()) if tls else "")
+    made = group.apply(
+        folder, name, roles, host, listen, str(tls.absolute()) if tls else "", rejoin
+    )
     write_atomically(
         path := folder / f"{name}.application", msgspec.json.format(msgspec.json.encode(made))
     )
@@ -59,9 +67,14 @@ def accept(
     from blindpair.ops.group import GroupFolder, describe
     from blindpair.ops.page import LAUNCHER_FILE
 
-    accepted = GroupFolder(folder).accept(bundle, helpline)
+    ours = GroupFolder(folder)
+    accepted = ours.accept(bundle, helpline)
     typer.echo("\n".join(describe(accepted)))
-    typer.echo(f"Check by voice that other groups see this fingerprint: {accepted.fingerprint()}")
+    typer.echo(f"Check by voice that each founder sees this fingerprint: {accepted.fingerprint()}")
+    if not ours.is_as_applied():
+        typer.echo(
+            "The configuration does NOT hold this group as it applied. That takes an amendment."
+        )
     typer.echo(f"Give each member {LAUNCHER_FILE}, from this folder, along with their code.")
     typer.echo(f"To run this group's roles: blindpair run --dir {folder}")
 

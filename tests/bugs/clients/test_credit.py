@@ -71,7 +71,7 @@ async def test_each_failed_request_continues_on_its_credit(stage: Stage) -> None
 def test_signing_in_again_tries_the_code(network: LocalNetwork, tmp_path: Path) -> None:
     """Although the wallet has tokens, a typing error must not replace the only good code."""
     known, home = settings.load(network.layout.client_file), tmp_path / "me"
-    (card := tmp_path / "card").write_bytes(encode(Card(network.config(), network.config().relays)))
+    (card := tmp_path / "card").write_bytes(encode(Card(network.config())))
     assert blindpair("sign-in", card, "--dir", home, "--code", known.code).returncode == 0
     again = blindpair("sign-in", card, "--dir", home, "--code", "AAAA-BBBB")
     saved = settings.load(home / settings.SETTINGS_FILE).code
@@ -134,7 +134,7 @@ async def test_runs_of_ask_share_three_committees_and_hold_up_no_other_question(
 async def test_an_old_card_undoes_no_amendment(stage: Stage, tmp_path: Path) -> None:
     """The relay still shows the roster from before it, which former registries could sign."""
     genesis, home = stage.federation.config, tmp_path / "me"
-    (card := tmp_path / "card").write_bytes(encode(Card(genesis, (stage.url,))))
+    (card := tmp_path / "card").write_bytes(encode(Card(genesis)))
     await sign_in(card, "code", home)
     later, _ = amended(genesis, stage.federation.groups.values(), name="amended")
     (home / CONFIG_FILE).write_bytes(encode(later))
@@ -147,7 +147,7 @@ async def test_another_federations_card_is_refused_and_costs_nothing(
     stage: Stage, tmp_path: Path
 ) -> None:
     home = tmp_path / "me"
-    (card := tmp_path / "card").write_bytes(encode(Card(stage.federation.config, (stage.url,))))
+    (card := tmp_path / "card").write_bytes(encode(Card(stage.federation.config)))
     await sign_in(card, "code", home)
     (home / CONFIG_FILE).write_bytes(encode(replace(stage.federation.config, name="another")))
     before = {path: path.read_bytes() for path in home.iterdir()}

@@ -12,7 +12,6 @@ from blindpair.protocol.notices import Accusation, Complaint, Verdict, attest, c
 from blindpair.registry.suspension import suspended
 from tests.support.amending import amended, roster_under
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 
 
 def test_one_volunteer_cannot_suspend_a_dealer_by_changing_its_key() -> None:
@@ -40,7 +39,6 @@ def test_one_volunteer_cannot_suspend_a_dealer_by_changing_its_key() -> None:
 
 
 @pytest.mark.parametrize("change", ["gives up its judge", "changes its key", "leaves"])
-@known_bug("F9", "")
 def test_an_eviction_outlasts_a_change_in_a_judges_group(change: str) -> None:
     """Only the last is documented. Nobody is pardoned, and `amendment sign` shows no such
     effect.

@@ -1,8 +1,4 @@
-"""The office is trusted only with the accounts. But `group accept` never compares the genesis
-with the applications, so the office can seat its own keys as the groups' registries. Every group
-is shown the honest list and the same fingerprint, and every card and launcher then trusts the
-office alone.
-"""
+"""The office is trusted only with the accounts, so it cannot seat its own keys as registries."""
 
 import contextlib
 import time
@@ -18,17 +14,17 @@ from blindpair.ops.rules import make_rules
 from blindpair.ops.sign_in import read_card
 from blindpair.protocol import roster as rosters
 from blindpair.protocol.config import Registry
-from tests.support.apart import GROUPS, Apart
-from tests.support.known_bugs import known_bug
+from tests.support.apart import GROUPS, LENDERS, Apart
 
 
-@known_bug("F2", "")
 def test_a_group_refuses_a_bundle_whose_registries_are_not_those_that_applied(
     tmp_path: Path,
 ) -> None:
     apart = Apart(tmp_path)
     for group, roles in GROUPS.items():
         apart.apply(group, roles)
+    for group in LENDERS:
+        apart.group(group, "apply", group)
     groups = [founding.read_application(p) for p in sorted(tmp_path.glob("*/*.application"))]
     honest = founding.config_of("test", groups, make_rules("tiny", {}))
     keys = [Signer.generate() for _ in honest.registries]  # the office's own

@@ -1,6 +1,6 @@
-"""upgrading.md: "To undo an amendment, pass another." A registry that cannot get an amendment's
-file waits for it for ever, and never looks at a later one. The file is missing if the publisher's
-server is lost at once, if the publisher withholds it, or if it is over MAX_FILE_BYTES."""
+"""upgrading.md: "To undo an amendment, pass another." That holds even for one whose file is
+missing, as when the publisher's server is lost at once, or withholds it.
+"""
 
 import asyncio
 import contextlib
@@ -11,14 +11,12 @@ from blindpair.base.codec import encode
 from blindpair.protocol.config import Role
 from blindpair.registry.amendments import CHAIN_FILE
 from tests.support.amending import amended
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import Registries
 
 __all__ = ["ledger"]
 
 
-@known_bug("F12", "")
 async def test_a_later_amendment_overtakes_one_whose_file_is_missing(
     ledger: LocalLedger, tmp_path: Path
 ) -> None:

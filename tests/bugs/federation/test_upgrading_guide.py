@@ -16,7 +16,6 @@ from blindpair.ops.supervisor import Supervisor
 from blindpair.protocol.amendments import extend
 from blindpair.protocol.launching import render_page
 from tests.support.apart import GROUPS, Apart, command
-from tests.support.known_bugs import known_bug
 from tests.support.waiting import wait_until
 
 
@@ -41,18 +40,18 @@ def readmit(apart: Apart, folder: str, group: str) -> None:
     apart.accept(folder)
 
 
-@known_bug("F16", "")
 def test_a_group_can_change_its_host(apart: Apart) -> None:
-    """Its roles go on enrolling the old address, since their settings are written only once."""
+    """Its roles must enrol the new address."""
     apart.apply("holly", "mirror", host := apart.new_host())
     readmit(apart, "holly", "holly")
     assert f'url = "http://{host}:7410"' in (apart.root / "holly/mirror/settings.toml").read_text()
 
 
-@known_bug("F16", "")
 def test_a_founding_group_can_change_its_keys(apart: Apart) -> None:
-    """`accept` compares them with the genesis, so it refuses every bundle for ever."""
-    apart.group("hazel-anew", "apply", "hazel", "--run", "judge", "--host", apart.new_host())
+    """It says so as it applies, or this would look like an office that put in keys of its own."""
+    apart.group(
+        "hazel-anew", "apply", "hazel", "--run", "judge", "--host", apart.new_host(), "--rejoin"
+    )
     readmit(apart, "hazel-anew", "hazel")
 
 
@@ -79,7 +78,6 @@ def test_a_mistyped_relay_is_refused_or_harmless(apart: Apart) -> None:
     assert render_page(b"{{reach}}", config) == b"https:"
 
 
-@known_bug("F16", "")
 async def test_a_tls_file_that_cannot_be_read_stops_only_the_roles_that_use_it(
     apart: Apart,
 ) -> None:
@@ -97,7 +95,6 @@ def start(apart: Apart) -> None:
     wait_until(lambda: apart.status().problems.keys() <= {"volunteers"})
 
 
-@known_bug("F11", "")
 def test_the_only_relays_group_can_be_replaced_after_it_has_gone(apart: Apart) -> None:
     """The newcomer starts its relay once it has the amendment, which it can get only from a
     relay.

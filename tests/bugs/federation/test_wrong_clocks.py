@@ -7,10 +7,8 @@ from msgspec.structs import replace
 from blindpair.protocol.directory import Directory
 from blindpair.registry.attendance import Attendance
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 
 
-@known_bug("F16", "the epoch lasts on")
 def test_an_epoch_dated_tomorrow_does_not_last_until_then() -> None:
     """Meanwhile machines are removed, and none is ever added."""
     federation, now_s = Federation().populate(8), int(time.time())

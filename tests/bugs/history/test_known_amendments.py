@@ -4,11 +4,9 @@ from msgspec.structs import replace
 
 from blindpair.protocol.roster import Roster
 from tests.support.amending import amended, roster_under
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal, midway
 
 
-@known_bug("H3", "")
 def test_a_convict_stays_out_when_one_of_its_judges_groups_leaves() -> None:
     """A verdict is to evict for good. Here nobody has pardoned the machine."""
     world = Rehearsal()

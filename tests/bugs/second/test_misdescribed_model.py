@@ -1,6 +1,4 @@
-"""Only `amendment propose` refuses to change a rule that describes the model. `sign` and `publish`
-check those rules only if the model's file is in the amendment. Every volunteer and judge then exits
-on hearing of it, saves it first, and exits at each start before it can hear of a correction."""
+"""A proposer that edits its amendment to misdescribe the model must not end the volunteers."""
 
 import contextlib
 import time
@@ -13,7 +11,6 @@ from blindpair.net.member import read_config
 from blindpair.ops import amendments
 from tests.ops.test_apart import PEOPLE, _follow_the_guide
 from tests.support.apart import GROUPS, Apart, command
-from tests.support.known_bugs import known_bug
 from tests.support.waiting import wait_until
 
 
@@ -33,7 +30,6 @@ def rename_the_model(apart: Apart, name: str) -> str:
     return shown[-1]
 
 
-@known_bug("S4", "")
 def test_renaming_the_model_does_not_end_every_volunteer_for_good(tmp_path: Path) -> None:
     with contextlib.closing(Apart(tmp_path)) as apart:
         _follow_the_guide(apart)

@@ -21,7 +21,6 @@ from blindpair.ops.office import Office
 from blindpair.ops.sign_in import read_card
 from tests.ops.test_apart import _ask, _follow_the_guide
 from tests.support.apart import GROUPS, Apart
-from tests.support.known_bugs import known_bug
 from tests.support.waiting import wait_until
 
 
@@ -41,7 +40,9 @@ def found(apart: Apart) -> dict[str, str]:
 def named_by(apart: Apart, group: str, host: str) -> list[str]:
     card = read_card(apart.root / group / "federation.card")
     launcher = (apart.root / group / "launcher.html").read_text()
-    return ["card"] * any(host in url for url in card.mirrors) + ["launcher"] * (host in launcher)
+    return ["card"] * any(host in url for url in card.config.relays) + ["launcher"] * (
+        host in launcher
+    )
 
 
 def apply_again(apart: Apart, group: str, roles: str) -> Path:
@@ -49,12 +50,11 @@ def apply_again(apart: Apart, group: str, roles: str) -> Path:
     (second := apart.root / "second").mkdir()
     shutil.copy(apart.root / group / "signing.key", second)
     host = GroupFolder(apart.root / group).application.host
-    apart.group("second", "apply", group, "--run", roles, "--host", host)
+    apart.group("second", "apply", group, "--run", roles, "--host", host, "--rejoin")
     apart.office("admit", second / f"{group}.application")
     return second
 
 
-@known_bug("S2", "")
 def test_no_member_is_sent_to_the_gateways_server(apart: Apart) -> None:
     """The office is honest. Any later bundle that a group accepts has the same effect."""
     found(apart)
@@ -64,7 +64,6 @@ def test_no_member_is_sent_to_the_gateways_server(apart: Apart) -> None:
     assert not named_by(apart, "birch", GroupFolder(apart.root / "alder").application.host)
 
 
-@known_bug("S2", "")
 def test_no_member_is_sent_to_the_offices_server(apart: Apart) -> None:
     """It reads every token's committee and time. The genesis is honest, and no group sees a
     change.

@@ -90,6 +90,7 @@ export const Config = message({
   previous: list(id),
   expiresAtS: count,
   release: Name,
+  formerGroups: list(Group),
 });
 
 /** A configuration, and as JSON the signed roots that lead to it from the genesis. */

@@ -1,0 +1,143 @@
+"""What a group checks before it accepts a genesis or signs an amendment.
+
+The office and the proposer may run changed code, so nothing counts because their command would
+have refused it. Each check here reads the very configuration that the group would vouch for.
+"""
+
+import hashlib
+import ipaddress
+import time
+from collections.abc import Iterator, Sequence
+from urllib.parse import urlsplit
+
+from blindpair.base.errors import BadInput, ModelFault
+from blindpair.ledger.replica.settings import REPLICA_COUNT
+from blindpair.model import catalogue
+from blindpair.model.model import parse
+from blindpair.ops import founding
+from blindpair.ops.rules import check_rules
+from blindpair.protocol.config import Config, Group, Role, is_url, with_model
+from blindpair.protocol.enrolment import may_serve_at
+from blindpair.protocol.heartbeat import MAX_FILE_BYTES
+from blindpair.protocol.launching import PAGE_MAX_BYTES
+
+LIFETIME_S = 2 * 365 * 24 * 3600  # Any amendment, even an empty one, starts this afresh.
+_CLOCK_SLACK_S = 7 * 24 * 3600
+_OF_THE_MODEL = ("model_digest", "model_name", "alphabet", "has_temperature", "exchanges_per_token")
+
+
+def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
+    # A launcher trusts the first root that a configuration names, and whatever follows from it.
+    if genesis.previous or genesis.former_groups or genesis.pardons:
+        raise BadInput("the bundle's first configuration claims a past")
+    if len(genesis.replicas) != REPLICA_COUNT:
+        raise BadInput(f"exactly {REPLICA_COUNT} groups must run a ledger")
+    check_rules(genesis.rules, None)
+    _check_structure(genesis)
+    _check_model(genesis, files)
+
+
+def check_amendment(present: Config, config: Config) -> None:
+    if config.former_groups != former_groups(present, config.groups):
+        raise BadInput("the amendment misstates which groups have left or changed")
+    changed = sum(old != new for old, new in zip(present.replicas, config.replicas, strict=False))
+    if len(config.replicas) != len(present.replicas) or changed > 1:
+        raise BadInput("an amendment may replace one of the ledger's replicas, and no more")
+    check_rules(config.rules, present.rules)
+    _check_structure(config)
+
+
+def check_files(present: Config, config: Config, files: Sequence[bytes]) -> None:
+    """An amendment cannot be taken back, and without its files it could never take effect."""
+    if config.page != present.page:
+        _enclosed(files, config.page, "page", PAGE_MAX_BYTES // 2)  # with room for `config`
+    if any(getattr(config.rules, name) != getattr(present.rules, name) for name in _OF_THE_MODEL):
+        _check_model(config, files)
+
+
+def former_groups(present: Config, groups: Sequence[Group]) -> tuple[Group, ...]:
+    """Those of the configuration that follows `present`, and has `groups`."""
+    replaced = (group for group in present.groups if group not in groups)
+    return tuple(dict.fromkeys((*present.former_groups, *replaced)))
+
+
+def _check_structure(config: Config) -> None:
+    if config.expires_at_s > time.time() + LIFETIME_S + _CLOCK_SLACK_S:
+        raise BadInput("the configuration would last for over two years")
+    founding.check_roles_filled(config)
+    replicas = [replica.operator for replica in config.replicas]
+    if len(set(replicas)) < len(replicas):
+        raise BadInput("one group would run two of the ledger's replicas")
+    # No group would look at an entry under a name that is nobody's.
+    for name in (*replicas, *(registry.operator for registry in config.registries)):
+        if not config.group(name):
+            raise BadInput(f"{name} would run a registry or a replica, and is not a group")
+    for group in config.groups:
+        for role, url in ((Role.RELAY, group.relay_url), (Role.MIRROR, group.mirror_url)):
+            if role in group.roles and not (url and may_serve_at(config.rules, url)):
+                raise BadInput(f"the {role.value} of {group.name} needs an https URL")
+    _check_hosts(config)
+
+
+def _check_hosts(config: Config) -> None:
+    """Whoever controls a machine is in effect every group that runs on it. Saved launchers go on
+    calling former mirrors, so those machines stay on their side too."""
+    owners: dict[str, str] = {}
+    for name, host in (*_content_hosts(config), *_identity_hosts(config.groups)):
+        if (owner := owners.setdefault(host, name)) != name and not _is_loopback(host):
+            raise BadInput(f"{owner} and {name} share the machine {host}")
+    former = {host for _, host in _identity_hosts(config.former_groups)}
+    for name, host in _content_hosts(config):
+        if host in former and not _is_loopback(host):
+            raise BadInput(f"{name} would handle questions on {host}, which has seen who asks")
+
+
+def _content_hosts(config: Config) -> Iterator[tuple[str, str]]:
+    for registry in config.registries:
+        yield registry.operator, _host_of(f"https://{registry.address}")
+    for replica in config.replicas:
+        for address in (replica.client, replica.supervisor, *replica.peers):
+            yield replica.operator, _host_of(f"https://{address}")
+
+
+def _identity_hosts(groups: Sequence[Group]) -> Iterator[tuple[str, str]]:
+    for group in groups:
+        for url in filter(None, (group.relay_url, group.mirror_url)):
+            yield group.name, _host_of(url)
+
+
+def _host_of(url: str) -> str:
+    if not is_url(url):
+        raise BadInput("the address of a registry or a replica is malformed")
+    return urlsplit(url).hostname or ""
+
+
+def _is_loopback(host: str) -> bool:
+    """A network on one machine, which protects nobody, has all its groups there."""
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return False
+
+
+def _check_model(config: Config, files: Sequence[bytes]) -> None:
+    rules = config.rules
+    shipped = {digest: name for name, digest in catalogue.SHIPPED.items()}
+    try:
+        if name := shipped.get(rules.model_digest.hex()):
+            model = catalogue.load(name)
+        else:
+            model = parse(_enclosed(files, rules.model_digest, "model", MAX_FILE_BYTES))
+    except ModelFault as fault:
+        raise BadInput(f"the model cannot be used: {fault}") from None
+    if with_model(rules, model) != rules:
+        raise BadInput("the rules misdescribe the model")
+
+
+def _enclosed(files: Sequence[bytes], digest: bytes, what: str, max_bytes: int) -> bytes:
+    content = next((each for each in files if hashlib.sha256(each).digest() == digest), None)
+    if content is None:
+        raise BadInput(f"the configuration lacks the file of its {what}")
+    if len(content) > max_bytes:
+        raise BadInput(f"machines could not fetch a {what} of over {max_bytes // 2**20} MiB")
+    return content

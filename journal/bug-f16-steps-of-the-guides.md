@@ -1,0 +1,22 @@
+# F16: steps of the guides failed, and a role could read its group's key
+
+**How it showed.** An independent review followed the guides, and found the eight faults below.
+
+**Cause.** Each had its own.
+
+**Fix.**
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A new host or `--tls` never reached `settings.toml` | It was written once | After `apply` with another place, `accept` rewrites those fields and no others |
+| A founder could never change its keys | `accept` compared them with the genesis | `--rejoin`: see [F2](bug-f2-the-office-chose-the-registries.md) |
+| `leave=` kept the relay | | See [C16](bug-c16-a-url-outlived-its-group.md) |
+| An unreadable `--tls` file stopped all roles | The supervisor read it unguarded | Only the roles that need it fail |
+| "The server is gone" failed after a restore | The copy's certificates were stale | The runbook has the group accept the latest bundle. We did not run it again |
+| A role could read the group's key through `/proc` | The units' processes shared a user with others outside their mounts | `PrivateUsers=true`. We checked with `unshare` that a user namespace closes that path; the units themselves have still never been started |
+| nginx and the relay's `tls` and URL | | See [C4](bug-c4-nginx-as-a-relay.md), and `relays=GROUP=URL` |
+| An epoch dated tomorrow lasted until then | Its age was negative | An epoch dated over a minute ahead is due at once |
+
+**Tests.** `bugs/federation/test_upgrading_guide.py`, `bugs/federation/test_wrong_clocks.py`, `ops/test_deploy.py::test_no_service_can_reach...`. The runbook's step has none.
+
+**Cost.** None.

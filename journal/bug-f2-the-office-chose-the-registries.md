@@ -1,0 +1,16 @@
+# F2: the office alone could own every registry at founding
+
+**How it showed.** The office wrote its own keys and addresses under the groups' names. Eight groups accepted the bundle, all saw the same text and fingerprint, and their cards took a roster that only the office had signed. By reading: a later group's bundle had a fingerprint that no founder had seen, so it could not be compared.
+
+**Cause.** `group accept` compared only the group's own key with the genesis. It silently dropped a role that the genesis gave to somebody else.
+
+**Fix.** Each founder refuses a first bundle unless everything under its name (key, roles, URLs, registry, replica) is exactly what it applied with. No entry may stand under a name that is no group's, since nobody would check it.
+The fingerprint now covers the office's key and the genesis, and so is the same for founders and for later groups. `accept` lists every founder. `accept` and `status` say so when the configuration does not hold the group as it applied.
+
+A founder that starts a new folder looks just like this attack. So it says `--rejoin` as it applies, before the office has had any say, and goes by the founders' fingerprint as a later group does.
+
+What no program can check is that the names are the real groups: each must still hear the fingerprint from the others.
+
+**Tests.** `bugs/federation/test_lying_office.py`; `ops/test_review.py::test_no_founder_accepts...` and `test_a_later_group_reads_out...`.
+
+**Cost.** One more flag, for a founder that has lost its folder.

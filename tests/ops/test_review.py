@@ -1,0 +1,248 @@
+"""The office and a proposer may skip their own commands' checks. Each group makes them again."""
+
+import hashlib
+import math
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BadInput, PeerFault
+from blindpair.base.signing import Signer
+from blindpair.net.folder import Folder
+from blindpair.ops import amendments, review
+from blindpair.ops.group import GroupFolder
+from blindpair.ops.office import Office
+from blindpair.ops.sign_in import read_card
+from blindpair.protocol.amendments import extend, open_chain
+from blindpair.protocol.config import Config, Registry, Role
+from blindpair.protocol.heartbeat import MAX_FILE_BYTES
+from tests.support.amending import amended
+from tests.support.apart import GROUPS, Apart, command
+
+Edit = Callable[[Config], Config]
+
+
+@pytest.fixture(scope="module")
+def apart(tmp_path_factory: pytest.TempPathFactory) -> Apart:
+    """Birch has accepted the bundle, and alder has not."""
+    apart = Apart(tmp_path_factory.mktemp("review"))
+    for group, roles in GROUPS.items():
+        apart.apply(group, roles)
+    apart.found()
+    apart.accept("birch")
+    return apart
+
+
+def changed(**changes: Any) -> Edit:
+    return lambda config: replace(config, **changes)
+
+
+def rules(**changes: Any) -> Edit:
+    return lambda config: replace(config, rules=replace(config.rules, **changes))
+
+
+def group(name: str, **changes: Any) -> Edit:
+    def edit(config: Config) -> Config:
+        groups = (replace(g, **changes) if g.name == name else g for g in config.groups)
+        return replace(config, groups=tuple(groups))
+
+    return edit
+
+
+def entry(field: str, operator_: str, **changes: Any) -> Edit:
+    def edit(config: Config) -> Config:
+        entries = getattr(config, field)
+        edited = (replace(e, **changes) if e.operator == operator_ else e for e in entries)
+        return replace(config, **{field: tuple(edited)})
+
+    return edit
+
+
+def both(first: Edit, second: Edit) -> Edit:
+    return lambda config: second(first(config))
+
+
+def with_strangers(config: Config) -> Config:
+    added = (Registry(bytes([at]) * 32, f"r{at}.test:1", f"nobody{at}") for at in range(2))
+    return replace(config, registries=(*config.registries, *added))
+
+
+ALWAYS_UNSOUND: dict[str, tuple[Edit, str]] = {
+    "a batch that is too long": (rules(batch_s=5.0), "batch_s"),
+    "a rule that is no number": (rules(epoch_s=math.nan), "epoch_s"),
+    "rules in conflict": (rules(silence_s=1.0), "do not fit"),
+    "another engine": (rules(engine_version=999), "engine_version"),
+    "a renamed model": (rules(model_name="tiny-2"), "misdescribe"),
+    "a model's temperature": (rules(has_temperature=True), "misdescribe"),
+    "a model's exchanges": (rules(exchanges_per_token=1), "misdescribe"),
+    "a model without its file": (rules(model_digest=bytes(32)), "lacks the file"),
+    "no expiry": (changed(expires_at_s=2**32 - 1), "two years"),
+    "three registries": (lambda c: replace(c, registries=c.registries[:3]), "fork"),
+    "registries of no group": (with_strangers, "not a group"),
+    "too few judges": (group("larch", roles=()), "role judge"),
+    "two replicas": (lambda c: replace(c, replicas=c.replicas[:2]), "ledger"),
+    "two replicas of one group": (entry("replicas", "cedar", operator="birch"), "two of the"),
+    "a relay in the clear": (group("dunes", relay_url="http://dunes.test"), "https"),
+    "a mirror with no URL": (group("holly", mirror_url=""), "https"),
+    "a malformed address": (entry("registries", "gorse", address="[::1:7404"), "malformed"),
+    "a relay on a registry's machine": (
+        both(
+            entry("registries", "gorse", address="one.test:7404"),
+            group("dunes", relay_url="https://ONE.test"),
+        ),
+        "share the machine",
+    ),
+}
+UNSOUND_AMENDMENTS = ALWAYS_UNSOUND | {
+    "another size of poll": (rules(poll_request_bytes=8192), "fixed at founding"),
+    "replicas that change seats": (lambda c: replace(c, replicas=c.replicas[::-1]), "one of the"),
+    "the model as the page": (lambda c: replace(c, page=c.rules.model_digest), "lacks the file"),
+}
+UNSOUND_GENESES = ALWAYS_UNSOUND | {
+    "a root of the office's before it": (changed(previous=(bytes(32),)), "claims a past"),
+    "our key": (group("alder", key=bytes(32)), "other keys"),
+    "our roles": (group("alder", roles=(Role.GATEWAY,)), "other keys"),
+    "our registry's key": (entry("registries", "alder", key=bytes(32)), "other keys"),
+    "our registry's address": (entry("registries", "alder", address="o.test:1"), "other keys"),
+    "our registry, to another": (entry("registries", "alder", operator="hazel"), "other keys"),
+    "our replica's address": (entry("replicas", "alder", client="o.test:1"), "other keys"),
+}
+
+
+def proposal(apart: Apart, *changes: str) -> amendments.Amendment:
+    present = GroupFolder(apart.root / "birch").config
+    return amendments.propose(present, extend(None, present, {}), changes)
+
+
+def sign(apart: Apart, amendment: amendments.Amendment, folder: Path) -> None:
+    amendments.write(file := folder / "amendment", amendment)
+    try:
+        command("amendment", "sign", file, "--dir", apart.root / "birch", "--yes")
+    finally:
+        (apart.root / "birch" / "signed" / "2").unlink(missing_ok=True)
+
+
+def edited(apart: Apart, edit: Edit) -> amendments.Amendment:
+    amendment = proposal(apart)
+    present, config = GroupFolder(apart.root / "birch").config, edit(amendment.config)
+    former = review.former_groups(present, config.groups)
+    return replace(amendment, config=replace(config, former_groups=former))
+
+
+def test_a_group_signs_a_sound_amendment(apart: Apart, tmp_path: Path) -> None:
+    changes = ("batch_s=1", "model=small", "page=release", "relays=dunes=https://dunes.test")
+    sign(apart, proposal(apart, *changes), tmp_path)
+
+
+@pytest.mark.parametrize("case", UNSOUND_AMENDMENTS)
+def test_no_group_signs_what_propose_would_refuse(apart: Apart, tmp_path: Path, case: str) -> None:
+    edit, complaint = UNSOUND_AMENDMENTS[case]
+    with pytest.raises(BadInput, match=complaint):
+        sign(apart, edited(apart, edit), tmp_path)
+
+
+@pytest.mark.parametrize("case", UNSOUND_GENESES)
+def test_no_founder_accepts_what_found_would_not_write(
+    apart: Apart, tmp_path: Path, case: str
+) -> None:
+    edit, complaint = UNSOUND_GENESES[case]
+    good, office = Office(apart.root / "office").bundle(), Folder(apart.root / "office").signer()
+    bad = replace(good, genesis=edit(good.genesis))
+    (path := tmp_path / "bundle").write_bytes(bad.signed_by(office))
+    with pytest.raises(BadInput, match=complaint):
+        apart.group("alder", "accept", path)
+    assert not (apart.root / "alder" / "launcher.html").exists()
+
+
+def test_no_group_signs_for_a_file_too_large_to_fetch(apart: Apart, tmp_path: Path) -> None:
+    content = bytes(MAX_FILE_BYTES + 1)
+    amendment = edited(apart, changed(page=hashlib.sha256(content).digest()))
+    with pytest.raises(BadInput, match="could not fetch"):
+        sign(apart, replace(amendment, files=(content,)), tmp_path)
+
+
+def test_no_group_signs_away_the_record_of_sides(apart: Apart, tmp_path: Path) -> None:
+    amendment = edited(
+        apart, group("holly", roles=(Role.MIRROR, Role.RELAY), relay_url="https://h.test")
+    )
+    sign(apart, amendment, tmp_path)
+    with pytest.raises(BadInput, match="misstates"):
+        sign(
+            apart, replace(amendment, config=replace(amendment.config, former_groups=())), tmp_path
+        )
+
+
+@pytest.mark.parametrize("disguise", [{}, {"name": "maple"}, {"key": bytes(32)}])
+def test_a_group_never_moves_to_the_other_side(apart: Apart, disguise: dict[str, Any]) -> None:
+    """Saved launchers go on calling its mirror. It does not help to leave first."""
+    genesis = GroupFolder(apart.root / "birch").config
+    holly = genesis.group("holly")
+    assert holly
+    moved = replace(holly, roles=(Role.GATEWAY,), mirror_url="", **disguise)
+    others = tuple(each for each in genesis.groups if each != holly)
+    for present in (genesis, amended(genesis, [], groups=others)[0]):
+        with pytest.raises(BadInput, match="other side"):
+            amended(present, [], groups=(*others, moved))
+
+
+def test_no_machine_follows_a_signed_change_of_sides(
+    apart: Apart, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    genesis = GroupFolder(apart.root / "birch").config
+    signers = [Folder(apart.root / each.name).signer() for each in genesis.groups]
+    with monkeypatch.context() as patch:
+        patch.setattr("blindpair.protocol.config._require_one_side_each", lambda _: None)
+        groups = group("holly", roles=(Role.GATEWAY,), mirror_url="")(genesis).groups
+        _, chain = amended(genesis, signers, groups=groups)
+    with pytest.raises(PeerFault, match="other side"):
+        open_chain(genesis, chain)
+
+
+def test_a_former_mirrors_machine_handles_no_questions(apart: Apart) -> None:
+    present = group("holly", mirror_url="https://old.test")(
+        GroupFolder(apart.root / "birch").config
+    )
+    groups = group("holly", mirror_url="https://new.test")(present).groups
+    later, _ = amended(present, [], groups=groups, expires_at_s=int(time.time()))
+    review.check_amendment(present, later)
+    with pytest.raises(BadInput, match="has seen who asks"):
+        review.check_amendment(present, entry("registries", "gorse", address="old.test:1")(later))
+
+
+def test_a_later_group_reads_out_the_founders_fingerprint(tmp_path: Path) -> None:
+    apart = Apart(tmp_path)
+    for name, roles in GROUPS.items():
+        apart.apply(name, roles)
+    apart.found()
+    founders = apart.accept("alder")
+    apart.apply("maple", "gateway")
+    apart.office("admit", tmp_path / "maple" / "maple.application")
+    newcomers = apart.accept("maple")
+    (line,) = (each for each in founders.splitlines() if "fingerprint" in each)
+    assert line in newcomers
+    assert "does NOT hold this group" in newcomers
+    assert "does NOT hold this group" not in founders
+    other = replace(Office(tmp_path / "office").bundle(), office_key=Signer.generate().public)
+    assert other.fingerprint() not in line
+
+
+def test_the_card_and_the_launcher_follow_amendments(tmp_path: Path) -> None:
+    apart = Apart(tmp_path)
+    for name, roles in GROUPS.items():
+        apart.apply(name, roles)
+    apart.found()
+    apart.accept("birch")
+    birch = GroupFolder(tmp_path / "birch")
+    (former,) = birch.config.mirrors
+    later = proposal(apart, "mirrors=holly=https://m.test", "relays=dunes=https://r.test").config
+    (birch.path / "config").write_bytes(encode(later))
+    birch.renew_handouts()
+    launcher = (birch.path / "launcher.html").read_text()
+    assert "https://m.test" in launcher
+    assert former not in launcher
+    assert read_card(birch.path / "federation.card").config.relays == ("https://r.test",)
