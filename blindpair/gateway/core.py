@@ -81,8 +81,9 @@ class Totals:
 
 
 class Core:
-    def __init__(self, directory: Directory, random: Random) -> None:
+    def __init__(self, directory: Directory, random: Random, mark: bytes = b"") -> None:
         self._directory = directory
+        self._mark = mark  # by which the ledger knows this gateway's attempts
         self._rules = directory.config.rules
         self._random = random
         self._run = random.randbytes(polls.RUN_BYTES)
@@ -244,7 +245,7 @@ class Core:
         if isinstance(members, Refusal):
             self._remember(manifest, members)
             return members
-        nonce = self._random.randbytes(meter.NONCE_BYTES)
+        nonce = self._mark + self._random.randbytes(meter.NONCE_BYTES)
         self._enqueue(Attempt(submit, token, nonce, members, now_s))
         return None
 

@@ -20,7 +20,7 @@ from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.metrics import CoreCollector, LastHour
 from blindpair.gateway.server import Server
 from blindpair.gateway.workers import Post
-from blindpair.ledger import reports
+from blindpair.ledger import meter, reports
 from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
@@ -91,7 +91,9 @@ class Gateway:
         self._member = member
         self._store = store
         self._tasks = tasks
-        self.core = Core(member.follower.directory, random.SystemRandom())
+        self.core = Core(
+            member.follower.directory, random.SystemRandom(), meter.mark_of(store.name)
+        )
         # A link is named by its server and that server's number for it.
         self._links: dict[bytes, tuple[Post, int]] = {}
         self._volunteers: dict[tuple[Post, int], bytes] = {}
@@ -109,7 +111,7 @@ class Gateway:
             await asyncio.sleep(until_next(reports.PERIOD_S))
             report = last_hour.report(self.core.totals, time.time())
             with contextlib.suppress(Unavailable):
-                await reports.post_report(self._store, self._member.signer.public, report)
+                await reports.post_report(self._store, report)
 
     def take(self, server: Post, batch: list[messages.ToCore]) -> None:
         now_s = time.monotonic()
@@ -169,8 +171,7 @@ class Gateway:
     async def _save(self, save: Save) -> None:
         results = None
         with contextlib.suppress(BlindpairError):
-            key = self._member.signer.public
-            results = await write_batch(self._store, save.writes, key, save.recalls)
+            results = await write_batch(self._store, save.writes, save.recalls)
         self.core.saved(results, time.monotonic())
         self._carry_out()
         with contextlib.suppress(BlindpairError):

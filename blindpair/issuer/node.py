@@ -12,7 +12,7 @@ from blindpair.issuer.keys import Voter
 from blindpair.issuer.service import Issuer
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.reports import COVER_DREW_AT
+from blindpair.ledger.layout import COVER_DREW_AT
 from blindpair.ledger.store import ABSENT, Store, StoreSettings
 from blindpair.net.http import serve, server_tls
 from blindpair.net.links import split_address
@@ -66,9 +66,7 @@ async def _keep_voting(member: Member, store: Store) -> None:
             # Off the roster we cannot open our last ballot, which may have the keys' only copy.
             is_listed = member.signer.public in ours.sealed
             if is_listed and ours != ballots.get(member.signer.public):
-                await store.put(
-                    BALLOTS + member.signer.public.hex(), sign_ballot(member.signer, ours)
-                )
+                await store.put(BALLOTS + store.name, sign_ballot(member.signer, ours))
         await asyncio.sleep(_LOOK_EVERY_S)
 
 

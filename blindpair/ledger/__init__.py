@@ -1,8 +1,8 @@
 """Balances, charges and payouts on the replicated store.
 
 the store         store.py, on connection.py
-who may use it    credentials.py, membership.py, rights.py
-what it holds     records.py, codes.py, reports.py
+who may use it    credentials.py, membership.py, rights.py, shapes.py
+what it holds     layout.py, records.py, codes.py, reports.py
 for an issuer     accounts.py
 for a gateway     metering.py, by the rules in meter.py
 for the office    founding.py, audit.py, backup.py

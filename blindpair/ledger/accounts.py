@@ -131,8 +131,8 @@ async def _move(key: str, transfer: Transfer, transaction: Transaction, *, is_gr
     group = records.decode_group(stored) if stored else Group()
     if is_grant:
         group = Group(group.granted + transfer.count, group.drawn)
-    elif group.balance >= transfer.count:
-        group = Group(group.granted, group.drawn + transfer.count)
+    elif drawn := group.less(transfer.count):
+        group = drawn
     else:
         raise NoCredit("the group has too little credit left")
     transaction.write |= {group_key: encode(group), key: encode(transfer)}

@@ -1,13 +1,19 @@
 """All the accounts at one revision, and whether they add up."""
 
+import contextlib
 from collections import Counter
-from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import TypeVar
 
+from blindpair.base.errors import PeerFault
 from blindpair.ledger import records
 from blindpair.ledger.meter import Meter, decode_meter, is_sound, payouts
 from blindpair.ledger.records import Group, TokenId, Totals, Transfer
 from blindpair.ledger.store import Store
+
+K = TypeVar("K")
+V = TypeVar("V")
 
 COMMITTEE_SIZE = 4
 
@@ -22,6 +28,7 @@ class Audit:
     meters: Mapping[TokenId, Meter]
     folded: Totals
     folded_payouts: Mapping[bytes, int]
+    spoilt: Mapping[str, bytes] = field(default_factory=dict)  # by key, and in none of the above
 
     @property
     def drawn(self) -> int:
@@ -29,7 +36,8 @@ class Audit:
 
     @property
     def charged(self) -> int:
-        return self.folded.charged + len(self.meters)
+        spoilt = sum(key.startswith(records.TOKENS) for key in self.spoilt)
+        return self.folded.charged + len(self.meters) + spoilt
 
     @property
     def debited(self) -> int:
@@ -53,6 +61,7 @@ class Audit:
         groups = self.groups.values()
         granted = sum(grant.count for grant in self.grants)
         drawn = self.folded.drawn + sum(draw.count for draw in self.draws)
+        yield not self.spoilt, "a record cannot be read"
         yield all(group.balance >= 0 for group in groups), "a group is overdrawn"
         yield granted == sum(group.granted for group in groups), "grants do not match balances"
         yield drawn == self.drawn, "draws do not match balances"
@@ -68,21 +77,37 @@ async def take_audit(store: Store) -> Audit:
 
 
 def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
-    def under(prefix: str) -> list[tuple[str, bytes]]:
-        size = len(prefix)
-        return [(key[size:], value) for key, value in values.items() if key.startswith(prefix)]
+    """One spoilt record must not hide the others. Only a replica or the office can write one."""
+    spoilt: dict[str, bytes] = {}
 
+    def under(
+        prefix: str, name: Callable[[str], K], decode: Callable[[bytes], V | None]
+    ) -> dict[K, V]:
+        found = {}
+        for key, value in values.items():
+            if key.startswith(prefix):
+                with contextlib.suppress(PeerFault, ValueError):
+                    if (record := decode(value)) is not None:
+                        found[name(key.removeprefix(prefix))] = record
+                        continue
+                spoilt[key] = value
+        return found
+
+    totals = under(records.TOTALS, str, records.decode_totals)
     return Audit(
         revision=revision,
-        floor=records.number(values.get(records.FLOOR)),
-        groups={name: records.decode_group(value) for name, value in under(records.GROUPS)},
-        grants=[records.decode_transfer(value) for _, value in under(records.GRANTS)],
-        draws=[records.decode_transfer(value) for _, value in under(records.DRAWS)],
-        meters={
-            TokenId.from_key(name): decode_meter(value) for name, value in under(records.TOKENS)
-        },
-        folded=records.totals(values.get(records.TOTALS)),
-        folded_payouts={
-            bytes.fromhex(name): records.number(value) for name, value in under(records.PAYOUTS)
-        },
+        floor=under(records.FLOOR, str, records.number).get("", 0),
+        groups=under(records.GROUPS, str, records.decode_group),
+        grants=list(under(records.GRANTS, str, records.decode_transfer).values()),
+        draws=list(under(records.DRAWS, str, records.decode_transfer).values()),
+        meters=under(records.TOKENS, TokenId.from_key, _read_meter),
+        folded=totals.get("", Totals()),
+        folded_payouts=under(records.PAYOUTS, bytes.fromhex, records.number),
+        spoilt=spoilt,
     )
+
+
+def _read_meter(stored: bytes) -> Meter | None:
+    """One that breaks a limit is kept, for `violations` to name."""
+    meter = decode_meter(stored)
+    return meter if meter.entries else None

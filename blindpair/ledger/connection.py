@@ -13,6 +13,7 @@ from blindpair.ledger.credentials import REPLICA_NAME, Credentials
 
 GATE_SERVICE = "blindpair.Gate"  # the one call that is not etcd's: see `membership.py`
 MAX_REQUEST_BYTES = 8 << 20
+MAX_REPLY_BYTES = 64 << 20
 CALL_TIMEOUT_S = 1.0
 # Long enough for an election, and for one call lost on each side of it.
 PATIENCE_S = 5.0
@@ -27,7 +28,7 @@ REDIAL_OPTIONS = (
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.min_reconnect_backoff_ms", 3000),  # Despite its name, the limit on one dial.
     ("grpc.max_reconnect_backoff_ms", 500),
-    ("grpc.max_receive_message_length", 64 << 20),
+    ("grpc.max_receive_message_length", MAX_REPLY_BYTES),
 )
 _CHANNEL_OPTIONS = (
     *REDIAL_OPTIONS,

@@ -82,6 +82,14 @@ def holder_of(certificate: bytes) -> Holder:
     return Holder(*(str(each[0].value) if each else "" for each in found))
 
 
+@functools.lru_cache(maxsize=1024)
+def name_of(certificate: bytes) -> str:
+    """It follows the key, so it tells one machine from another, and outlasts a restore."""
+    layout = serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+    key = _load_certificate(certificate).public_key().public_bytes(*layout)
+    return digest("ledger key", key).hex()
+
+
 class Admission(Message):
     """What the authority hands back for a node's public key. Each is PEM, and none is secret."""
 
@@ -106,6 +114,9 @@ class Credentials:
             write_atomically(self.key, _key_pem(ec.generate_private_key(_CURVE)))
         point = serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
         return _load_key(self.key).public_key().public_bytes(*point)
+
+    def name(self) -> str:
+        return name_of(self.certificate.read_bytes())
 
     def install(self, admission: Admission) -> None:
         write_atomically(self.certificate, admission.certificate)

@@ -1,11 +1,16 @@
 """Bounded growth: the records of retired epochs are added into totals, and deleted."""
 
+from collections.abc import Iterator, Mapping
 from functools import partial
 
 from blindpair.base.codec import encode
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.store import SLICE_KEYS, Store, Transaction
+from blindpair.ledger.store import SLICE_KEYS, Entry, Store, Transaction
+
+# A machine's key takes 32 bytes of a record, and its payout two of the 2,048 comparisons that etcd
+# allows in one transaction.
+_SLICE_BYTES = 32 * 900
 
 
 async def fold_retired_epoch(store: Store) -> None:
@@ -19,13 +24,23 @@ async def fold_retired_epoch(store: Store) -> None:
         return
     for prefix in (records.TOKENS, records.DRAWS):
         for bucket in records.BUCKETS:
-            keys = list(await store.list(f"{prefix}{epoch}/{bucket}"))
-            for start in range(0, len(keys), SLICE_KEYS):
-                if not await store.transact(
-                    partial(_fold, epoch, keys[start : start + SLICE_KEYS])
-                ):
+            for keys in _slices(await store.list(f"{prefix}{epoch}/{bucket}")):
+                if not await store.transact(partial(_fold, epoch, keys)):
                     return
     await store.transact(partial(_fold, epoch, [], is_last=True))
+
+
+def _slices(entries: Mapping[str, Entry]) -> Iterator[list[str]]:
+    keys: list[str] = []
+    size_bytes = 0
+    for key, entry in entries.items():
+        size_bytes += len(entry.value)
+        if keys and (len(keys) == SLICE_KEYS or size_bytes > _SLICE_BYTES):
+            yield keys
+            keys, size_bytes = [], len(entry.value)
+        keys.append(key)
+    if keys:
+        yield keys
 
 
 async def _fold(

@@ -19,6 +19,7 @@ Every write states a total rather than a step, so a gateway that cannot tell whe
 saved simply repeats it. There is no I/O here: `metering.py` takes the writes to the ledger.
 """
 
+import contextlib
 import enum
 from collections import Counter
 from collections.abc import Iterable
@@ -28,13 +29,15 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message
+from blindpair.base.errors import PeerFault
 from blindpair.ledger.records import Committee, TokenId
 
 SPARE_TOKENS = 128  # or the answer's length, if that is less; for output that is sent in vain
 MAX_ATTEMPTS = 8  # each makes a committee read the whole prompt, which no debit pays for
 MAX_DECLINED = 16  # So many more may never have run. The limit keeps the record small.
 MAX_ENTRIES = MAX_ATTEMPTS + MAX_DECLINED
-NONCE_BYTES = 8
+NONCE_BYTES = 8  # that are random
+MARK_BYTES = 8
 
 # A lost gateway takes with it what was debited and not yet fetched. These keep that within the
 # spare tokens at any pace, and usually within half of them (journal/the-meter.md).
@@ -50,7 +53,8 @@ class Attempt(Message):
     # displace the attempt that it is now reading.
     number: Count
     # The gateway draws this for each attempt. Otherwise a client could give one number to two
-    # gateways, and both would send the output that was debited once.
+    # gateways, and both would send the output that was debited once. It begins with the
+    # gateway's mark, so that no other can take back what the attempt's committee has earned.
     nonce: bytes
     committee: Committee
 
@@ -232,6 +236,7 @@ def is_sound(meter: Meter) -> bool:
         bool(numbers)
         and meter.attempts <= MAX_ATTEMPTS
         and all(earlier < later for earlier, later in pairwise(numbers))
+        and all(len(each.attempt.nonce) <= MARK_BYTES + NONCE_BYTES for each in meter.entries)
         and all(map(_adds_up, meter.entries))
         and meter.balance >= 0
         and meter.debited <= 2 * meter.allowance
@@ -268,6 +273,26 @@ def _entry_follows(old: Entry, new: Entry, was_newest: bool, has_successor: bool
     if not old.is_open:
         return old.status is Status.SETTLED and new == _written_off(old)
     return was_newest if new.debited > old.debited else not new.is_open
+
+
+def mark_of(certificate_name: str) -> bytes:
+    return bytes.fromhex(certificate_name)[:MARK_BYTES]
+
+
+def is_own_step(mark: bytes, old: Meter, new: Meter) -> bool:
+    """Whether it leaves other gateways' attempts alone, but for writing them off."""
+    return all(
+        before.attempt.nonce.startswith(mark) or after in (before, _written_off(before))
+        for before, after in zip(old.entries, new.entries, strict=False)
+    )
+
+
+def read_meter(stored: bytes) -> Meter | None:
+    """None if it is spoilt. Its token then counts as charged and spent, and never as unused."""
+    with contextlib.suppress(PeerFault):
+        if is_sound(meter := decode_meter(stored)):
+            return meter
+    return None
 
 
 def payouts(meters: Iterable[Meter]) -> Counter[bytes]:

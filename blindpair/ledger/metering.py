@@ -15,6 +15,7 @@ from blindpair.ledger.store import Store, Transaction
 
 # So many tokens share one compare-and-set. If another gateway changes any of them, all start over.
 _SLICE_TOKENS = 128
+_MOST_RECALLS = 4096  # that fit in a batch's key; any others go in a later batch
 
 Recall = tuple[bytes, Count]
 """A token's handle, and the number of an attempt that its balance does not cover.
@@ -28,7 +29,7 @@ _Results = dict[TokenId, list[Meter | Refusal]]
 
 
 async def write_batch(
-    store: Store, writes: Sequence[Write], gateway: bytes = b"", recalls: Sequence[Recall] = ()
+    store: Store, writes: Sequence[Write], recalls: Sequence[Recall] = ()
 ) -> list[Meter | Refusal]:
     """For each write, the record as a majority has saved it just after, or the refusal.
 
@@ -46,7 +47,7 @@ async def write_batch(
     ]
     # Any client can count the ledger's revisions. So even an empty batch makes one, or an issuer
     # would see when a quiet network has a question.
-    notice = {records.BATCHES + gateway.hex(): encode(sorted(recalls))}
+    notice = {records.BATCHES + store.name: encode(sorted(recalls)[:_MOST_RECALLS])}
     bodies = (partial(_write, each, notice if each is slices[0] else {}) for each in slices)
     found = await asyncio.gather(*map(store.transact, bodies))
     results = {token: iter(each) for part in found for token, each in part.items()}
@@ -69,14 +70,36 @@ async def _write(
     keys = list(map(records.token_key, writes))
     stored_floor, *values = await transaction.read(records.FLOOR, *keys)
     floor = records.number(stored_floor)
-    results: _Results = defaultdict(list)
+    results: _Results = {}
     for token, key, stored in zip(writes, keys, values, strict=True):
-        record = before = meter.decode_meter(stored) if stored else None
-        for write in writes[token]:
-            result = Refusal.EXPIRED if token.epoch < floor else meter.apply(record, write)
-            results[token].append(result)
-            if isinstance(result, Meter):
-                record = result
-        if record != before:
-            transaction.write[key] = encode(record)
+        results[token] = [Refusal.EXPIRED] * len(writes[token])
+        if token.epoch >= floor:
+            results[token], record = _apply_all(stored, writes[token])
+            if record is not None:
+                transaction.write[key] = record
     return results
+
+
+def _apply_all(
+    stored: bytes | None, writes: list[Write]
+) -> tuple[list[Meter | Refusal], bytes | None]:
+    """The results, and the new record if it has changed.
+
+    Another gateway may have made the old one up. If the gate would refuse what follows from it,
+    that must cost this token alone, and not the batch.
+    """
+    spent: list[Meter | Refusal] = [Refusal.SPENT] * len(writes)
+    record = before = None if stored is None else meter.read_meter(stored)
+    if stored is not None and before is None:
+        return spent, None
+    results = []
+    for write in writes:
+        results.append(result := meter.apply(record, write))
+        if isinstance(result, Meter):
+            record = result
+    if record == before:
+        return results, None
+    with contextlib.suppress(PeerFault):
+        if meter.follows(before, meter.decode_meter(encoded := encode(record))):
+            return results, encoded
+    return spent, None

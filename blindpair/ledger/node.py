@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from pathlib import Path
 
-from blindpair.base.errors import Unavailable
+from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger.connection import Replica
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.folding import fold_retired_epoch
@@ -13,10 +13,15 @@ from blindpair.ledger.replica.gate import guarding
 from blindpair.ledger.replica.settings import Addresses, Settings
 from blindpair.ledger.replica.supervisor import Peers, Supervisor
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair.net.logs import Event, log
 
 __all__ = ["Addresses", "Settings", "run"]
 
 _FOLD_EVERY_S = 2.0
+
+
+class FoldBlocked(Event):
+    reason: str
 
 
 async def run(settings: Settings) -> None:
@@ -40,6 +45,10 @@ async def _fold_while_leading(settings: Settings, own: Replica) -> None:
     async with Store(StoreSettings((settings.listen.client,), settings.folder)) as store:
         while True:
             if await own.leads():
-                with contextlib.suppress(Unavailable):
+                try:
                     await fold_retired_epoch(store)
+                except Unavailable:
+                    pass
+                except PeerFault:
+                    log(FoldBlocked("the floor, the totals or a payout cannot be read"))
             await asyncio.sleep(_FOLD_EVERY_S)

@@ -1,11 +1,14 @@
 """What the accounts keep, and under which keys. docs/protocol/federation.md has the same."""
 
-from typing import NamedTuple, Self
+from typing import Annotated, NamedTuple, Self
+
+import msgspec
 
 from blindpair.base.codec import Bytes32, Decoder, Message
 from blindpair.base.errors import BadInput
 
 Committee = tuple[Bytes32, Bytes32, Bytes32, Bytes32]  # the public keys of those who are paid
+Amount = Annotated[int, msgspec.Meta(ge=0, le=2**62)]  # so that a sum of two can be encoded
 
 ROOT = "accounts/"
 FLOOR = ROOT + "floor"
@@ -48,34 +51,38 @@ class TokenId(NamedTuple):
 
 
 class Group(Message):
-    granted: int = 0
-    drawn: int = 0
+    granted: Amount = 0
+    drawn: Amount = 0
 
     @property
     def balance(self) -> int:
         return self.granted - self.drawn
+
+    def less(self, count: int) -> "Group | None":
+        """After a draw, or None if the balance does not cover it."""
+        return Group(self.granted, self.drawn + count) if count <= self.balance else None
 
 
 class Transfer(Message):
     """A grant or a draw, kept so that repeating it changes nothing."""
 
     group: str
-    count: int
+    count: Amount
 
 
 class Totals(Message):
     """All that is left of the records of retired epochs, apart from each machine's payouts."""
 
-    folded_below: int = 0
-    drawn: int = 0
-    charged: int = 0
-    debited: int = 0  # output tokens
+    folded_below: Amount = 0
+    drawn: Amount = 0
+    charged: Amount = 0
+    debited: Amount = 0  # output tokens
 
 
 decode_group: Decoder[Group] = Decoder(Group)
 decode_transfer: Decoder[Transfer] = Decoder(Transfer)
 decode_totals: Decoder[Totals] = Decoder(Totals)
-_decode_number: Decoder[int] = Decoder(int)
+_decode_number: Decoder[int] = Decoder(Amount)
 
 
 def number(stored: bytes | None) -> int:

@@ -4,12 +4,10 @@ import contextlib
 
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault
+from blindpair.ledger.layout import REPORTS
 from blindpair.ledger.store import Store
 
 PERIOD_S = 60
-
-PREFIX = "status/gateway/"
-COVER_DREW_AT = "status/cover"  # Unix time, written by the issuers
 
 
 class HourlyReport(Message):
@@ -23,14 +21,14 @@ class HourlyReport(Message):
 _decode_report: Decoder[HourlyReport] = Decoder(HourlyReport)
 
 
-async def post_report(store: Store, gateway: bytes, report: HourlyReport) -> None:
-    await store.overwrite({PREFIX + gateway.hex(): encode(report)})
+async def post_report(store: Store, report: HourlyReport) -> None:
+    await store.overwrite({REPORTS + store.name: encode(report)})
 
 
 async def read_reports(store: Store, now_s: float) -> list[HourlyReport]:
     """Of the gateways that are still posting."""
     found = []
-    for entry in (await store.list(PREFIX)).values():
+    for entry in (await store.list(REPORTS)).values():
         with contextlib.suppress(PeerFault):
             found.append(_decode_report(entry.value))
     return [report for report in found if now_s - report.at_s < 3 * PERIOD_S]

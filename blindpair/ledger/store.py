@@ -16,6 +16,7 @@ import msgspec
 from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
+from blindpair.ledger import layout
 from blindpair.ledger.connection import CALL_TIMEOUT_S, PATIENCE_S, Replica, Rotation, through_log
 from blindpair.ledger.credentials import Credentials
 
@@ -42,6 +43,7 @@ class StoreSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Entry:
     value: bytes = field(repr=False)
     version: int  # Rises with every write, and is never used twice for one key.
+    stored: bytes = field(default=b"", repr=False, compare=False)  # with the id of its write
 
 
 @dataclass(frozen=True)
@@ -50,6 +52,8 @@ class Change:
 
     expect: Mapping[str, int]
     write: Mapping[str, bytes | None] = field(repr=False)
+    # What some of the expected versions store. The gate needs it to check a write to the accounts.
+    before: Mapping[str, bytes] = field(default_factory=dict, repr=False)
 
 
 class _Overtaken(Unavailable):
@@ -61,6 +65,7 @@ class Store:
 
     def __init__(self, settings: StoreSettings) -> None:
         credentials = Credentials(settings.credentials)
+        self.name = credentials.name()  # It ends the keys that are this machine's alone.
         self.replicas = [Replica(address, credentials) for address in settings.replicas]
         self._rotation = Rotation(self.replicas, secrets.randbelow(len(self.replicas)))
         self._batcher = _Batcher(self._rotation)
@@ -111,7 +116,9 @@ class Store:
             page, _ = await self._rotation.call(
                 lambda each: each.keys.Range, request, page_timeout_s
             )
-            entries.update((pair.key.decode(), _entry(pair)) for pair in page.kvs)
+            # Only a replica can get any other key past the gate.
+            pairs = (pair for pair in page.kvs if pair.key.isascii())
+            entries.update((pair.key.decode(), _entry(pair)) for pair in pairs)
             if not page.more:
                 return entries
             request.key = page.kvs[-1].key + b"\0"
@@ -179,7 +186,7 @@ class Transaction:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._seen: dict[str, bytes | None] = {}
+        self._seen: dict[str, Entry | None] = {}
         self.expect: dict[str, int] = {}
         self.write: dict[str, bytes | None] = {}
 
@@ -187,12 +194,15 @@ class Transaction:
         """The values with our own writes applied. Each key is fetched only once."""
         if unseen := [key for key in keys if key not in self._seen]:
             for key, entry in zip(unseen, await self._store.get_together(unseen), strict=True):
-                self._seen[key] = entry.value if entry else None
+                self._seen[key] = entry
                 self.expect.setdefault(key, entry.version if entry else ABSENT)
-        return [self.write.get(key, self._seen[key]) for key in keys]
+        found = ((key, self._seen[key]) for key in keys)
+        return [self.write.get(key, entry.value if entry else None) for key, entry in found]
 
     def change(self) -> Change:
-        return Change(self.expect, self.write)
+        replaced = (key for key, value in self.write.items() if value is not None)
+        before = {key: entry.stored for key in replaced if (entry := self._seen.get(key))}
+        return Change(self.expect, self.write, before)
 
 
 class _Call(NamedTuple):
@@ -253,12 +263,14 @@ class _Batcher:
         """
         batch: list[_Call] = []
         written: set[str] = set()
-        size_bytes = 0
+        size_bytes = read_bytes = 0
         while self._waiting and len(batch) < _MAX_BATCH:
             call = self._waiting[0]
             size_bytes += call.transaction.ByteSize()
             is_independent = written.isdisjoint(call.reads) and written.isdisjoint(call.writes)
-            if batch and (size_bytes > _MAX_BATCH_BYTES or not is_independent):
+            read_bytes += layout.most_bytes({NO_KEY, *call.reads, *call.writes})
+            is_too_large = size_bytes > _MAX_BATCH_BYTES or read_bytes > layout.MOST_READ_BYTES
+            if batch and (is_too_large or not is_independent):
                 break
             if not self._waiting.popleft().reply.done():
                 batch.append(call)
@@ -272,7 +284,10 @@ def span_of(prefix: str) -> tuple[bytes, bytes]:
 
 def _transaction(change: Change, attempt_id: bytes) -> Any:
     return rpc.TxnRequest(
-        compare=[_has_version(key, version) for key, version in change.expect.items()],
+        compare=[
+            *(_has_version(key, version) for key, version in change.expect.items()),
+            *(_has_value(key, stored) for key, stored in change.before.items()),
+        ],
         success=[_write(key, value, attempt_id) for key, value in change.write.items()],
         failure=[_read(key) for key, value in change.write.items() if value is not None],
     )
@@ -280,6 +295,10 @@ def _transaction(change: Change, attempt_id: bytes) -> Any:
 
 def _has_version(key: str, version: int) -> Any:
     return rpc.Compare(key=key.encode(), target=rpc.Compare.MOD, mod_revision=version)
+
+
+def _has_value(key: str, stored: bytes) -> Any:
+    return rpc.Compare(key=key.encode(), target=rpc.Compare.VALUE, value=stored)
 
 
 def _read(key: str) -> Any:
@@ -299,4 +318,8 @@ def _bears(reply: Any, attempt_id: bytes) -> bool:
 
 
 def _entry(pair: Any) -> Entry:
-    return Entry(pair.value[_ATTEMPT_ID_BYTES:], pair.mod_revision)
+    return Entry(payload(stored := pair.value), pair.mod_revision, stored)
+
+
+def payload(stored: bytes) -> bytes:
+    return stored[_ATTEMPT_ID_BYTES:]

@@ -17,11 +17,12 @@ from pathlib import Path
 import msgspec
 
 from blindpair.base.codec import Count, Decoder
-from blindpair.base.errors import BadInput, BlindpairError, Unavailable
+from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.layout import COVER_DREW_AT
 from blindpair.ledger.replica.settings import REPLICA_COUNT
-from blindpair.ledger.reports import COVER_DREW_AT, HourlyReport, read_reports
+from blindpair.ledger.reports import HourlyReport, read_reports
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.calls import Caller
 from blindpair.net.links import Links
@@ -160,7 +161,10 @@ async def _read_ledger(status: Status, ours: office.Office, config: Config) -> N
                 await Accounts(store).balance(COVER_ACCOUNT),
             )
         nodes = len(founding.running(ours.applications(), "cover"))
-        assess_cover(status, config, nodes, credit, _decode_time(drawn.value) if drawn else 0)
+        drew_at_s = 0
+        with contextlib.suppress(PeerFault):  # Any issuer may have written it.
+            drew_at_s = _decode_time(drawn.value if drawn else b"")
+        assess_cover(status, config, nodes, credit, drew_at_s)
     except BlindpairError:
         status.problems["ledger"] = "The ledger stopped answering."
 

@@ -17,7 +17,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.privacy_pass import TokenKey
 from blindpair.protocol.roster import Publication, Roster
 
-BALLOTS = "token-keys/"  # in the ledger, followed by the issuer's key
+BALLOTS = "token-keys/"  # in the ledger, followed by the name of the issuer's certificate
 
 
 class Ballot(Message):

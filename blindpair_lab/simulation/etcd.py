@@ -4,23 +4,43 @@ It takes the same requests, so the real store's batching, retries and attempt id
 and disks are not here: tests/ledger plays those on real replicas.
 """
 
+import asyncio
 from collections.abc import Callable
 from functools import partial
 from random import Random
-from typing import Any
+from typing import Any, cast
 
 from aetcd import rpc
 
 from blindpair.base.codec import encode
-from blindpair.ledger import records
+from blindpair.base.errors import PeerFault
+from blindpair.base.hashing import digest
+from blindpair.ledger import records, rights
 from blindpair.ledger.audit import Audit, read_audit
+from blindpair.ledger.credentials import Holder
 from blindpair.ledger.membership import Versions
+from blindpair.ledger.rights import Caller
+from blindpair_lab.simulation.loops import Process
 from blindpair_lab.simulation.wires import Wires
 
 NAME = "ledger"
 _ATTEMPT_ID_BYTES = 8
 
 _Version = tuple[int, bytes | None]
+
+
+class Credentials:
+    """A process's name stands for its certificate."""
+
+    def __init__(self, _folder: str = "") -> None:
+        pass
+
+    def name(self) -> str:
+        return digest("simulated certificate", _process_name().encode()).hex()
+
+
+def _process_name() -> str:
+    return cast(Process, asyncio.get_running_loop()).name
 
 
 class Etcd:
@@ -34,9 +54,11 @@ class Etcd:
         self.keys = self
 
     async def Txn(self, request: Any, timeout: float, metadata: object) -> Any:  # noqa: N802
+        self._check(rights.check_batch, request)
         return await self._call(partial(self._apply, request), timeout)
 
     async def Range(self, request: Any, timeout: float, metadata: object) -> Any:  # noqa: N802
+        self._check(rights.check_listing, request)
         return await self._call(partial(self._range, request, rpc.RangeResponse()), timeout)
 
     async def amend(self, request: bytes, timeout: float, metadata: object) -> bytes:
@@ -50,6 +72,15 @@ class Etcd:
         values = {key.decode(): versions[-1][1] for key, versions in self._history.items()}
         payloads = {key: value[_ATTEMPT_ID_BYTES:] for key, value in values.items() if value}
         return read_audit(self._revision, payloads)
+
+    def _check(self, check: Callable[[Caller, Any, float], None], request: Any) -> None:
+        """Every node here writes honestly, so the gate's refusal of one is an error of the run."""
+        name = _process_name()
+        holder = Holder(name.partition("-")[0], name)
+        try:
+            check(Caller(holder, Credentials().name()), request, 0.0)
+        except PeerFault as fault:
+            self._wires.scheduler.errors.append((name, fault))
 
     async def _call(self, work: Callable[[], Any], timeout_s: float) -> Any:
         return await self._wires.round_trip(NAME, partial(self._serve, work), timeout_s)
@@ -82,6 +113,8 @@ class Etcd:
 
     def _holds(self, compare: Any) -> bool:
         revision, value = self._at(compare.key, 0)
+        if compare.target == rpc.Compare.VALUE:
+            return bool(compare.value == value)
         return bool(compare.mod_revision == (0 if value is None else revision))
 
     def _operate(self, operation: Any, response: Any) -> None:

@@ -13,7 +13,7 @@ from unittest import mock
 from blindpair.base.signing import Signer
 from blindpair.net import links
 from blindpair.net.calls import Caller
-from blindpair_lab.simulation.etcd import Etcd
+from blindpair_lab.simulation.etcd import Credentials, Etcd
 from blindpair_lab.simulation.loops import Scheduler
 from blindpair_lab.simulation.wires import Wires
 
@@ -45,7 +45,7 @@ def replace_clock(scheduler: Scheduler) -> None:
 def replace_network(wires: Wires, etcd: Etcd) -> None:
     _replace_links(wires)
     _replace_http(wires)
-    substitute("blindpair.ledger.store", Replica=lambda *_: etcd)
+    substitute("blindpair.ledger.store", Replica=lambda *_: etcd, Credentials=Credentials)
 
 
 def _replace_links(wires: Wires) -> None:

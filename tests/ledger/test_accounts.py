@@ -217,10 +217,13 @@ async def test_the_rest_of_a_balance_continues_at_another_gateway(store: Store) 
     assert (await take_audit(store)).payouts == Counter(COMMITTEE * 228 + OTHER_COMMITTEE * 200)
 
 
-async def test_each_gateway_hears_the_latest_recalls_of_all(store: Store) -> None:
+async def test_each_gateway_hears_the_latest_recalls_of_all(
+    ledger: LocalLedger, store: Store
+) -> None:
     await store.commit(Change({}, {records.BATCHES + "garbled": b"?"}))
-    for gateway, recalls in [(b"a", [(b"old", 2)]), (b"a", [(b"new", 3)]), (b"b", [(b"other", 2)])]:
-        await write_batch(store, [], gateway, recalls)
+    for gateway, recalls in [("a", [(b"old", 2)]), ("a", [(b"new", 3)]), ("b", [(b"other", 2)])]:
+        async with Store(ledger.settings_of("gateway", gateway)) as own:
+            await write_batch(own, [], recalls)
     assert sorted(await read_recalls(store)) == [(b"new", 3), (b"other", 2)]
 
 

@@ -11,15 +11,18 @@ import grpc
 import pytest
 from aetcd import rpc
 
+from blindpair.base.codec import encode
 from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
-from blindpair.ledger.store import Change, Store
+from blindpair.ledger.meter import Attempt, Entry, Meter
+from blindpair.ledger.store import ABSENT, Change, Store, _transaction
 from blindpair.ops.sites import LEDGER_CLIENTS
 from tests.support.ledger import LocalLedger
 
 RECORD = records.token_key(records.TokenId(0, bytes(32)))
+ACCOUNT, DRAW = "accounts/group/alder", f"accounts/draw/0/{0:064}"
 OWN_PREFIX = {"issuer": b"codes/", "registry": b"registry/", "gateway": b"status/gateway/"}
 
 
@@ -61,8 +64,16 @@ def ways_to_read(key: bytes, end: bytes) -> Iterator[Any]:
 
 
 def put(key: str) -> Any:
-    request = rpc.PutRequest(key=key.encode())
-    return nested(rpc.TxnRequest(success=[rpc.RequestOp(request_put=request)]))
+    """A step that the key's own writer may take, so that only the role can be at fault."""
+    values: dict[str, object] = {key: 0}
+    before = {}
+    if key == RECORD:
+        values[key] = Meter(16, (Entry(Attempt(1, b"", (bytes(32),) * 4)),))
+    if key in (ACCOUNT, DRAW):
+        values = {ACCOUNT: records.Group(1, 1), DRAW: records.Transfer("alder", 1)}
+        before[ACCOUNT] = bytes(8) + encode(records.Group(1, 0))
+    writes = {each: encode(value) for each, value in values.items()}
+    return nested(_transaction(Change(dict.fromkeys(values, ABSENT), writes, before), bytes(8)))
 
 
 @pytest.mark.parametrize("role", sorted(LEDGER_CLIENTS))
@@ -95,11 +106,11 @@ async def test_no_client_finds_a_token_that_it_was_not_shown(
     ("key", "writer"),
     [
         (RECORD, "gateway"),
-        ("accounts/batch/ab", "gateway"),
-        ("status/gateway/ab", "gateway"),
-        ("accounts/group/alder", "issuer"),
-        ("accounts/draw/0/ab", "issuer"),
-        ("registry/table/agenda", "registry"),
+        ("accounts/batch/{name}", "gateway"),
+        ("status/gateway/{name}", "gateway"),
+        (ACCOUNT, "issuer"),
+        (DRAW, "issuer"),
+        ("registry/table/1/agenda", "registry"),
         ("accounts/floor", None),
         ("accounts/totals", None),
         ("accounts/grant/ab", None),
@@ -110,7 +121,9 @@ async def test_no_client_finds_a_token_that_it_was_not_shown(
 async def test_a_key_has_one_writer(ledger: LocalLedger, key: str, writer: str | None) -> None:
     for role in (*LEDGER_CLIENTS, "relay"):
         async with dial(ledger, role) as channel:
-            assert await is_refused(rpc.KVStub(channel).Txn(put(key))) == (role != writer)
+            name = Credentials(ledger.settings_of(role).credentials).name()
+            call = rpc.KVStub(channel).Txn(put(key.format(name=name)))
+            assert await is_refused(call) == (role != writer)
     async with await ledger.empty_store():
         pass
 

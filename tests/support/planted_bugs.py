@@ -37,7 +37,7 @@ def a_closed_token_can_be_used_again(_: object) -> None:
     def reopen(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
         return apply(record and replace(record, is_closed=False), write)
 
-    substitute(meter, apply=reopen)
+    _replace_the_meter(reopen)
 
 
 def a_retry_refills_the_balance(_: object) -> None:
@@ -51,7 +51,7 @@ def a_retry_refills_the_balance(_: object) -> None:
             record = replace(record, entries=tuple(entries))
         return apply(record, write)
 
-    substitute(meter, apply=refill)
+    _replace_the_meter(refill)
 
 
 def a_retry_is_charged_afresh(_: object) -> None:
@@ -66,7 +66,7 @@ def a_retry_is_charged_afresh(_: object) -> None:
             return apply(None, write._replace(is_retry=False))
         return apply(record, write)
 
-    substitute(meter, apply=forget)
+    _replace_the_meter(forget)
 
 
 def a_gateway_gives_back_what_it_has_sent(_: object) -> None:
@@ -105,11 +105,20 @@ def a_committee_that_was_replaced_is_not_paid(_: object) -> None:
         unpaid = (replace(each, debited=0, sent=0) for each in earlier)
         return replace(result, entries=(*unpaid, replace(last, debited=total, sent=total)))
 
-    substitute(meter, apply=pay_the_last)
+    _replace_the_meter(pay_the_last)
 
 
 def a_meter_is_never_closed(_: object) -> None:
     _alter_settlements(closes=False)
+
+
+def _replace_the_meter(apply: Any) -> None:
+    """The gate would stop most of these. Without it, the checkers must see what they do."""
+
+    def always(*_: object) -> bool:
+        return True
+
+    substitute(meter, apply=apply, is_sound=always, follows=always)
 
 
 def _alter_settlements(**changes: Any) -> None:
@@ -120,7 +129,7 @@ def _alter_settlements(**changes: Any) -> None:
             record, write._replace(**changes) if isinstance(write, meter.Settle) else write
         )
 
-    substitute(meter, apply=alter)
+    _replace_the_meter(alter)
 
 
 def an_attempt_is_refused_after_its_debit_has_left(_: object) -> None:

@@ -52,6 +52,10 @@ _FIXED_FLAGS = {
 }
 
 
+def quota_bytes() -> int:
+    return int(str(_FIXED_FLAGS["quota-backend-bytes"]))
+
+
 @functools.cache
 def find_etcd() -> Path:
     for found in filter(None, (shutil.which("etcd", path=_TOOLS), shutil.which("etcd"))):

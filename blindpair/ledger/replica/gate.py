@@ -6,6 +6,7 @@ watch, snapshot, lease or page of metrics to tell one role what another is doing
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 from pathlib import Path
@@ -26,12 +27,13 @@ from blindpair.ledger.connection import (
     call_once,
     empty_batch,
 )
-from blindpair.ledger.credentials import Credentials, holder_of
+from blindpair.ledger.credentials import Credentials, Holder, holder_of, name_of
 from blindpair.ledger.membership import Membership, decode_proof
-from blindpair.ledger.replica.etcd import Disk
+from blindpair.ledger.replica.etcd import Disk, quota_bytes
 from blindpair.ledger.replica.peer_gate import guarding_peers
 from blindpair.ledger.replica.settings import Settings
-from blindpair.ledger.rights import Rights
+from blindpair.ledger.rights import Caller
+from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 
 _SERVER_OPTIONS = (
@@ -40,17 +42,19 @@ _SERVER_OPTIONS = (
     ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # Clients ping to find dead links.
 )
 _LOOK_EVERY_S = 0.25
+_LOG_EVERY_S = 60.0  # for each caller that is refused
 
 
 class _Call(NamedTuple):
     request: Any  # the type of its message
-    is_allowed: Callable[[Rights, Any], bool]
+    check: Callable[[Caller, Any, float], None]  # raises `PeerFault`
     timeout_s: float = CALL_TIMEOUT_S
 
 
-def _may_manage(held: Rights, _: object) -> bool:
-    """Even the status is kept from the others, since the database's size follows the load."""
-    return held == rights.EVERYTHING
+class CallRefused(Event):
+    role: str
+    group: str
+    reason: str
 
 
 def _touches_data(request: Any) -> bool:
@@ -59,18 +63,18 @@ def _touches_data(request: Any) -> bool:
 
 _SERVICES = {
     "etcdserverpb.KV": {
-        "Txn": _Call(rpc.TxnRequest, rights.may_transact),
-        "Range": _Call(rpc.RangeRequest, rights.may_list),
+        "Txn": _Call(rpc.TxnRequest, rights.check_batch),
+        "Range": _Call(rpc.RangeRequest, rights.check_listing),
     },
     "etcdserverpb.Maintenance": {
-        "Status": _Call(rpc.StatusRequest, _may_manage),
-        "HashKV": _Call(rpc.HashKVRequest, _may_manage, HASH_TIMEOUT_S),
+        "Status": _Call(rpc.StatusRequest, rights.check_upkeep),
+        "HashKV": _Call(rpc.HashKVRequest, rights.check_upkeep, HASH_TIMEOUT_S),
     },
     "etcdserverpb.Cluster": {
-        "MemberList": _Call(rpc.MemberListRequest, _may_manage),
-        "MemberAdd": _Call(rpc.MemberAddRequest, _may_manage),
-        "MemberRemove": _Call(rpc.MemberRemoveRequest, _may_manage),
-        "MemberPromote": _Call(rpc.MemberPromoteRequest, _may_manage),
+        "MemberList": _Call(rpc.MemberListRequest, rights.check_upkeep),
+        "MemberAdd": _Call(rpc.MemberAddRequest, rights.check_reseating),
+        "MemberRemove": _Call(rpc.MemberRemoveRequest, rights.check_reseating),
+        "MemberPromote": _Call(rpc.MemberPromoteRequest, rights.check_reseating),
     },
 }
 
@@ -106,6 +110,8 @@ async def guarding(
 class _Gate:
     def __init__(self, etcd: Any, membership: Membership, is_open: Callable[[], bool]) -> None:
         self._etcd, self._membership, self._is_open = etcd, membership, is_open
+        self._fullness = 0.0
+        self._quiet_until_s: dict[Holder, float] = {}
 
     def handlers(self) -> list[Any]:
         services = {
@@ -122,8 +128,12 @@ class _Gate:
         return [grpc.method_handlers_generic_handler(*each) for each in services.items()]
 
     async def keep_current(self) -> None:
+        status = rpc.MaintenanceStub(self._etcd).Status
         while True:
             self._membership.reread()
+            with contextlib.suppress(Unavailable):
+                reply = await call_once(status, rpc.StatusRequest())
+                self._fullness = reply.dbSizeInUse / quota_bytes()
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _amend(self, request: bytes, context: Any) -> bytes:
@@ -139,12 +149,13 @@ class _Gate:
         # etcd is sent what we checked, encoded afresh: it might read the caller's bytes otherwise.
         request.DiscardUnknownFields()
         (certificate,) = context.auth_context()["x509_pem_cert"]
-        holder, is_allowed = holder_of(certificate), False
-        with contextlib.suppress(PeerFault):
-            is_allowed = self._membership.admits(holder) and call.is_allowed(
-                rights.BY_ROLE[holder.role], request
-            )
-        if not is_allowed:
+        holder = holder_of(certificate)
+        try:
+            if not self._membership.admits(holder):
+                raise PeerFault("the configuration does not give its group that role")
+            call.check(Caller(holder, name_of(certificate)), request, self._fullness)
+        except PeerFault as fault:
+            self._note_refusal(holder, str(fault))
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
         if not self._is_open() and _touches_data(request):
             await context.abort(grpc.StatusCode.UNAVAILABLE)
@@ -152,3 +163,8 @@ class _Gate:
             return await call_once(upstream, request.SerializeToString(), call.timeout_s)
         except Unavailable:
             await context.abort(grpc.StatusCode.UNAVAILABLE)
+
+    def _note_refusal(self, holder: Holder, reason: str) -> None:
+        if time.monotonic() >= self._quiet_until_s.get(holder, 0):
+            self._quiet_until_s[holder] = time.monotonic() + _LOG_EVERY_S
+            log(CallRefused(holder.role, holder.group, reason))

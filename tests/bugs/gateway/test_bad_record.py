@@ -21,7 +21,6 @@ from blindpair_lab.simulation.schedule import Schedule
 from blindpair_lab.simulation.seams import substitute
 from blindpair_lab.trial.violations import Kind
 from blindpair_lab.workloads.workload import Ask
-from tests.support.known_bugs import known_bug
 from tests.support.staged import _with_one_ask
 
 
@@ -52,7 +51,6 @@ def nonsense(schedule: Schedule) -> Schedule:
 
 
 @pytest.mark.parametrize("record", ["no_entries", "nonsense"])
-@known_bug("G1", "")
 def test_a_bad_record_stops_no_gateway(monkeypatch: pytest.MonkeyPatch, record: str) -> None:
     monkeypatch.setenv("PYTHONPATH", f"{Path(__file__).parent}:{Path.cwd()}")
     [result] = simulate([1], 1, f"{Path(__file__).stem}:{record}")

@@ -15,7 +15,6 @@ from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.links import split_address
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 
 
@@ -31,7 +30,6 @@ def attempt(number: int) -> Attempt:
     return Attempt(number, os.urandom(8), tuple(os.urandom(32) for _ in range(4)))  # type: ignore[arg-type]
 
 
-@known_bug("L14", "")
 async def test_records_with_many_committees_are_folded(ledger: LocalLedger) -> None:
     """A member chooses its tokens' ids by grinding holder keys, and may make 8 attempts on each.
     64 neighbouring records then pay 2,048 machines, which is more than etcd allows in a

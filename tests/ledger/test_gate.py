@@ -1,0 +1,239 @@
+"""What one role can do to the ledger with changed code, and what honest writers can count on."""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from aetcd import rpc
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.ledger import backup, layout, meter, records, rights
+from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.audit import take_audit
+from blindpair.ledger.connection import through_log
+from blindpair.ledger.credentials import Holder
+from blindpair.ledger.folding import fold_retired_epoch
+from blindpair.ledger.meter import Attempt, Debit, Entry, Meter, Refusal, Settle, Status
+from blindpair.ledger.metering import write_batch
+from blindpair.ledger.records import Group, TokenId, Transfer
+from blindpair.ledger.rights import Caller
+from blindpair.ledger.store import Change, Store, _read, _transaction
+from blindpair.protocol.rotation import BALLOTS
+from tests.support.known_bugs import known_bug
+from tests.support.ledger import SUPERVISED, LocalLedger
+from tests.support.ledger_fuzz import CLIENTS, fuzz
+
+COMMITTEE = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
+TOKEN = TokenId(0, bytes(32))
+RECORD, DRAW, ACCOUNT = records.token_key(TOKEN), f"{records.DRAWS}0/{0:064}", records.GROUPS + "a"
+OURS, THEIRS = "1" * 64, "2" * 64
+MOST = 2**32 - 1
+
+
+def attempt(name: str, number: int = 1) -> Attempt:
+    return Attempt(number, meter.mark_of(name) + os.urandom(meter.NONCE_BYTES), COMMITTEE)
+
+
+def is_allowed(role: str, *parts: Any, fullness: float = 0) -> bool:
+    with contextlib.suppress(PeerFault):
+        rights.check_batch(Caller(Holder(role, "alder"), OURS), through_log(parts), fullness)
+        return True
+    return False
+
+
+def step(steps: dict[str, tuple[object, object]]) -> Any:
+    """For each key, the old value or None, and the new."""
+    expect = {key: int(old is not None) for key, (old, _) in steps.items()}
+    before = {key: bytes(8) + encode(old) for key, (old, _) in steps.items() if old is not None}
+    writes = {key: encode(new) for key, (_, new) in steps.items()}
+    return _transaction(Change(expect, writes, before), bytes(8))
+
+
+def put(key: str, size: int = 0) -> Any:
+    return _transaction(Change({}, {key: bytes(size)}), bytes(8))
+
+
+async def test_no_call_ends_a_replica_or_a_reader_or_takes_a_record_back(tmp_path: Path) -> None:
+    with LocalLedger(tmp_path) as ledger:
+        tally = await fuzz(ledger, seed=1, calls=1500)
+    for role in CLIENTS:
+        assert min(tally[f"{role} wrote"], tally[f"{role} refused"]) > 10, tally
+
+
+@pytest.mark.parametrize(("opener", "may"), [(OURS, True), (THEIRS, False)])
+def test_only_its_own_gateway_settles_an_attempt(opener: str, may: bool) -> None:
+    old = Meter(300, (Entry(first := attempt(opener), 48),))
+    settled = meter.apply(old, Settle(TOKEN, first, 0))
+    assert is_allowed("gateway", step({RECORD: (old, settled)})) == may
+    assert not is_allowed("gateway", step({RECORD: (settled, old)}))
+    moved = meter.apply(old, Debit(TOKEN, attempt(OURS, 2), 300, 48, model=b"m" * 32))
+    assert isinstance(moved, Meter)
+    assert moved.entries[0].status is Status.WRITTEN_OFF
+    assert is_allowed("gateway", step({RECORD: (old, moved)}))
+
+
+@pytest.mark.parametrize(
+    ("after", "draw", "may"),
+    [
+        (Group(10, 7), (None, Transfer("a", 5)), True),
+        (Group(10, 7), (None, Transfer("a", 4)), False),
+        (Group(10, 7), (None, Transfer("b", 5)), False),
+        (Group(10, 7), (Transfer("a", 2), Transfer("a", 5)), False),
+        (Group(11, 7), (None, Transfer("a", 5)), False),
+        (Group(10, 11), (None, Transfer("a", 9)), False),
+        (Group(10, 1), (None, Transfer("a", -1)), False),
+    ],
+)
+def test_an_account_changes_only_by_new_draws(after: Group, draw: Any, may: bool) -> None:
+    assert is_allowed("issuer", step({ACCOUNT: (Group(10, 2), after), DRAW: draw})) == may
+
+
+def test_one_comparison_cannot_vouch_for_two_writes() -> None:
+    """etcd would test both before it applied either."""
+    change = step({RECORD: (None, Meter(300, (Entry(attempt(OURS)),)))})
+    assert is_allowed("gateway", change)
+    assert not is_allowed("gateway", change, change)
+
+
+def test_a_machine_has_one_key_of_its_own_and_a_registry_its_own_votes() -> None:
+    owned = [("gateway", records.BATCHES), ("gateway", layout.REPORTS), ("issuer", BALLOTS)]
+    for role, prefix in owned:
+        assert is_allowed(role, put(prefix + OURS))
+        assert not is_allowed(role, put(prefix + THEIRS))
+        assert not is_allowed(role, put(prefix + OURS, 1 << 20))
+    for group in ("alder", "birch", "alder/x"):
+        vote = put(f"{layout.VOTES}{group}/{OURS}/{0:010}")
+        assert is_allowed("registry", vote) == (group == "alder")
+
+
+def test_a_small_call_cannot_ask_for_a_huge_reply() -> None:
+    """Every replica would build it in memory, and again at each replay."""
+    read = _read("registry/handover")
+    assert is_allowed("registry", rpc.TxnRequest(success=[read]))
+    assert not is_allowed("registry", rpc.TxnRequest(success=[read] * 1000))
+    assert not is_allowed("registry", *[rpc.TxnRequest(failure=[read])] * 1000)
+    table = ["agenda", *map(str, range(100))]
+    assert is_allowed(
+        "registry", rpc.TxnRequest(success=[_read(f"registry/table/1/{each}") for each in table])
+    )
+
+
+@pytest.fixture
+async def office(ledger: LocalLedger) -> AsyncIterator[Store]:
+    async with await ledger.empty_store() as store:
+        yield store
+
+
+async def test_an_honest_store_never_batches_more_than_the_gate_allows(ledger: LocalLedger) -> None:
+    await ledger.leader()
+    async with Store(ledger.settings_of("registry")) as registry:
+        await asyncio.gather(*(registry.get("registry/handover") for _ in range(100)))
+
+
+async def test_the_longest_record_and_the_most_recalls_pass(
+    ledger: LocalLedger, office: Store
+) -> None:
+    async with Store(ledger.settings_of("gateway")) as gateway:
+        for number in range(MOST - meter.MAX_ENTRIES, MOST):
+            name, is_declined = attempt(gateway.name, number), number < MOST - meter.MAX_ATTEMPTS
+            count = 0 if is_declined else 2**20
+            settle = Settle(TOKEN, name, count, reach=2 * count, was_declined=is_declined)
+            writes: list[meter.Write] = [Debit(TOKEN, name, 2**30 if is_declined else 1, count)]
+            recalls = [(bytes(16), MOST)] * 10_000
+            *_, last = await write_batch(gateway, [*writes, settle], recalls)
+    assert isinstance(last, Meter)
+    assert len(last.entries) == meter.MAX_ENTRIES
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        b"",
+        b"junk",
+        encode(Meter(300, ())),
+        encode(Meter(300, (Entry(Attempt(1, bytes(4900), COMMITTEE)),))),
+    ],
+    ids=["empty", "junk", "no entries", "no room for another"],
+)
+async def test_a_spoilt_record_is_spent_and_stops_nothing_else(
+    ledger: LocalLedger, office: Store, value: bytes
+) -> None:
+    """The office writes it here, as a replica could."""
+    await office.commit(Change({}, {RECORD: value, DRAW: b"junk", records.TOKENS + "x": value}))
+    async with Store(ledger.settings_of("gateway")) as gateway:
+        debits = [Debit(TokenId(0, bytes([n]) * 32), attempt(OURS, 2), 300, 48) for n in (0, 1)]
+        spoilt, other = await write_batch(gateway, debits)
+    assert (spoilt, type(other)) == (Refusal.SPENT, Meter)
+    assert "a record cannot be read" in (await take_audit(office)).violations()
+    assert records.decode_totals((await backup.copy_accounts(office))[records.TOTALS]).charged == 3
+    await Accounts(office).raise_floor(1)
+    await fold_retired_epoch(office)
+    assert (await take_audit(office)).folded.charged == 2
+
+
+async def test_no_record_makes_an_honest_gateway_write_what_the_gate_refuses(
+    ledger: LocalLedger, office: Store
+) -> None:
+    """This one is sound, but writing it off would make more waste than a record can state."""
+    entry = Entry(attempt(THEIRS), MOST, Status.SETTLED, 100, MOST)
+    crafted = Meter(MOST, (replace(entry, debited=100),))
+    assert is_allowed("gateway", step({RECORD: (None, crafted)}))
+    await office.put(RECORD, encode(crafted))
+    async with Store(ledger.settings_of("gateway")) as gateway:
+        debit = Debit(TOKEN, attempt(gateway.name, 2), 300, 48, model=b"m" * 32)
+        assert await write_batch(gateway, [debit]) == [Refusal.SPENT]
+
+
+SMALL_QUOTA = SUPERVISED.replace(
+    "asyncio.run(",
+    "from blindpair.ledger.replica import etcd\n"
+    "etcd._FIXED_FLAGS['quota-backend-bytes'] = 8 << 20\nasyncio.run(",
+)
+
+
+async def spend(gateway: Store, count: int, epoch: int = 0) -> None:
+    tokens = [TokenId(epoch, os.urandom(32)) for _ in range(count)]
+    await write_batch(gateway, [Debit(each, attempt(gateway.name), 300, 48) for each in tokens])
+
+
+@pytest.fixture
+async def filled(tmp_path: Path) -> AsyncIterator[LocalLedger]:
+    """By one gateway, with tokens that it made up."""
+    with LocalLedger(tmp_path, SMALL_QUOTA) as ledger:
+        ledger.start(0, 1, 2)
+        await ledger.serving(0, 1, 2)
+        async with Store(ledger.settings_of("gateway", "-rogue")) as gateway:
+            with contextlib.suppress(Unavailable):
+                for _ in range(200):
+                    await spend(gateway, 250)
+                    await asyncio.sleep(0.05)
+        yield ledger
+
+
+async def test_a_full_ledger_takes_no_token_and_can_still_fold(filled: LocalLedger) -> None:
+    async with Store(filled.settings) as office, Store(filled.settings_of("issuer")) as issuer:
+        assert 8 << 20 <= await office.size_bytes() < 10 << 20
+        await issuer.put(BALLOTS + issuer.name, b"for the next key")
+        charged = (await take_audit(office)).charged
+        await Accounts(office).raise_floor(1)
+        await fold_retired_epoch(office)
+        assert (await take_audit(office)).folded.charged == charged
+
+
+@known_bug("N-gate-1", "Unavailable: the ledger has no majority")
+async def test_one_gateway_cannot_fill_the_ledger_for_the_others(filled: LocalLedger) -> None:
+    async with Store(filled.settings_of("gateway")) as honest:
+        await spend(honest, 1)
+
+
+def test_past_the_quota_the_registries_go_on_for_a_while() -> None:
+    agenda = put("registry/table/1/agenda")
+    assert is_allowed("registry", agenda, fullness=1.1)
+    assert not is_allowed("registry", agenda, fullness=1.3)
+    assert is_allowed("office", agenda, fullness=2)

@@ -1,0 +1,346 @@
+"""Arbitrary calls through the gate of a real ledger, under each role's certificate.
+
+Run this module for a longer trial than the tests have time for:
+
+    python -m tests.support.ledger_fuzz SEED CALLS_FOR_EACH_ROLE
+"""
+
+import asyncio
+import contextlib
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import grpc
+import msgspec
+from aetcd import rpc
+from google.protobuf.descriptor import FieldDescriptor
+from google.protobuf.message_factory import GetMessageClass
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError
+from blindpair.ledger import backup, layout, meter, records
+from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.audit import take_audit
+from blindpair.ledger.codes import Codes
+from blindpair.ledger.connection import GATE_SERVICE, Replica, through_log
+from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.folding import fold_retired_epoch
+from blindpair.ledger.meter import Attempt, Debit, Meter, Settle
+from blindpair.ledger.metering import read_recalls, write_batch
+from blindpair.ledger.records import Group, TokenId, Transfer
+from blindpair.ledger.reports import HourlyReport, post_report, read_reports
+from blindpair.ledger.store import Change, Entry, Store, _transaction
+from blindpair.ops.accounts import verdicts
+from blindpair.protocol.rotation import BALLOTS
+from blindpair_lab.local.processes import Process
+from tests.support.ledger import LocalLedger
+
+CLIENTS = ("gateway", "issuer", "registry")
+_ROUND_CALLS = 100  # between two looks at the ledger
+_TOKENS = 12  # of the honest gateway's at a time, which the fuzzer has been shown
+_GROUPS = ("alder", "birch")
+_NUMBERS = (0, 1, 2, 3, 4, 5, 48, 99, 300, -1, 2**31 - 1, 2**32 - 1, 2**62, 2**63 - 1, -(2**63))
+_METHODS = [
+    method
+    for service in rpc.TxnRequest.DESCRIPTOR.file.services_by_name.values()
+    for method in service.methods
+]
+State = dict[str, Entry]
+
+
+class Fuzzer:
+    """Most calls are nearly right, since one that is all wrong tests only the first rule."""
+
+    def __init__(self, random: Random, name: str) -> None:
+        self._random, self._name = random, name
+        self.state: State = {}
+
+    def call(self) -> tuple[str, bytes]:
+        random = self._random
+        if random.random() < 0.15:
+            method = random.choice(_METHODS)
+            message = self._filled(GetMessageClass(method.input_type)())
+            path = f"/{method.containing_service.full_name}/{method.name}"
+        elif random.random() < 0.1:
+            first = self._key()[: random.randint(0, 20)]
+            message = rpc.RangeRequest(key=first, range_end=first + b"\xff", serializable=True)
+            path = "/etcdserverpb.KV/Range"
+        else:
+            message = through_log([self._part() for _ in range(random.choice((1, 1, 1, 2, 3)))])
+            path = "/etcdserverpb.KV/Txn"
+        if random.random() < 0.4:
+            self._set_a_field(random.choice(list(_nested(message))))
+        data = message.SerializeToString()
+        if random.random() < 0.01:
+            path = f"/{GATE_SERVICE}/Amend"
+        return path, self._garbled(data) if random.random() < 0.05 else data
+
+    def _part(self) -> Any:
+        random, writes = self._random, self._writes()
+        if random.random() < 0.1:
+            keys = (self._key() for _ in range(random.choice((1, 3, 200))))
+            reads = (rpc.RequestOp(request_range=rpc.RangeRequest(key=key)) for key in keys)
+            return rpc.TxnRequest(success=reads)
+        found = {key: self.state.get(key) for key in writes if random.random() < 0.9}
+        expect = {key: entry.version if entry else 0 for key, entry in found.items()}
+        before = {key: entry.stored for key, entry in found.items() if entry}
+        if before and random.random() < 0.2:  # It lies about what it replaces.
+            key = random.choice(sorted(before))
+            before[key] = bytes(8) + (writes[key] or b"")
+        if before and random.random() < 0.1:
+            before.popitem()
+        return _transaction(Change(expect, writes, before), random.randbytes(8))
+
+    def _writes(self) -> dict[str, bytes | None]:
+        random, kind = self._random, self._random.random()
+        writes: dict[str, bytes] = {}
+        if kind < 0.3:
+            tokens = [key for key in self.state if key.startswith(records.TOKENS)]
+            key = random.choice([*tokens, records.token_key(TokenId(0, random.randbytes(32)))])
+            writes[key] = self._next_meter(key)
+        elif kind < 0.55:
+            name, count = random.choice(_GROUPS), random.choice((1, 1, 5, 0, -1, 10**7))
+            account = records.GROUPS + name
+            with contextlib.suppress(BlindpairError, KeyError, OverflowError):
+                group = records.decode_group(self.state[account].value)
+                writes[account] = encode(Group(group.granted, group.drawn + count))
+            draws = [key for key in self.state if key.startswith(records.DRAWS)][:1]
+            key = random.choice([*draws, *[f"{records.DRAWS}0/{random.randbytes(32).hex()}"] * 4])
+            writes[key] = encode(Transfer(name, count))
+        else:
+            key = self._key().decode("latin-1")
+            writes[key] = self.state[key].value if key in self.state else self._bytes()
+        return {key: self._spoilt(value) for key, value in writes.items()}
+
+    def _next_meter(self, key: str) -> bytes:
+        random, token = self._random, TokenId(0, b"")
+        old = meter.read_meter(self.state[key].value) if key in self.state else None
+        attempt = new_attempt(random, random.randint(1, 40), meter.mark_of(self._name))
+        if old and random.random() < 0.6:
+            attempt = random.choice(old.entries).attempt
+        count = random.choice((0, 1, 48, 300, 2**32 - 1))
+        write: meter.Write = Debit(token, attempt, random.choice((1, 300, 2**32 - 1)), count)
+        if random.random() < 0.4:
+            write = Settle(token, attempt, count, closes=random.random() < 0.2)
+        new = meter.apply(old, write)
+        return encode(new if isinstance(new, Meter) else old)
+
+    def _spoilt(self, value: bytes) -> bytes | None:
+        kind = self._random.random()
+        if kind < 0.3:
+            with contextlib.suppress(ValueError, TypeError, OverflowError, RecursionError):
+                return encode(self._altered(msgspec.msgpack.decode(value)))
+        if kind < 0.4:
+            return self._random.choice((None, None, self._bytes(), self._garbled(value)))
+        return value
+
+    def _altered(self, value: Any) -> Any:
+        random = self._random
+        if isinstance(value, list) and value:
+            at = random.randrange(len(value))
+            altered = [self._altered(value[at])]
+            middle = random.choice((altered, altered, altered, [], [value[at]] * 2))
+            return [*value[:at], *middle, *value[at + 1 :]]
+        if isinstance(value, bool):
+            return not value
+        if isinstance(value, int):
+            return random.choice((value - 1, value + 1, 0, *random.sample(_NUMBERS, 2)))
+        return random.choice((random.randbytes(random.choice((0, 32, 4800))), "birch", None, 0))
+
+    def _key(self) -> bytes:
+        random = self._random
+        digest, prefix = random.randbytes(32).hex(), random.choice(layout.KINDS).prefix
+        shaped = (self._name, digest, f"0/{digest}", "1/agenda", f"registry/{digest}/{0:010}")
+        key = random.choice(
+            (
+                random.choice([*self.state, "/"]),
+                random.choice(("/", records.FLOOR, records.TOTALS, records.PAYOUTS + digest)),
+                prefix + random.choice(shaped),
+                prefix + random.choice((self._name, digest)),
+            )
+        ).encode()
+        return self._garbled(key) if random.random() < 0.15 else key
+
+    def _bytes(self) -> bytes:
+        random = self._random
+        size = random.choice((0, 1, 9, 40, 900) * 20 + (5000, 200_000))
+        return random.choice((random.randbytes(size), encode(random.choice(_NUMBERS))))
+
+    def _garbled(self, data: bytes) -> bytes:
+        at = self._random.randint(0, len(data))
+        added = self._random.choice((b"", b"/", b"\n", b"\xfe", self._random.randbytes(1)))
+        return data[:at] + added + data[at + self._random.choice((0, 1, 1000)) :]
+
+    def _filled(self, message: Any, depth: int = 0) -> Any:
+        for _ in range(self._random.randint(0, 3)):
+            self._set_a_field(message, depth)
+        return message
+
+    def _set_a_field(self, message: Any, depth: int = 0) -> None:
+        if not message.DESCRIPTOR.fields or depth > 6:
+            return
+        field = self._random.choice(message.DESCRIPTOR.fields)
+        held = getattr(message, field.name)
+        if field.type == FieldDescriptor.TYPE_MESSAGE:
+            self._filled(held.add() if field.is_repeated else held, depth + 1)
+            return
+        value: object = self._random.choice(_NUMBERS)
+        if field.type == FieldDescriptor.TYPE_BYTES:
+            value = self._random.choice((self._key(), self._key(), b"\0", self._bytes()))
+        elif field.type == FieldDescriptor.TYPE_BOOL:
+            value = True
+        elif field.type == FieldDescriptor.TYPE_STRING:
+            value = "https://127.0.0.1:1"
+        with contextlib.suppress(ValueError):  # It is out of the field's range.
+            held.append(value) if field.is_repeated else setattr(message, field.name, value)
+
+
+def _nested(message: Any) -> Iterator[Any]:
+    yield message
+    for field, held in message.ListFields():
+        if field.type == FieldDescriptor.TYPE_MESSAGE:
+            for inner in held if field.is_repeated else [held]:
+                yield from _nested(inner)
+
+
+def new_attempt(random: Random, number: int, mark: bytes) -> Attempt:
+    a, b, c, d = (bytes([each]) * 32 for each in random.sample(range(20), 4))
+    return Attempt(number, mark + random.randbytes(meter.NONCE_BYTES), (a, b, c, d))
+
+
+def check_nothing_went_back(before: State, after: State, honest: dict[str, Store]) -> None:
+    """In its own words, and not by the gate's rules. Only the fuzzer wrote between the two."""
+    names = tuple(store.name for store in honest.values())
+    for key, entry in before.items():
+        if key.startswith("registry/") or after.get(key) == entry:
+            continue  # Registries believe nothing there without signatures, and keep copies.
+        assert key in after, f"{key} has gone"
+        old, new = entry.value, after[key].value
+        if key.startswith(records.TOKENS):
+            was, now = meter.decode_meter(old), meter.decode_meter(new)
+            assert now.length == was.length
+            assert now == was or not was.is_closed, f"{key} was closed"
+            assert len(now.entries) >= len(was.entries), f"{key} lost an attempt"
+            for earlier, later in zip(was.entries, now.entries, strict=False):
+                assert later.attempt == earlier.attempt
+                if earlier.attempt.nonce.startswith(meter.mark_of(honest["gateway"].name)):
+                    assert later.debited >= earlier.debited, f"{key} lost a payout"
+        elif key.startswith(records.GROUPS):
+            first, last = records.decode_group(old), records.decode_group(new)
+            assert (last.granted, last.drawn >= first.drawn) == (first.granted, True), key
+        else:
+            own = (records.BATCHES, layout.REPORTS, BALLOTS, layout.COVER_DREW_AT)
+            assert key.startswith(own), f"{key} was overwritten"
+            assert not key.endswith(names), f"{key} is another machine's"
+
+
+async def _write_honestly(random: Random, honest: dict[str, Store], state: State) -> None:
+    """Also on what the fuzzer has left behind. A refusal by the gate raises `Unavailable`."""
+    gateway, issuer = honest["gateway"], honest["issuer"]
+    mark, writes = meter.mark_of(gateway.name), list[meter.Write]()
+    known = [TokenId.from_key(key) for key in state if key.startswith(records.TOKENS)]
+    for token in (*known, *(TokenId(0, random.randbytes(32)) for _ in range(_TOKENS))):
+        attempt = new_attempt(random, random.randint(1, 60), mark)
+        model = random.choice((bytes(32), bytes(32), b"m" * 32))
+        writes.append(Debit(token, attempt, 100, 48, model=model, writes_off=random.random() < 0.5))
+        if random.random() < 0.4:
+            writes.append(Settle(token, attempt, 20, closes=random.random() < 0.3))
+    await write_batch(gateway, writes, [(b"handle", 1)])
+    await post_report(gateway, HourlyReport(0, 0, 0, 0, {}))
+    await Accounts(issuer).draw(random.choice(_GROUPS), 2, random.randbytes(8), 0)
+    await issuer.put(BALLOTS + issuer.name, b"ballot")
+
+
+async def _read_everything(ledger: LocalLedger, honest: dict[str, Store]) -> None:
+    office = honest["office"]
+    await read_recalls(honest["gateway"])
+    await Codes(honest["issuer"]).list()
+    for prefix in (BALLOTS, layout.NOTICES, layout.VOTES):
+        await honest["registry"].list(prefix)
+    await read_reports(office, time.time())
+    await verdicts(office, ledger.config)
+    await backup.copy_accounts(office)
+
+
+async def _attack(ledger: LocalLedger, role: str, fuzzer: Fuzzer, tally: Counter[str]) -> None:
+    replica = Replica(ledger.settings.replicas[tally.total() % 3], _papers(ledger, role))
+    for _ in range(_ROUND_CALLS):
+        path, request = fuzzer.call()
+        if role == "ledger" and ".Cluster/" in path:
+            continue  # A replica may remove a member. Raft does not withstand one that lies.
+        try:
+            reply = await replica._channel.unary_unary(path)(request, timeout=5)
+        except grpc.aio.AioRpcError:
+            tally[f"{role} refused"] += 1
+            continue
+        tally[f"{role} served"] += 1
+        if path.endswith("/Txn"):
+            parts = rpc.TxnResponse.FromString(reply).responses
+            done = (each for part in parts for each in part.response_txn.responses)
+            tally[f"{role} wrote"] += any(each.HasField("response_put") for each in done)
+    await replica.close()
+
+
+def _papers(ledger: LocalLedger, role: str) -> Credentials:
+    if role == "ledger":
+        return Credentials(ledger.replicas[0].folder)
+    return Credentials(ledger.settings_of(role, "-rogue").credentials)
+
+
+async def fuzz(ledger: LocalLedger, seed: int, calls: int) -> Counter[str]:
+    random, tally = Random(seed), Counter[str]()
+    ledger.start(0, 1, 2)
+    await ledger.serving(0, 1, 2)
+    supervisors = [Process.of(ledger.pid(index)) for index in range(3)]
+    processes = [*supervisors, *(child for each in supervisors for child in each.descendants())]
+    async with contextlib.AsyncExitStack() as stack:
+        honest = {
+            role: await stack.enter_async_context(Store(ledger.settings_of(role)))
+            for role in (*CLIENTS, "office")
+        }
+        office = honest["office"]
+        for group in _GROUPS:
+            await Accounts(office).grant(group, 10**12, b"")
+        await Codes(office).put({"ab": "alder"})
+        for role in (*CLIENTS, "office", "ledger"):
+            fuzzer = Fuzzer(random, _papers(ledger, role).name())
+            for _ in range(calls // _ROUND_CALLS):
+                if role in CLIENTS:
+                    await _write_honestly(random, honest, _sample(random, await office.list("")))
+                before = await office.list("")
+                fuzzer.state = _sample(random, before)
+                await _attack(ledger, role, fuzzer, tally)
+                assert all(each.alive for each in processes), f"the {role} ended a replica"
+                await _read_everything(ledger, honest)
+                # The office and the replicas keep the accounts, so only readers are held to it.
+                if role in CLIENTS:
+                    check_nothing_went_back(before, await office.list(""), honest)
+                    audit = await take_audit(office)
+                    assert set(audit.violations()) <= {"more tokens are charged than were drawn"}
+        await office.commit(Change({}, {records.FLOOR: encode(1), records.TOTALS: None}))
+        with contextlib.suppress(BlindpairError):
+            await fold_retired_epoch(office)
+    assert all(each.alive for each in processes)
+    ledger.kill(0, 1, 2)  # Each now applies the whole log again.
+    ledger.start(0, 1, 2)
+    await ledger.serving(0, 1, 2)
+    return tally
+
+
+def _sample(random: Random, state: State) -> State:
+    """Few tokens, so that each is attacked many times."""
+    tokens = [key for key in state if key.startswith(records.TOKENS) and layout.kind_of(key)]
+    left_out = set(tokens).difference(random.sample(tokens, min(len(tokens), 2 * _TOKENS)))
+    return {key: entry for key, entry in state.items() if key not in left_out}
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as folder, LocalLedger(Path(folder)) as local:
+        found = asyncio.run(fuzz(local, int(sys.argv[1]), int(sys.argv[2])))
+        sys.stdout.write(f"{dict(sorted(found.items()))}\n")
