@@ -153,3 +153,8 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [N-founding-4: only the office's commands kept relays on TLS and groups on separate machines](bug-n-founding-4-hosts-and-plain-http.md)
 - [F11: a lost sole relay could not be replaced](bug-f11-the-only-relay.md)
 - [F16: steps of the guides failed, and a role could read its group's key](bug-f16-steps-of-the-guides.md)
+- [L1: one read ended the ledger for good](bug-l1-one-read-ended-the-ledger.md)
+- [L3, G1, F6 and N-gate-1: one write ended every reader, or erased a charge](bug-l3-one-write-spoilt-the-ledger.md)
+- [L9 and S2a: a ledger certificate needed no amendment, and outlived one](bug-l9-a-certificate-outlived-its-role.md)
+- [L14: records with many committees stopped the fold for ever](bug-l14-the-fold-stuck.md)
+- [L10: one issuer ended or hung the others](bug-l10-one-key-ended-the-issuers.md)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from blindpair.ledger import records
 from blindpair.ledger.connection import MAX_REPLY_BYTES, MAX_REQUEST_BYTES
+from blindpair.protocol.heartbeat import MAX_REQUEST_BYTES as MAX_REPORT_BYTES
 from blindpair.protocol.rotation import BALLOTS
 
 REPORTS = "status/gateway/"
@@ -41,8 +42,8 @@ KINDS = (
     Kind("registry/table/", f"{_NUMBER}/{_NUMBER}", 384 * _KB, "registry"),
     Kind("registry/table/", f"{_NUMBER}/agenda", 6 * _MB, "registry"),
     Kind(VOTES, f"{_NAME}/{_DIGEST}/[0-9]{{10}}", 257 * _KB, "registry"),
-    Kind(NOTICES, _DIGEST, 128 * _KB, "registry"),
-    Kind(UPHELD, _DIGEST, _MB, "registry"),
+    Kind(NOTICES, _DIGEST, MAX_REPORT_BYTES + _KB, "registry"),
+    Kind(UPHELD, _DIGEST, 2 * MAX_REPORT_BYTES, "registry"),
     Kind("registry/conflict/", _DIGEST, _KB, "registry"),
     Kind("registry/", "(chain|handover)", MAX_REQUEST_BYTES, "registry"),
 )

@@ -4,12 +4,15 @@ All tokens of a key epoch share one key and one challenge, so nothing in a token
 Its nonce is the hash of a one-time signing key, so seeing a token is not enough to spend it.
 """
 
+import base64
+import contextlib
 import functools
 import hashlib
 from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import rsa
 
@@ -39,6 +42,9 @@ _TYPE = TOKEN_TYPE.to_bytes(2)
 # RFC 9577's TokenChallenge: the issuer's name, no redemption context, no origin.
 CHALLENGE = _TYPE + b"\x00\x09blindpair" + b"\x00" + b"\x00\x00"
 _CHALLENGE_DIGEST = hashlib.sha256(CHALLENGE).digest()
+
+_PEM_HEADER = b"-----BEGIN PRIVATE KEY-----"
+_PKCS8_RSA = bytes.fromhex("020100300d06092a864886f70d0101010500")  # version 0, rsaEncryption
 
 # The DER around the modulus: RSASSA-PSS with SHA-384 and a 48-byte salt, and the exponent.
 # The key's id hashes these exact bytes, which is why no other encoding is accepted.
@@ -167,28 +173,41 @@ class IssuerKey:
     """The private key that all issuers share for one key epoch."""
 
     def __init__(self, pem: bytes) -> None:
-        try:
-            key = serialization.load_pem_private_key(pem, password=None)
-        except (ValueError, TypeError):
-            raise BadInput("the token key is not an unencrypted PEM private key") from None
-        if not isinstance(key, rsa.RSAPrivateKey) or key.key_size != 8 * MODULUS_BYTES:
-            raise BadInput("the token key is not a 2048-bit RSA key")
-        self._pem = pem
+        key = _load_rsa_key(pem)
+        # Written afresh, since another issuer may have padded it, and we pass it on.
+        self._pem = _pem_of(key)
         self._rsa = blind_rsa.PrivateKey(key)
         modulus = self._rsa.public.modulus.to_bytes(MODULUS_BYTES)
         self.public = TokenKey(_KEY_PREFIX + modulus + _KEY_SUFFIX)
 
     @classmethod
     def generate(cls, key_epoch: int = 0) -> "IssuerKey":
-        key = blind_rsa.generate_key(key_epoch)
-        encoding, layout = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
-        return cls(key.private_bytes(encoding, layout, serialization.NoEncryption()))
+        return cls(_pem_of(blind_rsa.generate_key(key_epoch)))
 
     def pem(self) -> bytes:
         return self._pem
 
     def sign(self, blinded: bytes) -> bytes:
         return self._rsa.sign(blinded)
+
+
+def _load_rsa_key(pem: bytes) -> rsa.RSAPrivateKey:
+    """Testing the primes of a huge key, of any kind, takes hours. So that comes last."""
+    with contextlib.suppress(ValueError, TypeError, UnsupportedAlgorithm):
+        der = base64.b64decode(pem.removeprefix(_PEM_HEADER).partition(b"-----")[0])
+        if der[4:].startswith(_PKCS8_RSA):
+            key = serialization.load_der_private_key(der, None, unsafe_skip_rsa_key_validation=True)
+            if isinstance(key, rsa.RSAPrivateKey) and key.key_size == 8 * MODULUS_BYTES:
+                numbers = key.private_numbers()
+                modulus = numbers.public_numbers.n
+                if numbers.p * numbers.q == modulus and numbers.d < modulus:
+                    return numbers.private_key()
+    raise BadInput("the token key is not a 2048-bit RSA key, in unencrypted PKCS #8 PEM")
+
+
+def _pem_of(key: rsa.RSAPrivateKey) -> bytes:
+    encoding, layout = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    return key.private_bytes(encoding, layout, serialization.NoEncryption())
 
 
 def draw_id(key: TokenKey, blinded_messages: Sequence[bytes]) -> bytes:

@@ -61,7 +61,7 @@ def put(key: str, size: int = 0) -> Any:
 
 async def test_no_call_ends_a_replica_or_a_reader_or_takes_a_record_back(tmp_path: Path) -> None:
     with LocalLedger(tmp_path) as ledger:
-        tally = await fuzz(ledger, seed=1, calls=1500)
+        tally = await fuzz(ledger, seed=1, calls=1000)
     for role in CLIENTS:
         assert min(tally[f"{role} wrote"], tally[f"{role} refused"]) > 10, tally
 

@@ -131,6 +131,11 @@ def test_a_faulty_signature_never_leaves(monkeypatch: pytest.MonkeyPatch) -> Non
         mint(KEY)
 
 
+def test_a_key_is_passed_on_without_its_padding() -> None:
+    """Otherwise one issuer could make the others' ballots too large for the ledger."""
+    assert IssuerKey(KEY.pem() + bytes(100_000)).pem() == KEY.pem()
+
+
 def test_a_key_survives_its_file_and_secrets_do_not_print() -> None:
     assert IssuerKey(KEY.pem()).public.id == KEY.public.id
     assert (repr(mint(KEY)), repr(new_draw(1))) == ("<Credit>", "<Draw>")

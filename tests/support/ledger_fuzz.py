@@ -57,8 +57,8 @@ State = dict[str, Entry]
 class Fuzzer:
     """Most calls are nearly right, since one that is all wrong tests only the first rule."""
 
-    def __init__(self, random: Random, name: str) -> None:
-        self._random, self._name = random, name
+    def __init__(self, random: Random, role: str, name: str) -> None:
+        self._random, self._role, self._name = random, role, name
         self.state: State = {}
 
     def call(self) -> tuple[str, bytes]:
@@ -98,14 +98,14 @@ class Fuzzer:
         return _transaction(Change(expect, writes, before), random.randbytes(8))
 
     def _writes(self) -> dict[str, bytes | None]:
-        random, kind = self._random, self._random.random()
+        random, kind = self._random, self._kind()
         writes: dict[str, bytes] = {}
-        if kind < 0.3:
+        if kind.prefix == records.TOKENS:
             tokens = [key for key in self.state if key.startswith(records.TOKENS)]
             key = random.choice([*tokens, records.token_key(TokenId(0, random.randbytes(32)))])
             writes[key] = self._next_meter(key)
-        elif kind < 0.55:
-            name, count = random.choice(_GROUPS), random.choice((1, 1, 5, 0, -1, 10**7))
+        elif kind.prefix in (records.GROUPS, records.DRAWS):
+            name, count = random.choice(_GROUPS), random.choice((1, 1, 2, 5, 0, -1, 10**13))
             account = records.GROUPS + name
             with contextlib.suppress(BlindpairError, KeyError, OverflowError):
                 group = records.decode_group(self.state[account].value)
@@ -114,7 +114,7 @@ class Fuzzer:
             key = random.choice([*draws, *[f"{records.DRAWS}0/{random.randbytes(32).hex()}"] * 4])
             writes[key] = encode(Transfer(name, count))
         else:
-            key = self._key().decode("latin-1")
+            key = self._key(kind).decode("latin-1")
             writes[key] = self.state[key].value if key in self.state else self._bytes()
         return {key: self._spoilt(value) for key, value in writes.items()}
 
@@ -153,18 +153,21 @@ class Fuzzer:
             return random.choice((value - 1, value + 1, 0, *random.sample(_NUMBERS, 2)))
         return random.choice((random.randbytes(random.choice((0, 32, 4800))), "birch", None, 0))
 
-    def _key(self) -> bytes:
-        random = self._random
-        digest, prefix = random.randbytes(32).hex(), random.choice(layout.KINDS).prefix
-        shaped = (self._name, digest, f"0/{digest}", "1/agenda", f"registry/{digest}/{0:010}")
-        key = random.choice(
-            (
-                random.choice([*self.state, "/"]),
-                random.choice(("/", records.FLOOR, records.TOTALS, records.PAYOUTS + digest)),
-                prefix + random.choice(shaped),
-                prefix + random.choice((self._name, digest)),
-            )
-        ).encode()
+    def _kind(self) -> layout.Kind:
+        """Mostly one that the role may write, and for a gateway mostly a token."""
+        kinds = [layout.KINDS[0]] * 6 + list(layout.KINDS)
+        own = [kind for kind in kinds if kind.writer == self._role]
+        return self._random.choice(own if own and self._random.random() < 0.85 else kinds)
+
+    def _key(self, kind: layout.Kind | None = None) -> bytes:
+        random, kind = self._random, kind or self._kind()
+        digest = random.randbytes(32).hex()
+        rests = ("", self._name, digest, "1/agenda", "1/0", "chain", f"registry/{digest}/{0:010}")
+        shaped = [kind.prefix + rest for rest in rests]
+        sound = [key for key in shaped if layout.kind_of(key) == kind] or shaped
+        taken = [key for key in self.state if key.startswith(kind.prefix)] or sound
+        others = [*self.state, "/", records.FLOOR, records.TOTALS, records.PAYOUTS + digest]
+        key = random.choice(random.choice((sound, sound, sound, taken, shaped, others))).encode()
         return self._garbled(key) if random.random() < 0.15 else key
 
     def _bytes(self) -> bytes:
@@ -309,7 +312,7 @@ async def fuzz(ledger: LocalLedger, seed: int, calls: int) -> Counter[str]:
             await Accounts(office).grant(group, 10**12, b"")
         await Codes(office).put({"ab": "alder"})
         for role in (*CLIENTS, "office", "ledger"):
-            fuzzer = Fuzzer(random, _papers(ledger, role).name())
+            fuzzer = Fuzzer(random, role, _papers(ledger, role).name())
             for _ in range(calls // _ROUND_CALLS):
                 if role in CLIENTS:
                     await _write_honestly(random, honest, _sample(random, await office.list("")))

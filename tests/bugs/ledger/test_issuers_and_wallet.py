@@ -14,7 +14,6 @@ from blindpair.net.http import Reply
 from blindpair.protocol.rotation import Ballot
 from tests.issuer.test_rotation import Election
 from tests.support.issuers import Issuers, issuers  # noqa: F401
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import ledger  # noqa: F401
 
 
@@ -39,22 +38,24 @@ def offer(folder: Path, key: bytes) -> None:
     election.run(honest[0])
 
 
-@known_bug("L10", "")
 def test_a_key_of_an_unknown_kind_does_not_end_the_other_issuers(tmp_path: Path) -> None:
-    """`UnsupportedAlgorithm` is not caught, and the ballot is still there at every restart."""
+    """The ballot is still there at every restart."""
     kind = der(0x30, der(6, b"\x2a\x03\x04"))
     offer(tmp_path, pem(b"PRIVATE KEY", der(0x30, integers(0) + kind + der(4, b"\0"))))
 
 
-@known_bug("L10", "")
 def test_a_huge_key_does_not_hang_the_other_issuers(tmp_path: Path) -> None:
-    """Its primes are tested before its size is, on the loop that serves draws and heartbeats.
-    These take some seconds. Larger ones, in a ballot of a few kB, take minutes or hours."""
+    """Its size must be tested before its primes, on the loop that serves draws and heartbeats.
+    These would take some seconds. Larger ones, in a ballot of a few kB, take minutes or hours."""
     p, q, e = 2**3217 - 1, 2**4253 - 1, 65537
     d = pow(e, -1, math.lcm(p - 1, q - 1))
     key = integers(0, p * q, e, d, p, q, d % (p - 1), d % (q - 1), pow(q, -1, p))
     began_s = time.process_time()
     offer(tmp_path, pem(b"RSA PRIVATE KEY", der(0x30, key)))
+    rsa_kind = der(0x30, der(6, bytes.fromhex("2a864886f70d010101")) + der(5, b""))
+    wrapped = der(0x30, integers(0) + rsa_kind + der(4, der(0x30, key)))
+    (again := tmp_path / "again").mkdir()
+    offer(again, pem(b"PRIVATE KEY", wrapped))
     assert time.process_time() - began_s < 2
 
 

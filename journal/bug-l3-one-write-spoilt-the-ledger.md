@@ -1,0 +1,29 @@
+# L3, G1, F6 and N-gate-1: one write ended every reader, or erased a charge
+
+**How it showed.** A key that is not text ended every gateway, issuer or registry at each start (F6). Junk in a token's record ended or wedged each gateway that was shown the token (G1), stopped backups, and ended each replica that folded it.
+A gateway could delete a charge, and an issuer a grant. The quota never applied.
+
+**Cause.** The gate checked only a key's prefix, and readers trusted whatever they found.
+
+**Fix.**
+
+- `ledger/layout.py` gives each key a pattern, a size and one writer. A batch, a report and a ballot are named after the writer's certificate, and a vote after its group. Only registries may delete, and only their own keys.
+- A write to the accounts compares the old value as well as its version. The gate sees both values, and checks the step without reading: if the caller lies about the old one, etcd applies nothing. No key may be written twice in a batch, since etcd tests all comparisons first.
+- An account changes by just the sum of the new draws beside it. A token's record changes as `meter.follows` allows. That still let any gateway that was shown a token settle another's attempt at nothing, so a nonce now begins with a mark of its gateway's certificate.
+- A refusal fails a whole batch, so it must never meet an honest writer. But a gateway can make up a sound record whose honest successor is not sound. So a gateway checks its own step first, and calls such a token spent. The simulator puts every call of every node through the gate's rules.
+- Readers need none of this. A spoilt record counts as charged and spent, the audit names it, and listings skip keys that are not text.
+- The gate enforces the quota, by etcd's size.
+
+**Tests.** `bugs/ledger/test_one_bad_write.py`, `test_whole_federation.py`, `bugs/gateway/test_bad_record.py`, `bugs/federation/test_registry_port.py`, and `ledger/test_gate.py`.
+FUZZ
+
+**Cost.** A nonce has 16 bytes in place of 8. A token's record now shows the office, and any later gateway, which gateway opened each attempt; the replicas always saw that.
+COST
+
+**What remains.**
+
+- **N-gate-1, open.** The gate cannot tell a made-up token from a real one, so one gateway can fill the quota, and then no gateway can charge until that key is folded. An issuer can do the same with draws, and a registry with notices or votes, which the other registries then load.
+  Nothing saved is lost. The cure would be a share of the quota for each group, which needs a count that the three gates agree on. It was not tried.
+- A gateway can settle its own attempts low, and an issuer can spend a group's balance on draws that nobody asked for. Each looks just like honest work.
+- A registry can delete or overwrite the other registries' keys. They believe nothing there without signatures, and write their own again.
+- The office and the replicas may write anything of a sound shape.

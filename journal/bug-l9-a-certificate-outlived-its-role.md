@@ -1,0 +1,24 @@
+# L9 and S2a: a ledger certificate needed no amendment, and outlived one
+
+**How it showed.** A replaced replica could still void every token, and evicted its successor if it merely booted again. A restore certified it afresh. A group that had left kept its cover code.
+And the relay's group got a replica's certificate by applying, with no amendment, and read the committee of a question that it had relayed (S2a).
+
+**Cause.** A certificate named only a role, and whatever the office had signed was good for ten years.
+
+**Fix.**
+
+- A certificate names a role, a group, and a digest of the group's key with the registry's key or the replica's address. The gate, the supervisors' port and the peer ports admit it only while the configuration in force, or a later signed one, has that entry.
+- Each registry shows each gate the chain of amendments, and then a roster's certificate to prove that the last is in force. That call needs no role, or new registries could never get in.
+- etcd's peer listener is now a private socket. The supervisor ends TLS in front of it, and cuts a connection whose holder has lost its seat.
+- The office certifies what the configuration gives. `office admit` also certifies the one applicant, so that it can serve as soon as its amendment is in force; until the groups sign, that certificate opens nothing.
+- Each of the office's commands on the ledger revokes the cover codes of groups that have left.
+
+**Not built.** etcd reads its list of trusted certificates only as it starts, so pinning the three seated ones would stop the ledger to admit a newcomer. Its revocation list cannot name a certificate that no replica has heard of, as in S2a.
+
+**Tests.** The two on a replaced replica in `bugs/ledger/test_recovery_gaps.py`, two in `test_office.py`, one in `bugs/second/test_unapproved.py`, and `ledger/test_membership.py`.
+
+**Cost.** Raft's traffic passes through Python; [L3](bug-l3-one-write-spoilt-the-ledger.md) has the figures. A leaver stops voting as its amendment comes into force, so the ledger has two replicas until the newcomer has caught up.
+A gateway keeps its rights for 180 s after it has lost its role.
+
+**What remains.** Callers check only that a replica's certificate is the office's, so a former replica that can also divert their traffic could pass for one.
+A replica whose whole folder is rewound admits former members until a registry reaches it. The configuration does not name the ledger keys themselves, so the office could certify a second key for a member.
