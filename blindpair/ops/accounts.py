@@ -16,7 +16,7 @@ from blindpair.ledger.store import Store
 from blindpair.net.folder import read_file, write_atomically
 from blindpair.ops.founding import Application, check_name, running
 from blindpair.ops.office import Office
-from blindpair.protocol.config import Config
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.notices import Verdict, check_notice
 from blindpair.registry import archive, upholding
 
@@ -51,12 +51,10 @@ class Treasurer:
     async def revoke_former_cover(self) -> None:
         """Cover nodes make their own codes, so one that has left must be barred by its hash.
 
-        That is for good, so it waits while we lack a group's application.
+        That is for good, so it waits while we lack the application of a group that runs cover.
         """
         nodes = self._cover_nodes()
-        if not {each.name for each in self.office.applications()}.issuperset(
-            group.name for group in self.office.config.groups
-        ):
+        if len(nodes) < sum(Role.COVER in group.roles for group in self.office.config.groups):
             return
         kept, known = {each.cover_code_hash for each in nodes}, await self._codes.list()
         former = {key for key, group in known.items() if group == COVER_ACCOUNT} - kept
@@ -106,7 +104,9 @@ class Treasurer:
 
     def _cover_nodes(self) -> list[Application]:
         nodes = running(self.office.applications(), "cover")
-        return [each for each in nodes if self.office.config.group(each.name)]
+        groups = self.office.config.groups
+        given = {(group.name, group.key) for group in groups if Role.COVER in group.roles}
+        return [each for each in nodes if (each.name, each.key) in given]
 
     async def _is_group(self, name: str) -> bool:
         known = [COVER_ACCOUNT, *(each.name for each in self.office.applications())]
