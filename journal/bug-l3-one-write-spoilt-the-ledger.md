@@ -15,10 +15,8 @@ A gateway could delete a charge, and an issuer a grant. The quota never applied.
 - The gate enforces the quota, by etcd's size.
 
 **Tests.** `bugs/ledger/test_one_bad_write.py`, `test_whole_federation.py`, `bugs/gateway/test_bad_record.py`, `bugs/federation/test_registry_port.py`, and `ledger/test_gate.py`.
-FUZZ
 
 **Cost.** A nonce has 16 bytes in place of 8. A token's record now shows the office, and any later gateway, which gateway opened each attempt; the replicas always saw that.
-COST
 
 **What remains.**
 
