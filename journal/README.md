@@ -158,3 +158,4 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [L9 and S2a: a ledger certificate needed no amendment, and outlived one](bug-l9-a-certificate-outlived-its-role.md)
 - [L14: records with many committees stopped the fold for ever](bug-l14-the-fold-stuck.md)
 - [L10: one issuer ended or hung the others](bug-l10-one-key-ended-the-issuers.md)
+- [F14: strangers exhausted a relay's memory and connections](bug-f14-strangers-at-an-http-port.md)

@@ -5,6 +5,7 @@ any other header, since it never has one.
 """
 
 import asyncio
+import asyncio.sslproto
 import gc
 import logging
 import math
@@ -12,15 +13,16 @@ import socket
 import ssl
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from http import HTTPStatus
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
-from blindpair.net.links import BACKLOG, listen_on
+from blindpair.net.links import listen_on
 from blindpair.net.logs import log_bug
 
 # Open to every origin, because a page that a launcher runs has none. No cookie is ever honoured.
@@ -39,11 +41,13 @@ _PREFLIGHT_HEADERS = {
 _HEADER_LINE_MAX_BYTES = 2048
 _HEADERS_MAX = 48
 _UNAVAILABLE_RETRY_S = 2.0
+_PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
+_ACCEPTS_PER_TURN = 100
 
 BURST_EVERY_S = 0.01
 _BUSY_SHARE = 0.15  # of a core; with less, a nap would gather too little to be worth its delay
 _SPELL_S = 1.0
-_TURNS = 12  # a request takes several, and the loop accepts only one connection in each
+_TURNS = 12  # a request takes several
 _OBJECTS_PER_COLLECTION = 20_000
 
 # aiohttp's own messages quote the peer's address and the bytes that it sent.
@@ -89,10 +93,11 @@ class Route:
 
 @dataclass(frozen=True, slots=True)
 class Limits:
-    """`step_s` is the time for each of: the first request's headers, and a request's body and
-    handler. `idle_s` is the time to read a reply and send the next request's headers."""
+    """`step_s` is the time for each of: the handshake, the first request's headers, and a request's
+    body and handler. `idle_s` is the time to read a reply and send the next request's headers."""
 
     connections: int = 32_768
+    per_source: int = 4096  # So many, since a phone network puts thousands behind one address.
     step_s: float = 15.0
     idle_s: float = 30.0
 
@@ -105,6 +110,8 @@ def server_tls(pem_file: str) -> ssl.SSLContext | None:
     # A resumed session would tell us that two connections are the same person.
     context.options |= ssl.OP_NO_TICKET
     context.num_tickets = 0
+    # Otherwise asyncio sets 256 kB aside for each caller, before that has said anything.
+    asyncio.sslproto.SSLProtocol.max_size = _PIECE_BYTES
     try:
         context.load_cert_chain(pem_file)
     except OSError:
@@ -133,26 +140,35 @@ async def serve_on(
     tls: ssl.SSLContext | None = None,
     limits: Limits | None = None,
 ) -> AsyncIterator[None]:
-    server = _Server(routes, limits or Limits())
-    handshake_s = server.limits.step_s if tls else None
-    accepting = await asyncio.get_running_loop().create_server(
-        server, sock=listener, ssl=tls, ssl_handshake_timeout=handshake_s, backlog=BACKLOG
-    )
+    server, loop = _Server(routes, limits or Limits(), tls), asyncio.get_running_loop()
+    listener.setblocking(False)
+    loop.add_reader(listener, server.answer, listener)
     sweeper = asyncio.create_task(server.sweep())
     try:
         yield
     finally:
-        accepting.close()
+        loop.remove_reader(listener)
+        listener.close()
         sweeper.cancel()
-        server.cut_off(math.inf)
-        await server.shutdown(timeout=0.1)
+        await server.dismiss_all()
+
+
+@dataclass(eq=False, slots=True, repr=False)
+class _Connection:
+    source: int  # a hash, the same for all of one caller's addresses
+    deadline_s: float
+    abort: Callable[[], None]
 
 
 class _Server(web.Server):
     """Each connection has one deadline, moved as it makes progress. That catches slow headers,
-    slow bodies and slow readers alike, and costs a request no timer."""
+    slow bodies and slow readers alike, and costs a request no timer.
 
-    def __init__(self, routes: Sequence[Route], limits: Limits) -> None:
+    It accepts connections itself, so that they count before their handshake. When it is full, a
+    newcomer takes the place of the oldest connection of whoever has the most.
+    """
+
+    def __init__(self, routes: Sequence[Route], limits: Limits, tls: ssl.SSLContext | None) -> None:
         super().__init__(
             self._handle,
             access_log=None,
@@ -165,44 +181,97 @@ class _Server(web.Server):
         )
         self.limits = limits
         self._routes = {(route.method, route.path): route for route in routes}
-        self._deadlines: dict[web.RequestHandler, float] = {}
-        self._transports: dict[web.RequestHandler, asyncio.Transport] = {}
+        self._tls = tls
+        self._open: dict[web.RequestHandler, _Connection] = {}
+        self._by_source: dict[int, dict[web.RequestHandler, None]] = {}  # each one's oldest first
+        self._greediest = 0  # It may have been overtaken since the last sweep.
+        self._handshakes: set[asyncio.Task[None]] = set()
+
+    def answer(self, listener: socket.socket) -> None:
+        with suppress(OSError):  # nobody else is waiting, or no descriptor is free
+            for _ in range(_ACCEPTS_PER_TURN):
+                caller, (host, *_port) = listener.accept()
+                self._admit(caller, _source_of(host))
 
     def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
         super().connection_made(handler, transport)
-        if len(self._deadlines) >= self.limits.connections:
+        transport.set_write_buffer_limits(_PIECE_BYTES)
+        if connection := self._open.get(handler):
+            connection.abort = transport.abort
+            self._allow(handler, self.limits.step_s)
+        else:
             transport.abort()
-            return
-        self._transports[handler] = transport
-        self._deadlines[handler] = self._loop.time() + self.limits.step_s
 
     def connection_lost(
         self, handler: web.RequestHandler, exc: BaseException | None = None
     ) -> None:
         super().connection_lost(handler, exc)
-        self._deadlines.pop(handler, None)
-        self._transports.pop(handler, None)
+        self._forget(handler)
 
     async def sweep(self) -> None:
         while True:
             await asyncio.sleep(self.limits.step_s / 8)
-            self.cut_off(self._loop.time())
+            now_s = self._loop.time()
+            for handler in [each for each, it in self._open.items() if it.deadline_s <= now_s]:
+                self._cut_off(handler)
+            self._greediest = max(self._by_source, key=self._held_by, default=0)
 
-    def cut_off(self, now: float) -> None:
+    async def dismiss_all(self) -> None:
+        for handler in list(self._open):
+            self._cut_off(handler)
+        await asyncio.gather(*self._handshakes)
+        await self.shutdown(timeout=0.1)
+
+    def _admit(self, caller: socket.socket, source: int) -> None:
+        is_full = len(self._open) >= self.limits.connections
+        share = self._held_by(self._greediest) - 1 if is_full else self.limits.per_source
+        if self._held_by(source) >= share:
+            caller.close()
+            return
+        if is_full:
+            self._cut_off(next(iter(self._by_source[self._greediest])))
+        handler, deadline_s = self(), self._loop.time() + self.limits.step_s
+        self._open[handler] = _Connection(source, deadline_s, partial(_shut, caller))
+        self._by_source.setdefault(source, {})[handler] = None
+        self._greediest = max(self._greediest, source, key=self._held_by)
+        task = self._loop.create_task(self._shake_hands(caller, handler))
+        self._handshakes.add(task)
+        task.add_done_callback(self._handshakes.discard)
+
+    async def _shake_hands(self, caller: socket.socket, handler: web.RequestHandler) -> None:
+        try:
+            await self._loop.connect_accepted_socket(lambda: handler, caller, ssl=self._tls)
+        except OSError:
+            self._forget(handler)
+
+    def _held_by(self, source: int) -> int:
+        return len(self._by_source.get(source, ()))
+
+    def _cut_off(self, handler: web.RequestHandler) -> None:
         # Closing would wait for a slow reader to take what is buffered.
-        for handler in [each for each, deadline in self._deadlines.items() if deadline <= now]:
-            self._transports[handler].abort()
+        self._open[handler].abort()
+        self._forget(handler)
+
+    def _forget(self, handler: web.RequestHandler) -> None:
+        if connection := self._open.pop(handler, None):
+            del self._by_source[connection.source][handler]
+            if not self._by_source[connection.source]:
+                del self._by_source[connection.source]
 
     def _allow(self, handler: web.RequestHandler, time_s: float) -> None:
-        if handler in self._deadlines:
-            self._deadlines[handler] = self._loop.time() + time_s
+        if connection := self._open.get(handler):
+            connection.deadline_s = self._loop.time() + time_s
 
-    async def _handle(self, request: web.BaseRequest) -> web.Response:
+    async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
         self._allow(request.protocol, self.limits.step_s)
         reply = await self._reply(request)
         self._allow(request.protocol, self.limits.idle_s)
         headers = {**_HEADERS, **reply.headers, "Content-Type": reply.content_type}
-        return web.Response(body=reply.body, status=reply.status, headers=headers)
+        if len(reply.body) <= _PIECE_BYTES:
+            return web.Response(body=reply.body, status=reply.status, headers=headers)
+        response = web.StreamResponse(status=reply.status, headers=headers)
+        await _write_in_pieces(request, response, reply.body)
+        return response
 
     async def _reply(self, request: web.BaseRequest) -> Reply:
         if request.method == "OPTIONS":
@@ -220,6 +289,30 @@ class _Server(web.Server):
         authorization = request.headers.get("Authorization", "")
         accepts_gzip = "gzip" in request.headers.get("Accept-Encoding", "")
         return await answer(route, Request(path, body, authorization, accepts_gzip))
+
+
+def _source_of(host: str) -> int:
+    """One subscriber may have a whole /48 of IPv6 addresses."""
+    is_ipv4 = "." in host  # perhaps mapped into IPv6
+    return hash(host if is_ipv4 else socket.inet_pton(socket.AF_INET6, host.partition("%")[0])[:6])
+
+
+def _shut(caller: socket.socket) -> None:
+    """Ends a handshake, whose transport then closes the socket."""
+    with suppress(OSError):
+        caller.shutdown(socket.SHUT_RDWR)
+
+
+async def _write_in_pieces(
+    request: web.BaseRequest, response: web.StreamResponse, body: bytes
+) -> None:
+    """A transport copies all that it cannot send, so a caller that never reads gets little."""
+    response.content_length = len(body)
+    with suppress(ConnectionError):
+        await response.prepare(request)
+        for start in range(0, len(body), _PIECE_BYTES):
+            await response.write(body[start : start + _PIECE_BYTES])
+            await request.writer.drain()
 
 
 async def _read_body(request: web.BaseRequest, max_bytes: int) -> bytes | Reply:

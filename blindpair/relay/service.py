@@ -8,10 +8,10 @@ import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from functools import partial
+from functools import lru_cache, partial
 from http import HTTPStatus
 
-from blindpair.base.codec import encode
+from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.http import Reply, Request, Route
@@ -94,10 +94,10 @@ class Relay:
 
     async def _mirror(self, _: Request) -> Reply:
         """A download shows that a client is online, which only a relay is meant to know."""
-        return Reply(encode(self._roster().signed), "application/octet-stream")
+        return Reply(_encoded(self._roster().signed), "application/octet-stream")
 
     async def _certificate(self, _: Request) -> Reply:
-        return Reply(encode(self._roster().signed.certificate), "application/octet-stream")
+        return Reply(_encoded(self._roster().signed.certificate), "application/octet-stream")
 
     async def _relay(self, request: Request) -> Reply:
         gateway = _named_gateway(self._roster(), request.path)
@@ -160,6 +160,12 @@ class Relay:
         except (Refused, Unavailable):
             return _NO_ANSWER
         return Reply(response, ohttp.RESPONSE_TYPE)
+
+
+@lru_cache(maxsize=4)
+def _encoded(message: Message) -> bytes:
+    """One copy for all callers, however slowly they read it."""
+    return encode(message)
 
 
 def _named_gateway(roster: Roster, path: str) -> Machine | None:

@@ -11,7 +11,7 @@ import pytest
 
 from blindpair.base.errors import Refused, Unavailable
 from blindpair.net.calls import Caller, Rejected
-from blindpair.net.http import Limits, Reply, Request, Route, serve, server_tls
+from blindpair.net.http import Limits, Reply, Request, Route, _source_of, serve, server_tls
 from tests.support.web import PATIENCE_S, exchange, raw_post, raw_reply, recorder, self_signed
 
 TYPE = "test/bytes"
@@ -170,6 +170,21 @@ async def test_connections_beyond_the_limit_are_dropped() -> None:
             await reader.readuntil(b"\r\n\r\n")
             with pytest.raises(Unavailable):
                 await post(port)
+
+
+async def test_one_address_has_a_limit_of_its_own() -> None:
+    request = raw_post("/echo", TYPE, b"")
+    async with serve("127.0.0.1", 0, ROUTES, limits=Limits(per_source=1)) as port:
+        with socket.create_connection(("127.0.0.1", port)):
+            with pytest.raises(Unavailable):
+                await post(port)
+            assert (await exchange(port, request, source="127.0.0.2"))[0] == 200
+
+
+def test_the_ipv6_addresses_of_one_subscriber_count_as_one() -> None:
+    assert _source_of("2001:db8:1:2::3") == _source_of("2001:db8:1:ff::9")
+    others = ("2001:db8:1::", "2001:db8:2::", "::ffff:192.0.2.1", "::ffff:192.0.2.2", "fe80::1%lo")
+    assert len(set(map(_source_of, others))) == len(others)
 
 
 async def test_tls_is_served_and_verified(tmp_path: Path) -> None:

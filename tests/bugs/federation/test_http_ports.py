@@ -13,7 +13,7 @@ from blindpair.ops.roles import allow_many_files
 from blindpair.protocol.roster import MAX_ROSTER_BYTES
 from blindpair.relay.service import Relay
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
+from tests.support.web import PATIENCE_S, self_signed
 
 
 def resident_mb() -> int:
@@ -29,9 +29,8 @@ async def connect(stack: contextlib.ExitStack, port: int) -> socket.socket:
     return caller
 
 
-@known_bug("F14", "")
 async def test_callers_that_ask_for_the_roster_and_never_read_cost_little() -> None:
-    """Each gets a copy of its own, for 30 s, and 32,768 are let in."""
+    """Each may stay for 30 s, and 32,768 are let in, so none may get a copy of its own."""
     allow_many_files()
     roster = Federation().populate(2500).roster()
     async with (
@@ -48,7 +47,6 @@ async def test_callers_that_ask_for_the_roster_and_never_read_cost_little() -> N
     assert grown_mb < 100
 
 
-@known_bug("F14", "")
 async def test_one_address_cannot_take_every_connection() -> None:
     """The limit is lowered from 32,768 only to make the test quick."""
     roster, limits = Federation().populate(8).roster(), http.Limits(connections=500)
@@ -65,3 +63,24 @@ async def test_one_address_cannot_take_every_connection() -> None:
                 url = f"http://127.0.0.1:{port}/roster"
                 served = bool(await member.get(url, timeout_s=5, max_bytes=MAX_ROSTER_BYTES))
     assert served
+
+
+async def test_callers_that_never_begin_their_handshake_count_and_cost_little(
+    tmp_path: Path,
+) -> None:
+    allow_many_files()
+    roster, limits = Federation().populate(8).roster(), http.Limits(connections=1000)
+    trusting, tls = self_signed(tmp_path / "tls.pem"), http.server_tls(str(tmp_path / "tls.pem"))
+    async with (
+        Caller("127.0.0.2", trusting) as member,
+        http.serve("127.0.0.1", 0, Relay(member, lambda: roster).routes(), tls, limits) as port,
+    ):
+        gc.collect()
+        before_mb = resident_mb()
+        with contextlib.ExitStack() as stack:
+            for _ in range(2 * limits.connections):
+                last = await connect(stack, port)
+            url = f"https://127.0.0.1:{port}/roster"
+            assert await member.get(url, timeout_s=PATIENCE_S, max_bytes=MAX_ROSTER_BYTES)
+            assert resident_mb() - before_mb < 100
+            assert last.recv(1) == b""  # It was turned away.

@@ -10,15 +10,13 @@ export interface Contents {
   readonly credits: readonly Credit[];
   /** It may have been paid for. */
   readonly pending: Draw | null;
-  /** The latest that was drawn under. */
-  readonly keyEpoch: number;
 }
 
 export class Purse {
   #contents: Contents;
 
   constructor(code: string) {
-    this.#contents = { code, credits: [], pending: null, keyEpoch: 0 };
+    this.#contents = { code, credits: [], pending: null };
   }
 
   read(): Contents {

@@ -1,11 +1,10 @@
 /**
- * A member's tokens. A page that keeps nothing loses its unspent ones, so it draws one at a time.
+ * A member's tokens. The page keeps nothing, and loses its unspent ones, so it draws one at a time.
  *
  * A draw is saved before it is sent, and deleted in the same write that saves its token. So a
  * draw whose reply was lost is sent again, to any issuer, and the ledger charges for it only once.
  */
 
-import { equalBytes, item } from "../base/bytes.ts";
 import { BadInput, BlindpairError, expected, Refused, Unavailable } from "../base/errors.ts";
 import { Keyring } from "../protocol/keyring.ts";
 import type { Roster } from "../protocol/roster.ts";
@@ -41,7 +40,7 @@ export class Wallet {
     return wasShort;
   }
 
-  /** The oldest tokens, which nobody else gets. Draws only if another tab has just taken them. */
+  /** The oldest tokens, which nobody else gets. */
   async take(roster: Roster, count: number): Promise<Credit[]> {
     await this.topUp(roster, count);
     const contents = this.#unexpired(roster);
@@ -57,9 +56,6 @@ export class Wallet {
 
   #unexpired(roster: Roster): Contents {
     const [contents, ring] = [this.#purse.read(), new Keyring(roster.listing.publication)];
-    // By an old roster, the tokens that another tab drew under a new key would look expired.
-    if (ring.keyEpoch < contents.keyEpoch)
-      throw new Unavailable("the roster is older than the wallet's tokens");
     const credits = contents.credits.filter(({ token }) => ring.find(token.keyId));
     const pending = contents.pending && ring.find(contents.pending.keyId) ? contents.pending : null;
     return { ...contents, credits, pending };
@@ -76,24 +72,18 @@ export class Wallet {
   async #drawOne(roster: Roster): Promise<void> {
     const ring = new Keyring(roster.listing.publication);
     const draw = this.#unexpired(roster).pending ?? (await ring.current.newDraw(1));
-    this.#purse.write({ ...this.#purse.read(), pending: draw, keyEpoch: ring.keyEpoch });
+    this.#purse.write({ ...this.#purse.read(), pending: draw });
     try {
-      this.#settle(
-        draw,
-        await this.#fromAnyIssuer(roster, ring.find(draw.keyId) ?? ring.current, draw),
-      );
+      this.#settle(await this.#fromAnyIssuer(roster, ring.find(draw.keyId) ?? ring.current, draw));
     } catch (error) {
       // Every issuer said so, and the ledger says it only of a draw that is not paid for.
-      if (error instanceof OutOfCredit) this.#settle(draw, []);
+      if (error instanceof OutOfCredit) this.#settle([]);
       throw error;
     }
   }
 
-  /** Another tab may have finished the same draw, and its tokens must not be counted twice. */
-  #settle(draw: Draw, drawn: readonly Credit[]): void {
+  #settle(drawn: readonly Credit[]): void {
     const contents = this.#purse.read();
-    const mark = ({ blanks }: Draw) => item(blanks, 0).blinded;
-    if (!contents.pending || !equalBytes(mark(contents.pending), mark(draw))) return;
     this.#purse.write({ ...contents, credits: [...contents.credits, ...drawn], pending: null });
   }
 

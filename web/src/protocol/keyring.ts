@@ -7,16 +7,14 @@ import { TokenKey } from "./tokens.ts";
 
 export class Keyring {
   readonly #keys: readonly TokenKey[];
-  /** The key to draw under, and its number. */
+  /** The key to draw under. */
   readonly current: TokenKey;
-  readonly keyEpoch: number;
 
   constructor(publication: Publication) {
     this.#keys = publication.tokenKeys.map((encoded) => new TokenKey(encoded));
     const current = this.#keys.at(-1);
     if (!current) throw new Unavailable("the federation has published no token key");
     this.current = current;
-    this.keyEpoch = publication.tokenKeyFloor + this.#keys.length - 1;
   }
 
   find(keyId: Id): TokenKey | undefined {
