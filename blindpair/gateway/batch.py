@@ -55,6 +55,7 @@ class Queue:
         self._ready: list[Attempt] = []
         self._held_back: list[Attempt] = []
         self._restarting: list[Attempt] = []
+        self._started = 0  # since the last boundary
         self._batch_sizes: list[int] = []
         self.is_jammed = False  # Restarts are waiting, and most places for them are taken.
         self.usual_size = 0
@@ -85,8 +86,13 @@ class Queue:
             (self._held_back if is_restart else self._ready).append(attempt)
             if not was_frozen:
                 self.longest_wait_s = max(self.longest_wait_s, now_s - attempt.queued_at_s)
-        self._count(len(self._arrivals))
         self._arrivals.clear()
+        self._count(self._started)
+        self._started = 0
+
+    def count_start(self) -> None:
+        """Only an attempt that the ledger has counted is company. A spent token can queue too."""
+        self._started += 1
 
     def release(self, volunteers: int) -> list[Attempt]:
         """All that were gathered, except for the restarts that find no place."""

@@ -21,6 +21,7 @@ from blindpair.gateway.batch import Accounts, Queue, Save
 from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.health import Health, Volunteer
 from blindpair.gateway.messages import Delivery, Report
+from blindpair.gateway.strikes import Strikes
 from blindpair.ledger import meter
 from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import PAD_MULTIPLE
@@ -58,6 +59,7 @@ _REASONS = {
     meter.Refusal.EXPIRED: Reason.TOKEN_EXPIRED,
 }
 _FOR_CHEATING = (Removal.SUSPENDED, Removal.EVICTED)
+_A_CLIENT_CAN_CAUSE = (Outcome.BAD_ENVELOPE, Outcome.ABANDONED, Outcome.STALE)
 _POINTS = {
     Outcome.SILENT: health.STALL,
     Outcome.MISBEHAVED: health.BREACH,
@@ -100,6 +102,7 @@ class Core:
         # The run before is still honoured, so that no client sees it change while it submits.
         self._earlier_run = self._run
         self._earlier_refusals: dict[bytes, Refusal] = {}
+        self._strikes = Strikes()
         self._lopsided: dict[Attempt, None] = {}  # One host's output is far ahead of the other's.
         self._effects: list[Effect] = []
         # What a poll sets off waits for the boundary. If it left at once, a member who also
@@ -269,6 +272,8 @@ class Core:
     def _vet_question(
         self, token: TokenId, submit: Submit, now_s: float
     ) -> list[Volunteer] | Refusal:
+        if reason := self._strikes.bar(token.handle, now_s):
+            return self._refusal(reason)
         # The ledger would refuse this too, but only after the later attempt had been given up.
         latest = self._queued.get(token.handle) or self._newest.get(token.handle)
         if latest and submit.number <= latest.name.number:
@@ -294,9 +299,11 @@ class Core:
     def _enqueue(self, attempt: Attempt) -> None:
         if waiting := self._queued.get(attempt.token.handle):
             self._refuse(waiting, Reason.STALE)
+            self._strikes.note(attempt.token.handle, Reason.STALE, attempt.queued_at_s)
+        else:
+            self.admission.count_start()
         self._queued[attempt.token.handle] = self.attempts[attempt.manifest] = attempt
         self.in_flight[attempt] = None
-        self.admission.count_start()
         earlier = self._newest.get(attempt.token.handle)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
         is_own_doing = earlier is not None and _was_left_by_choice(earlier)
@@ -344,20 +351,23 @@ class Core:
         attempt.vacate(seat)
         if ended.outcome is Outcome.FINISHED:
             return
+        member = attempt.committee.members[seat]
         if attempt.state is State.RUNNING:
             attempt.was_declined = ended.outcome in (Outcome.FULL, Outcome.DECLINED)
         if ended.outcome is Outcome.FULL:
             attempt.members[seat].said_full = True
         elif ended.outcome is Outcome.DECLINED:
-            self.health.note_decline(attempt.committee.members[seat], attempt.epoch, now_s)
+            self.health.note_decline(member, attempt.epoch, now_s)
         elif ended.outcome is Outcome.DISPUTED:
             # Two dealers can cause it, and must not be able to close every pair.
             self.health.note_failure(attempt.committee.members, health.BREACH, now_s)
         elif ended.outcome in _POINTS:
             couple = attempt.couple(seat, ended.suspect)
             self.health.note_failure(couple, _POINTS[ended.outcome], now_s)
+        elif attempt.state is State.RUNNING and ended.outcome in _A_CLIENT_CAN_CAUSE:
+            self.health.note_doubt(member, now_s)
         elif attempt.state is State.RUNNING:
-            self.health.note_failure([attempt.committee.members[seat]], health.QUIT, now_s)
+            self.health.note_failure([member], health.QUIT, now_s)
         is_unsound = ended.outcome is Outcome.BAD_ENVELOPE
         ending = Ending.BAD_ENVELOPE if is_unsound else Ending.MEMBER_QUIT
         self._fail(attempt, ending, now_s)
@@ -403,10 +413,12 @@ class Core:
         for attempt, refusal in self.accounts.saved(results):
             if refusal and not attempt.ordinal:
                 self._refuse(attempt, _REASONS[refusal])
+                self._strikes.note(attempt.token.handle, _REASONS[refusal], now_s)
             elif refusal:
                 self._effects += self._withdraw(attempt, Ending.REPLACED)
             elif attempt.state is State.COUNTING:
                 attempt.state = State.RUNNING
+                self.queue.count_start()
                 for member, seat in attempt.seats.items():
                     self._effects.append(Send(member, Run(attempt.question.part(seat))))
 
@@ -482,6 +494,8 @@ class Core:
         """What it has produced can still be fetched."""
         if attempt.state is State.QUEUED:
             self._refuse(attempt, Reason.UNAVAILABLE)
+            if ending is Ending.LATE:
+                self._strikes.note(attempt.token.handle, Reason.STALE, now_s)
         elif attempt.state is not State.ENDED:
             attempt.offers_from_s = self.queue.offers_from_s(now_s)
             self._effects += self._end(attempt, ending)

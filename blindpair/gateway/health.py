@@ -7,6 +7,7 @@ has no part in suspending anyone.
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import product
 
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, NONCE_LIFE_S, AdvertisedCapacity
@@ -62,7 +63,9 @@ class Volunteer:
 
 Hosts = tuple[bytes, bytes]
 Pair = tuple[Volunteer, Volunteer]
-_Name = frozenset[bytes] | tuple[bytes, int]  # one, two or all members, or one in one epoch
+# A circuit is of one, two or all members; or of one's declines in an epoch, or of its doubts.
+_Name = frozenset[bytes] | tuple[bytes, int | str]
+_DOUBTS = "doubts"
 
 
 @dataclass(slots=True)
@@ -93,7 +96,7 @@ class Health:
         volunteer.heard_at_s = now_s
         volunteer.said_full = False
 
-    def members(self, committee: Committee, now_s: float, epoch: int = 0) -> list[Volunteer] | None:
+    def members(self, committee: Committee, now_s: float, epoch: int) -> list[Volunteer] | None:
         """By `Seat`, if all four take work. Whether they have room is another matter."""
         known = map(self.volunteers.get, committee.members)
         members = [each for each in known if each and each.takes_work(now_s)]
@@ -109,6 +112,18 @@ class Health:
     def note_decline(self, member: bytes, epoch: int, now_s: float) -> None:
         """It would decline the next too. But it may lack only that epoch's roster or model."""
         self._add_points((member, epoch), _POINTS_TO_OPEN, now_s)
+
+    def note_doubt(self, member: bytes, now_s: float) -> None:
+        """It gave work up for a reason that a client can bring about, as with an unsound envelope.
+
+        So the rest never doubles, and what led to one is forgotten once that is over.
+        """
+        name = (member, _DOUBTS)
+        if (circuit := self._circuits.get(name)) and circuit.points >= _POINTS_TO_OPEN:
+            if circuit.is_open(now_s):
+                return
+            del self._circuits[name]
+        self._add_points(name, QUIT, now_s)
 
     def _add_points(self, name: _Name, points: int, now_s: float) -> None:
         circuit = self._circuits.setdefault(name, _Circuit(points, now_s))
@@ -142,5 +157,5 @@ def _circuit_names(committee: Committee, epoch: int) -> list[_Name]:
         frozenset(committee.members),
         *map(frozenset, committee.couples),
         *(frozenset([key]) for key in committee.members),
-        *((key, epoch) for key in committee.members),
+        *product(committee.members, (epoch, _DOUBTS)),
     ]

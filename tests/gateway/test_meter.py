@@ -262,3 +262,30 @@ def test_a_question_whose_debit_went_unanswered_is_never_called_free(for_s: floa
     assert len(meter.entries) == 1
     assert not person.is_refused
     assert person.is_answered or meter.balance == 300 + SPARE_TOKENS
+
+
+@pytest.mark.parametrize("excuse", [Outcome.DECLINED, Outcome.FULL])
+def test_an_attempt_that_never_ran_is_not_one_of_the_eight(excuse: Outcome) -> None:
+    world = Rehearsal(volunteers=40)
+    world.set_pace(0.005)
+    for volunteer in world.volunteers.values():
+        volunteer.excuse = excuse
+    person = world.ask()
+    world.run_until(lambda: len(person.attempts) > MAX_ATTEMPTS or person.request.is_over)
+    for volunteer in world.volunteers.values():
+        volunteer.excuse = None
+    world.finish()
+    [meter] = world.ledger.meters.values()
+    assert person.is_answered
+    assert (len(meter.entries), meter.attempts) == (MAX_ATTEMPTS + 1, 1)
+
+
+def test_a_member_that_declines_gets_no_more_of_that_epoch_for_a_while() -> None:
+    world = Rehearsal()
+    committee, epoch = world.draw_committee(), world.roster.epoch
+    world.volunteers[committee.dealers[0]].excuse = Outcome.DECLINED
+    person = world.ask(committee=committee)
+    world.run(10)
+    assert len(person.attempts) == 1
+    assert not world.core.health.members(committee, world.now_s, epoch)
+    assert world.core.health.members(committee, world.now_s, epoch + 1)

@@ -85,7 +85,9 @@ def test_volunteers_that_stall_together_keep_their_work(stall_s: float, attempts
     world.finish()
     assert all(person.is_answered and len(person.attempts) <= attempts for person in people)
     committees = [person.attempts[0].committee for person in people]
-    assert all(world.core.health.members(each, world.now_s) for each in committees)
+    assert all(
+        world.core.health.members(each, world.now_s, world.roster.epoch) for each in committees
+    )
     world.run(30)  # for their pace to be forgotten
     later = crowd(world, count=12, tokens=16, pace_s=0.02)
     world.finish()
@@ -282,7 +284,9 @@ def test_a_gateway_blames_no_pair_for_its_own_cut() -> None:
         volunteer.is_awake = True
     world.run(2)
     committees = [person.attempts[0].committee for person in people]
-    assert all(world.core.health.members(each, world.now_s) for each in committees)
+    assert all(
+        world.core.health.members(each, world.now_s, world.roster.epoch) for each in committees
+    )
 
 
 def test_no_newcomer_starts_ahead_of_restarts_that_wait_for_a_place() -> None:

@@ -1,20 +1,20 @@
 """A token that the ledger will refuse must not count as load, company or a booked seat.
 
-A gateway checks only a token's signature, and never remembers that the ledger called it spent.
-Each submission raises `Admission.load`, enters the announced anonymity set and holds four seats
-until its batch is answered. So whoever keeps old tokens can do all this for nothing, for weeks.
+A gateway can check only a token's signature, which stays good for weeks after the token is spent.
 """
 
 import os
 from itertools import count
 from typing import Any
 
+import pytest
+
 from blindpair.client.attempt import Attempt, Query
 from blindpair.client.shortlist import Choice
+from blindpair.gateway.strikes import BARRED_S, MOST_STRIKES
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Offer, Poll, Submit
 from blindpair.protocol.privacy_pass import Credit
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Rehearsal
 from tests.support.stand_ins import round_trip_ms_for
 
@@ -31,11 +31,13 @@ def spent_tokens(world: Rehearsal, how_many: int) -> list[Credit]:
     return [person.request.credit for person in people]
 
 
-def submit(world: Rehearsal, credit: Credit, committee: Committee | None = None) -> None:
+def submit(
+    world: Rehearsal, credit: Credit, committee: Committee | None = None, left_s: int = 88
+) -> None:
     choice = Choice(0, committee or world.draw_committee(), world.roster, world.now_s)
     query, offer = Query(world.model, "x", 1, 16), Offer((bytes(8),) * 4)
     question = Attempt(query, "", choice, offer, credit.holder, os.urandom(32)).question
-    step = Submit(credit.token, next(_numbers), question, 88, True)
+    step = Submit(credit.token, next(_numbers), question, left_s, True)
     world.core.poll(credit.holder.public, Poll(step=step), world.now_s)
 
 
@@ -46,7 +48,6 @@ def run_with(world: Rehearsal, time_s: float, after_each_batch: Any) -> None:
             after_each_batch()
 
 
-@known_bug("G2", "")
 def test_one_spent_token_does_not_inflate_the_anonymity_set() -> None:
     """From 16, pages stop lingering and scatter, and `wait_for_anonymity_set` lets people ask."""
     world = Rehearsal()
@@ -55,7 +56,6 @@ def test_one_spent_token_does_not_inflate_the_anonymity_set() -> None:
     assert world.core.status.size <= 1, f"nobody is asking, yet it announces {world.core.status}"
 
 
-@known_bug("G2", "")
 def test_one_spent_token_does_not_have_newcomers_refused() -> None:
     def refused(floods: bool) -> int:
         world = Rehearsal(seats=20)
@@ -72,7 +72,6 @@ def test_one_spent_token_does_not_have_newcomers_refused() -> None:
     assert refused(floods=True) == 0
 
 
-@known_bug("G2", "")
 def test_spent_tokens_hold_no_seats() -> None:
     """One for each seat. It costs nothing, so it can go on until the token key is retired."""
     world = Rehearsal()
@@ -87,3 +86,25 @@ def test_spent_tokens_hold_no_seats() -> None:
     run_with(world, 30, lambda: [*map(submit, [world] * 24, tokens, committees)])
     refused = sum(person.is_refused for person in people)
     assert refused == 0, f"{refused} of 20 were refused by a network that did no work"
+
+
+def test_nor_do_many_spent_tokens_inflate_the_anonymity_set_before_they_are_barred() -> None:
+    world = Rehearsal(seats=20)
+    credits, sizes = spent_tokens(world, 20), set[int]()
+    world.run(-(world.now_s + 1.5) % 15)  # to where the next ten batches are counted
+    for _ in range(30):
+        run_with(world, 1.5, lambda: [submit(world, each) for each in credits])
+        sizes.add(world.core.status.size)
+    assert sizes == {0}
+
+
+@pytest.mark.parametrize("left_s", [0, 88])
+def test_a_token_that_comes_to_nothing_is_queued_once_in_ten_minutes(left_s: int) -> None:
+    """Without time, it is refused before the ledger is asked."""
+    world, queued = Rehearsal(), []
+    [credit] = spent_tokens(world, 1)
+    for _ in range(int(BARRED_S / 3) + 30):
+        submit(world, credit, left_s=left_s)
+        queued.append(len(world.core.in_flight))
+        world.run(3)
+    assert sum(queued) == MOST_STRIKES + 1

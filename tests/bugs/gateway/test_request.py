@@ -67,7 +67,7 @@ def test_on_a_quiet_day_a_retry_is_moved_off_a_slow_pair_too() -> None:
 
 
 def test_an_amendment_that_shortens_the_deadline_fails_no_answer_under_way() -> None:
-    """The client keeps its first deadline. A retry in the new epoch is then called malformed."""
+    """The client keeps its first deadline, even for a retry in the new epoch."""
     world = Rehearsal()
     world.set_pace(0.1)
     person = midway(world)
@@ -84,12 +84,15 @@ def test_an_amendment_that_shortens_the_deadline_fails_no_answer_under_way() -> 
     assert person.is_answered, f"{person.request.error}, after {person.took_s} s"
 
 
-def test_a_refusal_stays_free_however_many_others_follow(monkeypatch: pytest.MonkeyPatch) -> None:
-    """A relay holds one copy of a submission back, and pushes its refusal out of the table.
+@pytest.mark.parametrize("others", [60, 110, 160])
+def test_a_refusal_stays_free_however_many_others_follow(
+    monkeypatch: pytest.MonkeyPatch, others: int
+) -> None:
+    """A relay holds one copy of a submission back, and tries to push its refusal out of the table.
 
     One token will do for that. The table is made smaller here only to save time.
     """
-    monkeypatch.setattr(core_module, "MAX_REFUSALS", 50, raising=False)
+    monkeypatch.setattr(core_module, "MAX_REFUSALS", 50)
     world = Rehearsal()
     person = world.ask()
     world.run_until(lambda: person.replies)
@@ -101,7 +104,7 @@ def test_a_refusal_stays_free_however_many_others_follow(monkeypatch: pytest.Mon
     assert person.is_refused
     credit, choice = mint(issuer_key()), Choice(0, world.draw_committee(), world.roster, 0)
     query, stale = Query(world.model, "x", 1, 16), Offer((b"obsolete",) * 4)
-    for _ in range(60):
+    for _ in range(others):
         question = Attempt(query, "", choice, stale, credit.holder, os.urandom(32)).question
         step = Submit(credit.token, 1, question, 88, False)
         world.core.poll(credit.holder.public, Poll(step=step), world.now_s)

@@ -15,9 +15,8 @@ from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
 
 
-@known_bug("G3", "")
 def test_unsound_envelopes_do_not_open_the_circuits_of_honest_hosts() -> None:
-    """`BAD_ENVELOPE` counts against the member that reports it, and a token has eight attempts.
+    """A client can make a member report `BAD_ENVELOPE`, and a token has eight attempts.
 
     The client spoils one host's envelope whenever that host's circuit is closed.
     """
@@ -40,7 +39,8 @@ def test_unsound_envelopes_do_not_open_the_circuits_of_honest_hosts() -> None:
     people = []
     for step in range(1, 2160):
         for each in committees:  # An ask, which is free, shows whether a circuit is closed.
-            if world.now_s >= due_at_s[each] and world.core.health.members(each, world.now_s):
+            is_closed = world.core.health.members(each, world.now_s, world.roster.epoch)
+            if world.now_s >= due_at_s[each] and is_closed:
                 spoil(each)
         world.run(STEP_S)
         if world.now_s > 60 and step % 60 == 0:

@@ -1,0 +1,248 @@
+"""Output that is made and never sent: enough is forgiven to save an answer, and no more."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.ledger.meter import (
+    MAX_ENTRIES,
+    SPARE_TOKENS,
+    Attempt,
+    Debit,
+    Meter,
+    Refusal,
+    Settle,
+    Status,
+    apply,
+    follows,
+)
+from blindpair.ledger.records import TokenId
+from blindpair.model import catalogue
+from blindpair.protocol.dispatch import Ended, Outcome, Tokens
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
+from blindpair.protocol.roster import Roster
+from tests.support.amending import amended, roster_under
+from tests.support.known_bugs import known_bug
+from tests.support.rehearsal import STEP_S, Person, Rehearsal, midway
+
+TOKEN = TokenId(0, bytes(32))
+OLD, NEW = b"o" * 32, b"n" * 32
+
+
+def name(number: int) -> Attempt:
+    return Attempt(number, bytes(8), (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32))
+
+
+def meter_of(world: Rehearsal) -> Meter:
+    [meter] = world.ledger.meters.values()
+    return meter
+
+
+def ask_on_the_token_of(world: Rehearsal, first: Person, tokens: int) -> Person:
+    again = world.ask(tokens, first.request.credit)
+    again.request._attempts = 10 * len(world.people)  # a client numbers its own submissions
+    world.run_until(lambda: again.request.is_over)
+    return again
+
+
+def sign_junk_and_quit(world: Rehearsal, manifest: bytes) -> None:
+    """Host A does so before its partner has signed anything that could contradict it."""
+    work = world.work[world.core].pop(manifest)
+    host, length = work.committee[0], world.core.attempts[manifest].length
+    junk = Tokens.signed(host.signer, manifest, 0, bytes(SEALED_TOKEN_BYTES * length))
+    world.tell(world.core, host, junk)
+    world.tell(world.core, host, Ended(manifest, Outcome.FULL))
+
+
+@pytest.mark.parametrize("loss", ["a host", "the gateway", "the gateway, unseen"])
+def test_an_answer_outlives_a_host_that_signs_junk_and_then_an_ordinary_loss(loss: str) -> None:
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.05)
+    person = world.ask()
+    world.run_until(lambda: world.work[world.core])
+    sign_junk_and_quit(world, person.attempts[0].manifest)
+    world.run_until(lambda: len(person.text) > 50)
+    assert meter_of(world).entries[0].waste == 300
+    assert meter_of(world).entries[0].debited == 0
+    if loss == "a host":
+        world.kill(world.committee_of(person)[0])
+    else:
+        person.is_cut_off = loss.endswith("unseen")
+        world.run(15 * person.is_cut_off)
+        world.cores[world.gateways[0].key] = world.new_core()
+        person.is_cut_off = False
+    world.finish()
+    assert person.is_answered
+
+
+def test_a_question_does_not_meet_a_host_that_signs_junk_twice() -> None:
+    """The other two committees are away for a while, so the client keeps naming the first."""
+    world = Rehearsal(volunteers=40)
+    person = world.ask()
+    world.run_until(lambda: world.work[world.core])
+    liars = person.attempts[0].committee.hosts
+    others = [each for each in world.volunteers.values() if each not in world.committee_of(person)]
+    for step in range(160):
+        for each in others:
+            each.is_leaving = step < 120
+            world.tell(world.core, each, each.advertise())
+        for manifest in list(world.work[world.core]):
+            if world.core.attempts[manifest].committee.hosts == liars:
+                sign_junk_and_quit(world, manifest)
+        world.run(STEP_S)
+    world.finish()
+    assert person.is_answered
+    assert [each.committee.hosts for each in person.attempts].count(liars) == 1
+
+
+def test_an_answer_outlives_two_gateways_that_each_die_with_all_of_it_unfetched() -> None:
+    world = Rehearsal()
+    person = world.ask()
+    world.run_until(lambda: person.text)
+    for entries in (1, 2):
+        world.run_until(lambda entries=entries: len(meter_of(world).entries) == entries)  # type: ignore[misc]
+        person.is_cut_off = True
+        world.run(8)
+        world.cores[world.gateways[0].key] = world.new_core()
+        person.is_cut_off = False
+    world.finish()
+    assert person.is_answered
+    statuses = [entry.status for entry in meter_of(world).entries]
+    assert statuses == [Status.WRITTEN_OFF, Status.WRITTEN_OFF, Status.OPEN]
+
+
+def test_a_late_settlement_changes_nothing_that_was_written_off() -> None:
+    world = Rehearsal(gateways=2)
+    person = midway(world)
+    person.is_cut_off = True
+    world.run(10)
+    world.unreachable.add(first := world.core_of(person))
+    world.without_ledger.add(first)
+    person.is_cut_off = False
+    world.run_until(lambda: len(meter_of(world).entries) == 2)
+    written_off = meter_of(world).entries[0]
+    assert (written_off.status, written_off.debited) == (Status.WRITTEN_OFF, 300)
+    world.without_ledger.clear()
+    assert world.close() == [person.attempts[-1].committee.members]
+    assert person.is_answered
+    writes = [write for _, batch in world.ledger.batches for write in batch]
+    assert any(isinstance(it, Settle) and it.attempt == written_off.attempt for it in writes)
+    assert meter_of(world).entries[0] == written_off
+
+
+@pytest.mark.parametrize("gateways", [1, 2])
+def test_a_client_cannot_have_a_living_gateways_debit_written_off(gateways: int) -> None:
+    world = Rehearsal(gateways=gateways)
+    first = world.ask()
+    world.finish()
+    for _ in range(4):
+        assert not ask_on_the_token_of(world, first, 300).text
+    assert [entry.status for entry in meter_of(world).entries] == [Status.SETTLED]
+
+
+def change_the_model(world: Rehearsal) -> None:
+    world.model = catalogue.load("small")
+    federation = world.federation
+    rules = replace(world.rules, model_name="small", model_digest=world.model.digest)
+    later = amended(federation.config, federation.groups.values(), rules=rules)
+    signed = roster_under(*later, world.listing, federation.registries)
+    world.directory.add_roster(signed)
+    world.roster = Roster(federation.config, signed)
+
+
+def test_after_a_change_of_model_a_token_pays_for_the_whole_answer_again() -> None:
+    world = Rehearsal()
+    first = world.ask()
+    world.run_until(lambda: len(first.text) > 250)
+    first.is_present = False
+    change_the_model(world)
+    assert ask_on_the_token_of(world, first, 300).is_answered
+    assert meter_of(world).model == world.model.digest
+    assert [entry.debited for entry in meter_of(world).entries] == [300, 300]
+
+
+@pytest.mark.parametrize("length", [16, 100, 300, 1000])
+def test_to_alternate_between_two_models_buys_no_more_than_twice_the_allowance(length: int) -> None:
+    meter = None
+    for number in range(8):
+        debit = Debit(TOKEN, name(number), length, length, False, (OLD, NEW)[number % 2], True)
+        if isinstance(result := apply(meter, debit), Meter):
+            meter = result
+    assert meter
+    assert result is Refusal.SPENT
+    assert 2 * length <= meter.debited <= 2 * (length + min(length, SPARE_TOKENS))
+
+
+def test_the_ledger_ends_the_same_whether_or_not_the_client_fetches() -> None:
+    def story(leaves_at: int) -> list[object]:
+        world = Rehearsal()
+        world.set_pace(0.05)
+        person = world.ask()
+        world.run_until(lambda: world.core.in_flight)
+        seen: list[object] = []
+        for step in range(520):
+            person.is_present = step < leaves_at
+            world.run(STEP_S)
+            for meter in world.ledger.meters.values():
+                seen.append([(it.debited, it.status, it.sent, it.waste) for it in meter.entries])
+        assert meter_of(world).is_closed
+        return [seen, [(at_s, [it[2:] for it in batch]) for at_s, batch in world.ledger.batches]]
+
+    assert story(0) == story(30) == story(520)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_every_record_that_writes_can_make_follows_from_all_before_it(seed: int) -> None:
+    dice, history = Random(seed), list[Meter | None]([None])
+    for step in range(200):
+        attempt = name(step // 4 - dice.choice((0, 0, 0, 1, 2)) + 2)
+        a, b, c = (dice.choice((0, 0, dice.randrange(150))) for _ in range(3))
+        model = NEW if dice.random() < 0.03 else OLD
+        debit = Debit(TOKEN, attempt, a if step else 300, b, False, model, dice.random() < 0.3)
+        settle = Settle(TOKEN, attempt, a, dice.random() < 0.02, b, c, dice.random() < 0.8)
+        if isinstance(result := apply(history[-1], dice.choice((debit, settle))), Meter):
+            assert all(follows(each, result) for each in history)
+            assert all(each == result or not each or not follows(result, each) for each in history)
+            assert len(result.entries) <= MAX_ENTRIES
+            history.append(result)
+
+
+def test_a_token_buys_two_short_answers_at_most() -> None:
+    world = Rehearsal()
+    first = world.ask(16)
+    world.finish()
+    assert sum(len(ask_on_the_token_of(world, first, 16).text) for _ in range(7)) <= 16
+
+
+@known_bug("H2", "a second whole answer")
+def test_a_token_whose_answer_was_fetched_buys_no_other_if_its_gateway_restarts() -> None:
+    """The next gateway cannot tell this client from one that was cut off, and fetched nothing."""
+    world = Rehearsal()
+    first = world.ask()
+    world.finish()
+    world.cores[world.gateways[0].key] = world.new_core()
+    world.run(2)
+    assert not ask_on_the_token_of(world, first, 300).text, "it bought a second whole answer"
+
+
+@known_bug("H2", "a second whole answer")
+def test_a_token_whose_answer_was_fetched_buys_no_other_if_the_model_changes() -> None:
+    world = Rehearsal()
+    first = world.ask()
+    world.finish()
+    change_the_model(world)
+    assert not ask_on_the_token_of(world, first, 300).text, "it bought a second whole answer"
+
+
+@known_bug("N-meter-1", "buys no more")
+def test_a_client_that_was_away_for_three_minutes_continues_on_its_token() -> None:
+    """Its gateway has settled as if all had been fetched, since no write may say otherwise."""
+    world = Rehearsal()
+    person = midway(world)
+    person.is_cut_off = True
+    world.run(180)
+    person.is_cut_off = False
+    person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
