@@ -159,3 +159,11 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [L14: records with many committees stopped the fold for ever](bug-l14-the-fold-stuck.md)
 - [L10: one issuer ended or hung the others](bug-l10-one-key-ended-the-issuers.md)
 - [F14: strangers exhausted a relay's memory and connections](bug-f14-strangers-at-an-http-port.md)
+- [H1, K(b), O1, and O2 and K(h) in the meter: a paid answer died with its gateway, or with its model](bug-h1-an-answer-died-with-its-gateway.md)
+- [H2, K(a) and K(c): one token bought eight answers (bounded, and still open)](bug-h2-one-token-bought-eight-answers.md)
+- [N-meter-1: a second try that comes after two minutes can be charged again (open)](bug-n-meter-1-a-late-second-try.md)
+- [O6: attempts that members declined used up a paid token](bug-o6-declined-attempts.md)
+- [G7: a request was refused, and then charged](bug-g7-refused-and-then-charged.md)
+- [G8: an amendment that shortened the deadline killed running answers and their tokens](bug-g8-a-shorter-deadline.md)
+- [G2: spent tokens closed a gateway, and forged its anonymity set](bug-g2-spent-tokens.md)
+- [G3: six tokens shut a small network for eight minutes](bug-g3-six-tokens-shut-a-network.md)

@@ -7,7 +7,6 @@ has no part in suspending anyone.
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from itertools import product
 
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, NONCE_LIFE_S, AdvertisedCapacity
@@ -157,5 +156,6 @@ def _circuit_names(committee: Committee, epoch: int) -> list[_Name]:
         frozenset(committee.members),
         *map(frozenset, committee.couples),
         *(frozenset([key]) for key in committee.members),
-        *product(committee.members, (epoch, _DOUBTS)),
+        *((key, epoch) for key in committee.members),
+        *((key, _DOUBTS) for key in committee.members),
     ]

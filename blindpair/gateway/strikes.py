@@ -1,7 +1,8 @@
 """Credit tokens whose submissions keep coming to nothing.
 
 A spent token's signature stays good for weeks, and only the ledger can tell that it is spent. Until
-that answers, a submission holds four seats and counts as load. So a token may do that only so often.
+that answers, a submission holds four seats and counts as load.
+So a token may do that only so often.
 """
 
 from collections import OrderedDict

@@ -197,8 +197,8 @@ def test_a_conflict_stops_its_committee_but_two_dealers_cannot_close_the_pair() 
     reseated = replace(first.committee, dealers=(first.committee.dealers[0], other))
     for after_s in (0, 66):
         world.run(after_s)
-        assert not world.core.health.members(first.committee, world.now_s)
-        assert world.core.health.members(reseated, world.now_s)
+        assert not world.core.health.members(first.committee, world.now_s, world.roster.epoch)
+        assert world.core.health.members(reseated, world.now_s, world.roster.epoch)
     assert person.is_answered
 
 

@@ -90,10 +90,10 @@ def test_spent_tokens_hold_no_seats() -> None:
 
 def test_nor_do_many_spent_tokens_inflate_the_anonymity_set_before_they_are_barred() -> None:
     world = Rehearsal(seats=20)
-    credits, sizes = spent_tokens(world, 20), set[int]()
+    spent, sizes = spent_tokens(world, 20), set[int]()
     world.run(-(world.now_s + 1.5) % 15)  # to where the next ten batches are counted
     for _ in range(30):
-        run_with(world, 1.5, lambda: [submit(world, each) for each in credits])
+        run_with(world, 1.5, lambda: [*map(submit, [world] * 20, spent)])
         sizes.add(world.core.status.size)
     assert sizes == {0}
 

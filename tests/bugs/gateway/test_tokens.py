@@ -96,12 +96,9 @@ def test_an_answer_goes_on_through_a_restart_of_each_gateway_in_turn() -> None:
     assert person.is_answered, f"{person.request.error}, after {len(person.text)} of 300"
 
 
-@known_bug("K(c)", "")
+@known_bug("K(c)", "one token bought whole answers")
 def test_a_token_buys_one_answer() -> None:
-    """No accomplice is needed. Declare a long answer, never fetch it, and spend its balance.
-
-    If a token is meant to buy output tokens and not an answer, the documents must say so instead.
-    """
+    """No accomplice is needed. Declare a long answer, never fetch it, and spend its balance."""
     world, credit = Rehearsal(), mint(issuer_key())
     first = world.ask(900, credit)
     world.run_until(lambda: world.ledger.meters)

@@ -12,7 +12,7 @@ from tests.support.stand_ins import round_trip_ms_for
 
 @pytest.mark.parametrize("away_s", [15, 25])
 def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_away(away_s: float) -> None:
-    """The gateway debits on while nobody fetches. If it then dies, the token buys no more."""
+    """The gateway debits on while nobody fetches, and then cannot give that back."""
     world = Rehearsal(gateways=2)
     world.set_pace(0.1, round_trip_ms_for(0.1))
     person = midway(world)
@@ -40,9 +40,9 @@ def test_an_answer_outlives_a_gateway_that_restarts_three_times() -> None:
     assert person.is_answered, (person.request.error, person.took_s)
 
 
-@known_bug("H2", "")
+@known_bug("H2", "assert 2 == 1")
 def test_one_credit_token_buys_one_short_answer() -> None:
-    """With no accomplice, the 128 spare output tokens buy other questions' answers."""
+    """The spare output tokens must not buy another question's answer."""
     world = Rehearsal()
     first = world.ask(16)
     world.finish()
@@ -54,9 +54,9 @@ def test_one_credit_token_buys_one_short_answer() -> None:
     assert sum(person.is_answered for person in world.people) == 1
 
 
-@known_bug("H2", "")
+@known_bug("H2", "made 600 output tokens, and were paid for 600")
 def test_a_client_that_reads_from_its_own_host_gets_no_more_than_it_paid_for() -> None:
-    """It fetches nothing, so each whole answer is given back, and its committee earns nothing."""
+    """It fetches nothing, just like a client that was cut off."""
     world = Rehearsal()
     credit, made = None, 0
     for number in range(8):

@@ -66,7 +66,7 @@ def test_an_accepted_request_gets_its_90_seconds() -> None:
 
 @pytest.mark.parametrize("away_s", [6, 9])
 def test_an_answer_outlives_a_gateway_that_dies_while_its_client_is_cut_off(away_s: int) -> None:
-    """What was debited and never fetched is not given back, and soon exceeds the spare tokens."""
+    """What was debited and never fetched soon exceeds the spare tokens."""
     world = Rehearsal(gateways=2)
     world.set_pace(0.05)
     person = midway(world)
@@ -108,7 +108,7 @@ def test_a_request_that_nobody_accepted_is_told_when_to_come_back() -> None:
 
 
 def test_attempts_that_members_decline_do_not_use_up_the_credit_token() -> None:
-    """A volunteer whose clock is fast declines so, having dropped the last epoch. Each counts."""
+    """As a volunteer does that lacks the roster of their epoch."""
     world = Rehearsal(volunteers=40)
     person = world.ask()
     choices = [person.request._shortlist.choose(at, set(), world.now_s) for at in range(3)]

@@ -1,0 +1,13 @@
+# G2: spent tokens closed a gateway, and forged its anonymity set
+
+**Showed.** One spent token made an empty gateway announce an anonymity set of 16, or refuse 24 newcomers of 30. Twenty-four held every seat of twelve volunteers.
+
+**Cause.** Only the ledger knows that a token is spent. Until it answered, each submission counted as load and as company, and held four seats, however often the ledger had refused that token.
+
+**Fix.** The anonymity set counts only attempts that the ledger has counted. A submission that displaces its token's last adds no load. After eight that came to nothing by their holder's doing, a token is queued only once in ten minutes.
+
+**Tests.** `tests/bugs/gateway/test_free_flood.py`.
+
+**Cost.** The anonymity set lags by one more batch. A gateway remembers up to 100,000 tokens.
+
+**What remains.** Each spent token still holds four seats for one batch, eight times at each start of each gateway and then once in ten minutes. By arithmetic, to hold four seats all the time takes 400 tokens.

@@ -1,0 +1,13 @@
+# G3: six tokens shut a small network for eight minutes
+
+**Showed.** A client spoilt one host's envelope in each pair whenever its circuit was closed. None of 32 other people was answered.
+
+**Cause.** The honest host's report counted against it, and each further one doubled its rest, up to 300 s.
+
+**Fix.** Outcomes that a client can cause (`BAD_ENVELOPE`, `ABANDONED` and `STALE`) have a circuit of their own. Three open it for 10 s, it never doubles, and the count then starts again.
+
+**Test.** `test_unsound_envelopes_do_not_open_the_circuits_of_honest_hosts`.
+
+**Cost.** A member that always gives one of those excuses is rested for only 10 s at a time.
+
+**What remains.** A token still rests one member twice for 10 s.

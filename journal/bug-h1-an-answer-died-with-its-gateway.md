@@ -1,0 +1,29 @@
+# H1, K(b), O1, and O2 and K(h) in the meter: a paid answer died with its gateway, or with its model
+
+**Showed.** A client missed 6 s of polls and its gateway died, or its gateway restarted three times. It was told that its token bought no more, and paid again. An outside check found 26 such questions in 5,767, three of them after a change of model.
+
+**Cause.** A debit follows the committee, and only its own gateway could give back what was never fetched. The spare of 128 did not cover that, nor a whole answer under a new model.
+
+**Fix.** A recall that goes unanswered for 9 s, or an attempt under another model, [writes the earlier debits off](../docs/protocol/federation.md#the-meter). They then count only towards a second limit, of twice the allowance. The pay stays.
+A client cannot bring the first about: a living gateway settles within three batches, and withdraws any later attempt that a standing recall names before that has output.
+
+The first design limited waste alone, to one allowance. We limit waste and sent output together, to two. The bound for a cheat is the same, but an honest client survives two gateways that each die with a whole answer.
+
+**Tests.** `tests/bugs/history/test_known_gateway.py`, `tests/bugs/gateway/test_tokens.py`, `tests/bugs/outside/test_lost_answers.py` and `tests/gateway/test_waste.py`. A second toy in `tests/ledger/test_meter.py` checks in every state that a retry is counted exactly if the limits cover it.
+The trials' checker now names a question that is told to pay again while its record covers the rest, and a write-off at a gateway that was well.
+
+**Cost.**
+
+- **A new hole.** Nobody can tell what a dead gateway had sent. So a client that had its whole answer can get a second if its gateway dies, or the model changes, while the record is open. That breaks the promise that gateways hand over at most the length plus 128. Charging honest people twice was worse. `test_waste.py` has both cases as expected failures, under H2.
+- A retry behind a dead gateway waits 9 s.
+- The record's format changed. With 100 answers of 300 tokens on a made-up clock:
+
+| Seconds a token | Writes an answer, before and after | Bytes a record, before and after |
+|---|---|---|
+| 0.06 | 8.0, 8.0 | 160, 198 |
+| 0.13 | 10.0, 10.0 | 160, 198 |
+| 0.13, with a volunteer lost every 7.5 s | 11.1, 11.0 | 230, 265 |
+
+So 300 requests a second need 2,400 to 3,300 writes a second, as before. A write-off is part of a debit, and costs no write.
+
+**What remains.** An answer is still lost once committees have made twice the allowance, as with three gateways that each die with all of it unfetched. See also [N-meter-1](bug-n-meter-1-a-late-second-try.md).

@@ -1,0 +1,22 @@
+# H2, K(a) and K(c): one token bought eight answers (bounded, and still open)
+
+**Showed.** One token bought eight answers of 16 output tokens. With an accomplice as host it bought eight of 300, and the committees made 2,400 output tokens for the pay of 300.
+
+**Cause.** The spare was 128 at any length, and whatever a client had not fetched was given back, pay and all.
+
+**Fix.** The spare is no longer than the answer. Debits follow the further host, so an accomplice hides nothing by withholding its reports. A committee keeps its pay for all that both hosts signed. What was made and not sent is waste, and [all that is made](../docs/protocol/federation.md#the-meter) stays within twice the allowance.
+Since one host can now waste a whole answer by signing junk, a pair whose hosts end over 64 output tokens apart is rested for 160 s.
+
+The two cases above now give two answers each, and the second is paid for: 600 made, 600 paid.
+
+**Tests.** `tests/bugs/gateway/test_tokens.py`, `tests/gateway/test_waste.py` and the toys of `tests/ledger/test_meter.py`.
+
+**Cost.** Two hosts that each sign a whole answer of junk use up an honest token. A short answer survives fewer faults: by arithmetic, one of 16 output tokens is sure to survive only one wrong tag, or three lost gateways, where it survived seven. An honest pair is rested too if one host alone loses its gateway while the other works on. The ledger's cost is under [H1](bug-h1-an-answer-died-with-its-gateway.md).
+
+**Still open, as expected failures.**
+
+- The spare buys one short second answer. It must exist, because output that follows a wrong tag is sent in vain, and any client can claim a wrong tag.
+- An accomplice reads a second answer. To a gateway that is a client who was cut off, and to refuse it would let one bad host burn a token.
+- K(c): one long length can be spent on several short answers.
+
+Only binding a retry to its question would end these. By reading, reusing the prompt's mask would let a host of one attempt and a dealer of another read the prompt; a linear fingerprint does not bind, since the accomplice leaks its key; and commitments need 5 kB more in a poll. None was built.
