@@ -17,7 +17,7 @@ from dataclasses import dataclass
 from random import Random
 
 from blindpair.base.errors import Refused
-from blindpair.client.turns import in_turns
+from blindpair.client.turns import least_tried
 from blindpair.protocol.assignment import in_order, places_in_line
 from blindpair.protocol.config import Role
 from blindpair.protocol.polls import next_multiple
@@ -137,7 +137,7 @@ class Session:
         if self._is_early and route == self.route:
             self._slow_relays.add(route.relay.key)
             if others := [m for m in roster.serving(Role.RELAY) if m.key not in self._slow_relays]:
-                relay = self._least_tried(roster, others, self._slow_relays)
+                relay = least_tried(roster, others, self._slow_relays, self._random)
                 self.route = Route(relay, route.gateway)
 
     def _settle(self, route: Route) -> None:
@@ -158,19 +158,10 @@ class Session:
     def _pick_relay(self, roster: Roster, present: Machine | None = None) -> Machine:
         others = [m for m in roster.listed(Role.RELAY) if not present or m.key != present.key]
         if others:
-            return self._least_tried(roster, others, self._tried)
+            return least_tried(roster, others, self._tried, self._random)
         if present is None:
             raise Refused("no relay is online", _RETRY_S)
         return present
-
-    def _least_tried(self, roster: Roster, relays: list[Machine], tried: set[bytes]) -> Machine:
-        """Of a group that has not been tried, if there is one. Otherwise of any."""
-        groups = {m.group for m in roster.listed(Role.RELAY) if m.key in tried}
-        if fresh := [relay for relay in relays if relay.group not in groups]:
-            return in_turns(roster, fresh, self._random)[0]
-        group = self._random.choice(sorted({relay.group for relay in relays}))
-        own = [relay for relay in relays if relay.group == group]
-        return self._random.choice([relay for relay in own if relay.key not in tried] or own)
 
     def _pick_gateway(self, roster: Roster, present: Machine | None = None) -> Machine:
         """The most promising that has not been tried, or else any, but `present` last of all.

@@ -17,9 +17,9 @@ import { Refused } from "../base/errors.ts";
 import type { Rules } from "../protocol/config.ts";
 import { inOrder, placesInLine } from "../protocol/gateways.ts";
 import { nextMultiple } from "../protocol/polls.ts";
-import { groupOf, type Machine, type Roster } from "../protocol/roster.ts";
+import type { Machine, Roster } from "../protocol/roster.ts";
 import { shuffled, uniform } from "./chance.ts";
-import { inTurns } from "./turns.ts";
+import { leastTried } from "./turns.ts";
 
 // Silence counts once it has lasted for so many polls, or so many probes. An error counts at once.
 const PATIENCE = 2;
@@ -175,15 +175,4 @@ export class Session {
     if (!best) throw new Refused("no gateway is online", RETRY_S);
     return best;
   }
-}
-
-/** Of a group that has not been tried, if there is one. Otherwise of any. */
-function leastTried(roster: Roster, relays: Machine[], tried: Set<Id>): Machine | undefined {
-  const isTried = ({ key }: Machine) => tried.has(key);
-  const groups = new Set(roster.listed("relay").filter(isTried).map(groupOf));
-  const fresh = relays.filter((relay) => !groups.has(groupOf(relay)));
-  if (fresh.length) return inTurns(roster, fresh)[0];
-  const [group] = shuffled(new Set(relays.map(groupOf)));
-  const own = relays.filter((relay) => groupOf(relay) === group);
-  return shuffled(own, (relay) => Number(isTried(relay)))[0];
 }

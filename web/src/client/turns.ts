@@ -4,6 +4,7 @@
  * A group may enrol machines that are dead, or that lie. They must not crowd out the other groups'.
  */
 
+import type { Id } from "../base/bytes.ts";
 import { groupOf, type Machine, type Roster } from "../protocol/roster.ts";
 import { shuffled } from "./chance.ts";
 
@@ -21,4 +22,15 @@ export function inTurns(roster: Roster, machines: readonly Machine[]): Machine[]
     ranks.set(machine, 2 * turn + isRemoved(machine));
   }
   return shuffled(machines, (machine) => ranks.get(machine) ?? 0);
+}
+
+/** A relay of a group that has not been tried, if there is one. Otherwise of any. */
+export function leastTried(roster: Roster, relays: Machine[], tried: Set<Id>): Machine | undefined {
+  const isTried = ({ key }: Machine) => tried.has(key);
+  const groups = new Set(roster.listed("relay").filter(isTried).map(groupOf));
+  const fresh = relays.filter((relay) => !groups.has(groupOf(relay)));
+  if (fresh.length) return inTurns(roster, fresh)[0];
+  const [group] = shuffled(new Set(relays.map(groupOf)));
+  const own = relays.filter((relay) => groupOf(relay) === group);
+  return shuffled(own, (relay) => Number(isTried(relay)))[0];
 }
