@@ -310,17 +310,24 @@ class Player:
     def _search(self, at_s: float) -> None:
         """For the mark that is in every prompt: in memory, on disk and in the logs."""
         self._wait_until(at_s)
-        mark = f"{plan.MARK} ".encode()
+        secrets = self._secrets()
+
+        def has_secret(block: bytes) -> bool:
+            return any(secret in block for secret in secrets)
+
         holders = {
             name
             for name, process in list(self._processes.items())
-            if any(mark in block for pid in _family(process.pid) for block in _memory(pid))
+            if any(has_secret(block) for pid in _family(process.pid) for block in _memory(pid))
         }
         for path in (*self._data.rglob("*"), *self._out.glob("*.log")):
             with contextlib.suppress(OSError):
-                if path.is_file() and mark in path.read_bytes():
+                if path.is_file() and has_secret(path.read_bytes()):
                     holders.add(path.name)
         self._note("searched", holders=sorted(holders))
+
+    def _secrets(self) -> list[bytes]:
+        return [f"{plan.MARK} ".encode()]
 
     def _ask(self) -> None:
         office, rate = self._data / "office", self._setup.rate

@@ -6,6 +6,7 @@ seconds from its own start. The faults within an act overlap on purpose.
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from random import Random
 from typing import NamedTuple
 
 MACHINES = 16
@@ -32,6 +33,7 @@ GROUPS = {
     **dict.fromkeys(INVITERS, (7, ())),
 }
 GATEWAYS = ("gorse/gateway", "hazel/gateway")
+REPLICAS = ("alder/ledger", "birch/ledger", "cedar/ledger")
 LEADER = "leader"  # stands for whichever ledger replica leads at the time
 MARK = "quince-lantern-47"  # every prompt begins with it and a space, for the searches to find
 FIRST_ASK_S = 22
@@ -276,11 +278,95 @@ ACTS: dict[str, Callable[[], Schedule]] = {
 }
 
 
+# The acts below are played only when they are named, and only by rehearsal.py.
+
+
+def _unfetched() -> Schedule:
+    """Clients stop fetching for 9 s, cut off or frozen, and meanwhile one gateway dies."""
+    first, second = GATEWAYS
+    cut_off: list[Event] = [Outage(10, "cut", (ASKERS, (5, 6)), 9), Fault(18, "kill", first, 5)]
+    frozen = [Fault(50, "pause", f"asks-{seed}", 9) for seed in range(4)]
+    return Schedule(85, [*cut_off, *frozen, Fault(58, "kill", second, 5), Span(0, "bearable", 85)])
+
+
+def _three_blows() -> Schedule:
+    """The ledger's outage, both gateways' deaths and the power cut, with no overload."""
+    events: list[Event] = [
+        Outage(10, "cut", ((0,), (1,), (2,)), 15),
+        Span(13, "outage", 11),
+        *(Fault(32, "kill", gateway, 3) for gateway in GATEWAYS),
+        Outage(46, "power", (tuple(range(ASKERS[0])),), 10),
+    ]
+    return Schedule(100, [*events, Span(0, "bearable", 100)])
+
+
+def _rewinds() -> Schedule:
+    """All replicas restart, and one is rewound. Once, the only one with the last writes is late."""
+    a, b, c = REPLICAS
+    events: list[Event] = [
+        *(Fault(20, "rewind", a, 2, 15), Fault(20, "kill", b, 2), Fault(20, "kill", c, 2)),
+        Outage(50, "cut", ((2,), (0, 1)), 7),
+        *(Fault(56, "kill", a, 12), Fault(56, "rewind", b, 2, 45), Fault(56, "kill", c, 2)),
+        Span(57, "outage", 11),
+        *(Fault(100, "kill", a, 2), Fault(100, "kill", b, 2), Fault(100, "rewind", c, 2, 95)),
+    ]
+    return Schedule(130, [*events, Span(0, "bearable", 130)])
+
+
+def _second_tries() -> Schedule:
+    """The model changes while both gateways are down for longer than any deadline."""
+    deaths = [Fault(10, "kill", gateway, 80) for gateway in GATEWAYS]
+    return Schedule(125, [*deaths, Amendment(10, ("model=dictionary",))])
+
+
+def _rolling() -> Schedule:
+    """Only volunteers are restarted, politely and in turn, around a change of model."""
+    names = [volunteer(machine, number) for number in range(7) for machine in VOLUNTEERS]
+    restarts = [Fault(5 + 1.5 * turn, "restart", node) for turn, node in enumerate(names)]
+    amendment = Amendment(10, ("model=dictionary",))
+    return Schedule(100, [*restarts, amendment, Span(0, "bearable", 100)])
+
+
+def _model_alone() -> Schedule:
+    """The model changes, and nothing else happens."""
+    return Schedule(130, [Amendment(30, ("model=dictionary",)), Span(0, "bearable", 130)])
+
+
+def _chaos() -> Schedule:
+    """In each role, one node at a time suffers a random fault. At times a machine is cut off."""
+    dice = Random(1)
+    events: list[Event] = []
+    nodes = [f"{group}/{role}" for group, (_, roles) in GROUPS.items() for role in roles]
+    volunteers = [volunteer(machine, number) for number in range(4) for machine in VOLUNTEERS]
+    roles = ("ledger", "registry", "gateway", "relay", "issuer", "judge")
+    kinds = [[node for node in nodes if node.endswith(role)] for role in roles]
+    for kind in (*kinds, volunteers[::2], volunteers[1::2]):
+        at_s = dice.uniform(5, 25)
+        while at_s < 210:
+            do = dice.choice(("kill", "pause", "wipe", "rewind", "restart"))
+            for_s = dice.choice((1, 4, 12, 28))
+            events.append(Fault(at_s, do, dice.choice(kind), for_s, 4))
+            at_s += for_s + dice.uniform(14, 30) + (20 if do == "restart" else 0)
+    events += [Outage(at, "cut", _alone(dice.choice(VOLUNTEERS)), 9) for at in range(20, 220, 45)]
+    return Schedule(240, [*events, Span(0, "bearable", 240)])
+
+
+FURTHER_ACTS: dict[str, Callable[[], Schedule]] = {
+    "unfetched": _unfetched,
+    "three-blows": _three_blows,
+    "rewinds": _rewinds,
+    "second-tries": _second_tries,
+    "rolling": _rolling,
+    "model-alone": _model_alone,
+    "chaos": _chaos,
+}
+
+
 def schedule_of(acts: Iterable[str]) -> Schedule:
     """Only the first act allows for the federation's start, so any other is made to wait for it."""
     whole = Schedule()
     for name in acts:
-        act, start_s = ACTS[name](), whole.length_s
+        act, start_s = (ACTS | FURTHER_ACTS)[name](), whole.length_s
         if not start_s and name != "crashes":
             start_s = FIRST_ASK_S + 8
         whole.events += [event._replace(at_s=start_s + event.at_s) for event in act.events]

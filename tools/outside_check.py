@@ -698,9 +698,14 @@ def _reference(model: str, prompt: str, seed: int, length: int, temperature: flo
     return answer(catalogue.find(bytes.fromhex(model), Path()), prompt, seed, length, temperature)
 
 
+def read_lines(paths: Iterable[Path]) -> list[Line]:
+    """In order of time. A file's last line counts only once it is whole."""
+    texts = (text for path in paths for text in path.read_text().split("\n")[:-1])
+    return sorted(map(json.loads, texts), key=lambda line: line["at"])
+
+
 def main(paths: list[str]) -> int:
-    lines = [json.loads(line) for path in paths for line in Path(path).read_text().splitlines()]
-    record = Record(sorted(lines, key=lambda line: line["at"]))
+    record = Record(read_lines(map(Path, paths)))
     broken = judge(record, references(record))
     sys.stdout.write(json.dumps({**figures(record), "broken": broken}, indent=1) + "\n")
     return 1 if broken else 0

@@ -52,9 +52,11 @@ from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.host import Hosted
+from blindpair_lab import clock
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
+from tools import tracing
 from tools.fault_schedule import MARK
 
 _REPLAY_SHARE = 0.1
@@ -65,20 +67,22 @@ _LOOK_EVERY_S = 1.0
 _QUIT_AFTER_S = 0.02  # for its last message to leave
 _RECENT_TOKENS = 3  # so few that their meters are usually still open
 _SHORT_TOKENS = 100  # an answer that a used token's spare balance covers
-_BOOTED_AT_S = time.time() - time.monotonic()
 _resealed: set[bytes] = set()  # the manifests that were sealed without an offer
 
 app = typer.Typer(help=__doc__)
 
 
 def note(kind: str, **fields: object) -> None:
-    sys.stdout.write(json.dumps({"is": kind, "at": _now(), **fields}) + "\n")
+    sys.stdout.write(json.dumps({"is": kind, "at": clock.unix_s(), **fields}) + "\n")
     sys.stdout.flush()
 
 
-def _now() -> float:
-    """Unix time, undisturbed if this machine's clock is later set wrong."""
-    return _BOOTED_AT_S + time.monotonic()
+@app.callback()
+def options(trace: bool = False) -> None:
+    """With --trace, clients and gateways also note why they decided as they did."""
+    if trace:
+        tracing.trace_clients(note)
+        tracing.trace_gateway(note)
 
 
 class _Asker(Wallet):
@@ -244,7 +248,7 @@ def ledger(office: Path, replicas: list[str], seconds: float = 60.0) -> None:
     ends_at_s = time.monotonic() + seconds
     while time.monotonic() < ends_at_s:
         time.sleep(_LOOK_EVERY_S)
-        began = _now()
+        began = clock.unix_s()
         if (now := _read_accounts(Random().choice(replicas), office)) is not None:
             keys = known.keys() | now.keys()
             changed = {key: now.get(key) for key in keys if now.get(key) != known.get(key)}
@@ -255,7 +259,7 @@ def ledger(office: Path, replicas: list[str], seconds: float = 60.0) -> None:
 @app.command()
 def leads(office: Path, replica: str, at: float = 0.0) -> None:
     """Succeeds if that replica is the leader at that Unix time."""
-    time.sleep(max(0, at - _now()))
+    time.sleep(max(0, at - clock.unix_s()))
     with _channel(replica, office) as channel:
         status = rpc.MaintenanceStub(channel).Status(rpc.StatusRequest(), timeout=1)
     raise typer.Exit(status.leader != status.header.member_id)
@@ -287,17 +291,27 @@ def _read_accounts(replica: str, office: Path) -> dict[str, Any] | None:
     """By docs/protocol/federation.md alone, without the project's code for the ledger."""
     through_log = rpc.TxnRequest(success=[rpc.RequestOp(request_txn=rpc.TxnRequest())])
     every = rpc.RangeRequest(key=b"accounts/", range_end=b"accounts0", serializable=True)
+    found: list[Any] = []
     try:
         with _channel(replica, office) as channel:
             every.revision = rpc.KVStub(channel).Txn(through_log, timeout=2).header.revision
-            reply = rpc.KVStub(channel).Range(every, timeout=2)
+            while (reply := rpc.KVStub(channel).Range(every, timeout=2)).more:
+                found += reply.kvs
+                every.key = reply.kvs[-1].key + b"\0"
     except grpc.RpcError:
         return None
     return {
-        each.key.decode().removeprefix("accounts/"): _in_hex(msgspec.msgpack.decode(each.value[8:]))
-        for each in reply.kvs
+        each.key.decode(errors="replace").removeprefix("accounts/"): _decoded(each.value)
+        for each in (*found, *reply.kvs)
         if not each.key.startswith((b"accounts/batch", b"accounts/draw/", b"accounts/grant/"))
     }
+
+
+def _decoded(value: bytes) -> object:
+    try:
+        return _in_hex(msgspec.msgpack.decode(value[8:]))
+    except ValueError:
+        return "junk"
 
 
 def _in_hex(value: object) -> object:
@@ -312,15 +326,15 @@ def roster(relays: list[str], seconds: float = 60.0) -> None:
     listed: dict[int, set[str]] = {}
     while time.monotonic() < ends_at_s:
         time.sleep(_LOOK_EVERY_S)
-        url = Random().choice(relays) + "/roster"
+        relay = Random().choice(relays)
         with (
             contextlib.suppress(OSError, http.client.HTTPException),
-            urllib.request.urlopen(url, timeout=2) as reply,
+            urllib.request.urlopen(f"{relay}/roster", timeout=2) as reply,
         ):
-            _note_roster(reply.read(), listed)
+            _note_roster(relay, reply.read(), listed)
 
 
-def _note_roster(signed: bytes, listed: dict[int, set[str]]) -> None:
+def _note_roster(relay: str, signed: bytes, listed: dict[int, set[str]]) -> None:
     """By docs/PROTOCOL.md alone. `listed` keeps the machines of each epoch seen."""
     listing, certificate, _ = msgspec.msgpack.decode(signed)
     epoch, version, digest, strikes, couples = certificate[0]
@@ -329,7 +343,8 @@ def _note_roster(signed: bytes, listed: dict[int, set[str]]) -> None:
     separated = [[machines[position][0].hex() for position in couple] for couple in couples]
     mirrors = [machine[0].hex() for machine in machines if machine[3] == "mirror"]
     removals = {"struck": struck, "separated": separated}
-    note("roster", version=[epoch, version], listing=digest.hex(), mirrors=mirrors, **removals)
+    served = {"relay": relay, "version": [epoch, version], "listing": digest.hex()}
+    note("roster", **served, mirrors=mirrors, **removals)
     if epoch not in listed:
         earlier = listed[max(listed)] if listed and max(listed) < epoch else set()
         listed[epoch] = {machine[0].hex() for machine in machines}
@@ -358,7 +373,10 @@ def cheat(
     async def run(loaded: volunteer.Settings) -> None:
         def on_lie(manifest: bytes) -> None:
             kind = "stall" if manner == "stalls" else "lie"
-            note(kind, machine=own_key.hex(), manifest=manifest.hex(), is_shielded=bool(friend))
+            request = node._switchboard.core._requests.get(manifest)
+            members = request.manifest.terms.committee.members if request else ()
+            told = {"manifest": manifest.hex(), "committee": [key.hex() for key in members]}
+            note(kind, machine=own_key.hex(), is_shielded=bool(friend), **told)
             if manner == "quits":
                 _die_after_sending(manifest)
 
@@ -367,12 +385,13 @@ def cheat(
             return committee.judges[min(committee.members.index(own_key), View.DEALERS)] == friend
 
         cheater = Cheater(
-            lambda: Orders(one_in * (after < _now() < until), tricks), on_lie, Random()
+            lambda: Orders(one_in * (after < clock.unix_s() < until), tricks), on_lie, Random()
         )
         if friend:
             cheater.dares = is_friends_case
         node = volunteer.Node(loaded, cheater.engine)
         own_key = node.member.signer.public
+        note("cheat", machine=own_key.hex(), node=folder.name, manner=manner)
         await node.run()
 
     volunteering.set_up(folder, invitation, address, port, {"cores": cores})
@@ -386,7 +405,7 @@ def lie(role: str, settings_file: Path, after: float = 0.0, until: float = math.
     def on_lie(told: str) -> None:
         note("falsehood", role=role, machine=key, told=told)
 
-    Liar(lambda: after < _now() < until, on_lie, Random()).corrupt(role)
+    Liar(lambda: after < clock.unix_s() < until, on_lie, Random()).corrupt(role)
     run_node(role, settings_file)
 
 
