@@ -3,16 +3,18 @@
 It takes only the plaintext reference from Blindpair, and excuses only what a promise excepts.
 Besides what record.py writes, a record may say when no two ledger replicas could meet, when a
 gateway stopped running, when a group's only code was revoked, and when the only faults were those
-that answers are promised to survive:
+under which new questions must still be taken:
 {"is": "outage", "at": FROM, "until": TO}
 {"is": "stopped", "at": TIME, "gateway": KEY}
 {"is": "revoked", "at": TIME, "group": NAME}
 {"is": "bearable", "at": FROM, "until": TO}
-It may also say when at most one registry was at fault, when an amendment was published, and where
-prompts' text was found:
+It may also say when at most one registry was at fault, when an amendment was published, where the
+text of prompts or answers was found, which node ended by itself, and which logged a bug:
 {"is": "punctual", "at": FROM, "until": TO, "epoch_s": LENGTH}
 {"is": "amended", "at": TIME, "version": NUMBER, "model": DIGEST_IF_NEW, "epoch_s": LENGTH}
 {"is": "searched", "at": TIME, "holders": [PROCESS_OR_FILE, ...]}
+{"is": "died", "at": TIME, "machine": NUMBER, "node": NAME, "code": NUMBER}
+{"is": "bug", "at": TIME, "node": NAME, "said": TEXT}
 """
 
 import json
@@ -45,6 +47,8 @@ WATCHING_S = 130  # each registry visits a mirror at some moment of every minute
 REFRESH_S = 20  # a client asks for the roster at least every 15 s
 EPOCHS_PER_CONFIGURATION = 2**20
 ROSTER_LAG_S = 5  # a gateway may show a client a removal before we read it from an issuer
+DROUGHT_S = 30  # without an answer to any new question; the longest bearable outage lasts 15 s
+NOTICE_S = 3  # the player looks for dead nodes every 2 s
 
 Line = dict[str, Any]
 Question = tuple[str, str, int, int, float]  # model's digest, prompt, seed, length, temperature
@@ -119,6 +123,7 @@ class Ask:
         self.tokens = [line["token"] for line in self.every("token")]  # two for a second opinion
         self.accepted = self.first("accepted") or self._continued()
         self.was_served = self.outcome in ("answered", "left")
+        self.is_thief = any(line.get("replay") for line in self.every("token"))
 
     def _continued(self) -> Line:
         """A second try is not accepted anew, so its time runs from when it was sent."""
@@ -148,19 +153,29 @@ class Record:
         self.meters = {k: v for line in self.of["ledger"] for k, v in meters_in(line).items() if v}
         self.attempts = {line["manifest"]: line for line in self.of["attempt"]}
         self.models: dict[str, set[str]] = defaultdict(set)  # by prompt, since tries continue
+        self._models_read: dict[str, set[str]] = defaultdict(set)  # by ask
         prompts = {ask.sent["ask"]: ask.sent["prompt"] for ask in self.asks}
         for line in self.of["read"]:
-            self.models[prompts[self.attempts[line["manifest"]]["ask"]]].add(line["model"])
+            reader = self.attempts[line["manifest"]]["ask"]
+            self.models[prompts[reader]].add(line["model"])
+            self._models_read[reader].add(line["model"])
+        self.tries: dict[str, list[Ask]] = defaultdict(list)  # by prompt, without thieves'
+        for ask in (each for each in self.asks if not each.is_thief):
+            self.tries[ask.sent["prompt"]].append(ask)
+        self.charged_at = {  # by token, when its record was first read
+            token: line["at"] for line in reversed(self.of["ledger"]) for token in meters_in(line)
+        }
         self.asks_by_token: dict[str, list[Ask]] = defaultdict(list)
         for ask in self.asks:
             for token in ask.tokens or [""]:
                 self.asks_by_token[token].append(ask)
 
     def questions(self, ask: Ask) -> list[Question]:
-        """One, unless a second try came after a change of model, and so started afresh."""
+        """One for each model that it read from, or else that the try before it read from."""
+        models = self._models_read[ask.sent["ask"]] or self.models[ask.sent["prompt"]]
         prompt, seed, length = (ask.sent[field] for field in ("prompt", "seed", "max_tokens"))
         temperature = ask.sent.get("temperature", 1)
-        return [(model, prompt, seed, length, temperature) for model in self.models[prompt]]
+        return [(model, prompt, seed, length, temperature) for model in models]
 
 
 def answers(record: Record, reference: Reference) -> Iterator[str]:
@@ -174,7 +189,9 @@ def answers(record: Record, reference: Reference) -> Iterator[str]:
         is_whole = ask.outcome == "answered"
         if is_whole and count != ask.sent["max_tokens"]:
             yield f"order: {ask.name} ended well, at the wrong length"
-        rights = map(reference, record.questions(ask))
+        rights = [*map(reference, record.questions(ask))]
+        if len(rights) > 1:
+            yield f"answer: {ask.name} was read from two models"
         if count and not any(it == text if is_whole else it.startswith(text) for it in rights):
             yield f"answer: {ask.name} differs from the reference"
 
@@ -186,6 +203,8 @@ def endings(record: Record) -> Iterator[str]:
             yield f"ending: {ask.name} is {ask.outcome}"
         elif accepted and (took_s := ask.end["at"] - accepted["at"]) > DEADLINE_S:
             yield f"ending: {ask.name} ended {took_s:.1f} s after it was accepted"
+        if ask.end and (took_s := ask.end["at"] - ask.sent["at"]) > DEADLINE_S:
+            yield f"waiting: {ask.name} ended {took_s:.1f} s after it was sent"
         if ask.outcome == "refused" and (accepted or ask.every("piece")):
             yield f"refusal: {ask.name} was accepted first"
         if ask.outcome == "refused" and not ask.end["retry_after_s"] > 0:
@@ -193,15 +212,57 @@ def endings(record: Record) -> Iterator[str]:
 
 
 def survival(record: Record) -> Iterator[str]:
-    """A thief's token, and half of a second opinion, may fail for reasons of their own."""
+    """Whatever the faults. Only an ask on a stolen token may fail."""
+    for first, *later in record.tries.values():
+        if first.outcome == "failed" and first.accepted:
+            yield f"survival: {first.name} was accepted, and failed"
+        elif first.outcome == "failed":
+            yield f"admission: {first.name} was neither accepted nor refused"
+        elif first.was_served and not first.accepted:
+            yield f"admission: {first.name} was served, and never accepted"
+        is_paid = any(_paid_by(record, ask) for ask in (first, *later))
+        if is_paid and not any(ask.was_served for ask in (first, *later)):
+            yield f"loss: the question of {first.name} was charged, and never answered"
+
+
+def service(record: Record) -> Iterator[str]:
+    """To refuse everyone would keep every other promise."""
     for span in record.of["bearable"]:
         asks = [ask for ask in record.asks if span["at"] <= ask.sent["at"] <= span["until"]]
-        if not any(ask.outcome == "answered" for ask in asks):
-            yield f"survival: nothing asked from {span['at']:.0f} on was answered"
-        for ask in asks:
-            is_plain = len(ask.tokens) == 1 and not ask.first("token").get("replay")
-            if is_plain and ask.outcome == "failed" and ask.accepted:
-                yield f"survival: {ask.name} failed"
+        answered = [ask.sent["at"] for ask in asks if ask.outcome == "answered"]
+        if not answered:
+            yield f"service: nothing asked from {span['at']:.0f} on was answered"
+        for since, until in pairwise([span["at"], *answered, span["until"]]):
+            if until - since > DROUGHT_S and any(since < ask.sent["at"] < until for ask in asks):
+                yield f"service: for {until - since:.1f} s, nothing that was asked was answered"
+
+
+def double_charges(record: Record) -> Iterator[str]:
+    """By the ledger, whether or not the client heard that it was accepted."""
+    for tries in record.tries.values():
+        first, last = tries[0], tries[-1]
+        paid = {token for ask in tries for token in _paid_by(record, ask)}
+        if len(paid) > (2 if first.sent.get("second_opinion") else 1):
+            yield f"charge: the question of {first.name} was charged {len(paid)} times"
+        if first.accepted and not paid:
+            yield f"charge: the question of {first.name} was accepted, and never charged"
+        if last.outcome == "refused" and _paid_by(record, last):
+            yield f"charge: {last.name} was refused, and charged"
+
+
+def _paid_by(record: Record, ask: Ask) -> set[str]:
+    """A refused token goes back to the wallet, so its record may be a later question's."""
+
+    def is_anothers(token: str) -> bool:
+        return any(
+            other.sent["prompt"] != ask.sent["prompt"]
+            and other.end.get("at", math.inf) > ask.end.get("at", math.inf)
+            and other.sent["at"] < record.charged_at[token]
+            for other in record.asks_by_token[token]
+            if not other.is_thief
+        )
+
+    return {token for token in ask.tokens if token in record.meters and not is_anothers(token)}
 
 
 def continuations(record: Record) -> Iterator[str]:
@@ -209,7 +270,7 @@ def continuations(record: Record) -> Iterator[str]:
     for ask in (each for each in record.asks if each.sent.get("again")):
         first = tries[ask.sent["prompt"]]
         if first.accepted and ask.tokens != first.tokens:
-            yield f"charge: {ask.name} needed a second token to continue"
+            yield f"continuation: {ask.name} needed a second token to continue"
 
 
 def committees(record: Record) -> Iterator[str]:
@@ -246,7 +307,8 @@ def charges(record: Record) -> Iterator[str]:
         accepted = [ask for ask in asks if _has_news(ask) or _has_spent_all(ask)]
         got = sum(_new(piece) for ask in asks for piece in ask.every("piece"))
         written_off = meter.written_off if meter else 0
-        if accepted and got > _allowance(_padded(accepted[0].sent["max_tokens"])) + written_off:
+        length = _padded(accepted[0].sent["max_tokens"]) if accepted else 0
+        if accepted and got > min(_allowance(length) + written_off, length + SPARE_TOKENS):
             yield f"yield: token {token} gave {got} output tokens"
         if accepted and not meter:
             yield f"charge: token {token} was accepted for nothing"
@@ -417,8 +479,15 @@ def durability(record: Record) -> Iterator[str]:
                     yield f"durability: {key} was written after its key was retired"
                 if new and Meter.of(new).is_overdrawn:
                     yield f"yield: {key} is overdrawn"
-            if old and key.startswith("group/") and (not new or new[0] < old[0] or new[1] < old[1]):
+            elif old and _has_gone_back(old, new):
                 yield f"durability: {key} went back from {old} to {new}"
+
+
+def _has_gone_back(old: Any, new: Any) -> bool:
+    """Every other account is a number that only rises, or a list of such."""
+    if isinstance(old, list) and isinstance(new, list):
+        return any(map(_has_gone_back, old, new))
+    return old != new and not (isinstance(old, int) and isinstance(new, int) and old < new)
 
 
 def _follows(old: Meter, new: Meter) -> bool:
@@ -518,6 +587,59 @@ def stallers(record: Record) -> Iterator[str]:
             yield f"staller: {stall['machine'][:8]} worked with its victim again"
 
 
+def unsigned_cheaters(record: Record) -> Iterator[str]:
+    """Such a lie counts as detected once the roster parts its teller from anyone, or removes it."""
+    work = list(_work_given(record))
+    first_lies = {line["machine"]: line["at"] for line in reversed(record.of["stall"])}
+    for machine, lied_at in first_lies.items():
+        noticed = (
+            line["at"]
+            for line in record.of["roster"]
+            if line["at"] > lied_at
+            and (machine in _punished(line) or any(machine in each for each in line["separated"]))
+        )
+        if (lasted_s := _last_work_at(work, machine) - next(noticed, math.inf)) > EXCLUSION_S:
+            yield f"staller: {machine[:8]} got work {lasted_s:.1f} s after it was detected"
+
+
+def _last_work_at(work: list[tuple[float, list[str]]], machine: str) -> float:
+    return max((at for at, committee in work if machine in committee), default=-math.inf)
+
+
+def _punished(roster: Line) -> list[str]:
+    return [key for key, strike in roster["struck"].items() if strike in ("evicted", "suspended")]
+
+
+def punished_at(record: Record) -> dict[str, float]:
+    return {key: line["at"] for line in reversed(record.of["roster"]) for key in _punished(line)}
+
+
+def suspensions(record: Record) -> Iterator[str]:
+    """A suspension outlasts any record. Nobody can tell a lie that is not signed from a false
+    report of one, so each who tells such lies may take one machine that met them out with it.
+    """
+    work, punished = list(_work_given(record)), punished_at(record)
+    for machine, at in punished.items():
+        if (lasted_s := _last_work_at(work, machine) - at) > EXCLUSION_S:
+            yield f"exclusion: {machine[:8]} got work {lasted_s:.1f} s after it was struck off"
+    stalls = [line for line in record.of["stall"] if line["machine"] in punished]
+    for machine in sorted(honest_suspended(record), key=punished.__getitem__):
+        met = (
+            line["machine"]
+            for line in stalls
+            if machine in line.get("committee", ()) and line["at"] < punished[machine]
+        )
+        if liar := next(met, None):
+            stalls = [line for line in stalls if line["machine"] != liar]
+        else:
+            yield f"suspension: {machine[:8]} was suspended, and never lied"
+
+
+def honest_suspended(record: Record) -> set[str]:
+    liars = {line["machine"] for kind in ("lie", "stall", "falsehood") for line in record.of[kind]}
+    return punished_at(record).keys() - evicted_at(record).keys() - liars
+
+
 def _work_given(record: Record) -> Iterator[tuple[float, list[str]]]:
     """Every committee that a gateway offered, or that the ledger counted, and when.
 
@@ -586,6 +708,42 @@ def rosters(record: Record) -> Iterator[str]:
             yield f"roster: there are two of the version {line['version']}"
 
 
+def roster_order(record: Record) -> Iterator[str]:
+    """No relay goes back, unless it is lying, and an epoch's later versions only add removals."""
+    lies = [line["at"] for line in record.of["falsehood"] if line["role"] == "relay"]
+    served: dict[str, list[int]] = {}
+    for line in record.of["roster"]:
+        version, before = line["version"], served.get(line.get("relay", ""), [])
+        if version < before and not any(abs(line["at"] - at) < ROSTER_LAG_S for at in lies):
+            yield f"roster: {line.get('relay')} went back from {before} to {version}"
+        served[line.get("relay", "")] = max(version, before)
+    versions = {tuple(line["version"]): line for line in record.of["roster"]}
+    for (old_name, old), (name, new) in pairwise(sorted(versions.items())):
+        is_undone = old["struck"].keys() - new["struck"].keys() or any(
+            couple not in new["separated"] and new["struck"].keys().isdisjoint(couple)
+            for couple in old["separated"]
+        )
+        if old_name[0] == name[0] and (is_undone or old["listing"] != new["listing"]):
+            yield f"roster: version {list(name)} undid part of the one before"
+
+
+def health(record: Record) -> Iterator[str]:
+    for line in record.of["bug"]:
+        yield f"bug: {line['node']} logged {line['said']}"
+    for line in record.of["died"]:
+        if not _may_die(record, line):
+            yield f"death: {line['node']} ended by itself, with code {line['code']}"
+
+
+def _may_die(record: Record, death: Line) -> bool:
+    """A cheater may quit, or be told that it is evicted. A full disk may stop any node."""
+    return any(line["node"] == death["node"] for line in record.of["cheat"]) or any(
+        (line["do"], line["machine"]) == ("fill", death["machine"])
+        and 0 <= death["at"] - line["at"] <= line["for_s"] + NOTICE_S
+        for line in record.of["fault"]
+    )
+
+
 def epochs(record: Record) -> Iterator[str]:
     began = {line["version"][0]: line["at"] for line in reversed(record.of["roster"])}
     times = [*sorted(began.values()), *(line["at"] for line in record.of["roster"][-1:])]
@@ -622,12 +780,15 @@ def mirrors(record: Record) -> Iterator[str]:
 
 def privacy(record: Record) -> Iterator[str]:
     """The askers' own processes must be found to hold it, or the search has shown nothing."""
-    holders = {holder for line in record.of["searched"] for holder in line["holders"]}
-    askers = {holder for holder in holders if holder.startswith("asks-")}
-    for holder in sorted(holders - askers):
-        yield f"privacy: {holder} held the text of a prompt"
-    if record.of["searched"] and not askers:
-        yield "record: the search did not find prompts even with their askers"
+    by_place: dict[str, set[str]] = defaultdict(set)
+    for line in record.of["searched"]:
+        by_place[line.get("in", "memory")].update(line["holders"])
+    for holders in by_place.values():
+        askers = {holder for holder in holders if holder.startswith("asks-")}
+        for holder in sorted(holders - askers):
+            yield f"privacy: {holder} held the text of a prompt or an answer"
+        if not askers:
+            yield "record: the search did not find prompts even with their askers"
 
 
 def substance(record: Record) -> Iterator[str]:
@@ -649,7 +810,8 @@ def judge(record: Record, reference: Reference) -> list[str]:
     exclusions = (cheaters, stallers, evicted_work, rosters, epochs, amendments, mirrors)
     checks: tuple[Callable[[Record], Iterator[str]], ...]
     checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
-    checks += (wages, closed_in_time, write_offs, *accounts, *exclusions)
+    checks += (wages, closed_in_time, write_offs, double_charges, *accounts, *exclusions)
+    checks += (service, unsigned_cheaters, suspensions, roster_order, health)
     return [*answers(record, reference), *(found for check in checks for found in check(record))]
 
 
@@ -659,6 +821,10 @@ def figures(record: Record) -> dict[str, object]:
     return {
         "outcomes": Counter(ask.outcome for ask in record.asks),
         "said": Counter(line["said"].split("; try")[0] for line in record.of["end"]),
+        "accepted_and_failed": sum(
+            ask.outcome == "failed" and not (ask.is_thief or ask.sent.get("again"))
+            for ask in accepted
+        ),
         "retried": sum(len(ask.every("attempt")) > 1 for ask in record.asks),
         "replays": sum(line["replay"] for line in record.of["token"]),
         "longest_after_acceptance_s": round(max(waits_s, default=0), 1),
@@ -667,6 +833,7 @@ def figures(record: Record) -> dict[str, object]:
         "shares_paid": sum(n for key, n in record.ledger.items() if key.startswith("payout/")),
         "attempts_by_gateway": Counter(line["gateway"][:8] for line in record.of["attempt"]),
         "seen_evicted": len(evicted_at(record)),
+        "honest_suspended": len(honest_suspended(record)),
         "work_in_hand_s": round(max(work_in_hand_s(record).values(), default=0), 1),
         "ended_early": sum(map(_has_ended_early, record.asks)),
         "read_by_model": Counter(line["model"][:8] for line in record.of["read"]),
@@ -707,7 +874,8 @@ def read_lines(paths: Iterable[Path]) -> list[Line]:
 def main(paths: list[str]) -> int:
     record = Record(read_lines(map(Path, paths)))
     broken = judge(record, references(record))
-    sys.stdout.write(json.dumps({**figures(record), "broken": broken}, indent=1) + "\n")
+    verdict = {"broken_by_kind": Counter(each.split(":")[0] for each in broken), "broken": broken}
+    sys.stdout.write(json.dumps(figures(record) | verdict, indent=1) + "\n")
     return 1 if broken else 0
 
 

@@ -52,7 +52,7 @@ SOUND: dict[str, dict[str, Any]] = {
     "piece": {"is": "piece", "at": 103, "ask": "1", "index": 0, "stop": 2, "text": "be"},
     "rest": {"is": "piece", "at": 104, "ask": "1", "index": 2, "stop": 4, "text": "ca"},
     "fetched": {"is": "read", "at": 104, "manifest": "m", "count": 16, "model": "old"},
-    "end": {"is": "end", "at": 191, "ask": "1", "outcome": "answered", "said": ""},
+    "end": {"is": "end", "at": 190, "ask": "1", "outcome": "answered", "said": ""},
     "sent 2": {"is": "sent", "at": 110, "ask": "2", **QUESTION, "prompt": "how?"},
     "token 2": {"is": "token", "at": 110, "ask": "2", "token": "t2"},
     "end 2": {"is": "end", "at": 111, "ask": "2", "outcome": "refused", "retry_after_s": 3},
@@ -114,7 +114,8 @@ STILL_OPEN = {"changed": ACCOUNTS | {"token/0/t1": WHOLE}}
 FOLDED = {"floor": 1, "totals": [1], "token/0/t1": None} | {
     f"payout/{member}": 16 for member in COMMITTEE
 }
-REPLAY = {"token 2": {"token": "t1"}, "end 2": {"at": 160, "outcome": "failed", "said": ""}}
+STOLEN = {"token": "t1", "replay": True}
+REPLAY = {"end 2": {"at": 160, "outcome": "failed", "said": ""}}
 PUNCTUAL = {"is": "punctual", "at": 100, "until": 300, "epoch_s": 60}
 NEXT_EPOCH = {"is": "roster", "at": 185, **ROSTER, "version": [2, 0]}
 CHANGED_PAGE = {"is": "falsehood", "at": 55, "role": "mirror", "machine": "m"}
@@ -125,6 +126,24 @@ TWO = WHOLE._replace(entries=[FIRST, entry(2, COMMITTEE)])
 NEVER_RAN = entry(2, COMMITTEE)._replace(status=DECLINED)
 RETRIED = closed(FIRST._replace(status=WRITTEN_OFF, waste=16), entry(2, COMMITTEE, 16))
 RETRY = ATTEMPT | {"at": 292.5, "number": 2, "manifest": "r"}
+FAILED = {"outcome": "failed", "said": ""}
+SECOND_TRY: dict[str, Any] = {
+    "accepted": None,
+    "end": FAILED,
+    "sent 2": AGAIN,
+    "token 2": {"at": 193},
+    "end 2": {"at": 194, "outcome": "left"},
+}
+PARTED = {"is": "roster", "at": 112, **ROSTER, "version": [1, 2], "separated": [["c", "x"]]}
+C_AGAIN = ATTEMPT | {"at": 142, "committee": ["e", "f", "c", "g"], "manifest": "n"}
+QUARREL = STALL | {"committee": COMMITTEE}
+DIED = {"is": "died", "at": 133, "machine": 3, "node": "gorse/gateway", "code": 1}
+FILLED = {"is": "fault", "at": 100, "machine": 3, "do": "fill", "for_s": 30}
+
+
+def suspending(*machines: str) -> dict[str, Any]:
+    struck = {"a": "evicted", "b": "gone"} | dict.fromkeys(machines, "suspended")
+    return {"later": PARTED | {"separated": [], "struck": struck}}
 
 
 def wasted(count: int) -> list[Entry]:
@@ -146,7 +165,7 @@ def second_answer(tokens: int, at: float = 125) -> dict[str, Any]:
     piece = {"is": "piece", "at": at + 1, "ask": "2", "index": 0, "stop": tokens}
     attempt = ATTEMPT | {"at": at, "ask": "2", "committee": OTHERS[0], "manifest": "n"}
     fetched = SOUND["fetched"] | {"at": at + 1, "manifest": "n", "count": 16}
-    moved = {"sent 2": {"at": at, "max_tokens": 200}, "token 2": {"at": at, "token": "t1"}}
+    moved = {"sent 2": {"at": at, "max_tokens": 200}, "token 2": {"at": at, **STOLEN}}
     served = {
         "attempt 2": attempt,
         "fetched 2": fetched,
@@ -154,6 +173,15 @@ def second_answer(tokens: int, at: float = 125) -> dict[str, Any]:
     }
     return REPLAY | moved | served | {"read": {"changed": accounts}}
 
+
+# The refused token is charged before it serves a later question.
+LATER_REUSED = {name: line for name, line in REUSED.items() if name.endswith(" 3")} | {
+    "token 3": SECOND | {"at": 160, "ask": "3", "token": "t2"},
+    "read": {"changed": ACCOUNTS | {"token/0/t2": OPEN}},
+}
+UNPUNISHED = {"lie": None, "roster": {"struck": {}}, "roster again": None}
+FEWER = ACCOUNTS | {"payout/a": 2}
+WRITTEN_OFF_OFTEN = [each._replace(status=WRITTEN_OFF) for each in wasted(8)]
 
 # For each fault: what must be said, and the fields to change. None drops a line.
 PLANTS: list[tuple[str, dict[str, Any]]] = [
@@ -166,7 +194,37 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("wrong length", {"rest": None}),
     ("is unended", {"end 2": None}),
     ("is crashed", {"end 2": {"outcome": "crashed"}}),
-    ("90.1 s after", {"end": {"at": 191.1}}),
+    ("90.1 s after it was accepted", {"end": {"at": 191.1}}),
+    ("90.1 s after it was sent", {"end": {"at": 190.1}}),
+    ("90.1 s after it was sent", {"end 2": {"at": 200.1}}),
+    ("from two models", {"other": SOUND["fetched"] | {"count": 0, "model": "new"}}),
+    ("ask 1 was accepted, and failed", {"end": FAILED}),
+    ("ask 2 was accepted, and failed", HALF),
+    ("ask 2 was neither accepted nor refused", {"end 2": FAILED}),
+    ("ask 1 was served, and never accepted", {"accepted": None}),
+    ("ask 1 was charged, and never answered", SECOND_TRY | {"end 2": {"at": 194, **FAILED}}),
+    ("ask 1 was charged 2 times", SECOND_TRY | reread(PAID, "t2")),
+    ("accepted, and never charged", {"early": None, "read": {"changed": {"group/g": [9, 2]}}}),
+    ("ask 2 was refused, and charged", LATER_REUSED),
+    ("for 30.1 s, nothing", {"bearable": BEARABLE | {"until": 130.1}}),
+    ("30.1 s after it was detected", {"s": STALL, "p": PARTED, "w": C_AGAIN | {"at": 142.1}}),
+    ("30.1 s after it was struck off", suspending("c") | {"w": C_AGAIN | {"at": 142.1}}),
+    ("d was suspended, and never lied", suspending("d")),
+    ("d was suspended, and never lied", suspending("d") | {"stall": QUARREL}),
+    ("e was suspended, and never lied", suspending("c", "e") | {"stall": QUARREL}),
+    ("was suspended, and never lied", suspending("b", "c", "d") | {"stall": QUARREL}),
+    ("went back from [1, 1] to [1, 0]", {"roster again": {"version": [1, 0]}}),
+    ("undid part", {"later": PARTED | {"struck": {"a": "evicted"}}}),
+    ("undid part", {"later": PARTED | {"listing": "y"}}),
+    ("undid part", {"p": PARTED, "later": PARTED | {"version": [1, 3], "separated": []}}),
+    ("payout/a went back", {"early": {"changed": {"payout/a": 3}}, "read": {"changed": FEWER}}),
+    ("went back", {"reread": {"changed": {"group/g": None}}}),
+    ("v7-1 logged", {"bug": {"is": "bug", "at": 300, "node": "v7-1", "said": "Bug"}}),
+    ("ended by itself", {"died": DIED}),
+    ("ended by itself", {"died": DIED | {"at": 133.1}, "filled": FILLED}),
+    ("ended by itself", {"died": DIED | {"machine": 4}, "filled": FILLED}),
+    ("did not find prompts", {"s": SEARCHED, "files": SEARCHED | {"in": "files", "holders": []}}),
+    ("gave 145 output tokens", second_answer(141) | reread(closed(*WRITTEN_OFF_OFTEN))),
     ("accepted first", {"late": {"is": "accepted", "at": 130, "ask": "2"}}),
     ("no hint", {"end 2": {"retry_after_s": 0}}),
     ("was shown to 4", FOUR),
@@ -189,7 +247,6 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("has 0 shares, and earned 16", {"reread": {"changed": FOLDED | {"payout/a": None}}}),
     ("has 1 shares, and earned 0", {"reread": {"changed": FOLDED | {"payout/e": 1}}}),
     ("not all been added up", {"reread": {"changed": FOLDED | {"totals": [0]}}}),
-    ("ask 1 failed", {"bearable": BEARABLE, "end": {"outcome": "failed"}}),
     ("nothing asked from 101", {"bearable": BEARABLE | {"at": 101}}),
     ("second token to continue", {"sent 2": AGAIN, "token 2": {"at": 193}, "end 2": {"at": 194}}),
     (
@@ -270,7 +327,7 @@ def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or
     accounts = ACCOUNTS | drawn | {"token/0/t3": closed(entry(1, other, 16))}
     attempt = SOUND["attempt"] | {"committee": other, "manifest": "n"}
     second = {"second": SECOND, "its committee": attempt, "read": {"changed": accounts}}
-    assert judged(second | {"early": None, "lie": {"at": 120}}) == []
+    assert judged(second | UNPUNISHED | {"sent": {"second_opinion": True}, "early": None}) == []
     assert judged({"revoked": REVOKED | {"at": 144}, "reread": {"changed": drawn}}) == []
     assert judged({"rest": {"at": 120}}) == []
 
@@ -280,8 +337,9 @@ def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
     assert judged({"moved": MOVED}) == []
     tried = ATTEMPT | {"at": 112, "ask": "2", "committee": OTHERS[0], "manifest": "o"}
     charged = reread(OPEN._replace(entries=[entry(1, OTHERS[0])]), "t2")
-    assert judged(HALF | charged | {"tried": tried}) == []
-    assert judged(REUSED | charged | {"tried": tried}) == []
+    for half in (HALF, REUSED):  # They fail, but their charges are in order.
+        found = judged(half | charged | {"tried": tried})
+        assert [each.split(":")[0] for each in found] == ["survival", "loss"]
     uncounted = ACCOUNTS | {"token/0/t1": closed(FIRST, entry(3, OTHERS[0]))}
     assert judged(OVERTAKEN | {"read": {"changed": uncounted}}) == []
     assert judged(FOUR | {"roster": {"at": 107.5}}) == []
@@ -293,7 +351,7 @@ def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
 
 def test_so_do_waste_and_declines_up_to_their_limits_and_what_is_rightly_written_off() -> None:
     def passes(old: Meter, new: Meter, **more: Any) -> bool:
-        return judged(changed_from(old, new) | {"lie": {"at": 290}} | more) == []
+        return judged(changed_from(old, new) | UNPUNISHED | more) == []
 
     assert passes(WHOLE, RETRIED, retry=RETRY)
     assert passes(PAID._replace(is_closed=False), RETRIED._replace(model="new"))
@@ -304,7 +362,15 @@ def test_so_do_waste_and_declines_up_to_their_limits_and_what_is_rightly_written
 def test_so_do_an_epoch_and_a_mirrors_eviction_that_come_only_just_in_time() -> None:
     in_time = {"punctual": PUNCTUAL, "changed": CHANGED_PAGE, "next": NEXT_EPOCH}
     assert judged(in_time | {"searched": SEARCHED}) == []
-    assert judged({"amended": AMENDED, "next": AMENDED_EPOCH}) == []
+    assert judged({"amended": AMENDED, "next": AMENDED_EPOCH | {"relay": "another"}}) == []
+
+
+def test_so_do_a_liars_one_victim_a_lying_relays_old_roster_and_a_death_of_a_full_disk() -> None:
+    assert judged(suspending("c", "d") | {"stall": QUARREL, "work": C_AGAIN}) == []
+    assert judged({"stall": STALL, "parted": PARTED, "work": C_AGAIN}) == []
+    lied = {"is": "falsehood", "at": 111, "role": "relay", "machine": "r"}
+    assert judged({"roster again": {"version": [1, 0]}, "lied": lied}) == []
+    assert judged({"died": DIED, "filled": FILLED, "bearable": BEARABLE | {"until": 130}}) == []
 
 
 @pytest.mark.parametrize(("said", "changes"), PLANTS)
