@@ -179,7 +179,7 @@ LATER_REUSED = {name: line for name, line in REUSED.items() if name.endswith(" 3
     "token 3": SECOND | {"at": 160, "ask": "3", "token": "t2"},
     "read": {"changed": ACCOUNTS | {"token/0/t2": OPEN}},
 }
-UNPUNISHED = {"lie": None, "roster": {"struck": {}}, "roster again": None}
+UNPUNISHED: dict[str, Any] = {"lie": None, "roster": {"struck": {}}, "roster again": None}
 FEWER = ACCOUNTS | {"payout/a": 2}
 WRITTEN_OFF_OFTEN = [each._replace(status=WRITTEN_OFF) for each in wasted(8)]
 
