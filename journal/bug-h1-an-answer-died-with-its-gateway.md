@@ -12,6 +12,9 @@ The first design limited waste alone, to one allowance. We limit waste and sent 
 **Tests.** `tests/bugs/history/test_known_gateway.py`, `tests/bugs/gateway/test_tokens.py`, `tests/bugs/outside/test_lost_answers.py` and `tests/gateway/test_waste.py`. A second toy in `tests/ledger/test_meter.py` checks in every state that a retry is counted exactly if the limits cover it.
 The trials' checker now names a question that is told to pay again while its record covers the rest, and a write-off at a gateway that was well.
 
+The simulator found no violation in 3,000 new seeds (91100000 to 91102999), with 9,505 asks. Seven questions that shared their token with no other were told that it bought no more, each at one of the limits.
+Three had framed a host with a false objection, two had met seven lies, and two a relay or gateway that meddled. None had only lost gateways.
+
 **Cost.**
 
 - **A new hole.** Nobody can tell what a dead gateway had sent. So a client that had its whole answer can get a second if its gateway dies, or the model changes, while the record is open. That breaks the promise that gateways hand over at most the length plus 128. Charging honest people twice was worse. `test_waste.py` has both cases as expected failures, under H2.

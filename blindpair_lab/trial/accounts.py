@@ -103,7 +103,12 @@ def _check_continuation(history: History, record: Record) -> Findings:
     if _BUYS_NO_MORE not in (record.error or "") or record.replays or history.tamperings:
         return
     rest = _padded(history.asks[record.ask].max_tokens) - len(record.text)
-    meters = [each for books in history.books if (each := books.meters.get(record.token or ""))]
+    meters = []
+    for books in history.books:
+        if meter := books.meters.get(record.token or ""):
+            meters.append(meter)
+        if books.from_at > (record.ended_at or math.inf):
+            break  # What became of the record afterwards is no excuse.
     if meters and all(_covers(meter, rest) for meter in meters):
         yield Kind.DOUBLE_CHARGE, f"was told that its token buys no more, with {rest} to go"
 

@@ -188,6 +188,10 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
         Kind.DOUBLE_CHARGE,
     ),
     "a token that covers the rest called spent": (told_spent(), Kind.DOUBLE_CHARGE),
+    "the same, though it is closed later": (
+        lambda history: books(first_token(9, is_closed=False), BOOKS)(told_spent()(history)),
+        Kind.DOUBLE_CHARGE,
+    ),
     "a change once closed": (books(second_entry(20, debited=13), BOOKS), Kind.WRONG_PAYOUT),
     "more pay once settled": (
         books(second_entry(20, debited=13, status="settled", sent=13, is_closed=False), BOOKS),
