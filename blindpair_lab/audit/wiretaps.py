@@ -129,7 +129,8 @@ class NodeTaps(_Taps):
             )
         )
 
-    def _called_ledger(self, _: object, request: Any, reply: Any) -> None:
+    def _called_ledger(self, _: object, request: Any, *rest: Any) -> None:
+        reply = rest[-1]  # A timeout may come before it.
         self._traffic.write(LedgerCall(request.SerializeToString() + reply.SerializeToString()))
 
     def _works_on(self, attempt: Attempt, *_: object) -> None:
