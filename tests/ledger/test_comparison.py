@@ -1,6 +1,7 @@
 """One damaged database under a sound log is never served after a restart, and never copied."""
 
 import asyncio
+import re
 from pathlib import Path
 
 import pytest
@@ -34,6 +35,14 @@ async def read(rig: Rig, index: int) -> bytes | None:
         return entry.value if (entry := await store.get("key")) else None
 
 
+def rot(rig: Rig, index: int) -> None:
+    """Under a running etcd."""
+    with (rig.disk(index).data / "member/snap/db").open("r+b") as database:
+        for found in re.finditer(VALUE, database.read()):
+            database.seek(found.start())
+            database.write(b"A")
+
+
 async def logged(rig: Rig, index: int, word: str) -> None:
     log = Path(rig.ledger.replicas[index].folder, "log")
     async with asyncio.timeout(PATIENCE_S):
@@ -52,11 +61,7 @@ async def test_a_database_that_rots_while_it_leads_is_outvoted_and_not_copied(
     async with rigged(tmp_path) as rig:
         await save(rig)
         leader = await rig.ledger.leader()
-        with (rig.disk(leader).data / "member/snap/db").open("r+b") as database:
-            whole = database.read()
-            for at in (at for at in range(len(whole)) if whole.startswith(VALUE, at)):
-                database.seek(at)
-                database.write(b"A")
+        rot(rig, leader)
         assert await read(rig, leader) != VALUE
         rig.ledger.kill(restarted := (leader + 1) % 3)
         rig.ledger.start(restarted)
@@ -96,4 +101,36 @@ async def test_without_a_third_opinion_the_two_wait_for_an_operator(
         await ledger.serving(B, C)
         rig.wipe(A)
         ledger.start(A)
+        await assert_all_sound(rig)
+
+
+async def test_a_running_replica_that_is_sent_a_damaged_database_does_not_vouch_for_it(
+    tmp_path: Path,
+) -> None:
+    async with rigged(tmp_path, OFTEN_SNAPSHOTS) as rig:
+        ledger = rig.ledger
+        await save(rig)
+        leader = await ledger.leader()
+        lagging = (leader + 1) % 3
+        await rig.cut(lagging)
+        own = Replica(ledger.settings.replicas[leader], Credentials(ledger.settings.credentials))
+        until = (await own.status()).raftIndex + 6000  # etcd keeps 5,000 entries for stragglers.
+        while (await own.status()).raftIndex < until:
+            await asyncio.gather(
+                *(own.commit_nothing() for _ in range(100)), return_exceptions=True
+            )
+        await own.close()
+        rot(rig, leader := await ledger.leader())
+        (sound,) = set(EVERYONE) - {leader, lagging}
+        await rig.cut()
+        await logged(rig, lagging, "wait_for_operator")
+        assert await read(rig, sound) == VALUE
+
+
+async def test_a_database_that_rots_is_repaired_with_no_restart(tmp_path: Path) -> None:
+    patch = "from blindpair.ledger.replica import supervisor\nsupervisor._CHECK_EVERY_S = 1\n"
+    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+        await save(rig)
+        rot(rig, leader := await rig.ledger.leader())
+        await logged(rig, leader, "DatabaseDamaged")
         await assert_all_sound(rig)

@@ -12,14 +12,14 @@ Fingerprint = tuple[int, int]  # a revision, and the hash of the database as of 
 
 
 async def fingerprints(replicas: Mapping[int, Replica]) -> dict[int, Fingerprint]:
-    """Those of sound replicas are equal, also under load. They hash one at a time, because a
-    replica applies no write while it does."""
+    """Those of sound replicas are equal, also under load. A replica applies no write while it
+    hashes, so they take turns, in the same order whoever asks."""
     common = max([await each.commit_nothing() for each in replicas.values()])
     # At a second try, one falls short only if it has made something else of the same log.
     revisions = {
         index: min(common, await each.commit_nothing()) for index, each in replicas.items()
     }
-    replies = {index: await each.hash_at(revisions[index]) for index, each in replicas.items()}
+    replies = {index: await replicas[index].hash_at(revisions[index]) for index in sorted(replicas)}
     if len({reply.compact_revision for reply in replies.values()}) > 1:
         raise Unavailable("the ledger dropped its history during a comparison")
     return {index: (revisions[index], reply.hash) for index, reply in replies.items()}

@@ -132,19 +132,20 @@ class Disk:
     def _ledger(self) -> str:
         return hashlib.sha256(self._authority.read_bytes()).hexdigest()
 
-    def pin_database(self) -> None:
-        """etcd gives a replica that is far behind the leader's database, in a new file. Until
-        `unpin_database`, that would pass a damaged database off as a second opinion."""
-        self._write_note(_DATABASE_NOTE, self._database_file())
+    def pin_database(self, file: str) -> None:
+        """Until `unpin_database`, our data counts as lost if the database is any other file."""
+        self._write_note(_DATABASE_NOTE, file)
 
     def unpin_database(self) -> None:
         if self._note(_DATABASE_NOTE):
             self._write_note(_DATABASE_NOTE, "")
 
     def has_replaced_database(self) -> bool:
-        return self._note(_DATABASE_NOTE) not in ("", self._database_file())
+        return self._note(_DATABASE_NOTE) not in ("", self.database_file())
 
-    def _database_file(self) -> str:
+    def database_file(self) -> str:
+        """It changes when we are so far behind that the leader sends us its own database. If that
+        is damaged, ours is no second opinion."""
         return str(self._database.stat().st_ino) if self._database.exists() else "none"
 
     def set_aside(self) -> None:

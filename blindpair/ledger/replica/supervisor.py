@@ -32,6 +32,7 @@ _ELECTION_PATIENCE_S = 4.0  # Without a commit for this long, an election is not
 _PLAN_PATIENCE_S = 60.0
 _CATCH_UP_PATIENCE_S = 600.0
 _LOOK_FOR_ARBITER_EVERY_S = 5.0
+_CHECK_EVERY_S = 3600.0  # A database can also rot while it runs.
 _COMPARISON_LIFETIME_S = 600.0
 _DISK_PAUSE_S = 2.0
 _TIMEOUT_S = 2.0
@@ -177,6 +178,9 @@ class Supervisor:
         self._will_not_start = False
         self._patience_s = _PLAN_PATIENCE_S
         self._comparison: _Comparison | None = None
+        self._database = ""  # the file that was last found to be sound
+        self._checked_with: dict[int, bytes] = {}  # the others' tickets
+        self._checked_at_s = 0.0
         self._logged: Step | None = None
         self.report: Report | None = None
 
@@ -311,7 +315,7 @@ class Supervisor:
         """
         assert self.report
         if (found := self.report.log) and found.member in found.voters:
-            self._disk.pin_database()
+            self._disk.pin_database(self._disk.database_file())
             self._amend(is_arbiter=True)
             self._etcd.resume()
             await self._watch()
@@ -336,8 +340,7 @@ class Supervisor:
     async def _watch(self, seek_promotion: Callable[[], Awaitable[None]] | None = None) -> None:
         """Returns when etcd has exited or should be stopped."""
         has_committed, last_commit = False, time.monotonic()
-        compared: dict[int, bytes] = {}
-        look_at_s = 0.0
+        self._checked_with, self._checked_at_s, look_at_s = {}, time.monotonic(), 0.0
         while self._etcd.alive:
             if seek_promotion and not has_committed:
                 with contextlib.suppress(Unavailable):
@@ -346,7 +349,8 @@ class Supervisor:
                 if not has_committed:
                     self._note_first_commit(is_copy=seek_promotion is not None)
                 if not self._is_open.is_set() or time.monotonic() > look_at_s:
-                    compared = await self._check_database(compared)
+                    with contextlib.suppress(Unavailable):
+                        await self._check_database()
                     look_at_s = time.monotonic() + _LOOK_FOR_ARBITER_EVERY_S
                 has_committed, last_commit = True, time.monotonic()
             elif time.monotonic() > last_commit + _ELECTION_PATIENCE_S and await self._is_needed():
@@ -363,22 +367,19 @@ class Supervisor:
         if is_copy:  # of two databases that we have just compared
             self._open()
 
-    async def _check_database(self, compared: dict[int, bytes]) -> dict[int, bytes]:
-        """Opens if another replica agrees with us, and stops etcd if two agree against us.
-
-        Returns the tickets of those that we have now been compared with.
-        """
+    async def _check_database(self) -> None:
+        """Opens if another replica agrees with us, and stops etcd if two agree against us."""
         me, reports = self._settings.index, await self._reports()
         others = _caught_up(me, reports)
+        if self._is_open.is_set() and self._database != self._disk.database_file():
+            await self._check_copy(others)
+            return
         is_in_doubt = not self._is_open.is_set() or any(reports[i].is_arbiter for i in others)
-        if not others or others == compared or not is_in_doubt:
-            return compared
-        try:
-            found = await fingerprints(
-                {me: self._own} | {i: self._peers.replicas[i] for i in others}
-            )
-        except Unavailable:
-            return compared
+        is_due = time.monotonic() > self._checked_at_s + _CHECK_EVERY_S
+        if not others or not (is_due or (is_in_doubt and others != self._checked_with)):
+            return
+        found = await fingerprints({me: self._own} | {i: self._peers.replicas[i] for i in others})
+        self._checked_with, self._checked_at_s = others, time.monotonic()
         ours, theirs = found.pop(me), list(found.values())
         if ours in theirs:
             self._open()
@@ -388,10 +389,22 @@ class Supervisor:
             self._etcd.stop()
         else:
             log(DatabasesDiffer((me, *others)))
-        return others
+
+    async def _check_copy(self, others: dict[int, bytes]) -> None:
+        """We fell so far behind that the leader sent us its database. Were that damaged, it would
+        now have two votes against the only sound one."""
+        if len(others) < len(self._peers.replicas):
+            return
+        if len(set((await fingerprints(self._peers.replicas)).values())) == 1:
+            self._database = self._disk.database_file()
+        else:
+            log(DatabasesDiffer(tuple(others)))
+            self._disk.pin_database(self._database)
+            self._etcd.stop()
 
     def _open(self) -> None:
         if not self._is_open.is_set():
+            self._database = self._disk.database_file()
             self._disk.unpin_database()
             self._is_open.set()
             log(Serving())

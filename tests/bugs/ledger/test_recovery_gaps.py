@@ -17,6 +17,7 @@ from blindpair.ledger.founding import start_afresh, write_off
 from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.recovery import Step
 from blindpair.ledger.store import Store, StoreSettings
+from tests.ledger import test_comparison
 from tests.ledger.test_recovery import disk, steps
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import SUPERVISED, LocalLedger
@@ -124,6 +125,17 @@ async def test_one_flipped_bit_in_one_database_loses_no_charge(tmp_path: Path) -
         for address in rig.ledger.settings.replicas:
             async with Store(StoreSettings((address,), rig.ledger.settings.credentials)) as store:
                 assert await store.get("charge")
+
+
+@known_bug("L11", "a damaged value was served")
+async def test_a_database_that_rots_while_it_runs_is_not_answered_from(tmp_path: Path) -> None:
+    """It is found within an hour, or at any replica's restart."""
+    async with rigged(tmp_path) as rig:
+        await test_comparison.save(rig)
+        test_comparison.rot(rig, A)
+        with contextlib.suppress(Unavailable):
+            value = await test_comparison.read(rig, A)
+            assert value == test_comparison.VALUE, "a damaged value was served"
 
 
 async def test_a_disk_from_before_a_restore_does_not_displace_the_new_ledger(
