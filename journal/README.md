@@ -167,3 +167,14 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [G8: an amendment that shortened the deadline killed running answers and their tokens](bug-g8-a-shorter-deadline.md)
 - [G2: spent tokens closed a gateway, and forged its anonymity set](bug-g2-spent-tokens.md)
 - [G3: six tokens shut a small network for eight minutes](bug-g3-six-tokens-shut-a-network.md)
+- [L2: during a restore, the daily backup overwrote the only backup](bug-l2-a-backup-of-nothing.md)
+- [L4: a large ledger could not be backed up](bug-l4-a-large-backup.md)
+- [L11: one bad disk erased confirmed writes on all three](bug-l11-one-bad-disk.md). **Partly open.**
+- [L15: a restore could make spent tokens good again](bug-l15-the-floor-of-a-restore.md)
+- [X2: a wiped issuer and a liar could elect a retired key](bug-x2-a-retired-key-again.md)
+- [L13: a grant that was reported as failed was doubled](bug-l13-a-doubled-grant.md)
+- [F10: a sole issuer that was restored or replaced had no token key](bug-f10-the-only-issuer.md)
+- [L5: a ledger that was slow to load never returned](bug-l5-a-slow-start.md)
+- [L6: one damaged file kept the ledger down](bug-l6-one-damaged-file.md)
+- [L8: with one replica gone, a restart stops the ledger](bug-l8-one-replica-gone.md). **Partly open.**
+- [N-office-1: full disks made two sound replicas give up their data](bug-n-office-1-full-disks.md)

@@ -182,7 +182,7 @@ async def test_two_healthy_replicas_go_on_when_the_third_has_long_been_gone(
 
 
 @pytest.mark.parametrize("are_restarted", [False, True])
-@known_bug("L8", "")
+@known_bug("L8", "the ledger is still down")
 async def test_a_write_off_works_if_the_replica_was_lost_while_another_rejoined(
     tmp_path: Path, are_restarted: bool
 ) -> None:

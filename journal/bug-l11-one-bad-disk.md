@@ -1,0 +1,40 @@
+# L11: one bad disk erased confirmed writes on all three
+
+## A disk from before a restore
+
+**How it showed.** One replica's data was rewound to before a restore. At the next restart of all, its log was the furthest, and the new ledger was discarded.
+
+**Cause.** Every ledger at the same addresses has the same cluster and member ids.
+
+**Fix.** Each ledger has an authority of its own. A replica notes that inside etcd's folder, and data under another counts as a lost disk.
+
+**Test.** `test_a_disk_from_before_a_restore_does_not_displace_the_new_ledger`, in `tests/bugs/ledger/test_recovery_gaps.py`. The fix costs nothing.
+
+## One flipped bit
+
+**How it showed.** The replica with the furthest log had one bit of a key flipped in its database. It answered from that, the third copied it, and after one more restart none had the key.
+
+**Cause.** Only logs were compared, and etcd's database has no checksum.
+
+**Fix.** Replicas compare etcd's hash of their databases, at one revision.
+
+- One that starts from its own disk answers no client until another matches it.
+- None gives up its data to join two that differ. It starts from its own disk instead, as their arbiter. Its log may be old, but the other two have just committed without it, so each has every saved entry.
+- One that two others outvote stops, and copies theirs.
+- A database that the leader has sent is no second opinion, and a replica knows it by its new file. If the other two differ, it stays out, and operators decide.
+- Running replicas compare every hour.
+
+Two replicas alone cannot tell which is right, so keeping a joiner's old data, as was first suggested, would only have left the repair to operators.
+A checksum in each value would not show a key or a page that is missing.
+
+**Tests.** `test_one_flipped_bit_in_one_database_loses_no_charge` in the same file, and `tests/ledger/test_comparison.py`.
+
+**Cost.** A replica applies no write while it hashes, so its clients move to another for that time. A recovery waits for the hashes.
+If two differ while the third is empty or far behind, a ledger that has restarted stays shut until operators act, where it used to serve what might be wrong.
+
+**Still open.** A database that rots under a running etcd is answered from until the next comparison, and `test_a_database_that_rots_while_it_runs_is_not_answered_from` is an expected failure.
+It is no longer copied, unless the leader sends it to one replica while the third is away. To close that, every read would need the answers of two replicas.
+
+## The faults again
+
+`python -m tests.support.ledger_faults ROUNDS 100` has two new faults: kills with one disk wiped, rewound, torn, flipped or zeroed, and full disks.

@@ -1,0 +1,23 @@
+# L4: a large ledger could not be backed up, nor any on a slow line
+
+**How it showed.** From about two million tokens, or from 5,000 on a line of 10 Mbit/s, `office backup` and `office payouts` said that the ledger had no majority.
+
+**Cause.** They listed all the accounts as one range, at one revision, in pages of 5,000 with a second for each. etcd walks all of a range for each page, and keeps only minutes of history.
+
+**Fix.** Tokens are added up range by range, 256 to a crowded key, in pages of 1,000 with 20 s for each. Each range has a revision of its own, and is tried again through an outage of two minutes.
+Every token counts once unless a fold moves it, so each range is read together with the totals, and the sum starts again if they change. Balances are read last, and draws not at all.
+Crowded keys are looked for around the floor, because asking etcd which there are would walk every token. The ranges cover all keys whatever is found.
+
+**Tests.** `test_an_office_on_a_home_line_can_take_a_backup` in `tests/bugs/ledger/test_large_ledger.py`, and `tests/ledger/test_backup.py`.
+
+**At size.** `python -m tests.support.backup_at_size FOLDER 3000000`, with three replicas on seven cores that had much other work. The ledger held 1.1 GB.
+
+| Run | Copied | In | Spent meanwhile | Slowest batch |
+|---|---|---|---|---|
+| First | 3,004,930 tokens | 122 s | 9,176 | 1.0 s |
+| Second, with the cores overloaded | 3,005,772 tokens | 192 s | 10,792 | 4.4 s |
+
+**Cost.** A backup waits, for up to an hour, while a retired key is being folded. It is no longer of one instant: a token spent during it may or may not be in it.
+Other listings take five times as many pages.
+
+**What it rests on.** Millions of records under one key number far from the floor, or in one bucket, are still one long range. Only a cheating gateway writes those.
