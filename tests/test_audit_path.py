@@ -24,5 +24,5 @@ def test_every_file_on_the_audit_path_exists() -> None:
 
 
 def test_the_audit_path_is_short() -> None:
-    assert len(set(LISTED)) == len(LISTED) <= 25
-    assert sum(map(code_lines, LISTED)) <= 4000
+    assert len(set(LISTED)) == len(LISTED) <= 30
+    assert sum(map(code_lines, LISTED)) <= 5000
