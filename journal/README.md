@@ -178,3 +178,7 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [L6: one damaged file kept the ledger down](bug-l6-one-damaged-file.md)
 - [L8: with one replica gone, a restart stops the ledger](bug-l8-one-replica-gone.md). **Partly open.**
 - [N-office-1: full disks made two sound replicas give up their data](bug-n-office-1-full-disks.md)
+- [F7: one group could enrol any number of services, and overfill the roster](bug-f7-caps-on-a-group.md) **Partly open.**
+- [F15, C17: a gateway could make relays call their own loopback](bug-f15-c17-loopback-urls.md)
+- [N-founding-5: the office alone could thin the cover](bug-n-founding-5-thinning-the-cover.md)
+- [N-founding-6: a group would sign a rival to the configuration in force](bug-n-founding-6-signing-a-rival.md)

@@ -102,7 +102,8 @@ def examine(known: Config, amendment: Amendment) -> list[str]:
 def describe(known: Config, amendment: Amendment) -> Iterator[str]:
     """Every difference, worked out from the very bytes that a group would sign."""
     present, config = _open(known, amendment.earlier), amendment.config
-    if config.previous != amendments.lineage(present) or config.version < known.version:
+    is_superseded = config.version <= known.version and config != known
+    if config.previous != amendments.lineage(present) or is_superseded:
         raise BadInput("that amendment does not follow the latest configuration")
     if config.expires_at_s < time.time() + review.LIFETIME_S / 2:
         raise BadInput("that amendment would expire within a year; propose it afresh")

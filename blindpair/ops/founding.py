@@ -30,7 +30,7 @@ from blindpair.protocol.config import (
     Role,
     Rules,
 )
-from blindpair.protocol.enrolment import may_serve_at
+from blindpair.protocol.enrolment import is_confidential
 
 BUNDLE_FILE = "federation.bundle"
 ROLES = ("ledger", "registry", "gateway", "judge", "issuer", "relay", "cover", "mirror")
@@ -187,7 +187,7 @@ def check_machines(applications: Sequence[Application], rules: Rules) -> None:
             raise BadInput(f"{owner} and {group.name} share the machine {group.host}")
     for group in applications:
         urls = (group.url(role) for role in group.roles if "http" in sites.PORTS[role])
-        if not all(may_serve_at(rules, url) for url in urls):
+        if not all(is_confidential(rules, url) for url in urls):
             raise BadInput(f"{group.name} would serve plain HTTP; it must apply with --tls")
 
 
@@ -210,6 +210,11 @@ def check_roles_filled(config: Config) -> None:
             f"{count} are. A group that sees who asks cannot, nor one with a judge unless "
             f"{JUDGES_TO_LEND} run one"
         )
+
+
+def cover_nodes(config: Config) -> int:
+    """They share the cover among them, so whoever could raise this number could thin it."""
+    return sum(Role.COVER in group.roles for group in config.groups)
 
 
 def lenders(config: Config) -> list[str]:

@@ -264,7 +264,7 @@ class GroupFolder(Anchored):
     def _settings(self, role: str, config: Config) -> Any:
         site = self._site(role)
         if role == "cover":
-            nodes = len(founding.running(self.applications(), "cover"))
+            nodes = founding.cover_nodes(config)
             return sites.cover_settings(site, _cover_code(self.path), nodes)
         if role == "ledger":
             return sites.replica_settings(site, config.replicas)

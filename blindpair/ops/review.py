@@ -5,7 +5,6 @@ have refused it. Each check here reads the very configuration that the group wou
 """
 
 import hashlib
-import ipaddress
 import time
 from collections.abc import Iterator, Sequence
 from urllib.parse import urlsplit
@@ -17,7 +16,7 @@ from blindpair.model.model import parse
 from blindpair.ops import founding
 from blindpair.ops.rules import check_rules
 from blindpair.protocol.config import Config, Group, Role, is_url, with_model
-from blindpair.protocol.enrolment import may_serve_at
+from blindpair.protocol.enrolment import is_loopback, may_serve_at
 from blindpair.protocol.heartbeat import MAX_FILE_BYTES
 from blindpair.protocol.launching import PAGE_MAX_BYTES
 
@@ -72,23 +71,24 @@ def _check_structure(config: Config) -> None:
     for name in (*replicas, *(registry.operator for registry in config.registries)):
         if not config.group(name):
             raise BadInput(f"{name} would run a registry or a replica, and is not a group")
+    _check_hosts(config)
     for group in config.groups:
         for role, url in ((Role.RELAY, group.relay_url), (Role.MIRROR, group.mirror_url)):
-            if role in group.roles and not (url and may_serve_at(config.rules, url)):
-                raise BadInput(f"the {role.value} of {group.name} needs an https URL")
-    _check_hosts(config)
+            if role in group.roles and not (url and may_serve_at(config, url)):
+                raise BadInput(f"the {role.value} of {group.name} needs an https URL, off loopback")
 
 
 def _check_hosts(config: Config) -> None:
     """Whoever controls a machine is in effect every group that runs on it. Saved launchers go on
-    calling former mirrors, so those machines stay on their side too."""
+    calling former mirrors, so those machines stay on their side too. A network on one machine,
+    which protects nobody, has all its groups on loopback."""
     owners: dict[str, str] = {}
     for name, host in (*_content_hosts(config), *_identity_hosts(config.groups)):
-        if (owner := owners.setdefault(host, name)) != name and not _is_loopback(host):
+        if (owner := owners.setdefault(host, name)) != name and not is_loopback(host):
             raise BadInput(f"{owner} and {name} share the machine {host}")
     former = {host for _, host in _identity_hosts(config.former_groups)}
     for name, host in _content_hosts(config):
-        if host in former and not _is_loopback(host):
+        if host in former and not is_loopback(host):
             raise BadInput(f"{name} would handle questions on {host}, which has seen who asks")
 
 
@@ -110,14 +110,6 @@ def _host_of(url: str) -> str:
     if not is_url(url):
         raise BadInput("the address of a registry or a replica is malformed")
     return urlsplit(url).hostname or ""
-
-
-def _is_loopback(host: str) -> bool:
-    """A network on one machine, which protects nobody, has all its groups there."""
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return False
 
 
 def _check_model(config: Config, files: Sequence[bytes]) -> None:

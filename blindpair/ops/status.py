@@ -160,7 +160,7 @@ async def _read_ledger(status: Status, ours: office.Office, config: Config) -> N
                 await store.get(COVER_DREW_AT),
                 await Accounts(store).balance(COVER_ACCOUNT),
             )
-        nodes = len(founding.running(ours.applications(), "cover"))
+        nodes = founding.cover_nodes(config)
         drew_at_s = 0
         with contextlib.suppress(PeerFault):  # Any issuer may have written it.
             drew_at_s = _decode_time(drawn.value if drawn else b"")

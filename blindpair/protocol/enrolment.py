@@ -3,8 +3,10 @@
 An enrolment carries the whole chain, so the configuration alone is enough to check it.
 """
 
+import ipaddress
 import re
 from functools import lru_cache
+from urllib.parse import urlsplit
 
 from nacl.bindings import crypto_scalarmult
 from nacl.exceptions import CryptoError
@@ -12,10 +14,20 @@ from nacl.exceptions import CryptoError
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.signing import Signer, is_signed
-from blindpair.protocol.config import LISTED_ROLES, Config, Group, Name, Role, Rules, group_of
+from blindpair.protocol.config import (
+    LISTED_ROLES,
+    Config,
+    Group,
+    Name,
+    Role,
+    Rules,
+    group_of,
+    is_url,
+)
 from blindpair.protocol.roster import Machine
 
-_LOOPBACK_URL = re.compile(r"http://(localhost|127(\.[0-9]{1,3}){3}|\[::1\])(:[0-9]+)?(/.*)?")
+# Of each role but volunteers. A group signs its own invitations, so their limits do not bind it.
+MAX_SERVICES_PER_GROUP = 4
 
 
 class Terms(Message):
@@ -70,12 +82,49 @@ def check_enrolment(config: Config, enrolment: Enrolment) -> None:
         raise PeerFault("the enrolment is not properly signed")
     if not _can_seal_to(machine.sealing_key):
         raise PeerFault("nothing can be sealed to the machine's sealing key")
-    if machine.url and not may_serve_at(config.rules, machine.url):
-        raise PeerFault("the machine's URL must be https, unless it is on loopback")
+    if machine.role is Role.VOLUNTEER and (machine.url or machine.ohttp_config):
+        raise PeerFault("a volunteer serves no HTTP")
+    if not machine.address.isascii():  # Its length is bounded in characters.
+        raise PeerFault("the machine's address is malformed")
+    if machine.url and not may_serve_at(config, machine.url):
+        raise PeerFault("the machine's URL must be https, and not on loopback")
 
 
-def may_serve_at(rules: Rules, url: str) -> bool:
-    return rules.plain_http or url.startswith("https://") or bool(_LOOPBACK_URL.fullmatch(url))
+def may_serve_at(config: Config, url: str) -> bool:
+    """A relay posts to a gateway's URL and returns the reply, so that must not be the relay's own
+    machine. Only a rehearsal, whose registries are on loopback too, may use such an address."""
+    if not is_url(url):
+        return False
+    if is_loopback(urlsplit(url).hostname or ""):
+        hosts = (each.address.rpartition(":")[0].strip("[]") for each in config.registries)
+        return all(not host or is_loopback(host) for host in hosts)
+    return is_confidential(config.rules, url)
+
+
+def is_confidential(rules: Rules, url: str) -> bool:
+    """Whether what is sent there stays off the open network, as far as the rules ask."""
+    is_local = is_url(url) and is_loopback(urlsplit(url).hostname or "")
+    return rules.plain_http or url.startswith("https://") or is_local
+
+
+def is_loopback(host: str) -> bool:
+    """In any spelling that a resolver takes, such as "127.1" or "0"."""
+    if host.rstrip(".").rpartition(".")[2] == "localhost":
+        return True
+    try:
+        address = ipaddress.ip_address(host if ":" in host else _as_ipv4(host))
+    except ValueError:
+        return False
+    address = getattr(address, "ipv4_mapped", None) or address
+    return address.is_loopback or address.is_unspecified
+
+
+def _as_ipv4(host: str) -> int:
+    """As `inet_aton` reads it: the last part fills all the bytes that are left."""
+    *first, last = (
+        int(part, 8 if re.fullmatch("0[0-7]+", part) else 0) for part in host.split(".")
+    )
+    return sum(part << (24 - 8 * at) for at, part in enumerate(first)) + last
 
 
 def _may_run(group: Group, machine: Machine) -> bool:

@@ -9,7 +9,7 @@ from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, has_committee
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, Directory
-from blindpair.protocol.enrolment import Enrolment, check_enrolment
+from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, check_enrolment
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
 from blindpair.registry.agenda import Changes, Removals
 from blindpair.registry.suspension import separated, suspended
@@ -149,7 +149,8 @@ class Attendance:
         newcomers = [p.enrolment.machine for p in self._fit() if not _is_listed(roster, p)]
         if newcomers and self._clock_s < STARTUP_S:
             return True
-        if any(not roster.serving(role) for role in {machine.role for machine in newcomers}):
+        # A mirror serves without being listed, so it cannot have the draw repeated by coming back.
+        if any(not roster.serving(role) for role in {m.role for m in newcomers} - {Role.MIRROR}):
             return True
         return _has_lost_judges(roster) or self._is_upheaval(roster, newcomers)
 
@@ -252,11 +253,21 @@ class Attendance:
         }
         for key in [k for k, each in others.items() if _succeeds(enrolment.machine, each)]:
             del self._presences[key], others[key]
+        if (role := enrolment.machine.role) is not Role.VOLUNTEER:
+            alike = [key for key, each in others.items() if each.enrolment.machine.role is role]
+            if len(alike) >= MAX_SERVICES_PER_GROUP:
+                self._drop_one(alike, "the group has as many machines in that role as it may")
+                return
         if len(others) >= terms.machine_limit:
-            departed = next((key for key, each in others.items() if not each.linked), None)
-            if departed is None:
-                raise PeerFault("the operator has as many machines as its invitation allows")
-            del self._presences[departed]
+            self._drop_one(
+                list(others), "the operator has as many machines as its invitation allows"
+            )
+
+    def _drop_one(self, keys: list[bytes], objection: str) -> None:
+        departed = next((key for key in keys if not self._presences[key].linked), None)
+        if departed is None:
+            raise PeerFault(objection)
+        del self._presences[departed]
 
 
 def _succeeds(machine: Machine, earlier: Presence) -> bool:

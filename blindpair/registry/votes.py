@@ -6,6 +6,7 @@ thus add a dead machine, which is removed at once, but cannot thin the roster to
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import accumulate
 
 from msgspec.structs import replace
 
@@ -14,9 +15,11 @@ from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.draw import draw
-from blindpair.protocol.enrolment import Enrolment, check_enrolment
-from blindpair.protocol.roster import Listing, Machine
+from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, check_enrolment
+from blindpair.protocol.roster import MAX_ROSTER_BYTES, Listing, Machine
 from blindpair.registry.agenda import Agenda, Couples, agreed_publication
+
+_MACHINES_BYTES = MAX_ROSTER_BYTES // 2  # the rest is for the draw, the removals and the chain
 
 
 class Vote(Message):
@@ -83,7 +86,7 @@ def _machines(votes: Sequence[Vote], needed: int) -> tuple[Machine, ...]:
         replace(machine, address="")
         if machine.role is Role.VOLUNTEER and reached[machine.key] < needed
         else machine
-        for machine in _within_limits(seen)
+        for machine in _within_roster(list(_within_limits(seen)))
     )
 
 
@@ -96,11 +99,34 @@ def _likeliest(sightings: list[Enrolment]) -> Enrolment:
 
 def _within_limits(enrolments: Iterable[Enrolment]) -> Iterable[Machine]:
     counts: Counter[str] = Counter()
+    services: Counter[tuple[str, Role]] = Counter()
     for enrolment in enrolments:
-        terms = enrolment.invitation.terms
+        machine, terms = enrolment.machine, enrolment.invitation.terms
         counts[terms.operator] += 1
-        if counts[terms.operator] <= terms.machine_limit:
-            yield enrolment.machine
+        if machine.role is not Role.VOLUNTEER:
+            services[machine.group, machine.role] += 1
+        is_spare = services[machine.group, machine.role] > MAX_SERVICES_PER_GROUP
+        if counts[terms.operator] <= terms.machine_limit and not is_spare:
+            yield machine
+
+
+def _within_roster(machines: Sequence[Machine]) -> list[Machine]:
+    """If they would not fit in a download, the groups that fill most of it lose volunteers."""
+    used: Counter[str] = Counter()
+    ranked = []
+    for machine in machines:
+        size = len(encode(machine))
+        if machine.role is Role.VOLUNTEER:
+            used[machine.group] += size
+        ranked.append(
+            (used[machine.group] if machine.role is Role.VOLUNTEER else 0, size, machine.key)
+        )
+    ranked.sort()
+    totals = accumulate(size for _, size, _ in ranked)
+    kept = {
+        key for (_, _, key), total in zip(ranked, totals, strict=True) if total <= _MACHINES_BYTES
+    }
+    return [machine for machine in machines if machine.key in kept]
 
 
 def _check_distinct(keys: Sequence[bytes]) -> None:

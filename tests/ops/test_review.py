@@ -207,6 +207,7 @@ def test_a_former_mirrors_machine_handles_no_questions(apart: Apart) -> None:
     present = group("holly", mirror_url="https://old.test")(
         GroupFolder(apart.root / "birch").config
     )
+    present = group("dunes", relay_url="https://dunes.test")(present)
     groups = group("holly", mirror_url="https://new.test")(present).groups
     later, _ = amended(present, [], groups=groups, expires_at_s=int(time.time()))
     review.check_amendment(present, later)
@@ -246,3 +247,22 @@ def test_the_card_and_the_launcher_follow_amendments(tmp_path: Path) -> None:
     assert "https://m.test" in launcher
     assert former not in launcher
     assert read_card(birch.path / "federation.card").config.relays == ("https://r.test",)
+
+
+def test_no_group_signs_a_rival_to_the_configuration_that_it_has(apart: Apart) -> None:
+    """Its record of what it has signed may be lost, or it may never have signed that version."""
+    adopted, rival = proposal(apart, "batch_s=1"), proposal(apart, "batch_s=0.5")
+    assert amendments.examine(adopted.config, adopted)
+    with pytest.raises(BadInput, match="does not follow"):
+        amendments.examine(adopted.config, rival)
+
+
+def test_the_office_cannot_thin_the_cover_with_applications(tmp_path: Path) -> None:
+    apart = Apart(tmp_path)
+    for name, roles in GROUPS.items():
+        apart.apply(name, roles)
+    apart.found()
+    apart.apply("maple", "cover")
+    apart.office("admit", tmp_path / "maple" / "maple.application")
+    apart.accept("dunes")
+    assert "nodes = 1\n" in (tmp_path / "dunes" / "cover" / "settings.toml").read_text()

@@ -114,7 +114,6 @@ def test_one_of_two_relaying_groups_gets_about_half_of_the_clients() -> None:
     assert relays.count("rogue") / len(relays) < 0.6
 
 
-@known_bug("F7", "")
 def test_one_group_cannot_make_the_roster_too_large_to_send() -> None:
     """A volunteer has no use for `url` or `ohttp_config`, and `url` is bounded in characters."""
     federation = with_groups(Federation(), rogue=()).populate(8)
@@ -124,7 +123,6 @@ def test_one_group_cannot_make_the_roster_too_large_to_send() -> None:
     assert len(encode(agreed(federation).signed)) <= MAX_ROSTER_BYTES
 
 
-@known_bug("F15", "")
 def test_a_service_cannot_point_others_at_their_own_loopback() -> None:
     """Relays POST to a gateway's URL and return the reply, and registries GET a mirror's."""
     federation = Federation(["registry.example.org:7404"] * 3)
@@ -133,7 +131,6 @@ def test_a_service_cannot_point_others_at_their_own_loopback() -> None:
         check_enrolment(federation.config, federation.enrolment(gateway))
 
 
-@known_bug("F7", "")
 def test_one_group_cannot_have_the_draw_repeated_at_will() -> None:
     """The guide has one mirror. Each time it comes back under a new key, the registries draw
     anew.
@@ -149,3 +146,19 @@ def test_one_group_cannot_have_the_draw_repeated_at_will() -> None:
     attendance.join(again.key, federation.enrolment(again))
     is_wanted = attendance.wants_new_epoch(directory.newest, listing.starts_at_s + 2)
     assert not is_wanted
+
+
+@known_bug("F7", "a sole gateway has the draw repeated")
+def test_the_only_gateway_cannot_have_the_draw_repeated_at_will() -> None:
+    """Its group may lend machines, and so gains by drawing until it likes the pairs."""
+    federation = Federation().populate(100)
+    gateway = federation.add(Role.GATEWAY, "gate", url="https://gate.example.org")
+    listing, directory = federation.listing(), Directory(federation.config)
+    directory.add_roster(federation.sign(listing, {gateway.key: Removal.DRAINING}))
+    attendance = Attendance(directory, 0)
+    for second in range(100):
+        attendance.tick(second)
+    again = federation.add(Role.GATEWAY, "gate", url="https://gate.example.org")
+    attendance.join(again.key, federation.enrolment(again))
+    is_wanted = attendance.wants_new_epoch(directory.newest, listing.starts_at_s + 2)
+    assert not is_wanted, "a sole gateway has the draw repeated"

@@ -1,0 +1,13 @@
+# F15, C17: a gateway could make relays call their own loopback
+
+**How it showed.** In a real federation, a gateway enrolled `http://127.0.0.1:9090/-/quit?`. A relay would post the gateway's bytes there, and return the reply.
+
+**Cause.** Plain HTTP on loopback was allowed for rehearsals, and nothing told a rehearsal from a real federation.
+
+**Fix.** A URL must be well formed, with no query, and may be on loopback, in any spelling, only if all the registries are. Every enrolment is checked so, and every relay's and mirror's URL that a group signs for.
+
+A DNS name can still point at a relay's own network. With TLS the call then fails on the certificate. Under the rule `plain_http` nothing stops it.
+
+**Tests.** `bugs/federation/test_one_group.py::test_a_service_cannot_point...` and `registry/test_caps.py::test_no_spelling_of_loopback...`.
+
+**Cost.** None.

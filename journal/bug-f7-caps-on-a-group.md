@@ -1,0 +1,15 @@
+# F7: one group could enrol any number of services, and overfill the roster
+
+**How it showed.** One group enrolled 500 issuers or relays. 3,500 volunteers with a padded `url` made a roster of 4.39 MB, which nobody could download. A sole mirror had the draw repeated by coming back under a new key.
+
+**Cause.** A group signs its own `machine_limit`, and only `group accept` kept it to 16. Lengths were bounded in characters. Any role that had no machine in service called for a new epoch.
+
+**Fix.** A registry hears, and a listing holds, at most four machines of a group in each role but the volunteer's. A volunteer has no URL or gateway's key, and addresses and URLs are ASCII.
+A listing's machines fill at most half of a download; past that, the groups that fill most of it lose volunteers. A mirror serves without being listed, so it calls for no epoch. Clients choose a group first, which is part of C5's fix.
+
+**Open.** A federation's only gateway, relay or issuer can still have the draw repeated, since nobody can ask until it is listed again. Making it wait would cost up to five minutes of service at each honest restart. A second group in that role ends it.
+Nothing bounds how many volunteers of one group a registry hears and votes for, but its limit on links.
+
+**Tests.** `bugs/federation/test_one_group.py`, where `test_the_only_gateway...` is expected to fail, and `registry/test_caps.py`.
+
+**Cost.** A fifth gateway needs another group. A restarted mirror is missing from the roster, and so from the status, until the next epoch.

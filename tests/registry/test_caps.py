@@ -1,0 +1,74 @@
+"""A group signs its own invitations, so the registries bound what it can enrol."""
+
+import pytest
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import PeerFault
+from blindpair.protocol.config import Role
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, check_enrolment
+from blindpair.registry import votes
+from blindpair.registry.attendance import Attendance, Presence
+from tests.bugs.federation.test_one_group import agreed
+from tests.support.federation import Federation
+
+
+def test_a_roster_lists_few_of_one_groups_gateways() -> None:
+    federation = Federation().populate(8)
+    for at in range(50):
+        federation.add(Role.GATEWAY, "gate", url=f"https://gate.test/{at}")
+    assert len(agreed(federation).listed(Role.GATEWAY)) == MAX_SERVICES_PER_GROUP
+
+
+def test_a_registry_hears_few_of_one_groups_relays() -> None:
+    federation = Federation()
+    attendance = Attendance(Directory(federation.config), 0)
+
+    def join(role: Role, operator: str) -> Presence:
+        machine = federation.add(role, operator)
+        return attendance.join(machine.key, federation.enrolment(machine))
+
+    first, *_ = [join(Role.RELAY, "front") for _ in range(MAX_SERVICES_PER_GROUP)]
+    join(Role.ISSUER, "front")
+    with pytest.raises(PeerFault, match="in that role"):
+        join(Role.RELAY, "front")
+    first.linked = False
+    join(Role.RELAY, "front")
+
+
+def test_a_group_that_would_overfill_the_roster_alone_loses_machines(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(votes, "_MACHINES_BYTES", limit := 20_000)
+    federation = Federation().populate(40)
+    honest = {machine.key for machine in federation.machines}
+    for at in range(200):
+        federation.add(Role.VOLUNTEER, f"court0/{at:050}", address="x" * 198 + ":1")
+    listed = agreed(federation).listing.machines
+    assert honest < {machine.key for machine in listed}
+    assert sum(len(encode(machine)) for machine in listed) <= limit
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "http://127.0.0.1:9090",
+        "https://localhost.:9090",
+        "http://a.localhost",
+        "http://127.1",
+        "http://0x7f.1",
+        "http://0177.0.0.1",
+        "http://2130706433",
+        "http://0:9090",
+        "http://[::1]:9090",
+        "http://[::ffff:127.0.0.1]",
+        "https://gate.test/-/quit?",
+        "https://gate.test@127.0.0.1",
+    ],
+)
+def test_no_spelling_of_loopback_passes_in_a_real_federation(url: str) -> None:
+    federation = Federation(["registry.test:7404"] * 3, plain_http=True)
+    fine, bad = (federation.add(Role.GATEWAY, "gate", url=u) for u in ("http://10.0.0.1:1", url))
+    check_enrolment(federation.config, federation.enrolment(fine))
+    with pytest.raises(PeerFault, match="URL"):
+        check_enrolment(federation.config, federation.enrolment(bad))
