@@ -110,6 +110,11 @@ class Office(Anchored):
         others = {name: each for name, each in kept if name.partition("/")[0] != application.name}
         self.issue(replace(before, applications=applications, certificates=others), application)
 
+    def uncertifiable(self) -> list[str]:
+        """Groups with a role in the ledger, for which we lack the application that was signed."""
+        applied = {_holder(each, role) for each in self.applications() for role in each.ledger_keys}
+        return sorted({holder.group for holder in holders(self.config) - applied})
+
     def close_ledger(self) -> None:
         """Begin a new ledger. While it is empty it would take any spent token as new, so none but
         the office gets a certificate to use it. A group that has left gets none again."""

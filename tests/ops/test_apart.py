@@ -384,6 +384,14 @@ def test_the_alerts_and_the_dashboard_use_only_metrics_that_nodes_export(apart: 
     assert metrics_in_use() <= exported
 
 
+async def _may_use_ledger(apart: Apart, node: str) -> bool:
+    replicas = tuple(each.client for each in Office(apart.root / "office").config.replicas)
+    async with Store(StoreSettings(replicas, str(apart.root / node))) as store:
+        with contextlib.suppress(Unavailable):
+            return bool(await store.revision())
+    return False
+
+
 def test_a_new_group_takes_over_a_registry_and_a_replica(apart: Apart) -> None:
     apart.apply("maple", GROUPS["cedar"])
     application, amendment = apart.root / "maple/maple.application", apart.root / "amendment"
@@ -400,5 +408,8 @@ def test_a_new_group_takes_over_a_registry_and_a_replica(apart: Apart) -> None:
     roster = asyncio.run(Office(apart.root / "office").roster())
     assert [each.operator for each in roster.config.replicas] == ["alder", "birch", "maple"]
     assert roster.listing.publication.token_key_floor >= keys > 0
+    for role in ("ledger", "registry"):
+        assert asyncio.run(_may_use_ledger(apart, f"maple/{role}"))
+        assert not asyncio.run(_may_use_ledger(apart, f"cedar/{role}"))
     wait_until(lambda: not apart.status().problems)
     _ask(apart)

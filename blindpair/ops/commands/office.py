@@ -185,6 +185,8 @@ def new_ledger(
     office.close_ledger()
     _ask_to_accept(office, "each group that runs a replica, with its service stopped")
     typer.echo("Once all three run again, use `office restore`.")
+    if groups := ", ".join(office.uncertifiable()):
+        typer.echo(f"First `office admit` the applications that are in force for: {groups}.")
 
 
 @app.command()

@@ -125,9 +125,7 @@ async def test_an_invitation_for_one_machine_holds_one_link(registries: Registri
 async def test_a_key_that_is_not_text_stops_no_registry(
     ledger: LocalLedger, registries: Registries
 ) -> None:
-    """One write, which a registry's certificate may make. Every registry dies, and again at each
-    start.
-    """
+    """Such a key would still be there at each start."""
     async with Store(ledger.settings_of("registry")) as store:
         put = rpc.PutRequest(key=archive.PREFIX.encode() + b"\x80", value=bytes(8))
         write = rpc.TxnRequest(success=[rpc.RequestOp(request_put=put)])

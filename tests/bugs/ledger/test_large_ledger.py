@@ -33,7 +33,7 @@ def attempt(number: int) -> Attempt:
 async def test_records_with_many_committees_are_folded(ledger: LocalLedger) -> None:
     """A member chooses its tokens' ids by grinding holder keys, and may make 8 attempts on each.
     64 neighbouring records then pay 2,048 machines, which is more than etcd allows in a
-    transaction. The fold fails at that slice for ever, and no later key is folded either."""
+    transaction."""
     tokens = [TokenId(0, bytes(3) + os.urandom(29)) for _ in range(64)]
     async with Store(ledger.settings) as store:
         for number in range(1, MAX_ATTEMPTS + 1):

@@ -153,10 +153,7 @@ def test_a_grant_that_was_reported_as_failed_is_not_doubled(
 
 
 def test_a_restore_does_not_certify_a_replica_that_an_amendment_took_away(tmp_path: Path) -> None:
-    """The guide's cure for a distrusted former replica is a restore. If its group stayed, by
-    `join=` with a new application, the office still has the old one, and certifies its old key
-    afresh.
-    """
+    """If its group stayed, by `join=` with a new application, the office still has the old one."""
     apart = Apart(tmp_path)
     for group, roles in GROUPS.items():
         apart.apply(group, roles)
@@ -165,7 +162,7 @@ def test_a_restore_does_not_certify_a_replica_that_an_amendment_took_away(tmp_pa
     alder, birch, cedar = office.config.replicas
     amended = replace(office.config, replicas=(alder, birch, replace(cedar, operator="hazel")))
     (office.path / "config").write_bytes(encode(amended))
-    apart.office("new-ledger", "--yes")
+    assert "in force for: hazel." in apart.office("new-ledger", "--yes")
     assert "cedar/ledger" not in office.bundle().certificates
 
 
@@ -184,8 +181,7 @@ def test_a_backup_can_be_restored_while_one_group_is_gone_for_good(apart: Apart)
 
 
 def test_a_group_that_has_left_can_no_longer_draw_on_the_cover_account(apart: Apart) -> None:
-    """`revoke` wants the code, of which the office has only the hash. Each grant to the cover
-    account writes that hash again, and a restore brings it back."""
+    """The office has only the code's hash, and no grant to the cover account may renew it."""
     office = Office(apart.root / "office")
     (theirs,) = (each.cover_code_hash for each in office.applications() if each.name == "dunes")
     apart.office("grant", "federation/cover", 1000)

@@ -238,7 +238,7 @@ async def test_a_replaced_replica_can_no_longer_touch_the_accounts(tmp_path: Pat
 async def test_a_replaced_machine_that_boots_again_does_not_evict_its_successor(
     tmp_path: Path,
 ) -> None:
-    """It means no harm: it only has its old settings. The two then take the seat by turns."""
+    """It means no harm: it only has its old settings."""
     async with rigged(tmp_path) as rig:
         ledger, former = rig.ledger, rig.ledger.replicas[C]
         await replace_c(ledger)
