@@ -115,7 +115,15 @@ class Amendment(NamedTuple):
     changes: tuple[str, ...]
 
 
-Event = Fault | MachineFault | Outage | Lie | Span | Burst | Amendment
+class Attack(NamedTuple):
+    """`name` is one of attacks.py's, or spent-tokens. Only rehearsal.py plays it."""
+
+    at_s: float
+    name: str
+    for_s: float
+
+
+Event = Fault | MachineFault | Outage | Lie | Span | Burst | Amendment | Attack
 
 
 @dataclass
@@ -351,6 +359,30 @@ def _chaos() -> Schedule:
     return Schedule(240, [*events, Span(0, "bearable", 240)])
 
 
+def _bad_writes() -> Schedule:
+    """Three roles write all the harm that they can, and then every reader of it starts again."""
+    readers = (*REPLICAS, *GATEWAYS, "fjord/issuer", "alder/registry")
+    restarts = [Fault(25 + 3 * turn, "kill", node, 1) for turn, node in enumerate(readers)]
+    attacks = [Attack(0, "bad-writes", 50), Attack(0, "leaked-code", 40)]
+    return Schedule(60, [*attacks, *restarts, Span(0, "bearable", 60)])
+
+
+def _complaints() -> Schedule:
+    """A registry accuses everyone, for long enough that the others reread the ledger twice."""
+    spans = [Span(0, "bearable", 70), Span(0, "punctual", 70)]
+    return Schedule(70, [Attack(0, "complaints", 65), *spans])
+
+
+def _spent_tokens() -> Schedule:
+    """Somebody uses up a few tokens, and then shows them 20 times a second."""
+    return Schedule(80, [Attack(0, "spent-tokens", 80), Span(0, "bearable", 80)])
+
+
+def _made_up_names() -> Schedule:
+    """Forging dealers join under made-up names, and stay for more than an epoch."""
+    return Schedule(140, [Attack(0, "made-up-names", 140), Span(0, "bearable", 140)])
+
+
 FURTHER_ACTS: dict[str, Callable[[], Schedule]] = {
     "unfetched": _unfetched,
     "three-blows": _three_blows,
@@ -359,6 +391,10 @@ FURTHER_ACTS: dict[str, Callable[[], Schedule]] = {
     "rolling": _rolling,
     "model-alone": _model_alone,
     "chaos": _chaos,
+    "bad-writes": _bad_writes,
+    "complaints": _complaints,
+    "spent-tokens": _spent_tokens,
+    "made-up-names": _made_up_names,
 }
 
 

@@ -49,6 +49,7 @@ EPOCHS_PER_CONFIGURATION = 2**20
 ROSTER_LAG_S = 5  # a gateway may show a client a removal before we read it from an issuer
 DROUGHT_S = 30  # without an answer to any new question; the longest bearable outage lasts 15 s
 NOTICE_S = 3  # the player looks for dead nodes every 2 s
+IDENTITY_SIDE = ("relay", "issuer", "mirror")
 
 Line = dict[str, Any]
 Question = tuple[str, str, int, int, float]  # model's digest, prompt, seed, length, temperature
@@ -553,6 +554,19 @@ def opinions(record: Record) -> Iterator[str]:
             yield f"opinion: the committees of {ask.name} share a machine"
 
 
+def seats(record: Record) -> Iterator[str]:
+    """Operators' names cost a group nothing, so a committee's members are of four groups."""
+    listed = {key: each for line in record.of["listing"] for key, each in line["machines"].items()}
+    groups = {key: operator.split("/")[0] for key, (operator, _) in listed.items()}
+    see_who_asks = {groups[key] for key, (_, role) in listed.items() if role in IDENTITY_SIDE}
+    for committee in sorted({tuple(members) for _, members in _work_given(record)}):
+        seated = [groups.get(member, member) for member in committee]
+        if len(set(seated)) < len(seated):
+            yield f"seats: one group had two in a committee of {seated}"
+        if both_sides := see_who_asks.intersection(seated):
+            yield f"seats: {min(both_sides)} sees who asks, and was in a committee"
+
+
 def revocations(record: Record) -> Iterator[str]:
     for revoked in record.of["revoked"]:
         key = f"group/{revoked['group']}"
@@ -800,6 +814,9 @@ def substance(record: Record) -> Iterator[str]:
         yield "record: the roster was never read"
     for line in record.of["mishap"]:
         yield f"record: the schedule was not followed, at {line['said']}"
+    tried = {line["name"] for line in record.of["attack"]}
+    for name in {line["name"] for line in record.of["attacker"]} - tried:
+        yield f"record: the attack {name} never began"
     for role in {line["node"].split("/")[1] for line in record.of["liar"] if "/" in line["node"]}:
         if not any(line["role"] == role for line in record.of["falsehood"]):
             yield f"record: the lying {role} told no lie"
@@ -811,7 +828,7 @@ def judge(record: Record, reference: Reference) -> list[str]:
     checks: tuple[Callable[[Record], Iterator[str]], ...]
     checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
     checks += (wages, closed_in_time, write_offs, double_charges, *accounts, *exclusions)
-    checks += (service, unsigned_cheaters, suspensions, roster_order, health)
+    checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats)
     return [*answers(record, reference), *(found for check in checks for found in check(record))]
 
 
@@ -843,6 +860,7 @@ def figures(record: Record) -> dict[str, object]:
         "lies": len(record.of["lie"]),
         "unsigned_lies": len(record.of["stall"]),
         "falsehoods": Counter(f"{line['role']}: {line['told']}" for line in record.of["falsehood"]),
+        "attacks": Counter(f"{line['name']}: {line['tried']}" for line in record.of["attack"]),
         "faults": Counter(line["do"] for line in record.of["fault"]),
         "died_unbidden": Counter(line["node"] for line in record.of["died"]),
         "work_after_lying_s": [round(each, 1) for each in work_after_lying_s(record).values()],

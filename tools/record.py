@@ -5,16 +5,15 @@ record.py ledger OFFICE_FOLDER HOST:7400 ...            what etcd itself holds, 
 record.py roster RELAY_URL  ...                         whom the roster strikes off, and when
 record.py cheat INVITATION ... --after UNIX_TIME        runs a volunteer that lies, and notes when
 record.py lie ROLE SETTINGS --after UNIX_TIME           the same, for any other role
+record.py attack NAME FOUNDED FOLDER --seconds 60       see attacks.py
 """
 
 import asyncio
 import contextlib
 import http.client
 import itertools
-import json
 import math
 import os
-import sys
 import time
 import urllib.request
 from collections.abc import Callable
@@ -56,8 +55,9 @@ from blindpair_lab import clock
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
-from tools import tracing
+from tools import attacks, tracing
 from tools.fault_schedule import MARK
+from tools.notes import note
 
 _REPLAY_SHARE = 0.1
 _HANG_UP_SHARE = 0.05
@@ -70,19 +70,15 @@ _SHORT_TOKENS = 100  # an answer that a used token's spare balance covers
 _resealed: set[bytes] = set()  # the manifests that were sealed without an offer
 
 app = typer.Typer(help=__doc__)
-
-
-def note(kind: str, **fields: object) -> None:
-    sys.stdout.write(json.dumps({"is": kind, "at": clock.unix_s(), **fields}) + "\n")
-    sys.stdout.flush()
+app.add_typer(attacks.app, name="attack")
 
 
 @app.callback()
 def options(trace: bool = False) -> None:
     """With --trace, clients and gateways also note why they decided as they did."""
     if trace:
-        tracing.trace_clients(note)
-        tracing.trace_gateway(note)
+        tracing.trace_clients()
+        tracing.trace_gateway()
 
 
 class _Asker(Wallet):
@@ -92,6 +88,7 @@ class _Asker(Wallet):
         super().__init__(code, caller, path)
         self._random, self._asks_twice = random, twice
         self.used: list[Credit] = []
+        self.replay_share = _REPLAY_SHARE
         self._replays: dict[object, Credit] = {}
         self._taken: dict[object, list[Credit]] = {}
 
@@ -107,7 +104,7 @@ class _Asker(Wallet):
     async def ask(self, client: Client) -> None:
         """After a failure it tries once more, as the page's "Try again" does."""
         random, task = self._random, asyncio.current_task()
-        is_replay = bool(self.used) and not self._asks_twice and random.random() < _REPLAY_SHARE
+        is_replay = bool(self.used) and not self._asks_twice and random.random() < self.replay_share
         if is_replay:
             choices = random.choice([self.used, self.used[-_RECENT_TOKENS:]])
             self._replays[task] = random.choice(choices)
@@ -215,17 +212,24 @@ def _note_reading() -> None:
 
 @app.command()
 def asks(
-    folder: Path, rate: float = 1.0, seconds: float = 60.0, seed: int = 0, twice: bool = False
+    folder: Path,
+    rate: float = 1.0,
+    seconds: float = 60.0,
+    seed: int = 0,
+    twice: bool = False,
+    hoard: int = 0,
 ) -> None:
-    """With --twice, each is for a second opinion."""
+    """With --twice, each is for a second opinion. With --hoard, it first uses that many tokens, one
+    a second, and from then on shows only those.
+    """
     _note_reading()
     _mark_reseals()
     member = settings.load(folder / settings.SETTINGS_FILE)
-    asyncio.run(_ask_for(member, rate, seconds, seed, twice))
+    asyncio.run(_ask_for(member, rate, seconds, seed, twice, hoard))
 
 
 async def _ask_for(
-    member: settings.Settings, rate: float, seconds: float, seed: int, twice: bool
+    member: settings.Settings, rate: float, seconds: float, seed: int, twice: bool, hoard: int
 ) -> None:
     config = decode_config(await asyncio.to_thread(Path(member.config).read_bytes))
     arrivals, ends_at_s, tasks = Random(seed), time.monotonic() + seconds, []
@@ -234,6 +238,13 @@ async def _ask_for(
         asker = _Asker(member.code, caller, wallet_file, Random(~seed), twice)
         _outbid_on_replays(asker)
         client = Client(mirror, asker, caller)
+        if hoard:
+            asker.replay_share = 0
+            while len(asker.used) < hoard and time.monotonic() < ends_at_s:
+                tasks.append(asyncio.create_task(asker.ask(client)))
+                await asyncio.sleep(1)
+            asker.replay_share = 1
+            note("attack", name="spent-tokens", tried=f"a hoard of {len(asker.used)}")
         while time.monotonic() < ends_at_s:
             tasks.append(asyncio.create_task(asker.ask(client)))
             await asyncio.sleep(arrivals.expovariate(rate))
@@ -310,8 +321,8 @@ def _read_accounts(replica: str, office: Path) -> dict[str, Any] | None:
 def _decoded(value: bytes) -> object:
     try:
         return _in_hex(msgspec.msgpack.decode(value[8:]))
-    except ValueError:
-        return "junk"
+    except (ValueError, msgspec.DecodeError):
+        return None  # so a record that was there before has vanished
 
 
 def _in_hex(value: object) -> object:
@@ -348,6 +359,7 @@ def _note_roster(relay: str, signed: bytes, listed: dict[int, set[str]]) -> None
     if epoch not in listed:
         earlier = listed[max(listed)] if listed and max(listed) < epoch else set()
         listed[epoch] = {machine[0].hex() for machine in machines}
+        note("listing", machines={machine[0].hex(): machine[2:4] for machine in machines})
         for machine in earlier - listed[epoch]:
             note("unlisted", machine=machine)
 

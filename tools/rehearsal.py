@@ -27,7 +27,7 @@ import typer
 from blindpair_lab import clock
 from tools import fault_schedule as plan
 from tools.fault_player import RECORD, Player, Setup
-from tools.fault_schedule import MACHINES, Fault, MachineFault, Outage
+from tools.fault_schedule import MACHINES, Attack, Fault, MachineFault, Outage
 from tools.outside_check import Ask, Record, read_lines
 
 _TOOLS = Path(__file__).resolve().parent
@@ -35,6 +35,7 @@ _ROUND_TRIP_S = 0.01
 _NOBODY = 255  # a machine that does not exist, to which a cut link's packets are sent
 _PROMPT_PART, _ANSWER_PART = 16, 24  # characters
 _ANSWERS_SOUGHT_IN_MEMORY = 3
+_FLOOD = ("--hoard", 20, "--rate", 20, "--seed", 6)
 _SIGNS_OF_A_BUG = ('"Bug"', "Traceback (most recent call last):", "never retrieved")
 
 app = typer.Typer(help=__doc__)
@@ -109,6 +110,21 @@ class _Player(Player):
         if name in plan.GATEWAYS or name.startswith("asks-"):
             command = [*RECORD, "--trace", *command[len(RECORD) :]]
         super()._spawn(name, command)
+
+    def _arrange(self, event: plan.Event, is_disposable: bool) -> None:
+        if isinstance(event, Attack) and self._machine == plan.ASKERS[1]:
+            self._begin(self._attack, event)
+        super()._arrange(event, is_disposable)
+
+    def _attack(self, attack: Attack) -> None:
+        self._wait_until(attack.at_s)
+        self._note("attacker", name=attack.name)
+        lasting = ("--seconds", attack.for_s)
+        if attack.name == "spent-tokens":
+            self._spawn("asks-6", [*RECORD, "asks", self._data / "member", *_FLOOD, *lasting])
+        else:
+            folders = self._founded, self._data / attack.name
+            self._spawn(attack.name, [*RECORD, "attack", attack.name, *folders, *lasting])
 
     def _set_clock(self, fault: MachineFault) -> None:
         self._wait_until(fault.at_s)

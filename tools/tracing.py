@@ -12,8 +12,7 @@ from blindpair.gateway.core import Core
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Ask, Reason, Refusal
-
-Note = Callable[..., None]
+from tools.notes import note
 
 
 def _before(owner: type, method: Callable[..., Any], watch: Callable[..., None]) -> None:
@@ -45,7 +44,7 @@ def _short(key: bytes) -> str:
     return key.hex()[:8]
 
 
-def trace_clients(note: Note) -> None:
+def trace_clients() -> None:
     def say(request: Request, kind: str, **fields: object) -> None:
         note(kind, holder=_short(request._holder.public), **fields)
 
@@ -72,8 +71,8 @@ def trace_clients(note: Note) -> None:
     _after(Request, Request._choose, chosen)
 
 
-def trace_gateway(note: Note) -> None:
-    gateway = _GatewayTrace(note)
+def trace_gateway() -> None:
+    gateway = _GatewayTrace()
     _before(Core, Core.poll, gateway.polled)
     _after(Core, Core._vet, gateway.vetted)
     _before(Core, Core._enqueue, gateway.queued)
@@ -84,8 +83,7 @@ def trace_gateway(note: Note) -> None:
 
 
 class _GatewayTrace:
-    def __init__(self, note: Note) -> None:
-        self._note = note
+    def __init__(self) -> None:
         self._holder = b""  # of the poll in hand
 
     def polled(self, _: Core, holder: bytes, *__: object) -> None:
@@ -94,7 +92,7 @@ class _GatewayTrace:
     def vetted(self, result: object, core: Core, ask: Ask, now_s: float) -> None:
         if isinstance(result, Refusal):
             admission = core.admission
-            self._note(
+            note(
                 "g_refusal",
                 run=_short(core._run),
                 holder=_short(self._holder),
@@ -132,7 +130,7 @@ class _GatewayTrace:
 
     def ticked(self, _: None, core: Core, now_s: float) -> None:
         admission, directory = core.admission, core._directory
-        self._note(
+        note(
             "g_tick",
             run=_short(core._run),
             load=admission.load,
@@ -149,7 +147,7 @@ class _GatewayTrace:
         )
 
     def _say(self, attempt: Attempt, kind: str, **fields: object) -> None:
-        self._note(kind, holder=_short(attempt.holder), number=attempt.name.number, **fields)
+        note(kind, holder=_short(attempt.holder), number=attempt.name.number, **fields)
 
 
 def _obstacles(core: Core, ask: Ask, now_s: float) -> list[str]:

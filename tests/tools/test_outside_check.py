@@ -141,6 +141,10 @@ DIED = {"is": "died", "at": 133, "machine": 3, "node": "gorse/gateway", "code": 
 FILLED = {"is": "fault", "at": 100, "machine": 3, "do": "fill", "for_s": 30}
 
 
+def listing(**machines: list[str]) -> dict[str, Any]:
+    return {"listing": {"is": "listing", "at": 110, "machines": machines}}
+
+
 def suspending(*machines: str) -> dict[str, Any]:
     struck = {"a": "evicted", "b": "gone"} | dict.fromkeys(machines, "suspended")
     return {"later": PARTED | {"separated": [], "struck": struck}}
@@ -219,6 +223,9 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("undid part", {"p": PARTED, "later": PARTED | {"version": [1, 3], "separated": []}}),
     ("payout/a went back", {"early": {"changed": {"payout/a": 3}}, "read": {"changed": FEWER}}),
     ("went back", {"reread": {"changed": {"group/g": None}}}),
+    ("one group had two", listing(c=["thorn/1", "volunteer"], d=["thorn/2", "volunteer"])),
+    ("dunes sees who asks", listing(c=["dunes/1", "volunteer"], r=["dunes", "relay"])),
+    ("never began", {"attacker": {"is": "attacker", "at": 100, "name": "complaints"}}),
     ("v7-1 logged", {"bug": {"is": "bug", "at": 300, "node": "v7-1", "said": "Bug"}}),
     ("ended by itself", {"died": DIED}),
     ("ended by itself", {"died": DIED | {"at": 133.1}, "filled": FILLED}),
@@ -335,6 +342,7 @@ def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or
 def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
     assert judged(second_answer(28)) == []
     assert judged({"moved": MOVED}) == []
+    assert judged(listing(c=["thorn/1", "volunteer"], g=["thorn", "gateway"])) == []
     tried = ATTEMPT | {"at": 112, "ask": "2", "committee": OTHERS[0], "manifest": "o"}
     charged = reread(OPEN._replace(entries=[entry(1, OTHERS[0])]), "t2")
     for half in (HALF, REUSED):  # They fail, but their charges are in order.

@@ -1,0 +1,238 @@
+"""What a group can do with its own keys, beside its honest nodes: record.py attack NAME ...
+
+Each takes the founded folder and a folder to work in, and goes on for --seconds. It notes what it
+tried, and outside_check.py judges what came of that.
+"""
+
+import asyncio
+import contextlib
+import os
+import subprocess
+import sys
+import time
+from collections.abc import Coroutine, Iterator
+from pathlib import Path
+from random import Random
+from typing import Any
+from unittest import mock
+
+import typer
+from aetcd import rpc
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.base.signing import Signer
+from blindpair.client.wallet import Wallet
+from blindpair.ledger import layout, meter, records
+from blindpair.ledger.connection import Replica, call_once, through_log
+from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.store import Entry
+from blindpair.mpc import seeds
+from blindpair.net.calls import Caller
+from blindpair.net.folder import Folder
+from blindpair.ops.office import Office
+from blindpair.protocol.config import Role
+from blindpair.protocol.enrolment import enrol, invite
+from blindpair.protocol.notices import Accusation, Complaint, attest
+from blindpair.protocol.roster import Machine
+from blindpair.volunteer import node as volunteer
+from blindpair_lab.cheating.colluders import _shifted_masks
+from tools.fault_schedule import INVITERS
+from tools.notes import note
+
+_GATEWAY, _ISSUER, _REGISTRY = "gorse/gateway", "dunes/issuer", "hazel/registry"
+_MADE_UP_NAMES = {INVITERS[0]: 20, "dunes": 6}  # a group that lends, and one that runs a relay
+_WRITE_ID = bytes(8)  # what every stored value begins with
+_LEAKED_GROUP = "cedar"
+
+app = typer.Typer(help=__doc__)
+
+
+def _run_for(seconds: float, attack: Coroutine[Any, Any, None]) -> None:
+    with contextlib.suppress(TimeoutError):
+        asyncio.run(asyncio.wait_for(attack, seconds))
+
+
+@app.command()
+def bad_writes(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
+    """A gateway, an issuer and a registry each send what would end a reader, or undo a write."""
+
+    async def attack() -> None:
+        async with Office(founded / "office").store() as store:
+            while True:
+                with contextlib.suppress(Unavailable):
+                    tokens, groups = [
+                        await store.list(it) for it in (records.TOKENS, records.GROUPS)
+                    ]
+                    for node, tried, part in (*_poisons(), *_undoings(tokens, groups)):
+                        await _send(founded, node, tried, part)
+                await asyncio.sleep(3)
+
+    _run_for(seconds, attack())
+
+
+def _poisons() -> Iterator[tuple[str, str, Any]]:
+    read = rpc.RequestOp(request_range=rpc.RangeRequest(key=b"/", sort_target=99))
+    yield _REGISTRY, "an unknown sort", rpc.TxnRequest(success=[read])
+    for node, prefix in (
+        (_GATEWAY, records.BATCHES),
+        (_GATEWAY, layout.REPORTS),
+        (_ISSUER, "token-keys/"),
+        (_REGISTRY, layout.NOTICES),
+    ):
+        yield node, "a key that is not text", _write(prefix.encode() + b"\xfe", None, b"")
+    name = os.urandom(32).hex()
+    for node, key in (
+        (_GATEWAY, f"{records.TOKENS}0/{name}"),
+        (_ISSUER, f"{records.DRAWS}0/{name}"),
+        (_ISSUER, f"{records.GROUPS}nobody"),
+        (_REGISTRY, layout.NOTICES + name),
+        (_REGISTRY, layout.UPHELD + name),
+    ):
+        yield node, f"junk in {key.removesuffix(name)}", _write(key.encode(), None, b"junk")
+
+
+def _undoings(tokens: dict[str, Entry], groups: dict[str, Entry]) -> Iterator[tuple[str, str, Any]]:
+    for key, entry in Random().sample(list(tokens.items()), min(3, len(tokens))):
+        old = meter.decode_meter(entry.value)
+        unpaid = tuple(meter.Entry(each.attempt) for each in old.entries)
+        for tried, value in (
+            ("a charge deleted", None),
+            ("a charge spoilt", b"junk"),
+            ("a charge emptied", encode(replace(old, entries=()))),
+            ("a debit taken back", encode(replace(old, entries=unpaid, is_closed=False))),
+        ):
+            yield _GATEWAY, tried, _write(key.encode(), entry, value)
+    for key, entry in groups.items():
+        yield _ISSUER, "a grant taken back", _write(key.encode(), entry, encode(records.Group()))
+
+
+def _write(key: bytes, before: Entry | None, value: bytes | None) -> Any:
+    """With the comparisons that an honest writer would make."""
+    version = before.version if before else 0
+    compares = [rpc.Compare(key=key, target=rpc.Compare.MOD, mod_revision=version)]
+    if before:
+        compares.append(rpc.Compare(key=key, target=rpc.Compare.VALUE, value=before.stored))
+    if value is None:
+        step = rpc.RequestOp(request_delete_range=rpc.DeleteRangeRequest(key=key))
+    else:
+        step = rpc.RequestOp(request_put=rpc.PutRequest(key=key, value=_WRITE_ID + value))
+    return rpc.TxnRequest(compare=compares, success=[step])
+
+
+async def _send(founded: Path, node: str, tried: str, part: Any) -> None:
+    address = Random().choice(Office(founded / "office").config.replicas).client
+    replica, outcome = Replica(address, Credentials(founded / node)), "taken"
+    try:
+        await call_once(replica.keys.Txn, through_log([part]))
+    except Unavailable as error:
+        outcome = str(error).split()[-1]
+    await replica.close()
+    note("attack", name="bad-writes", tried=f"{tried}: {outcome}")
+
+
+@app.command()
+def complaints(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
+    """A registry writes complaints against every volunteer, by machines that it has made up."""
+    group = _REGISTRY.split("/")[0]
+    group_signer = Folder(founded / group).signer()
+
+    def complaint(epoch: int, victim: bytes, ago_s: int) -> Complaint:
+        signer = Signer.generate()
+        operator = f"{group}/{signer.public.hex()[:8]}"
+        machine = Machine(signer.public, os.urandom(32), operator, Role.VOLUNTEER)
+        enrolment = enrol(invite(group_signer, operator, 1), signer, machine)
+        accusation = Accusation(epoch, int(time.time()) - ago_s, signer.public, victim, True, True)
+        return Complaint(accusation, attest(signer, enrolment, accusation))
+
+    async def attack() -> None:
+        while True:
+            with contextlib.suppress(Unavailable):
+                roster = await Office(founded / "office").roster()
+                for victim in roster.listed(Role.VOLUNTEER):
+                    for ago_s in (0, 10, 20):
+                        key = layout.NOTICES + os.urandom(32).hex()
+                        value = encode(complaint(roster.epoch, victim.key, ago_s))
+                        await _send(
+                            founded, _REGISTRY, "complaint", _write(key.encode(), None, value)
+                        )
+            await asyncio.sleep(20)
+
+    _run_for(seconds, attack())
+
+
+@app.command()
+def made_up_names(founded: Path, scratch: Path, seconds: float = 60.0) -> None:
+    """Two groups invite dealers of their own. Any two of them together alter an answer."""
+    mock.patch.object(seeds, "input_masks", _shifted_masks).start()
+
+    def made_up(group: str, number: int) -> volunteer.Node:
+        folder = Folder(scratch / f"{group}-{number}").path
+        credential = invite(Folder(founded / group).signer(), f"{group}/made-up-{number}", 1)
+        (folder / "config").write_bytes((founded / group / "config").read_bytes())
+        (folder / "credential").write_bytes(encode(credential))
+        settings = volunteer.Settings(
+            dir=str(folder), config=f"{folder}/config", credential=f"{folder}/credential", seats=8
+        )
+        return volunteer.Node(settings)
+
+    async def deal(node: volunteer.Node) -> None:
+        key = node.member.signer.public.hex()
+        note("falsehood", role="dealer", machine=key, told="a made-up name")
+        running, told = asyncio.create_task(node.run()), set()
+        while not running.done():
+            for manifest, request in list(node._switchboard.core._requests.items()):
+                if manifest not in told:
+                    told.add(manifest)
+                    members = [each.hex() for each in request.manifest.terms.committee.members]
+                    note("stall", machine=key, manifest=manifest.hex(), committee=members)
+            await asyncio.sleep(0.02)
+        note("attack", name="made-up-names", tried=f"a dealer ended: {running.exception()!r}")
+
+    async def attack() -> None:
+        counts = _MADE_UP_NAMES.items()
+        nodes = [made_up(group, number) for group, count in counts for number in range(count)]
+        note("attack", name="made-up-names", tried=f"{len(nodes)} dealers")
+        await asyncio.gather(*map(deal, nodes))
+
+    _run_for(seconds, attack())
+
+
+@app.command()
+def leaked_code(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
+    """Somebody draws tokens without a pause, and the office revokes their code half-way."""
+
+    def office(*arguments: object) -> str:
+        command = [
+            sys.executable,
+            "-m",
+            "blindpair",
+            "office",
+            *arguments,
+            "--dir",
+            founded / "office",
+        ]
+        return subprocess.check_output(list(map(str, command)), text=True).strip()
+
+    async def draw(code: str) -> None:
+        async with Caller() as caller:
+            while True:
+                try:
+                    roster = await Office(founded / "office").roster()
+                    await Wallet(code, caller, batch=1).take(roster)
+                    note("attack", name="leaked-code", tried="a draw: sold")
+                except BlindpairError as error:
+                    note("attack", name="leaked-code", tried=f"a draw: {type(error).__name__}")
+                await asyncio.sleep(0.5)
+
+    async def revoke(code: str) -> None:
+        await asyncio.sleep(seconds / 2)
+        await asyncio.to_thread(office, "revoke", code)
+        note("revoked", group=_LEAKED_GROUP)
+
+    async def attack(code: str) -> None:
+        await asyncio.gather(draw(code), revoke(code))
+
+    office("grant", _LEAKED_GROUP, 10_000, "--reference", "a")
+    _run_for(seconds, attack(office("codes", _LEAKED_GROUP)))
