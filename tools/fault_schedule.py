@@ -37,6 +37,8 @@ REPLICAS = ("alder/ledger", "birch/ledger", "cedar/ledger")
 LEADER = "leader"  # stands for whichever ledger replica leads at the time
 MARK = "quince-lantern-47"  # every prompt begins with it and a space, for the searches to find
 FIRST_ASK_S = 22
+# In a restore, when the replicas accept the new ledger, the office fills it, and the rest accept.
+RESTORING_STEPS_S = (6, 25, 35)
 LAST_ANSWER_S = 180  # after the last act, by when its asks have ended and their meters have closed
 # When the ledger retires the token keys below each number, counted from the end of the last act.
 # It takes up to 30 s to add up one key's records.
@@ -116,14 +118,20 @@ class Amendment(NamedTuple):
 
 
 class Attack(NamedTuple):
-    """`name` is one of attacks.py's, or spent-tokens. Only rehearsal.py plays it."""
+    """`name` is one of attacks.py's, spent-tokens, or browser. Only rehearsal.py plays it."""
 
     at_s: float
     name: str
     for_s: float
 
 
-Event = Fault | MachineFault | Outage | Lie | Span | Burst | Amendment | Attack
+class Restore(NamedTuple):
+    """The runbook's steps, in a new ledger, while backups go on. Only rehearsal.py plays it."""
+
+    at_s: float
+
+
+Event = Fault | MachineFault | Outage | Lie | Span | Burst | Amendment | Attack | Restore
 
 
 @dataclass
@@ -383,6 +391,24 @@ def _made_up_names() -> Schedule:
     return Schedule(140, [Attack(0, "made-up-names", 140), Span(0, "bearable", 140)])
 
 
+def _restore() -> Schedule:
+    """The ledger is lost, and restored beside the daily backup. No attack can follow this act."""
+    users = [
+        f"{group}/{role}"
+        for group, (_, roles) in GROUPS.items()
+        for role in roles
+        if role in ("issuer", "gateway", "registry")
+    ]
+    losses = [Fault(20, "kill", node, RESTORING_STEPS_S[0] + 6) for node in REPLICAS]
+    restarts = [Fault(20 + RESTORING_STEPS_S[2] + 6, "kill", node) for node in users]
+    return Schedule(150, [Restore(20), *losses, *restarts, Span(120, "bearable", 30)])
+
+
+def _browser() -> Schedule:
+    """It takes no time, and adds a browser to the clients of all the acts that follow."""
+    return Schedule(0, [Attack(0, "browser", 10_000)])
+
+
 FURTHER_ACTS: dict[str, Callable[[], Schedule]] = {
     "unfetched": _unfetched,
     "three-blows": _three_blows,
@@ -395,6 +421,8 @@ FURTHER_ACTS: dict[str, Callable[[], Schedule]] = {
     "complaints": _complaints,
     "spent-tokens": _spent_tokens,
     "made-up-names": _made_up_names,
+    "restore": _restore,
+    "browser": _browser,
 }
 
 

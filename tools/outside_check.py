@@ -15,6 +15,9 @@ text of prompts or answers was found, which node ended by itself, and which logg
 {"is": "searched", "at": TIME, "holders": [PROCESS_OR_FILE, ...]}
 {"is": "died", "at": TIME, "machine": NUMBER, "node": NAME, "code": NUMBER}
 {"is": "bug", "at": TIME, "node": NAME, "said": TEXT}
+A restored ledger forgets what came after its backup. So from a restore on, `restores` judges what
+the new one kept, in place of the rules that add up the accounts:
+{"is": "restored", "at": FROM, "until": TO}
 """
 
 import json
@@ -195,6 +198,16 @@ def answers(record: Record, reference: Reference) -> Iterator[str]:
             yield f"answer: {ask.name} was read from two models"
         if count and not any(it == text if is_whole else it.startswith(text) for it in rights):
             yield f"answer: {ask.name} differs from the reference"
+
+
+def pages(record: Record, reference: Reference) -> Iterator[str]:
+    for line in record.of["page"]:
+        right = reference(tuple(line["question"]))
+        is_cut = line["status"] == "done" and line["text"] != right
+        if is_cut or not all(map(right.startswith, line["shown"])):
+            yield f"answer: the page showed a wrong one at {line['at']:.0f}"
+        if line["status"] not in ("done", "stillBusy", "longAnswer"):  # the last two are refusals
+            yield f"page: a question ended as {line['status']} at {line['at']:.0f}"
 
 
 def endings(record: Record) -> Iterator[str]:
@@ -417,6 +430,8 @@ def _has_stopped(record: Record, attempt: Line) -> bool:
 
 def earnings(record: Record) -> Iterator[str]:
     """Once a token key is retired, its records' debits are their committees' shares."""
+    if record.of["restored"]:
+        return
     if record.ledger.get("totals", [0])[0] < record.ledger.get("floor", 0):
         yield "payout: the retired keys' records had not all been added up when the record ended"
     owed: Counter[str] = Counter()
@@ -465,8 +480,11 @@ def closings(record: Record) -> Iterator[str]:
 def durability(record: Record) -> Iterator[str]:
     """A record may vanish once its token key is retired, and `earnings` then accounts for it."""
     known: dict[str, Any] = {}
-    floor = 0
+    floor, last_began = 0, 0
     for line in record.of["ledger"]:
+        if any(it["at"] < line["at"] and last_began < it["until"] for it in record.of["restored"]):
+            known, floor = {}, 0
+        last_began = line["began"]
         earlier_floor, floor = floor, line["changed"].get("floor", floor) or 0
         if floor < earlier_floor:
             yield "durability: a retired token key came back"
@@ -536,10 +554,27 @@ def write_offs(record: Record) -> Iterator[str]:
 def credit(record: Record) -> Iterator[str]:
     groups = [entry for key, entry in record.ledger.items() if key.startswith("group/")]
     used = record.meters.keys() | {token for ask in record.asks for token in ask.tokens}
-    if len(used) > sum(drawn for _, drawn in groups):
+    if len(used) > sum(drawn for _, drawn in groups) and not record.of["restored"]:
         yield "credit: more tokens exist than were paid for"
     if any(drawn > granted for granted, drawn in groups):
         yield "credit: a group is overdrawn"
+
+
+def restores(record: Record) -> Iterator[str]:
+    """No grant is lost, and no token that was used before serves again."""
+    for restored in record.of["restored"]:
+        before: dict[str, Any] = {}
+        after: dict[str, Any] = {}
+        for line in record.of["ledger"]:
+            after |= line["changed"]
+            before |= line["changed"] if line["at"] < restored["at"] else {}
+        for key, old in before.items():
+            if old and key.startswith("group/") and (after[key] or [0])[0] < old[0]:
+                yield f"restore: {key} lost a grant"
+        for token in (each for each, at in record.charged_at.items() if at < restored["at"]):
+            for ask in record.asks_by_token.get(token, []):
+                if ask.sent["at"] > restored["until"] and ask.first("accepted"):
+                    yield f"restore: {ask.name} was accepted on a token from before it"
 
 
 def opinions(record: Record) -> Iterator[str]:
@@ -829,7 +864,9 @@ def judge(record: Record, reference: Reference) -> list[str]:
     checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
     checks += (wages, closed_in_time, write_offs, double_charges, *accounts, *exclusions)
     checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats)
-    return [*answers(record, reference), *(found for check in checks for found in check(record))]
+    checks += (restores,)
+    found = [*answers(record, reference), *pages(record, reference)]
+    return found + [each for check in checks for each in check(record)]
 
 
 def figures(record: Record) -> dict[str, object]:
@@ -874,6 +911,7 @@ def _has_ended_early(ask: Ask) -> bool:
 def references(record: Record) -> Reference:
     """Worked out on every core, since there are thousands."""
     questions = list({each for ask in record.asks for each in record.questions(ask)})
+    questions += [tuple(line["question"]) for line in record.of["page"]]
     with Pool(len(os.sched_getaffinity(0))) as pool:
         known = dict(zip(questions, pool.starmap(_reference, questions, 8), strict=True))
     return known.__getitem__

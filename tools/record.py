@@ -254,6 +254,15 @@ async def _ask_for(
 
 
 @app.command()
+def browse(folder: Path, launcher: Path, seconds: float = 60.0) -> None:
+    from tools import browsing  # Only this command needs the tests' requirements.
+
+    member = settings.load(folder / settings.SETTINGS_FILE)
+    model = decode_config(Path(member.config).read_bytes()).rules.model_digest
+    asyncio.run(browsing.browse(launcher, member.code, model.hex(), seconds))
+
+
+@app.command()
 def ledger(office: Path, replicas: list[str], seconds: float = 60.0) -> None:
     known: dict[str, Any] = {}
     ends_at_s = time.monotonic() + seconds

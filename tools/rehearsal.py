@@ -26,8 +26,8 @@ import typer
 
 from blindpair_lab import clock
 from tools import fault_schedule as plan
-from tools.fault_player import RECORD, Player, Setup
-from tools.fault_schedule import MACHINES, Attack, Fault, MachineFault, Outage
+from tools.fault_player import BLINDPAIR, RECORD, Player, Setup
+from tools.fault_schedule import MACHINES, Attack, Fault, MachineFault, Outage, Restore
 from tools.outside_check import Ask, Record, read_lines
 
 _TOOLS = Path(__file__).resolve().parent
@@ -114,17 +114,50 @@ class _Player(Player):
     def _arrange(self, event: plan.Event, is_disposable: bool) -> None:
         if isinstance(event, Attack) and self._machine == plan.ASKERS[1]:
             self._begin(self._attack, event)
+        elif isinstance(event, Restore):
+            is_office = self._machine == plan.ASKERS[0]
+            for errand in (self._back_up, self._restore) if is_office else (self._accept,):
+                self._begin(errand, event.at_s)
         super()._arrange(event, is_disposable)
 
     def _attack(self, attack: Attack) -> None:
         self._wait_until(attack.at_s)
         self._note("attacker", name=attack.name)
-        lasting = ("--seconds", attack.for_s)
+        lasting = ("--seconds", min(attack.for_s, self._schedule.length_s - attack.at_s))
+        member, launcher = self._data / "member", self._founded / "birch" / "launcher.html"
         if attack.name == "spent-tokens":
-            self._spawn("asks-6", [*RECORD, "asks", self._data / "member", *_FLOOD, *lasting])
+            self._spawn("asks-6", [*RECORD, "asks", member, *_FLOOD, *lasting])
+        elif attack.name == "browser":
+            self._spawn("asks-browser", [*RECORD, "browse", member, launcher, *lasting])
         else:
             folders = self._founded, self._data / attack.name
             self._spawn(attack.name, [*RECORD, "attack", attack.name, *folders, *lasting])
+
+    def _back_up(self, restore_at_s: float) -> None:
+        """As a daily job would, but so often that it meets every step of the restore."""
+        backing_up = ["backup", self._data / "accounts.backup", "--dir", self._data / "office"]
+        self._wait_until(restore_at_s - 15)
+        while self._now_s() < restore_at_s + plan.RESTORING_STEPS_S[2]:
+            done = subprocess.run(
+                [*BLINDPAIR, "office", *map(str, backing_up)], capture_output=True
+            )
+            self._note("attack", name="restore", tried=f"a backup: code {done.returncode}")
+            time.sleep(1)
+
+    def _restore(self, at_s: float) -> None:
+        office = ("--dir", self._data / "office")
+        self._wait_until(at_s + 1)
+        self._insist("office", "new-ledger", "--yes", *office)
+        self._wait_until(at_s + plan.RESTORING_STEPS_S[1])
+        self._insist("office", "restore", self._data / "accounts.backup", *office)
+        self._note("restored", at_s=at_s, until=clock.unix_s())
+
+    def _accept(self, restore_at_s: float) -> None:
+        bundle = self._data.with_name(str(plan.ASKERS[0])) / "office" / "federation.bundle"
+        for after_s in (plan.RESTORING_STEPS_S[0], plan.RESTORING_STEPS_S[2]):
+            self._wait_until(restore_at_s + after_s)
+            for group in self._groups:
+                self._insist("group", "accept", "--dir", self._data / group, bundle)
 
     def _set_clock(self, fault: MachineFault) -> None:
         self._wait_until(fault.at_s)

@@ -184,6 +184,16 @@ LATER_REUSED = {name: line for name, line in REUSED.items() if name.endswith(" 3
     "read": {"changed": ACCOUNTS | {"token/0/t2": OPEN}},
 }
 UNPUNISHED: dict[str, Any] = {"lie": None, "roster": {"struck": {}}, "roster again": None}
+PAGE = {"is": "page", "at": 120, "question": ["old", "why?", 1, 4, 1], "status": "done"} | {
+    "text": "beca",
+    "shown": ["", "be", "beca"],
+}
+RESTORED: dict[str, Any] = {
+    "restored": {"is": "restored", "at": 200, "until": 210},
+    "reread": {"changed": {"group/g": [9, 1], "token/0/t1": None}},
+}
+ACCEPTED_LATER = {"accepted 2": {"is": "accepted", "at": 220.5, "ask": "2"}, "end 2": {"at": 222}}
+THIRD_READING = {"is": "ledger", "at": 310, "began": 309, "changed": {"group/g": [9, 0]}}
 FEWER = ACCOUNTS | {"payout/a": 2}
 WRITTEN_OFF_OFTEN = [each._replace(status=WRITTEN_OFF) for each in wasted(8)]
 
@@ -226,6 +236,13 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("one group had two", listing(c=["thorn/1", "volunteer"], d=["thorn/2", "volunteer"])),
     ("dunes sees who asks", listing(c=["dunes/1", "volunteer"], r=["dunes", "relay"])),
     ("never began", {"attacker": {"is": "attacker", "at": 100, "name": "complaints"}}),
+    ("page showed a wrong", {"page": PAGE | {"text": "be"}}),
+    ("page showed a wrong", {"page": PAGE | {"shown": ["bx", "beca"]}}),
+    ("ended as failed", {"page": PAGE | {"status": "failed"}}),
+    ("lost a grant", RESTORED | {"reread": {"changed": {"group/g": [8, 1]}}}),
+    ("lost a grant", RESTORED | {"reread": {"changed": {"group/g": None}}}),
+    ("from before it", RESTORED | second_answer(1, at=220) | ACCEPTED_LATER),
+    ("went back", RESTORED | {"third": THIRD_READING}),
     ("v7-1 logged", {"bug": {"is": "bug", "at": 300, "node": "v7-1", "said": "Bug"}}),
     ("ended by itself", {"died": DIED}),
     ("ended by itself", {"died": DIED | {"at": 133.1}, "filled": FILLED}),
@@ -342,6 +359,7 @@ def test_so_do_a_sound_second_opinion_and_what_only_just_follows_a_revocation_or
 def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
     assert judged(second_answer(28)) == []
     assert judged({"moved": MOVED}) == []
+    assert judged(RESTORED | {"page": PAGE}) == []
     assert judged(listing(c=["thorn/1", "volunteer"], g=["thorn", "gateway"])) == []
     tried = ATTEMPT | {"at": 112, "ask": "2", "committee": OTHERS[0], "manifest": "o"}
     charged = reread(OPEN._replace(entries=[entry(1, OTHERS[0])]), "t2")
