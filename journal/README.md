@@ -182,3 +182,5 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [F15, C17: a gateway could make relays call their own loopback](bug-f15-c17-loopback-urls.md)
 - [N-founding-5: the office alone could thin the cover](bug-n-founding-5-thinning-the-cover.md)
 - [N-founding-6: a group would sign a rival to the configuration in force](bug-n-founding-6-signing-a-rival.md)
+- [D2, D3, D4, D15a: a host opened its partner's view for nothing, or kept its own shut](bug-d2-a-view-for-nothing.md): a view now opens only on the word of a majority of registries.
+- [D5: false objections made a host drop true evidence](bug-d5-false-objections.md): clients' objections now have a queue of their own.

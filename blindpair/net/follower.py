@@ -1,6 +1,7 @@
 """Keeps a machine enrolled with every registry, and its directory up to date.
 
-No registry is trusted: all that they send is verified, and any one of them is enough.
+No registry is trusted: all that they send is verified. Any one of them is enough, except for a
+conflict, which counts once a majority have each sent it.
 """
 
 import asyncio
@@ -79,6 +80,13 @@ class Session:
             self._replies.put_nowait(reply)
 
 
+async def _offer(session: Session, notice: Notice) -> bool:
+    """Whether that registry took it."""
+    with contextlib.suppress(Unavailable):
+        return await session.ask(heartbeat.Report(notice)) == heartbeat.Ruling()
+    return False
+
+
 class Follower:
     def __init__(self, config: Config, links: Links, enrolment: Enrolment) -> None:
         self.directory = Directory(config)
@@ -89,6 +97,7 @@ class Follower:
         self._links, self._enrolment = links, enrolment
         self._changed = asyncio.Event()
         self._sessions: dict[Registry, Session] = {}
+        self._asks: set[asyncio.Task[bool]] = set()  # the loop itself holds tasks only weakly
         self._upheld: dict[bytes, Verdict] = {}  # by the convict
         self._untold: dict[bytes, Verdict] = {}
 
@@ -140,19 +149,28 @@ class Follower:
 
     async def report(self, notice: Notice) -> None:
         """Apply a notice here, and tell the registries. `Unavailable` unless a majority took it."""
-        self._take_notices((notice,))
+        self._take_notice(notice)
         await self.tell(notice)
 
     async def tell(self, notice: Notice) -> None:
-        """As `report`, for a notice that is in force only once a registry passes it on."""
-        asked = [session.ask(heartbeat.Report(notice)) for session in self._sessions.values()]
-        rulings = await asyncio.gather(*asked, return_exceptions=True)
-        if rulings.count(heartbeat.Ruling()) < self.directory.config.majority:
-            raise Unavailable("too few registries took the report")
+        """As `report`, for a notice that is in force only once the registries pass it on.
+
+        It waits for no more than a majority, or one registry could hold up every next report.
+        """
+        asks = [asyncio.create_task(_offer(each, notice)) for each in self._sessions.values()]
+        for ask in asks:
+            self._asks.add(ask)
+            ask.add_done_callback(self._asks.discard)
+        taken = 0
+        while taken < self.directory.config.majority:
+            if not (waiting := [ask for ask in asks if not ask.done()]):
+                raise Unavailable("too few registries took the report")
+            await asyncio.wait(waiting, return_when=asyncio.FIRST_COMPLETED)
+            taken = sum(ask.result() for ask in asks if ask.done())
 
     async def insist(self, notice: Notice) -> None:
         """Report it until a majority has taken it, for a while. A verdict is upheld after that."""
-        self._take_notices((notice,))
+        self._take_notice(notice)
         if isinstance(notice, Verdict):
             self._upheld[notice.conviction.key] = notice
         for _ in range(REPORT_TRIES):
@@ -239,7 +257,7 @@ class Follower:
             for notice in filter(self._may_concern_us, update.notices):
                 # Around an amendment, an honest registry may know of other groups than we do.
                 with contextlib.suppress(PeerFault):
-                    self._take_notices((notice,))
+                    self._take_notice(notice, session.link.peer)
             # Its own alone, or it could bury another registry's under false ones.
             if own := tuple(e for e in update.endorsements if e.key == session.link.peer.hex()):
                 self.endorsements[session.link.peer] = own
@@ -282,10 +300,9 @@ class Follower:
         self.directory.forget(time.time())
         self._announce()
 
-    def _take_notices(self, notices: tuple[Notice, ...]) -> None:
-        for notice in notices:
-            if self.directory.add_notice(notice, time.time()):
-                self._announce()
+    def _take_notice(self, notice: Notice, sender: bytes = b"") -> None:
+        if self.directory.add_notice(notice, time.time(), sender):
+            self._announce()
 
     def _take_certificate(self, certificate: Certificate) -> bool:
         """Whether we hold the listing that it belongs to."""

@@ -46,8 +46,8 @@ _MONTH_S = 30 * 86400
 _TROUBLES = {
     State.EVICTED: "Evicted: two judges found that a machine of yours signed wrong work, which "
     "faulty memory can also cause. Your group can ask for the evidence, and for reinstatement.",
-    State.SUSPENDED: "Resting for up to an hour, because work kept stalling here. "
-    "Check the connection, or lend less.",
+    State.SUSPENDED: "Resting for up to an hour, because work kept stalling here, or after a "
+    "dispute that nobody could decide. If it happens often, check the connection or lend less.",
     State.GONE: "The federation lost touch with this machine, and will take it back shortly.",
 }
 

@@ -69,7 +69,7 @@ class Rules(Message):
     roster_grace_s: float = 600.0  # how long a roster outlives its epoch, if no other follows
     heartbeat_s: float = 1.0
     silence_s: float = 4.0  # a volunteer that a majority has not heard for this long is gone
-    suspension_s: float = 3600.0  # how long a stall is remembered
+    suspension_s: float = 3600.0  # how long one lasts, and a complaint is remembered
 
     max_pairs: int = 250  # at work; up to a third as many again are drawn, as a reserve
     operator_share: float = 0.05

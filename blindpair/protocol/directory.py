@@ -20,7 +20,8 @@ from blindpair.protocol.notices import (
 from blindpair.protocol.roster import Machine, Removal, Roster, SignedRoster
 
 MAX_EPOCHS = 32
-MAX_COMPLAINTS_PER_ACCUSER = 64  # bounds what one host can make us keep
+# Bounds what one host can make us keep. It is of each kind, or stalls could use up its voice.
+MAX_COMPLAINTS_PER_ACCUSER = 64
 MAX_REVOCATIONS_PER_GROUP = 1024
 MAX_CLOCK_SKEW_S = 60
 CONFLICT_KEPT_S = 30.0  # long enough to reach a member whose link to a registry was just renewed
@@ -29,6 +30,7 @@ CONFLICT_KEPT_S = 30.0  # long enough to reach a member whose link to a registry
 class HeardConflict(NamedTuple):
     notice: ConflictNotice
     at_s: float
+    senders: frozenset[bytes]  # the registries that have passed it on to us
 
 
 class Directory:
@@ -44,7 +46,7 @@ class Directory:
         self.conflicts: dict[bytes, HeardConflict] = {}  # by manifest
         self.revocations: dict[str, Revocation] = {}  # by operator; none lapses
         self._by_operator: dict[str, list[Verdict]] = defaultdict(list)
-        self._accusations: Counter[bytes] = Counter()
+        self._accusations: Counter[tuple[bytes, bool]] = Counter()  # by accuser and kind
         self._breaches: Counter[tuple[bytes, bytes]] = Counter()  # by accuser and accused
 
     @property
@@ -79,15 +81,15 @@ class Directory:
             self.latest, self.chain = config, chain
         return config
 
-    def add_notice(self, notice: Notice, now_s: float) -> bool:
-        """Whether it was news."""
+    def add_notice(self, notice: Notice, now_s: float, sender: bytes = b"") -> bool:
+        """Whether it was news. `sender` is the registry on whose own link it came, if any."""
         if isinstance(notice, Verdict):
             return self._add_verdict(notice, now_s)
         if isinstance(notice, Complaint):
             return self._add_complaint(notice, now_s)
         if isinstance(notice, Revocation):
             return self._add_revocation(notice)
-        return self._add_conflict(notice, now_s)
+        return self._add_conflict(notice, now_s, sender)
 
     def uphold(self, verdict: Verdict) -> bool:
         """For a verdict that the caller knows to have held. Returns whether it was news."""
@@ -110,7 +112,7 @@ class Directory:
         for name, complaint in list(self.complaints.items()):
             if not self.is_current(complaint, now_s):
                 del self.complaints[name]
-                self._accusations -= Counter([complaint.accusation.accuser])
+                self._accusations -= Counter([_maker_and_kind(complaint)])
                 self._breaches -= _breach_in(complaint)
         self._forget_conflicts(now_s)
 
@@ -150,6 +152,11 @@ class Directory:
         """Whether `accuser` has caught one of `others` breaking the protocol."""
         return any((accuser, other) in self._breaches for other in others)
 
+    def is_confirmed(self, heard: HeardConflict) -> bool:
+        """Whether a majority of registries passed it on, and so told the other members too."""
+        senders = sum(registry.key in heard.senders for registry in self.config.registries)
+        return senders >= self.config.majority
+
     def is_current(self, complaint: Complaint, now_s: float) -> bool:
         return (
             -MAX_CLOCK_SKEW_S < now_s - complaint.accusation.at_s < self.config.rules.suspension_s
@@ -169,9 +176,9 @@ class Directory:
         if name in self.complaints or not self.is_current(complaint, now_s):
             return False
         check_notice(self.config, complaint)
-        if self._accusations[accusation.accuser] >= MAX_COMPLAINTS_PER_ACCUSER:
+        if self._accusations[_maker_and_kind(complaint)] >= MAX_COMPLAINTS_PER_ACCUSER:
             return False
-        self._accusations[accusation.accuser] += 1
+        self._accusations[_maker_and_kind(complaint)] += 1
         self._breaches.update(_breach_in(complaint))
         self.complaints[name] = complaint
         return True
@@ -186,18 +193,24 @@ class Directory:
         self.revocations[revocation.operator] = revocation
         return True
 
-    def _add_conflict(self, notice: ConflictNotice, now_s: float) -> bool:
+    def _add_conflict(self, notice: ConflictNotice, now_s: float, sender: bytes) -> bool:
+        """Any proof of one attempt will do, since each holds a lie. So the first is kept."""
         self._forget_conflicts(now_s)
-        if notice.name in self.conflicts:
+        heard = self.conflicts.get(notice.name) or HeardConflict(notice, now_s, frozenset())
+        if sender in heard.senders:
             return False
         check_notice(self.config, notice)
-        self.conflicts[notice.name] = HeardConflict(notice, now_s)
+        self.conflicts[notice.name] = HeardConflict(heard.notice, now_s, heard.senders | {sender})
         return True
 
     def _forget_conflicts(self, now_s: float) -> None:
         for manifest, heard in list(self.conflicts.items()):
             if now_s - heard.at_s > CONFLICT_KEPT_S:
                 del self.conflicts[manifest]
+
+
+def _maker_and_kind(complaint: Complaint) -> tuple[bytes, bool]:
+    return complaint.accusation.accuser, complaint.accusation.is_deliberate
 
 
 def _breach_in(complaint: Complaint) -> Counter[tuple[bytes, bytes]]:

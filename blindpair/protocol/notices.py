@@ -1,7 +1,7 @@
 """What machines report to the registries: verdicts, complaints, conflicts and revocations.
 
-Each carries its own signatures, so it travels without the ledger. None lets one machine put another
-out of work.
+Each carries its own signatures, so it travels without the ledger. Only a verdict puts a machine out
+for good. Otherwise a machine can have others suspended only if it is suspended with them.
 """
 
 import contextlib

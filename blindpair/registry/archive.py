@@ -1,4 +1,4 @@
-"""What a registry must not forget: the notices that it was given, and the rosters still honoured.
+"""What a registry must not forget: its notices, its suspensions, and the rosters still honoured.
 
 Notices are kept on disk, and shared through the ledger. Any registry can write there, so what we
 read is checked as if a stranger had reported it. Only our own disk vouches for a complaint whose
@@ -20,7 +20,7 @@ from blindpair.base.hashing import digest
 from blindpair.ledger.store import ABSENT, Store
 from blindpair.net.folder import Folder, write_if_room
 from blindpair.net.logs import Event, Key, log
-from blindpair.protocol.directory import Directory
+from blindpair.protocol.assignment import check_committee
 from blindpair.protocol.notices import (
     Complaint,
     ConflictNotice,
@@ -30,19 +30,17 @@ from blindpair.protocol.notices import (
     check_notice,
 )
 from blindpair.protocol.roster import Roster, decode_signed_roster
+from blindpair.registry.suspension import Record, Suspensions
 
 # A report goes to every registry, so reading the ledger is only for what we missed.
 REREAD_S = 30.0
 WRITE_S = 0.5
 
-HEARING_S = 12.0  # a conflict usually leads to a verdict well within this
-_LEDGER_WAIT_S = 1.0
-_TURN_PREFIX = "registry/conflict/"
-_decode_turn: Decoder[tuple[bytes, float]] = Decoder(tuple[bytes, float])
-
 PREFIX = "registry/notice/"
 LastingNotice = Verdict | Complaint | Revocation
 decode_notice: Decoder[LastingNotice] = Decoder(LastingNotice)
+# With the Unix time at which the record's clock read zero.
+_decode_record: Decoder[tuple[float, Record]] = Decoder(tuple[float, Record])
 
 
 class Evicted(Event):
@@ -51,9 +49,12 @@ class Evicted(Event):
 
 class Archive:
     def __init__(
-        self, folder: Folder, store: Store, directory: Directory, announce: Callable[[], None]
+        self, folder: Folder, store: Store, suspensions: Suspensions, announce: Callable[[], None]
     ) -> None:
+        directory = suspensions.directory
         self._store, self._directory, self._announce = store, directory, announce
+        self._suspensions, self._suspensions_file = suspensions, folder.path / "suspensions"
+        self._first_conflicts: dict[tuple[int, bytes], bytes] = {}  # by epoch and reporter
         self._verdicts = Folder(folder.path / "verdicts").path
         self._complaints = Folder(folder.path / "complaints").path
         self._rosters = Folder(folder.path / "rosters").path
@@ -64,11 +65,14 @@ class Archive:
         for path in (*self._verdicts.glob("*.verdict"), *self._complaints.glob("*.complaint")):
             with contextlib.suppress(PeerFault):
                 directory.add_notice(decode_notice(path.read_bytes()), time.time())
+        with contextlib.suppress(PeerFault, FileNotFoundError):
+            began_at_s, record = _decode_record(self._suspensions_file.read_bytes())
+            suspensions.restore(record, now_s=time.time() - began_at_s)
 
     async def take(self, notice: Notice, reporter: bytes) -> None:
         """Put a notice in force at once, whatever the ledger does. `PeerFault` if it is unsound."""
         if isinstance(notice, ConflictNotice):
-            await self._take_conflict(notice, reporter)
+            self._take_conflict(notice, reporter)
         elif await self._adopt(notice):
             self._unsaved[notice] = ABSENT
 
@@ -130,6 +134,15 @@ class Archive:
                 await asyncio.to_thread(_mirror_into, self._complaints, files)
             await asyncio.sleep(WRITE_S)
 
+    async def keep_suspensions(self) -> None:
+        kept = None
+        while True:
+            if kept != (record := self._suspensions.record()):
+                kept = record
+                saved = encode((time.time() - self._suspensions.now_s, record))
+                await asyncio.to_thread(write_if_room, self._suspensions_file, saved)
+            await asyncio.sleep(WRITE_S)
+
     async def keep_rosters(self) -> None:
         """Each is written as its epoch begins, and again with its removals when that has ended."""
         while True:
@@ -167,38 +180,24 @@ class Archive:
         are_serving = all(map(self._directory.is_serving, accusation.couple))
         return is_seated and (accusation.is_deliberate or are_serving)
 
-    async def _take_conflict(self, notice: ConflictNotice, reporter: bytes) -> None:
-        """Each opens an honest host's view, so a pair's next one waits for the verdict on this."""
+    def _take_conflict(self, notice: ConflictNotice, reporter: bytes) -> None:
+        """Each starts a quarrel. Passing one on opens an honest host's view, so only a host's
+        first is passed on. A cheater thus exposes its own first, and at worst its partner's."""
         terms, directory = notice.manifest.terms, self._directory
-        roster, hosts = directory.rosters.get(terms.epoch), terms.committee.hosts
-        if roster is None or hosts not in roster.pairs or reporter not in hosts:
+        roster, committee = directory.rosters.get(terms.epoch), terms.committee
+        if roster is None or reporter not in committee.members:
             return
         check_notice(directory.config, notice)
-        if any(map(directory.is_evicted, hosts)) or self._is_being_heard(hosts):
+        check_committee(roster, committee)
+        if any(map(directory.is_evicted, committee.hosts)):
             return
-        if await self._wins_turn(notice) and not self._is_being_heard(hosts):
-            directory.add_notice(notice, time.time())
-            self._announce()
-
-    def _is_being_heard(self, hosts: tuple[bytes, bytes]) -> bool:
-        return any(
-            notice.manifest.terms.committee.hosts == hosts and time.time() - at_s < HEARING_S
-            for notice, at_s in self._directory.conflicts.values()
-        )
-
-    async def _wins_turn(self, notice: ConflictNotice) -> bool:
-        """The ledger has all registries pass on the same one. Without it, each takes its first."""
-        key = _TURN_PREFIX + notice.manifest.terms.committee.hosts[0].hex()
-        with contextlib.suppress(Unavailable, TimeoutError, PeerFault):
-            async with asyncio.timeout(_LEDGER_WAIT_S):
-                while True:
-                    entry = await self._store.get(key)
-                    manifest, at_s = _decode_turn(entry.value) if entry else (b"", 0.0)
-                    if abs(time.time() - at_s) < HEARING_S:
-                        return manifest == notice.name
-                    version, turn = entry.version if entry else ABSENT, (notice.name, time.time())
-                    await self._store.compare_and_set(key, version, encode(turn))
-        return True
+        self._suspensions.note_conflict([roster[key] for key in committee.members])
+        firsts = self._first_conflicts.items()
+        self._first_conflicts = {by: name for by, name in firsts if by[0] in directory.rosters}
+        if reporter in committee.hosts:
+            first = self._first_conflicts.setdefault((terms.epoch, reporter), notice.name)
+            if first == notice.name and directory.add_notice(notice, time.time()):
+                self._announce()
 
 
 def _mirror_into(folder: Path, files: dict[str, bytes]) -> None:

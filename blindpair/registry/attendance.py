@@ -12,7 +12,7 @@ from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, Directory
 from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, check_enrolment
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
 from blindpair.registry.agenda import Changes, Removals
-from blindpair.registry.suspension import separated, suspended
+from blindpair.registry.suspension import Cause, Suspensions, separated
 from blindpair.registry.votes import Vote, by_position
 
 # Clients and volunteers find out for themselves that a service is down, and one that was removed
@@ -46,7 +46,7 @@ class Attendance:
         self.directory = directory
         self._config, self._rules = directory.config, directory.config.rules
         self._presences: dict[bytes, Presence] = {}
-        self._suspended: dict[bytes, float] = {}  # until when, whatever becomes of its accusers
+        self.suspensions = Suspensions(directory)
         self._needed: set[bytes] = set()
         self.lying_mirrors: set[str] = set()  # their operators, by this registry's own watcher
         self._ticked_s, self._clock_s, self._last_arrival_s = now_s, 0.0, 0.0
@@ -70,8 +70,8 @@ class Attendance:
     def knows(self, roster: Roster) -> bool:
         return all(m.key in self._presences for role in Role for m in roster.serving(role))
 
-    def tick(self, now_s: float) -> set[bytes]:
-        """Returns the machines that we now suspend."""
+    def tick(self, now_s: float) -> dict[bytes, Cause]:
+        """Returns the machines that we now suspend, and why."""
         self._clock_s += min(now_s - self._ticked_s, MAX_STEP_S)
         self._ticked_s = now_s
         is_quiet = self._clock_s - self._last_arrival_s > QUIET_S
@@ -81,12 +81,9 @@ class Attendance:
         for key, presence in list(self._presences.items()):
             if not presence.linked and self._is_silent(presence.enrolment.machine):
                 del self._presences[key]
-        self._suspended = {
-            key: at_s for key, at_s in self._suspended.items() if at_s > self._clock_s
-        }
-        offenders = suspended(self.directory, self._is_present, self._suspended.keys())
-        self._suspended |= dict.fromkeys(offenders, self._clock_s + self._rules.suspension_s)
-        return offenders
+        machines = (presence.enrolment.machine for presence in self._presences.values())
+        volunteers = [machine for machine in machines if machine.role is Role.VOLUNTEER]
+        return self.suspensions.tick(self._clock_s, volunteers, self._is_present)
 
     def join(self, peer: bytes, enrolment: Enrolment) -> Presence:
         machine = enrolment.machine
@@ -186,14 +183,7 @@ class Attendance:
         return set(list(latest.values())[:count])
 
     def _fit(self) -> list[Presence]:
-        # Otherwise a suspended machine would come straight back under a new key.
-        watched = {
-            presence.enrolment.machine.operator
-            for key in self._suspended
-            if (presence := self._presences.get(key))
-        } | {
-            machine.operator for key in self._suspended if (machine := self.directory.machine(key))
-        }
+        watched = self.suspensions.operators()  # or their machines would return under new keys
         version = self._config.version  # a volunteer without its model would only decline work
         return [
             presence
@@ -217,7 +207,7 @@ class Attendance:
             return Removal.EVICTED
         if machine.role is Role.MIRROR and machine.operator in self.lying_mirrors:
             return Removal.EVICTED
-        if machine.key in self._suspended and machine.role is Role.VOLUNTEER:
+        if machine.role is Role.VOLUNTEER and self.suspensions.holds(machine):
             return Removal.SUSPENDED
         presence = self._presences.get(machine.key)
         if presence and presence.draining:

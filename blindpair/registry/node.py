@@ -31,6 +31,7 @@ from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.seat import Seat, has_opened
 from blindpair.registry.server import News, Server
+from blindpair.registry.suspension import Cause
 from blindpair.registry.upholding import Upholder
 from blindpair.registry.watcher import Watcher
 
@@ -82,6 +83,7 @@ class Suspended(Event):
     """A removal need not follow, since a new epoch can leave the machine out first."""
 
     machine: Key
+    cause: Cause
 
 
 async def run(settings: Settings) -> None:
@@ -95,7 +97,8 @@ class Node:
         self._key, self._links = self._folder.signer().public, Links(self._folder.signer())
         self._directory, self._news = Directory(read_config(settings.config)), News()
         self._attendance = Attendance(self._directory, time.monotonic())
-        self._archive = Archive(self._folder, store, self._directory, self._news.announce)
+        suspensions = self._attendance.suspensions
+        self._archive = Archive(self._folder, store, suspensions, self._news.announce)
         self._upholder = Upholder(self._folder, store, self._directory, self._news.announce)
         self._watcher = Watcher(self._folder.path, self._directory, settings.watch_proxy)
 
@@ -110,7 +113,8 @@ class Node:
             self._links.serve(self._settings.listen, server.handle),
             background(self._keep_time(), self._watcher.run(), amendments, *informing),
             background(self._archive.keep_notices(), self._archive.keep_complaints()),
-            background(self._archive.keep_rosters(), self._upholder.run(), work_in_bursts()),
+            background(self._archive.keep_rosters(), self._archive.keep_suspensions()),
+            background(self._upholder.run(), work_in_bursts()),
         ):
             await self._archive.is_read.wait()  # Our first vote must leave out whoever was evicted.
             await self._keep_seat()
@@ -120,8 +124,8 @@ class Node:
             await asyncio.sleep(TICK_S)
             self._directory.forget(time.time())
             self._attendance.lying_mirrors = self._watcher.liars
-            for key in self._attendance.tick(time.monotonic()):
-                log(Suspended(key))
+            for key, cause in self._attendance.tick(time.monotonic()).items():
+                log(Suspended(key, cause))
 
     async def _keep_seat(self) -> None:
         """Sit under one configuration, until all machines are ready for the next. We wait only

@@ -74,6 +74,7 @@ class Submission:
     manifest: Manifest
     opening: HostCharge | DealerCharge | Witness
     exhibits: Callable[[int], Iterator[bytes]]
+    is_objection: bool = False  # it rests on a client's word that a tag is wrong
 
 
 class Outbox(Protocol):
@@ -86,7 +87,7 @@ class Outbox(Protocol):
         """Nothing more is delivered from this link, not even its loss."""
 
     def submit(self, submission: Submission) -> None:
-        """Visit a judge, once, if we are not too busy with others."""
+        """Visit its judges, once there is room."""
 
     def report(self, notice: Complaint | ConflictNotice) -> None:
         """Tell the registries."""

@@ -120,8 +120,7 @@ class Volunteer:
         self._standing = set(_standing_channels(self._directory, self._own.signer.public))
         places = places_in_line(self._directory.newest) if self._directory.rosters else {}
         self._advertiser.standing_by = {gateway for gateway, place in places.items() if place}
-        for notice in self._disputes.read_directory():
-            self._take_stale_conflict(notice.manifest.terms)
+        self._disputes.read_directory()
 
     def limit_to(self, capacity: Capacity) -> None:
         """For a dearer model. It may not be more than the equipment's."""
@@ -274,12 +273,6 @@ class Volunteer:
 
     def _has_accused_member(self, terms: Terms) -> bool:
         return self._directory.has_accused(self._own.signer.public, terms.committee.members)
-
-    def _take_stale_conflict(self, terms: Terms) -> None:
-        """Only a partner that held its proof back until we had forgotten the attempt brings one."""
-        hosts, own_key = terms.committee.hosts, self._own.signer.public
-        if own_key in hosts:
-            self._complaints.of_misconduct(terms, hosts[1 - hosts.index(own_key)])
 
     def _cut(self, channel: Channel, outcome: Outcome) -> None:
         self._outbox.close(channel)

@@ -6,9 +6,10 @@
     the hosts conflict        host ─▶ registries ─▶ all members   both hosts' views
 
 A conflict opens an honest host's view too, which its cheating partner could read with the help of
-that view's judge. The detour makes this cost the cheater its machine, and gain it one question.
-The registries tell the honest host as well as the dealers, and pass on one conflict of a pair at a
-time.
+that view's judge. The detour makes this cost the cheater its machine. Each registry passes on only
+the first conflict from each host, and a member speaks only once a majority have sent it the same.
+Members also report every conflict that they hear of. So all the registries know of it, and suspend
+the committee if no verdict comes.
 """
 
 from collections.abc import Callable, Iterator
@@ -30,7 +31,7 @@ from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, at
 from blindpair.volunteer.channels import Channel, Context, Request, Submission
 
 MEMORY_S = 30.0
-"""A dealer can be asked for this long after its part has ended. Proof may take a while to come."""
+"""A dealer can be asked until this long after the deadline. Proof may take a while to come."""
 
 _DEALT_KEPT = 1024
 
@@ -40,6 +41,7 @@ class _Hosted:
     request: Request
     secrets: HostSecrets
     record: Record
+    has_objection: bool = False
     has_spoken: bool = False
 
 
@@ -47,6 +49,7 @@ class _Hosted:
 class _Dealt:
     request: Request
     master: bytes
+    has_objection: bool = False
     has_spoken: bool = False
 
 
@@ -54,7 +57,7 @@ class Disputes:
     def __init__(self, context: Context, seats: int) -> None:
         self._context, self._directory, self._seats = context, context.directory, seats
         self._parts: dict[bytes, _Hosted | _Dealt] = {}
-        self._hosted_until_s: dict[bytes, float] = {}  # of those that have ended, oldest first
+        self._hosted_until_s: dict[bytes, float] = {}  # of those that have ended
         self._dealt_until_s: dict[bytes, float] = {}
         self._heard: set[bytes] = set()
 
@@ -65,14 +68,15 @@ class Disputes:
         self._parts[request.id] = _Dealt(request, master)
 
     def note_end(self, request: Request) -> None:
-        """A host outlasts its dealers, even one that the partner keeps busy until the deadline."""
+        """The time runs from the start, or a host could make its own dealer outlast the witness
+        against it, by keeping that dealer busy. A host outlasts both."""
         if request.id not in self._parts:
             return
+        deadline_s = request.started_at_s + self._directory.longest_deadline_s
         if request.seat.is_host:
-            last_dealt_s = request.started_at_s + self._directory.longest_deadline_s
-            self._hosted_until_s[request.id] = last_dealt_s + 2 * MEMORY_S
+            self._hosted_until_s[request.id] = deadline_s + 2 * MEMORY_S
         else:
-            self._dealt_until_s[request.id] = self._context.clock.now_s() + MEMORY_S
+            self._dealt_until_s[request.id] = deadline_s + MEMORY_S
 
     def tick(self) -> None:
         self._forget(self._hosted_until_s, self._seats)
@@ -100,19 +104,20 @@ class Disputes:
             if isinstance(part, _Hosted):
                 self._context.outbox.report(ConflictNotice(part.request.manifest, proof))
         elif proof.mismatch.side is part.request.seat.side.other:
+            part.has_objection = True
             self._speak(part, proof.tokens)
 
-    def read_directory(self) -> list[ConflictNotice]:
-        """Act on new conflicts. Returns those that are of attempts which we no longer have."""
-        conflicts, unknown = self._directory.conflicts, []
-        for manifest in conflicts.keys() - self._heard:
-            notice = conflicts[manifest].notice
-            if part := self._parts.get(manifest):
-                self._take_conflict(part, notice)
-            else:
-                unknown.append(notice)
+    def read_directory(self) -> None:
+        conflicts, own_key = self._directory.conflicts, self._context.signer.public
+        for manifest, heard in conflicts.items():
+            part = self._parts.get(manifest)
+            # Any two hosts can name us as their dealer, but a host is named only if it signed.
+            is_ours = part or own_key in heard.notice.manifest.terms.committee.hosts
+            if is_ours and manifest not in self._heard:
+                self._context.outbox.report(heard.notice)
+            if part and not part.has_spoken and self._directory.is_confirmed(heard):
+                self._take_conflict(part, heard.notice)
         self._heard = set(conflicts)
-        return unknown
 
     def _take_conflict(self, part: _Hosted | _Dealt, notice: ConflictNotice) -> None:
         proof, accused = notice.proof, part.request.seat.side.other
@@ -155,13 +160,14 @@ class Disputes:
     ) -> None:
         if not part.has_spoken:
             part.has_spoken = True
-            self._context.outbox.submit(Submission(part.request.manifest, opening, exhibits))
+            submission = Submission(part.request.manifest, opening, exhibits, part.has_objection)
+            self._context.outbox.submit(submission)
 
     def _forget(self, until_s: dict[bytes, float], room: int) -> None:
         now_s = self._context.clock.now_s()
-        while until_s and (len(until_s) > room or next(iter(until_s.values())) < now_s):
-            oldest = next(iter(until_s))
-            del until_s[oldest], self._parts[oldest]
+        for manifest, due_s in list(until_s.items()):
+            if len(until_s) > room or due_s < now_s:
+                del until_s[manifest], self._parts[manifest]
 
 
 class Complaints:
@@ -177,7 +183,7 @@ class Complaints:
         self._stalls: dict[bytes, tuple[Terms, float]] = {}  # by the accused, with when to report
 
     def of_misconduct(self, terms: Terms, accused: bytes) -> None:
-        """No honest machine does this, so we refuse the accused whatever the registries do."""
+        """We refuse the accused at once. The registries suspend it, and us with it."""
         complaint = self._complaint(terms, accused, is_deliberate=True)
         if self._directory.add_notice(complaint, self._unix_time()):
             self._context.outbox.report(complaint)

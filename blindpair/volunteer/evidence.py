@@ -20,6 +20,8 @@ from blindpair.volunteer.channels import Submission
 from blindpair.volunteer.disputes import MEMORY_S
 
 _ERRANDS_AT_ONCE = 16  # of each kind
+# Any client can make these, and each keeps its transcript in memory while it waits.
+_MOST_OBJECTIONS = 64
 _SUBMIT_AGAIN_S = 1.0
 
 Show = Callable[[Link, Iterator[bytes]], Coroutine[Any, Any, None]]
@@ -29,27 +31,36 @@ Show = Callable[[Link, Iterator[bytes]], Coroutine[Any, Any, None]]
 class EvidenceSender:
     def __init__(self, member: Member, show: Show) -> None:
         self._member, self._show = member, show
-        self._submissions: set[asyncio.Task[None]] = set()
-        self._reports: set[asyncio.Task[None]] = set()
+        self._errands: set[asyncio.Task[None]] = set()
+        self._objections: set[asyncio.Task[None]] = set()
+        # Separate queues, so that clients' objections keep nobody from a proof that one has lied.
+        self._room = {kind: asyncio.Semaphore(_ERRANDS_AT_ONCE) for kind in (False, True)}
+        self._conflicts_turn = asyncio.Lock()
+        self._first_conflicts: dict[int, bytes] = {}  # by epoch
 
     def __len__(self) -> int:
-        return len(self._submissions) + len(self._reports)
+        return len(self._errands) + len(self._objections)
 
     def submit(self, submission: Submission) -> None:
-        self._start(self._submissions, partial(self._submit, submission))
+        if not submission.is_objection:
+            self._start(self._errands, partial(self._submit, submission))
+        elif len(self._objections) < _MOST_OBJECTIONS:
+            self._start(self._objections, partial(self._submit, submission))
 
     def report(self, notice: Complaint | ConflictNotice) -> None:
-        self._start(self._reports, partial(self._report, notice))
+        if isinstance(notice, Complaint):
+            self._start(self._errands, partial(self._member.follower.insist, notice))
+        else:
+            self._start(self._errands, partial(self._report_conflict, notice))
 
     def close(self) -> None:
-        for task in self._submissions | self._reports:
+        for task in self._errands | self._objections:
             task.cancel()
 
     def _start(self, tasks: set[asyncio.Task[None]], errand: Callable[[], Awaitable[None]]) -> None:
-        if len(tasks) < _ERRANDS_AT_ONCE:
-            task = asyncio.create_task(self._pursue(errand))
-            tasks.add(task)
-            task.add_done_callback(tasks.discard)
+        task = asyncio.create_task(self._pursue(errand))
+        tasks.add(task)
+        task.add_done_callback(tasks.discard)
 
     async def _pursue(self, errand: Callable[[], Awaitable[None]]) -> None:
         try:
@@ -60,20 +71,37 @@ class EvidenceSender:
         except Exception as bug:
             log_bug(bug)
 
-    async def _report(self, notice: Complaint | ConflictNotice) -> None:
-        """A conflict waits its turn behind others of the pair, while its dealers still have it."""
-        follower = self._member.follower
-        if isinstance(notice, Complaint):
-            await follower.insist(notice)
-            return
-        directory, hosts = follower.directory, notice.manifest.terms.committee.hosts
-        until_s = time.monotonic() + MEMORY_S
-        while notice.name not in directory.conflicts and time.monotonic() < until_s:
-            if any(map(directory.is_evicted, hosts)):
-                return
-            with contextlib.suppress(Unavailable):
-                await follower.tell(notice)
+    async def _report_conflict(self, notice: ConflictNotice) -> None:
+        """One at a time, so that a majority of registries agree on which was our first.
+
+        They pass only that one on. We repeat it until they have, since one may have just started.
+        """
+        follower, terms = self._member.follower, notice.manifest.terms
+        directory, until_s = follower.directory, time.monotonic() + MEMORY_S
+
+        def is_due() -> bool:
+            is_settled = any(map(directory.is_evicted, terms.committee.hosts))
+            return not is_settled and time.monotonic() < until_s
+
+        async with self._conflicts_turn:
+            for epoch in self._first_conflicts.keys() - directory.rosters.keys():
+                del self._first_conflicts[epoch]
+            is_host = self._member.signer.public in terms.committee.hosts
+            first = is_host and self._first_conflicts.setdefault(terms.epoch, notice.name)
+            while is_due() and not await self._tell(notice):  # noqa: ASYNC110
+                await asyncio.sleep(_SUBMIT_AGAIN_S)
+        while first == notice.name:
             await asyncio.sleep(_SUBMIT_AGAIN_S)
+            heard = directory.conflicts.get(notice.name)
+            if not is_due() or (heard and directory.is_confirmed(heard)):
+                return
+            await self._tell(notice)
+
+    async def _tell(self, notice: ConflictNotice) -> bool:
+        with contextlib.suppress(Unavailable):
+            await self._member.follower.tell(notice)
+            return True
+        return False
 
     async def _submit(self, submission: Submission) -> None:
         """Only a verdict ends a case, since a judge may lie that it is closed, or sit for ever.
@@ -84,7 +112,7 @@ class EvidenceSender:
         terms = submission.manifest.terms
         roster = await self._member.follower.roster_of(terms.epoch)
         first, *others = panel(roster, terms.committee, submission.opening.view)[:HEARERS]
-        async with asyncio.TaskGroup() as hearings:
+        async with self._room[submission.is_objection], asyncio.TaskGroup() as hearings:
             hearings.create_task(self._insist(submission, first))
             for judge in others:
                 await asyncio.sleep(PATIENCE_S)

@@ -10,7 +10,7 @@ class Trick(enum.Enum):
     CHECK = "check"
     OUTPUT = "output"
     PREPROCESSING = "preprocessing"
-    # These leave no proof, and get the cheater separated from its victim, and then suspended.
+    # These leave no proof, and get the cheater suspended together with its victim.
     UNSIGNED = "unsigned"  # sends one share, and signs another
     UNOPENED = "unopened"  # sends a false share, and does not open its commitment in the check
     UNSIGNED_PREPROCESSING = "unsigned-preprocessing"  # alters preprocessing after signing it

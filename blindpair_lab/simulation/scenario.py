@@ -30,7 +30,13 @@ from blindpair_lab.trial.exclusion import EXCLUSION_S
 from blindpair_lab.trial.history import Books, Conduct, History, Record
 from blindpair_lab.trial.people import Person, address_of
 from blindpair_lab.trial.violations import Kind, Violation
-from blindpair_lab.trial.witness import add_reading, books_of, removal_in
+from blindpair_lab.trial.witness import (
+    add_reading,
+    books_of,
+    first_suspension,
+    removal_in,
+    suspensions_in,
+)
 from blindpair_lab.workloads.workload import Ask
 
 _BOOT_S = 30.0
@@ -149,7 +155,7 @@ class Scenario:
         await self._faults.play(fault)
 
     def _is_awaited(self, volunteer: Machine) -> bool:
-        is_liable = volunteer.corruptions and volunteer.orders.signs_its_lies
+        is_liable = volunteer.corruptions and not volunteer.orders.only_drops
         if not is_liable or self._evicted_at_s(volunteer) is not None:
             return False
         return self._world.now_s <= volunteer.corruptions[-1].at + EXCLUSION_S + 1
@@ -188,12 +194,17 @@ class Scenario:
     def _conduct(self, volunteer: Machine) -> Conduct:
         keys = frozenset(key.hex() for key in volunteer.keys)
         evicted_at_s, stopped_at_s = self._evicted_at_s(volunteer), volunteer.stopped_at_s
+        suspensions = suspensions_in(self._log.of("Suspended"), self._schedule.registries)
+        suspended_at_s, cause = first_suspension(keys, suspensions)
         return Conduct(
             volunteer.name,
             keys,
             volunteer.corruptions,
             evicted_at_s,
             stopped_at_s,
+            suspended_at_s,
+            suspended_for=cause,
+            group=volunteer.name,
             signs_its_lies=volunteer.orders.signs_its_lies,
             only_drops=volunteer.orders.only_drops,
         )
@@ -234,6 +245,7 @@ class Scenario:
                 each.corruptions
             )
         tally["evictions"] = sum(each.evicted_at is not None for each in history.volunteers)
+        tally["suspensions"] = sum(each.suspended_at is not None for each in history.volunteers)
         tally["on the real engine"] = int(self._schedule.is_engine_real)
         tally["simulated seconds"] = round(self._ended_at_s)
         return tally

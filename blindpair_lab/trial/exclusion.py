@@ -1,10 +1,12 @@
 """Judges the promise that a cheater gets no new work 30 s after it is detected.
 
 Nodes do not say when they detect a lie, so the time runs from the lie itself, which is stricter.
-The two conditions below are the promise's own, as docs/PROMISES.md states them.
+The two conditions below are the promise's own, as docs/PROMISES.md states them. The last part says
+which suspensions a machine may suffer that has not cheated.
 """
 
 import math
+from collections.abc import Iterable, Iterator
 from itertools import permutations
 
 from blindpair_lab.trial.history import Attempt, Blow, Conduct, Corruption, History
@@ -12,6 +14,8 @@ from blindpair_lab.trial.violations import Findings, Kind
 
 EXCLUSION_S = 30.0
 CHECKED_WITHIN_S = 3.0  # of a lie, unless something ends its attempt first
+VERDICT_DUE_S = 20.0
+FEWEST_TO_SUSPEND_A_GROUP = 4
 _HARMLESS = ("cheat", "join", "leave", "starve")
 
 
@@ -20,18 +24,21 @@ def check_conduct(history: History, volunteer: Conduct) -> Findings:
     first_at = min((lie.at for lie in lies), default=math.inf)
     if volunteer.evicted_at is not None and volunteer.evicted_at < first_at:
         yield Kind.HONEST_EVICTED, "had corrupted nothing"
+    if not _may_be_suspended(history, volunteer):
+        yield Kind.HONEST_SUSPENDED, f"had no part in any {volunteer.suspended_for}"
     if (took_s := exclusion_s(history, volunteer)) is not None and took_s > EXCLUSION_S:
         yield Kind.LATE_EXCLUSION, f"could get work {took_s:.1f} s after it lied"
 
 
 def exclusion_s(history: History, volunteer: Conduct) -> float | None:
-    """A signed lie costs a machine all its work. One that it did not sign costs it that partner."""
+    """A lie costs a machine all its work. An unsigned one also parts it from its victim."""
     if volunteer.only_drops:
         return None
     lies = [lie for lie in volunteer.corruptions if _was_checked(history, volunteer, lie)]
     if volunteer.signs_its_lies:
         return _until_evicted_s(history, volunteer, lies)
-    return max((_until_separated_s(history, volunteer, lie) for lie in lies), default=None)
+    parted_s = [_until_separated_s(history, volunteer, lie) for lie in lies]
+    return max(_until_suspended_s(history, volunteer, lies), *parted_s) if lies else None
 
 
 def _until_evicted_s(history: History, volunteer: Conduct, lies: list[Corruption]) -> float | None:
@@ -48,15 +55,51 @@ def _until_evicted_s(history: History, volunteer: Conduct, lies: list[Corruption
     return _counted_s(history, heard[0].at, out_at)
 
 
+def _until_suspended_s(history: History, liar: Conduct, lies: list[Corruption]) -> float:
+    """Until it is both out and given no more work. That takes a new roster, and so the ledger."""
+    heard = [lie for lie in lies if not _was_victim_out(history, liar, lie)]
+    if not heard:
+        return 0.0
+    ends = (liar.suspended_at, liar.evicted_at, liar.stopped_at, history.ended_at)
+    worked_at = (attempt.at for attempt in history.attempts_with(liar))
+    out_at = max([min(at for at in ends if at is not None), *worked_at])
+    blows = (blow for blow in history.blows if blow.fault.role in ("ledger", "ledger-leader"))
+    outages = [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in blows]
+    return _counted_s(history, heard[0].at, out_at, [*outages, *history.ledger_outages])
+
+
 def _until_separated_s(history: History, liar: Conduct, lie: Corruption) -> float:
     """Until the liar and its victim were last in one committee, in any seats."""
-    attempts = history.attempts_with(liar)
-    last_at = lie.at
-    for a, b, dealer_a, dealer_b in (e.committee for e in attempts if e.manifest == lie.manifest):
-        couples = ({a, b}, {a, dealer_a}, {b, dealer_b})  # a dealer lies to the host that it feeds
-        couple = next(each for each in couples if each & liar.keys)
-        last_at = max(each.at for each in attempts if couple.issubset(each.committee))
-    return _counted_s(history, lie.at, last_at)
+    couple, attempts = _couple(history, liar, lie), history.attempts_with(liar)
+    together_at = (each.at for each in attempts if couple and couple.issubset(each.committee))
+    return _counted_s(history, lie.at, max(together_at, default=lie.at))
+
+
+def _couple(history: History, liar: Conduct, lie: Corruption) -> set[str]:
+    """The liar and its victim. A dealer lies to the host that it feeds."""
+    if not (committee := _committee(history, liar, lie)):
+        return set()
+    a, b, dealer_a, dealer_b = committee
+    return next(each for each in ({a, b}, {a, dealer_a}, {b, dealer_b}) if each & liar.keys)
+
+
+def _committee(history: History, liar: Conduct, lie: Corruption) -> list[str]:
+    lied_in = (each for each in history.attempts_with(liar) if each.manifest == lie.manifest)
+    return next((each.committee for each in lied_in), [])
+
+
+def _was_victim_out(history: History, liar: Conduct, lie: Corruption) -> bool:
+    """Through something else. A machine that is out has no voice, or it could take many along."""
+    others, until_at = _couple(history, liar, lie) - liar.keys, lie.at + CHECKED_WITHIN_S
+    for victim in (each for each in history.volunteers if each.keys & others):
+        if victim.evicted_at is not None and victim.evicted_at <= until_at:
+            return True
+        if victim.suspended_at is not None and victim.suspended_for != "quarrel":
+            return victim.suspended_at <= until_at
+        if victim.suspended_at is not None:
+            quarrels = _quarrels(history, victim)
+            return any(at <= until_at and cheater is not liar for at, cheater in quarrels)
+    return False
 
 
 # The first condition: the lie is detected, and those who detected it last long enough to say so.
@@ -128,10 +171,41 @@ def _is_down(blow: Blow, lie: Corruption) -> bool:
     return _is_near(blow, lie) or (blow.fault.do == "kill" and blow.at < lie.at)
 
 
-def _counted_s(history: History, from_at: float, until_at: float) -> float:
+def _counted_s(
+    history: History, from_at: float, until_at: float, outages: Iterable[tuple[float, float]] = ()
+) -> float:
     """The time between these, less that in which the roster could not change."""
     counted_s = 0.0
-    for down_at, up_at in sorted(history.roster_outages):
+    for down_at, up_at in sorted([*history.roster_outages, *outages]):
         counted_s += max(0.0, min(down_at, until_at) - from_at)
         from_at = max(from_at, up_at)
     return counted_s + max(0.0, until_at - from_at)
+
+
+# Suspensions. Each must have the cause that the registries gave for it.
+
+
+def _may_be_suspended(history: History, volunteer: Conduct) -> bool:
+    if (at := volunteer.suspended_at) is None:
+        return True
+    if volunteer.suspended_for == "quarrel":
+        return any(began_at <= at for began_at, _ in _quarrels(history, volunteer))
+    if volunteer.suspended_for == "group":
+        kin = (each for each in history.volunteers if each.group == volunteer.group)
+        out = (each.evicted_at is not None or each.suspended_for == "quarrel" for each in kin)
+        return sum(out) >= FEWEST_TO_SUSPEND_A_GROUP
+    faults = (blow for blow in history.blows if blow.fault.do not in ("cheat", "join", "leave"))
+    return bool(volunteer.corruptions) or any(blow.at <= at for blow in faults)
+
+
+def _quarrels(history: History, party: Conduct) -> Iterator[tuple[float, Conduct]]:
+    """The earliest time of each that it was a party to, and the machine whose lie began it."""
+    for liar in (each for each in history.volunteers if not each.only_drops):
+        for lie in liar.corruptions:
+            committee = _committee(history, liar, lie)
+            if not liar.signs_its_lies and party.keys & _couple(history, liar, lie):
+                yield lie.at, liar
+            elif party.keys.intersection(committee) and liar.keys.intersection(committee[:2]):
+                due_at = lie.at + VERDICT_DUE_S
+                if liar.evicted_at is None or liar.evicted_at > due_at:
+                    yield due_at, liar

@@ -155,6 +155,8 @@ class Conduct:
     suspended_at: float | None = None
     signs_its_lies: bool = True
     only_drops: bool = False  # then its corruptions are attempts that it gave up, and fail no check
+    suspended_for: str = ""  # as the registries logged it
+    group: str = ""
 
 
 @dataclass(frozen=True)

@@ -22,6 +22,7 @@ class Kind(enum.Enum):
     CREDIT_NOT_CONSERVED = "credit not conserved"
     LATE_EXCLUSION = "late exclusion"
     HONEST_EVICTED = "honest machine evicted"
+    HONEST_SUSPENDED = "honest machine suspended"
     CRASH = "crash"
     LEAK = "leak"
     BLIND_AUDIT = "blind audit"

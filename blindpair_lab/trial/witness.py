@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import dataclasses
 import json
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from blindpair.base.errors import Unavailable
@@ -32,6 +33,8 @@ _TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since tha
 _SETTLE_EVERY_S = 0.5
 _STATUSES: tuple[Status, ...] = ("open", "settled", "declined", "written off")
 _LAST_DEBIT_S = 10.0  # several batches, in which a gateway might charge an asker that has gone
+
+Suspension = tuple[float, str, str]  # its time, the start of the machine's key, and the cause
 
 
 class Witness:
@@ -88,38 +91,52 @@ class Witness:
         return [removal for removal in found if removal]
 
     def evictions(self) -> list[tuple[float, str]]:
-        return self._removed("evicted")
-
-    def _removed(self, kind: str) -> list[tuple[float, str]]:
         """Each one's time, and the start of the machine's key."""
         return [
             (line["at"] - self._origin_unix_s, line["machine"])
             for registry in self._network.of_role("registry")
             for line in self._log(registry)
-            if kind in (line.get("removal"), line.get("event", "").lower())
+            if "evicted" in (line.get("removal"), line.get("event", "").lower())
         ]
 
     def conduct(self, stopped_at: Mapping[str, float]) -> list[Conduct]:
-        volunteers, removed = (
-            self._network.of_role("volunteer"),
-            (self.evictions(), self._removed("suspended")),
+        registries, evictions = self._network.of_role("registry"), self.evictions()
+        lines = (
+            (line["at"] - self._origin_unix_s, registry.name, line)
+            for registry in registries
+            for line in self._log(registry)
+            if line.get("event") == "Suspended"
         )
-        return [self._conduct(node, *removed, stopped_at.get(node.name)) for node in volunteers]
+        suspensions = suspensions_in(lines, len(registries))
+        return [
+            self._conduct(node, evictions, suspensions, stopped_at.get(node.name))
+            for node in self._network.of_role("volunteer")
+        ]
 
     def _conduct(
         self,
         node: Node,
         evictions: list[tuple[float, str]],
-        suspensions: list[tuple[float, str]],
+        suspensions: list[Suspension],
         stopped_at: float | None,
     ) -> Conduct:
         notes = Notes(self._network.layout, node.name)
         keys = notes.known_keys()
         origin_s, outputs = self._origin_unix_s, notes.false_outputs()
         lies = [Corruption(at - origin_s, lie, lie in outputs) for at, lie in notes.corruptions()]
-        evicted_at, suspended_at = (first_eviction(keys, each) for each in (evictions, suspensions))
-        habits = (notes.orders.signs_its_lies, notes.orders.only_drops)
-        return Conduct(node.name, keys, lies, evicted_at, stopped_at, suspended_at, *habits)
+        suspended_at, cause = first_suspension(keys, suspensions)
+        return Conduct(
+            node.name,
+            keys,
+            lies,
+            first_eviction(keys, evictions),
+            stopped_at,
+            suspended_at,
+            notes.orders.signs_its_lies,
+            notes.orders.only_drops,
+            cause,
+            group=node.site.operator.partition("/")[0],
+        )
 
     def cover_tokens(self) -> frozenset[str]:
         notes = (Notes(self._network.layout, node.name) for node in self._network.of_role("cover"))
@@ -155,6 +172,23 @@ class Witness:
 def first_eviction(keys: frozenset[str], evictions: list[tuple[float, str]]) -> float | None:
     times = (at for at, prefix in evictions if any(key.startswith(prefix) for key in keys))
     return min(times, default=None)
+
+
+def suspensions_in(
+    lines: Iterable[tuple[float, str, dict[str, Any]]], registries: int
+) -> list[Suspension]:
+    """From each `Suspended` line, with its time and its registry. It takes a majority of them."""
+    voters, found = defaultdict[str, set[str]](set), list[Suspension]()
+    for at, registry, line in sorted(lines, key=lambda each: each[0]):
+        voters[line["machine"]].add(registry)
+        if 2 * len(voters[line["machine"]]) > registries:
+            found.append((at, line["machine"], line["cause"]))
+    return found
+
+
+def first_suspension(keys: frozenset[str], found: list[Suspension]) -> tuple[float | None, str]:
+    its_own = ((at, why) for at, prefix, why in found if any(k.startswith(prefix) for k in keys))
+    return next(its_own, (None, ""))
 
 
 def removal_in(at: float, line: dict[str, Any]) -> Removal | None:

@@ -216,20 +216,20 @@ def test_a_dealer_gives_no_seed_until_the_registries_pass_the_conflict_on() -> N
     assert len(submissions(rig)) == len(Seat)
 
 
-@pytest.mark.parametrize("held_back_s", [25, 110, 200])
+@pytest.mark.parametrize("held_back_s", [25, 110, 130, 200])
 def test_a_cheater_that_holds_its_proof_back_is_charged_or_gains_nothing(held_back_s: int) -> None:
+    """Either way its partner reports the conflict, for which the registries suspend it."""
     rig, _ = play(Seat.HOST_B, Trick.OPENING)
     rig.wait(held_back_s)
+    (honest := rig.member(Seat.HOST_A)).conflicts.clear()
     views = {
         submission.opening.view
         for submission in submissions(rig)
         if isinstance(submission.opening, Witness)
     }
-    assert views == ({View.HOST_A, View.HOST_B} if held_back_s < MEMORY_S else set())
-    honest = rig.member(Seat.HOST_A)
-    assert (len(honest.submissions), len(honest.complaints)) == (
-        (1, 0) if held_back_s < 200 else (0, 1)
-    )
+    assert views == ({View.HOST_A, View.HOST_B} if held_back_s < 90 + MEMORY_S else set())
+    assert len(honest.submissions) == (held_back_s < 200)
+    assert (len(honest.conflicts), honest.complaints) == (1, [])
 
 
 @pytest.mark.parametrize("seat", [Seat.DEALER_A, Seat.DEALER_B])

@@ -1,6 +1,7 @@
 """Cheaters among real processes: no wrong answer, the guilty evicted, and nobody else."""
 
 import contextlib
+import re
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -39,6 +40,16 @@ class Trial:
     def evicted(self) -> set[str]:
         statuses = {name: read_status(folder) for name, folder in self._folders.items()}
         return {name for name, s in statuses.items() if s and s.state is State.EVICTED}
+
+    def serving(self) -> set[str]:
+        statuses = {name: read_status(folder) for name, folder in self._folders.items()}
+        return {name for name, s in statuses.items() if s and s.state is State.SERVING}
+
+    def suspended(self) -> set[str]:
+        """The starts of their keys, as any registry has logged them."""
+        logs = (self.network.layout.log(each.name) for each in self.network.nodes("registry"))
+        text = "".join(log.read_text() for log in logs)
+        return set(re.findall(r'"Suspended", "machine": "(\w{8})"', text))
 
     def cleared_count(self) -> int:
         logs = (self.network.layout.log(judge.name) for judge in self.network.nodes("judge"))
@@ -96,15 +107,17 @@ async def test_a_false_accuser_evicts_nobody_and_opens_no_view(trial: Trial) -> 
         (Seat.DEALER_A, Trick.UNSIGNED_PREPROCESSING, Seat.HOST_A),
     ],
 )
-async def test_a_member_that_never_signs_its_lie_is_separated_from_its_victim(
+async def test_a_member_that_never_signs_its_lie_is_suspended_with_its_victim(
     trial: Trial, seat: Seat, trick: Trick, victim: Seat
 ) -> None:
+    suspended = trial.suspended()
     first, *retries = await trial.ask(seat, trick)
     # A lying dealer's pair stays on the roster, and may be drawn again, but not with that dealer.
     assert retries[-1].hosts != first.hosts or first.members[seat] not in retries[-1].members
-    couple = sorted(first.members[each].hex()[:8] for each in (seat, victim))
-    log = trial.network.layout.log(trial.network.nodes("registry")[0].name)
-    wait_until(lambda: '"machine": "{}", "partner": "{}"'.format(*couple) in log.read_text())
+    couple = {first.members[each] for each in (seat, victim)}
+    names = set(map(trial.name_of, couple))
+    wait_until(lambda: names.isdisjoint(trial.serving()))
+    assert trial.suspended() == suspended | {key.hex()[:8] for key in couple}
     assert clock.unix_s() - trial.notes(first.members[seat]).corruptions()[-1][0] < EXCLUSION_S
     assert trial.evicted() == trial.guilty
 

@@ -391,10 +391,54 @@ def test_only_a_fault_on_its_committee_at_that_moment_can_hide_a_corruption(
 def test_a_pair_that_stalls_must_get_no_more_work(
     again: str, again_at: float, kinds: list[Kind]
 ) -> None:
-    staller = replace(CHEATER, evicted_at=None, signs_its_lies=False)
+    """Even if the victim was out already, so that the liar is not suspended."""
+    victim = Conduct("victim", frozenset("b"), [Corruption(1.0, "m9")], evicted_at=4.0)
     later = [Attempt(again_at, "m2", [*again]), Attempt(50, "m3", ["x", "c", "e", "d"])]
-    history = replace(clean(), volunteers=[staller], cover_attempts=later)
-    assert [violation.kind for violation in check(history)] == kinds
+    staller = replace(CHEATER, evicted_at=None, signs_its_lies=False)
+    history = replace(clean(), volunteers=[staller, victim], cover_attempts=later)
+    assert [each.kind for each in check(history) if each.subject == "cheater"] == kinds
+
+
+@pytest.mark.parametrize(
+    ("suspended_at", "worked_at", "is_in_time"),
+    [(6.0, 35.0, True), (6.0, 35.1, False), (35.1, 6.0, False), (None, 6.0, False)],
+)
+def test_a_liar_that_signs_nothing_must_get_no_work_with_anyone(
+    suspended_at: float | None, worked_at: float, is_in_time: bool
+) -> None:
+    liar = replace(CHEATER, evicted_at=None, signs_its_lies=False)
+    liar = replace(liar, suspended_at=suspended_at, suspended_for="quarrel")
+    later = [Attempt(worked_at, "m3", [*"xced"])]
+    assert (check(replace(clean(), volunteers=[liar], cover_attempts=later)) == []) == is_in_time
+
+
+UNSIGNED = replace(
+    CHEATER, evicted_at=None, signs_its_lies=False, suspended_at=6.0, suspended_for="quarrel"
+)
+
+
+@pytest.mark.parametrize(
+    ("liar", "key", "at", "cause", "is_allowed"),
+    [
+        (UNSIGNED, "b", 6.0, "quarrel", True),
+        (UNSIGNED, "b", 4.9, "quarrel", False),
+        (UNSIGNED, "c", 6.0, "quarrel", False),
+        (UNSIGNED, "a", 26.0, "quarrel", False),
+        (UNSIGNED, "b", 6.0, "stalls", False),
+        (UNSIGNED, "b", 6.0, "group", False),
+        (CHEATER, "b", 26.0, "quarrel", False),
+        (replace(CHEATER, evicted_at=30.0), "c", 26.0, "quarrel", True),
+        (replace(CHEATER, evicted_at=30.0), "c", 24.0, "quarrel", False),
+        (replace(CHEATER, evicted_at=30.0), "a", 26.0, "quarrel", False),
+    ],
+)
+def test_an_honest_machine_may_be_suspended_only_as_a_party_to_a_quarrel(
+    liar: Conduct, key: str, at: float, cause: str, is_allowed: bool
+) -> None:
+    """Host x lies at 5 s, beside its partner b and the dealers c and d."""
+    honest = replace(HONEST, keys=frozenset(key), suspended_at=at, suspended_for=cause)
+    kinds = [each.kind for each in check(replace(clean(), volunteers=[liar, honest]))]
+    assert kinds == ([] if is_allowed else [Kind.HONEST_SUSPENDED])
 
 
 def test_the_time_that_a_lost_host_adds_leaves_out_the_answers_own_pace() -> None:

@@ -9,7 +9,6 @@ from blindpair.client.events import Attempting, Event
 from blindpair.model import catalogue, reference
 from blindpair.net.member import State, Status, read_status
 from blindpair.protocol.assignment import Committee
-from blindpair.registry.suspension import PARTNER_POINTS, POINTS_TO_SUSPEND
 from blindpair_lab.cheating.orders import Orders, Trick
 from blindpair_lab.local.control import NodeStatus
 from blindpair_lab.local.notes import Notes
@@ -34,7 +33,9 @@ async def ask_a_few(network: LocalNetwork) -> list[Committee]:
     return [event.committee for event in events if isinstance(event, Attempting)]
 
 
-async def test_a_staller_is_suspended_and_its_partners_work_again(network: LocalNetwork) -> None:
+async def test_an_unsigned_lie_suspends_the_liar_and_one_partner(
+    network: LocalNetwork,
+) -> None:
     def status(node: NodeStatus) -> Status:
         found = read_status(Path(node.dir))
         assert found
@@ -46,17 +47,18 @@ async def test_a_staller_is_suspended_and_its_partners_work_again(network: Local
     async with asyncio.timeout(PATIENCE_S):
         while status(staller).state is State.SERVING:
             committees += await ask_a_few(network)
-        partners = {
+        [partner] = {
             host for committee in committees if key in committee.hosts for host in committee.hosts
         } - {key}
-        assert len(partners) >= POINTS_TO_SUSPEND // PARTNER_POINTS
-        while partners:
+        others = {bytes.fromhex(status(node).key) for node in honest} - {partner}
+        while others:
             later = {
                 member for committee in await ask_a_few(network) for member in committee.members
             }
             assert key not in later
-            partners -= later
-    assert all(status(node).state is State.SERVING for node in honest)
+            others -= later
+    out = [each.key for each in map(status, honest) if each.state is not State.SERVING]
+    assert out == [partner.hex()]
     assert status(staller).state is not State.EVICTED
 
 

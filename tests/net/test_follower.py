@@ -10,16 +10,25 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Outdated, Unavailable
-from blindpair.net.follower import Follower
+from blindpair.net.follower import REQUEST_TIMEOUT_S, Follower
 from blindpair.net.links import FRAMES_PER_S, Handler, Link, Links
 from blindpair.net.member import background
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Role
-from blindpair.protocol.notices import Accusation, Complaint, Notice, Verdict, attest, convict
+from blindpair.protocol.notices import (
+    Accusation,
+    Complaint,
+    Notice,
+    Verdict,
+    attest,
+    convict,
+    revoke,
+)
 from blindpair.protocol.roster import Machine, SignedRoster
 from blindpair_lab.local.ports import LOOPBACK, Ports
 from tests.support.amending import amended
 from tests.support.federation import Federation
+from tests.support.waiting import eventually
 
 PATIENCE_S = 60
 
@@ -193,3 +202,16 @@ async def test_a_verdict_is_told_again_to_a_registry_that_comes_back(
             await follower.insist(verdict)
         async with registry(federation, 1, taking(told)):
             assert await told.get() == verdict
+
+
+async def test_a_registry_that_never_replies_holds_no_report_up(federation: Federation) -> None:
+    follower = follower_of(federation)
+    async with (
+        asyncio.timeout(REQUEST_TIMEOUT_S / 3),
+        registry(federation, 0, telling(heartbeat.Update())),
+        registry(federation, 1, taking(asyncio.Queue())),
+        registry(federation, 2, taking(asyncio.Queue())),
+        background(follower.run()),
+    ):
+        await eventually(lambda: follower.registries_linked == 3)
+        await follower.tell(revoke(federation.groups["gate"], "gate/v0"))

@@ -26,6 +26,7 @@ from blindpair.protocol.notices import (
 )
 from blindpair.protocol.roster import Machine
 from blindpair.registry.archive import PREFIX, Archive
+from blindpair.registry.suspension import Suspensions
 from tests.support.asking import Asking
 from tests.support.federation import Federation
 from tests.support.waiting import eventually
@@ -51,7 +52,7 @@ class Town:
 
     def start(self, ledger: Ledger) -> tuple[Archive, Directory]:
         directory = Directory(self.federation.config)
-        archive = Archive(self.folder, cast(Store, ledger), directory, lambda: None)
+        archive = Archive(self.folder, cast(Store, ledger), Suspensions(directory), lambda: None)
         directory.add_roster(self.roster.signed)
         return archive, directory
 

@@ -17,12 +17,13 @@ from blindpair.mpc.job import Side
 from blindpair.net.links import Link, Links
 from blindpair.net.member import Member, State, read_status
 from blindpair.protocol import amendments, heartbeat
-from blindpair.protocol.assignment import check_committee, draw_committee
+from blindpair.protocol.assignment import Committee, check_committee, draw_committee
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.dispatch import TokenConflict, Tokens
 from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, Verdict, convict
 from blindpair.protocol.roster import Publication, Removal, Roster
 from blindpair.registry.amendments import CHAIN_FILE
+from blindpair.registry.archive import REREAD_S, WRITE_S
 from tests.support.asking import Asking
 from tests.support.federation import JUDGES, operator_of
 from tests.support.ledger import LocalLedger, ledger
@@ -72,15 +73,27 @@ class World:
         accusation = Accusation(roster.epoch, at_s, key(accuser), key(accused), is_partner, True)
         await accuser.follower.report(Complaint(accusation, accuser.attest(accusation)))
 
-    async def accuse_six(self, liar: Member, honest: list[Member]) -> None:
-        """Its partner last, since losing a pair can end the epoch."""
+    async def accuse_six(self, liar: Member, honest: list[Member]) -> Member:
+        """Returns the first, whom the liar takes with it. No complaint is dated truly."""
         partner = next(each for each in honest if key(each) == self.roster.partner(key(liar)))
-        dealers = [each for each in honest if each is not partner][:5]
-        for number, accused in enumerate(dealers):
-            await self.complain(liar, accused, ago_s=50 - 10 * number)
-        await self.until(lambda: not self.roster.allows((key(liar), key(dealers[-1]))), EXCLUSION_S)
-        assert self.roster.is_serving(key(liar))
-        await self.complain(liar, partner)
+        accused = [*[each for each in honest if each is not partner][:5], partner]
+        for number, each in enumerate(accused):
+            await self.complain(liar, each, ago_s=3000 + 10 * number)
+        return accused[0]
+
+    def conflict(self, committee: Committee) -> ConflictNotice:
+        """Of a new attempt."""
+        asking = Asking(self.roster, committee, dict.fromkeys(committee.members, bytes(8)))
+        hosts = [self.volunteer(host).signer for host in committee.hosts]
+        a, b = (Tokens.signed(hosts[s], asking.id, 0, bytes([s]) * 6) for s in Side)
+        return ConflictNotice(asking.sealed.question.manifest, TokenConflict((a, b)))
+
+    def volunteer(self, its_key: bytes) -> Member:
+        return next(each for each in self.volunteers if key(each) == its_key)
+
+    def confirmed(self, member: bytes) -> set[bytes]:
+        directory = self.volunteer(member).follower.directory
+        return {name for name, it in directory.conflicts.items() if directory.is_confirmed(it)}
 
 
 def key(member: Member) -> bytes:
@@ -195,18 +208,22 @@ async def test_an_eviction_spreads_without_the_ledger_and_outlasts_every_wipe(
     assert not world.roster.machine(key(reborn))
 
 
-async def test_a_false_accuser_benches_only_itself(
+async def test_a_false_accuser_is_suspended_with_only_the_first_that_it_accuses(
     world: World, capfd: pytest.CaptureFixture[str]
 ) -> None:
     liar, *honest = world.volunteers
     listing = world.roster[key(liar)]
-    await world.accuse_six(liar, honest)
-    # The last complaint idles a quarter of the pairs, so a new epoch may leave it out first.
+    honest.remove(victim := await world.accuse_six(liar, honest))
+    # That idles a quarter of the pairs, so a new epoch may leave it out first.
     await world.until(lambda: not world.roster.is_serving(key(liar)), EXCLUSION_S)
     is_listed = world.roster.machine(key(liar)) is not None
     assert world.roster.removals.get(key(liar)) is (Removal.SUSPENDED if is_listed else None)
     assert not world.directory.verdict_on(listing)
+    await world.until(lambda: not world.roster.is_serving(key(victim)), EXCLUSION_S)
 
+    await asyncio.sleep(2 * WRITE_S)
+    await world.registries.stop(0, 1, 2)
+    world.registries.start(0, 1, 2)
     reborn = world.registries.join(Role.VOLUNTEER, "gate/v0")
     await world.until(lambda: reborn.follower.directory.rosters)
     await world.until_later_epoch()
@@ -219,12 +236,12 @@ async def test_a_false_accuser_benches_only_itself(
 
 
 async def test_a_false_accuser_is_removed_within_an_epoch_that_goes_on(world: World) -> None:
-    # Enough of them that one separated pair is no upheaval.
-    more = [world.registries.join(Role.VOLUNTEER, operator_of(index)) for index in range(8, 18)]
+    # Enough of them that two lost pairs are no upheaval.
+    more = [world.registries.join(Role.VOLUNTEER, operator_of(index)) for index in range(8, 22)]
     await world.until_serving(*more)
     everyone = [*world.volunteers, *more]
     liar, *honest = everyone
-    await world.accuse_six(liar, honest)
+    honest.remove(await world.accuse_six(liar, honest))
     await world.until_removed(liar, Removal.SUSPENDED)
 
     reborn = world.registries.join(Role.VOLUNTEER, liar.enrolment.machine.operator)
@@ -243,29 +260,53 @@ async def test_a_complaint_counts_only_from_a_host_and_of_the_partner_that_it_wa
     accusation = Accusation(roster.epoch, int(time.time()), key(liar), key(stranger), True, True)
     await liar.follower.tell(Complaint(accusation, liar.attest(accusation)))
     await world.complain(liar, dealer)
-    await world.until(lambda: world.roster.separated)
-    assert world.roster.separated == {frozenset((key(liar), key(dealer)))}
+    await world.until(lambda: not world.roster.is_serving(key(dealer)))
+    assert roster.separated | world.roster.separated <= {frozenset((key(liar), key(dealer)))}
+    out = {key(each) for each in world.volunteers if not world.roster.is_serving(key(each))}
+    assert out == {key(liar), key(dealer)}
 
 
+@pytest.mark.parametrize("down", [(), (2,)])
 async def test_one_conflict_of_a_pair_reaches_its_whole_committee_and_nobody_else(
-    world: World,
+    world: World, down: tuple[int, ...]
 ) -> None:
     """The cheater shows each registry another attempt, in the hope of having several opened."""
-    committee = draw_committee(roster := world.roster, bytes(32))
-    by_key = {key(each): each for each in world.volunteers}
-    hosts = [by_key[host] for host in committee.hosts]
-    for session in hosts[0].follower._sessions.values():
-        asking = Asking(roster, committee, dict.fromkeys(committee.members, bytes(8)))
-        a, b = (Tokens.signed(hosts[s].signer, asking.id, 0, bytes([s]) * 6) for s in Side)
-        notice = ConflictNotice(asking.sealed.question.manifest, TokenConflict((a, b)))
+    committee = draw_committee(world.roster, bytes(32))
+    cheater, partner = (world.volunteer(host).follower for host in committee.hosts)
+    await world.registries.stop(*down)
+    await world.until(lambda: cheater.registries_linked == 3 - len(down))
+    notices = [world.conflict(committee) for _ in cheater._sessions]
+    for notice, session in zip(notices, cheater._sessions.values(), strict=True):
         assert await session.ask(heartbeat.Report(notice)) == heartbeat.Ruling()
-    heard = [by_key[member].follower.directory.conflicts for member in committee.members]
-    await world.until(lambda: all(heard))
+    for notice in [*notices, world.conflict(committee)]:
+        await cheater.tell(notice)
+    await world.until(lambda: len(partner.directory.conflicts) == len(notices))
+    assert not any(map(world.confirmed, committee.members))
+
+    for notice in notices:  # as an honest host does
+        await partner.tell(notice)
+    await world.until(lambda: all(map(world.confirmed, committee.members)))
     await asyncio.sleep(1)
-    assert len({manifest for each in heard for manifest in each}) == 1
+    assert all(world.confirmed(member) == {notices[0].name} for member in committee.members)
     others = [each for each in world.volunteers if key(each) not in committee.members]
     bystanders = (world.gateway, *world.judges, *others)
     assert not any(each.follower.directory.conflicts for each in bystanders)
+
+    await world.until(lambda: not any(map(world.roster.is_serving, committee.members)), EXCLUSION_S)
+    assert all(world.roster.is_serving(key(each)) for each in others)
+
+
+async def test_a_complaint_that_reaches_one_registry_suspends_its_maker_at_all(
+    world: World,
+) -> None:
+    """Or a liar could put its victim out at one registry after another, and stay in itself."""
+    roster, liar = world.roster, world.volunteers[0]
+    partner = roster.partner(key(liar))
+    assert partner
+    accusation = Accusation(roster.epoch, int(time.time()), key(liar), partner, True, True)
+    session = next(iter(liar.follower._sessions.values()))
+    await session.ask(heartbeat.Report(Complaint(accusation, liar.attest(accusation))))
+    await world.until(lambda: not world.roster.is_serving(key(liar)), REREAD_S + EXCLUSION_S)
 
 
 async def test_a_publication_counts_once_a_majority_hold_it(world: World) -> None:

@@ -7,11 +7,19 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.errors import PeerFault
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Accusation, Complaint, Verdict, attest, convict
 from blindpair.protocol.roster import Roster
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.suspension import DEALERS_PER_ACCUSER, separated, suspended
+from blindpair.registry.suspension import (
+    DEALERS_PER_ACCUSER,
+    VERDICT_DUE_S,
+    Cause,
+    Suspensions,
+    separated,
+    stallers,
+)
 from tests.support.federation import JUDGES, Federation
 
 
@@ -25,10 +33,11 @@ class Town:
         self.keys = [machine.key for machine in self.volunteers]
         self.directory = Directory(self.federation.config)
         self.directory.add_roster(self.federation.roster().signed)
+        self.suspensions = Suspensions(self.directory)
         self._at_s = 0
 
     def complaint(
-        self, by: int, of: int, *, is_partner: bool, is_deliberate: bool = True, gap_s: int = 5
+        self, by: int, of: int, *, is_partner: bool, is_deliberate: bool = False, gap_s: int = 5
     ) -> Complaint:
         self._at_s += gap_s
         accuser, accused = self.keys[by], self.keys[of]
@@ -45,8 +54,29 @@ class Town:
         return self
 
     def suspended(self, dead: int = -1) -> set[int]:
-        found = suspended(self.directory, lambda key: self.keys.index(key) != dead)
+        found = stallers(self.directory, lambda key: self.keys.index(key) != dead)
         return set(map(self.keys.index, found))
+
+    def evict(self, number: int) -> None:
+        conviction = convict(self.directory.newest, self.keys[number], bytes(32))
+        federation = self.federation
+        first, second = (
+            attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
+            for judge in federation.machines[:2]
+        )
+        assert self.directory.add_notice(Verdict(conviction, (first, second)), 0)
+
+    def accuse(self, *couples: tuple[int, int]) -> "Town":
+        return self.hear(*couples, is_partner=False, is_deliberate=True)
+
+    def out(self, now_s: float = 0) -> set[int]:
+        """All whom a registry holds out at that time, short of eviction."""
+        self.suspensions.tick(now_s, self.volunteers, lambda _: True)
+        held = (m for m in self.volunteers if self.suspensions.holds(m))
+        return {self.keys.index(m.key) for m in held if m.key not in self.directory.verdicts}
+
+    def conflict(self, *members: int) -> None:
+        self.suspensions.note_conflict([self.volunteers[number] for number in members])
 
     def roster(self, epoch: int = 1) -> Roster:
         """The first epoch's pairs, with the separations that a registry would sign."""
@@ -102,8 +132,18 @@ def test_one_operator_counts_once() -> None:
     assert Town().hear(*against(1, 0, 40, 41), is_partner=True).suspended() == set()
 
 
-def test_a_habitual_accuser_suspends_only_itself() -> None:
-    assert Town().hear(*((1, n) for n in range(2, 8)), is_partner=False).suspended() == {1}
+def test_a_starved_host_that_blames_everyone_suspends_nobody() -> None:
+    assert Town().hear(*((1, n) for n in range(2, 20)), is_partner=False).suspended() == set()
+
+
+def test_a_hosts_stalls_part_it_from_only_two_dealers_an_epoch() -> None:
+    town = Town().hear(*((1, n) for n in range(2, 20)), is_partner=False)
+    assert len(separated(town.directory, 1)) == DEALERS_PER_ACCUSER
+
+
+def test_stalls_do_not_use_up_a_hosts_voice_against_cheaters() -> None:
+    town = Town(70).hear(*((1, n) for n in range(2, 66)), is_partner=False)
+    assert town.accuse((1, 66)).out() == {1, 66}
 
 
 def test_one_freeze_suspends_nobody_and_a_death_is_held_against_no_partner() -> None:
@@ -114,15 +154,11 @@ def test_one_freeze_suspends_nobody_and_a_death_is_held_against_no_partner() -> 
 
 
 def test_a_cheater_stays_suspended_when_its_victim_leaves_or_is_evicted() -> None:
-    town = Town().hear(*against(1, 2, 3, 4), is_partner=True)
-    assert town.suspended(dead=4) == {1}
-    conviction = convict(town.directory.newest, town.keys[4], bytes(32))
-    first, second = (
-        attest(town.federation.signers[judge.key], town.federation.enrolment(judge), conviction)
-        for judge in town.federation.machines[:2]
-    )
-    assert town.directory.add_notice(Verdict(conviction, (first, second)), 0)
-    assert town.suspended() == {1}
+    town = Town().accuse((4, 1))
+    assert town.out() == {1, 4}
+    town.evict(4)
+    town.suspensions.tick(1, town.volunteers, lambda key: key != town.keys[4])
+    assert town.out(2) == {1}
 
 
 @pytest.mark.parametrize(("colluders", "most"), [(3, 0), (5, 0), (6, 2), (12, 4)])
@@ -146,7 +182,70 @@ def test_a_suspension_lasts_though_a_stall_that_led_to_it_is_later_forgiven() ->
             attendance.join(machine.key, town.federation.enrolment(machine))
         attendance.tick(now_s)
     assert town.suspended(dead=4) == set()
-    assert attendance._suspended.keys() == {town.keys[1]}
+    assert list(filter(attendance.suspensions.holds, town.volunteers)) == [town.volunteers[1]]
+
+
+def test_a_dealer_that_provokes_fifty_hosts_takes_one_with_it() -> None:
+    assert Town(60).accuse(*against(1, *range(2, 52))).out() == {1, 2}
+
+
+def test_a_host_that_accuses_fifty_dealers_takes_one_with_it() -> None:
+    assert Town(60).accuse(*((1, n) for n in range(2, 52))).out() == {1, 2}
+
+
+def test_a_quarrel_lasts_an_hour_of_our_own_clock_and_a_void_one_never_counts() -> None:
+    town = Town().accuse((1, 2), (1, 3))
+    assert town.out() == town.out(3599) == {1, 2}
+    assert town.out(3600) == town.out(3601) == set()
+
+
+def test_a_complaint_that_is_backdated_suspends_its_maker_for_as_long() -> None:
+    town = Town().accuse((1, 2))
+    assert town.out() == {1, 2}
+    town.directory.forget(4000)
+    assert town.out(3599) == {1, 2}
+
+
+def test_a_conflict_without_a_verdict_suspends_its_committee_until_one_comes() -> None:
+    town = Town()
+    town.conflict(1, 2, 3, 4)
+    town.conflict(1, 2, 5, 6)
+    assert town.out(VERDICT_DUE_S - 1) == set()
+    assert town.out(VERDICT_DUE_S) == {1, 2, 3, 4}
+    town.evict(2)
+    assert town.out(VERDICT_DUE_S + 1) == set()
+
+
+def test_a_verdict_in_time_suspends_nobody() -> None:
+    town = Town()
+    town.conflict(1, 2, 3, 4)
+    town.evict(1)
+    assert town.out(VERDICT_DUE_S) == set()
+
+
+@pytest.mark.parametrize("evicted", [0, 3])
+def test_a_group_that_makes_up_machines_loses_them_all_after_four(evicted: int) -> None:
+    town = Town()  # forty groups of one, of which one has made up a dozen more
+    made_up = [town.federation.add(Role.VOLUNTEER, f"gate/m{n}", address="x:1") for n in range(12)]
+    town.directory.add_roster(town.federation.roster(2).signed)
+    town.volunteers += made_up
+    town.keys += [machine.key for machine in made_up]
+    for number in range(42, 42 + evicted):
+        town.evict(number)
+    out = town.accuse(*zip(range(42 + evicted, 54), range(1, 13), strict=False)).out()
+    assert out == {*range(1, 5 - evicted), 0, 40, 41, *range(42 + evicted, 54)}
+
+
+def test_stalls_are_not_held_against_a_group() -> None:
+    town = Town(200)  # forty groups of five
+    slow = range(1, 200, 40)
+    for at, number in enumerate(slow):
+        town.hear(*against(number, *range(2 + 3 * at, 5 + 3 * at)), is_partner=True)
+    causes = town.suspensions.tick(0, town.volunteers, lambda _: True)
+    assert causes == {town.keys[number]: Cause.STALLS for number in slow}
+    newcomer = town.federation.add(Role.VOLUNTEER, town.volunteers[1].group + "/new")
+    town.out(1)
+    assert not town.suspensions.holds(newcomer)
 
 
 def wants_new_epoch(town: Town, epoch: int = 1) -> bool:
@@ -157,12 +256,12 @@ def wants_new_epoch(town: Town, epoch: int = 1) -> bool:
 def test_an_epoch_is_cut_short_once_a_quarter_of_its_pairs_are_separated() -> None:
     town = Town(size=14)
     assert 4 < len(town.directory.newest.pairs) <= 8
-    assert not wants_new_epoch(town.hear(town.pair(0), is_partner=True))
-    assert wants_new_epoch(town.hear(town.pair(1), is_partner=True))
+    assert not wants_new_epoch(town.hear(town.pair(0), is_partner=True, is_deliberate=True))
+    assert wants_new_epoch(town.hear(town.pair(1), is_partner=True, is_deliberate=True))
 
 
 def test_a_separated_pair_that_is_drawn_again_brings_only_a_few_more_draws() -> None:
     town = Town(size=6)
-    town.hear(town.pair(), is_partner=True)
+    town.hear(town.pair(), is_partner=True, is_deliberate=True)
     assert wants_new_epoch(town, epoch=3)
     assert not wants_new_epoch(town, epoch=9)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import AsyncIterator
 from pathlib import Path
 from random import Random
@@ -95,7 +96,7 @@ class LiveCommittee:
 
     def catch_up(self) -> None:
         while self.late:
-            self.nodes[self.late.pop()].member.follower._take_notices(tuple(self._conflicts))
+            self._show(self.late.pop(), *self._conflicts)
 
     def restart_judge(self, key: bytes) -> None:
         node = self.judges[key] = judge.Node(self.judges[key]._settings)
@@ -131,7 +132,11 @@ class LiveCommittee:
         if isinstance(notice, ConflictNotice):
             self._conflicts.append(notice)
             for key in self.nodes.keys() - self.late:
-                self.nodes[key].member.follower._take_notices((notice,))
+                self._show(key, notice)
+
+    def _show(self, member: bytes, *conflicts: ConflictNotice) -> None:
+        for notice, registry in itertools.product(conflicts, self.federation.config.registries):
+            self.nodes[member].member.follower._take_notice(notice, registry.key)
 
     async def _listen(self, link: Link) -> None:
         self._links[link.peer] = link

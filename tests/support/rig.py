@@ -139,9 +139,10 @@ class Rig:
         end.outbox.append(None if message is None else encode(message))
 
     def pass_on(self, *conflicts: ConflictNotice) -> None:
-        """As a registry would. With none given, all that the hosts have reported."""
+        """As the registries would. With none given, all that the hosts have reported."""
         for notice in conflicts or [each for m in self.machines.values() for each in m.conflicts]:
-            self.directory.add_notice(notice, self.now_s)
+            for registry in self.directory.config.registries:
+                self.directory.add_notice(notice, self.now_s, registry.key)
         for machine in self.machines.values():
             machine.core.read_directory()
 

@@ -1,7 +1,6 @@
-"""A host that signs its lie is to get no new work 30 s later. Ways in which it still does.
+"""A host that signs its lie gets no new work 30 s later, whatever else it or its friends do.
 
 Real registries, ledger, judges and volunteers, with the test as the gateway and the client.
-The first test is the control, and passes.
 """
 
 import asyncio
@@ -190,15 +189,10 @@ def test_control_a_plain_liar_is_evicted(tmp_path: Path) -> None:
     asyncio.run(play())
 
 
-@known_bug("D3", "", is_race=True)
 def test_a_liar_cannot_keep_its_pairs_turn_with_conflicts_that_have_no_witness(
     tmp_path: Path, monkeypatch: Any
 ) -> None:
-    """The cheater alone. It signs a second result for attempts that ended 30 s ago, whose dealers
-    have forgotten them. Each takes the pair's turn for 12 s, and three outlast the true one.
-
-    Each turn is a race, of 200 tries a second against one, so on a starved machine this may pass.
-    """
+    """It signs a second result for old attempts, and reports those first."""
     decoys = hoarded(monkeypatch)
 
     async def keep_the_turn(world: World, earlier: list[Asking]) -> None:
@@ -226,10 +220,8 @@ def test_a_liar_cannot_keep_its_pairs_turn_with_conflicts_that_have_no_witness(
     asyncio.run(play())
 
 
-@known_bug("D4", "")
 def test_one_registry_cannot_stop_every_conflict_by_writing_to_the_ledger(tmp_path: Path) -> None:
-    """A pair's turn is unsigned, and any registry may write it. One key for each pair, every 10 s,
-    and no honest registry passes any conflict on."""
+    """These are the keys by which the registries of 0.2.0 agreed on a pair's conflict."""
 
     async def take_every_turn(world: World, store: Store) -> None:
         while True:
@@ -251,10 +243,9 @@ def test_one_registry_cannot_stop_every_conflict_by_writing_to_the_ledger(tmp_pa
     asyncio.run(play())
 
 
-@known_bug("D5", "")
 def test_a_clients_false_objections_do_not_make_a_host_drop_true_evidence(tmp_path: Path) -> None:
     """The cheater's owner is also a member, and calls a right tag wrong in 16 short attempts.
-    Each holds one of its partner's 16 errands for 8 s or more. A 17th is dropped, for good."""
+    Each keeps its partner busy with the judges for 8 s or more."""
 
     async def play() -> None:
         async with running(tmp_path) as (world, _):
@@ -301,9 +292,8 @@ def test_a_lie_in_a_committee_of_the_last_epoch_is_judged(tmp_path: Path) -> Non
     asyncio.run(play())
 
 
-@known_bug("D15a", "")
 def test_without_the_ledger_one_eviction_opens_one_view(tmp_path: Path, monkeypatch: Any) -> None:
-    """SECURITY.md lists this. The cheater shows each registry another attempt."""
+    """The cheater shows each registry another attempt."""
     conflicts = hoarded(monkeypatch)
 
     async def play() -> None:

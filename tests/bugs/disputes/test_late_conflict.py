@@ -1,13 +1,12 @@
-"""A host and the judge of its partner's view read answers, and the host is never evicted.
+"""A host and the judge of its partner's view cannot read answers for nothing.
 
-A host can make a conflict of any step of any past attempt, by signing a second result for it.
-Each dealer forgets an attempt 30 s after *its own host* has dismissed it. So the cheater keeps its
-dealer waiting, and reports the conflict once the other dealer, the only witness against it, has
-forgotten. Its partner still has the attempt, and so does not even complain.
+A host can make a conflict of any step of any past attempt, by signing a second result for it. It
+would like to show that to its own dealer alone, or once the witness against it has forgotten.
 """
 
 import os
 
+import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import Message
@@ -22,7 +21,6 @@ from blindpair.protocol.notices import ConflictNotice
 from blindpair.volunteer.channels import Channel, Engine
 from blindpair.volunteer.disputes import MEMORY_S
 from tests.support.asking import MODEL, Asking
-from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 
 
@@ -80,7 +78,6 @@ def is_called_to_account(rig: Rig) -> bool:
     return View.HOST_B in witnessed or bool(rig.member(Seat.HOST_A).complaints)
 
 
-@known_bug("D2", "")
 def test_a_host_that_keeps_its_dealer_waiting_opens_no_view_for_free() -> None:
     rig = Rig()
     cheat, host = Cheat(rig), rig.member(Seat.HOST_B)
@@ -105,14 +102,15 @@ def test_a_host_that_keeps_its_dealer_waiting_opens_no_view_for_free() -> None:
     )
 
 
-@known_bug("D2", "")
 def test_one_registry_cannot_show_a_conflict_to_the_cheaters_dealer_alone() -> None:
-    """Members act on any one registry's word. A group may run both a registry and a judge."""
+    """A group may run both a registry and a judge."""
     rig = Rig()
     cheat = Cheat(rig)
     asking = rig.ask(length=16)
     rig.until(asking.is_answered)
-    rig.directory.add_notice(cheat.notice(asking), rig.now_s)
+    rig.directory.add_notice(
+        cheat.notice(asking), rig.now_s, rig.directory.config.registries[0].key
+    )
     rig.member(Seat.DEALER_B).core.read_directory()  # nobody else is told
     rig.wait(10)
 
@@ -120,3 +118,18 @@ def test_one_registry_cannot_show_a_conflict_to_the_cheaters_dealer_alone() -> N
     assert is_called_to_account(rig) or not has_read, (
         "read the answer, with no witness or complaint"
     )
+
+
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_host_reports_a_conflict_that_one_registry_shows_it(is_forgotten: bool) -> None:
+    """So a cheater cannot keep its conflict from the others, who suspend it if no verdict comes."""
+    rig = Rig()
+    cheat, asking = Cheat(rig), rig.ask()
+    rig.until(asking.is_answered)
+    if is_forgotten:
+        rig.restart(rig.member(Seat.HOST_A).key)
+    rig.directory.add_notice(
+        cheat.notice(asking), rig.now_s, rig.directory.config.registries[0].key
+    )
+    (honest := rig.member(Seat.HOST_A)).core.read_directory()
+    assert (honest.conflicts, honest.submissions) == ([cheat.notice(asking)], [])

@@ -12,7 +12,8 @@ from blindpair.mpc.mac_check import COIN_DIGESTS_BYTES
 from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Role
-from blindpair.registry.suspension import separated, suspended
+from blindpair.registry.attendance import Attendance
+from blindpair.registry.suspension import separated
 from blindpair.volunteer.channels import Engine
 from tests.support.asking import MODEL
 from tests.support.rig import Rig
@@ -62,6 +63,6 @@ def test_two_dealers_cannot_have_honest_hosts_suspended() -> None:
         rig.roster = rig.directory.newest
         rig.pass_on()
         rig.wait(6)
-    out = suspended(rig.directory, lambda key: True)
+    out = set(Attendance(rig.directory, 0).tick(1))
     honest = out - set(liars)
     assert not honest, f"suspended: {len(honest)} honest hosts, {len(out) - len(honest)} liars"

@@ -9,7 +9,7 @@ from blindpair.base.signing import Signer
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Accusation, Complaint, Verdict, attest, convict
-from blindpair.registry.suspension import suspended
+from blindpair.registry.suspension import stallers
 from tests.support.amending import amended, roster_under
 from tests.support.federation import Federation
 
@@ -29,12 +29,12 @@ def test_one_volunteer_cannot_suspend_a_dealer_by_changing_its_key() -> None:
         directory.add_roster(federation.sign(listing))
         assert directory.newest.partner(host.key)
         assert victim.key in directory.newest.dealers
-        accusation = Accusation(epoch, now_s, host.key, victim.key, False, True)
+        accusation = Accusation(epoch, now_s, host.key, victim.key, False, False)
         signed = attest(federation.signers[host.key], federation.enrolment(host), accusation)
         directory.add_notice(Complaint(accusation, signed), now_s)
         directory.forget(now_s + 200)
         federation.machines.remove(host)
-    is_suspended = victim.key in suspended(directory, lambda _: True)
+    is_suspended = victim.key in stallers(directory, lambda _: True)
     assert not is_suspended
 
 
