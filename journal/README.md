@@ -184,3 +184,4 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [N-founding-6: a group would sign a rival to the configuration in force](bug-n-founding-6-signing-a-rival.md)
 - [D2, D3, D4, D15a: a host opened its partner's view for nothing, or kept its own shut](bug-d2-a-view-for-nothing.md): a view now opens only on the word of a majority of registries.
 - [D5: false objections made a host drop true evidence](bug-d5-false-objections.md): clients' objections now have a queue of their own.
+- [D6: a gateway or a dealer made honest hosts accuse each other](bug-d6-one-budget-for-all-links.md): each link now rests for its own bytes.

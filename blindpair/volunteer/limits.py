@@ -16,6 +16,7 @@ _FRAMES_SLACK_S = 1.0
 _METER_EVERY_S = 0.05
 # No rest for the processor may pass for silence, whatever was computed since the last reading.
 _LONGEST_PROCESSOR_REST_S = 1.0
+_LINKS_SHARE = 0.5  # of the processor, while we are in debt, for any one link but a partner's
 
 
 class Budget:
@@ -52,7 +53,10 @@ class Throttle:
         self._monotonic, self._metered_at_s = monotonic, monotonic()
         self._is_metered = cores < 1  # one process uses one core at most
         self._processor = Budget(cores, monotonic)
-        self._download = Budget(download_mbit_s * _BYTES_PER_MBIT, monotonic)
+        self._cores, self._download_bytes_per_s = cores, download_mbit_s * _BYTES_PER_MBIT
+        self._download = Budget(self._download_bytes_per_s, monotonic)
+        self._from_gateways = Budget(self._download_bytes_per_s, monotonic)
+        self._resting_until_s: list[float] = []  # one for each link that rests for its bytes
         self.upload_bytes_per_s = upload_mbit_s * _BYTES_PER_MBIT
         self._upload = Budget(self.upload_bytes_per_s, monotonic, _UPLOAD_BURST_S)
 
@@ -62,15 +66,32 @@ class Throttle:
     def rest_before_dealing(self) -> float:
         return max(self._processor_debt_s(), self._upload.debt_s())
 
-    def rest_after_reading(self, peer: Peer, size_bytes: int) -> float:
-        """A pause in reading slows a dealer, and our partner too, since frames go in lockstep."""
-        self._download.spend(size_bytes)
-        if peer is Peer.DEALER:
-            return self._download.debt_s()
+    def rest_after_reading(self, peer: Peer, size_bytes: int, took_s: float = 0.0) -> float:
+        """A pause in reading slows a dealer, and our partner too, since frames go in lockstep.
+
+        Each link rests for what it brought, and for the time that we took over it. Were it to rest
+        for the debts of others, any of them could stall it until we accused an honest peer.
+        """
+        rest_s = self._rest_for_bytes(peer, size_bytes)
         if peer in PARTNERS:
-            debt_s = max(self._upload.debt_s(), self._download.debt_s())
-            return max(self._processor_debt_s(), debt_s - _FRAMES_SLACK_S)
-        return 0.0
+            return max(rest_s, self._processor_debt_s(), self._upload.debt_s() - _FRAMES_SLACK_S)
+        return max(rest_s, min(self._processor_debt_s(), took_s / (_LINKS_SHARE * self._cores)))
+
+    def _rest_for_bytes(self, peer: Peer, size_bytes: int) -> float:
+        """While we are in debt, the links that are busy share the line evenly."""
+        self._download.spend(size_bytes)
+        if peer is Peer.GATEWAY:  # it is heard at once, unless it floods us
+            self._from_gateways.spend(size_bytes)
+            debt_s = self._from_gateways.debt_s()
+        else:
+            debt_s = self._download.debt_s() - (0 if peer is Peer.DEALER else _FRAMES_SLACK_S)
+        if debt_s <= 0:
+            return 0.0
+        now_s = self._monotonic()
+        others = [until_s for until_s in self._resting_until_s if until_s > now_s]
+        rest_s = min(debt_s, size_bytes * (1 + len(others)) / self._download_bytes_per_s)
+        self._resting_until_s = [*others, now_s + rest_s]
+        return rest_s
 
     def _processor_debt_s(self) -> float:
         now_s = self._monotonic()

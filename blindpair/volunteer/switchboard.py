@@ -169,8 +169,10 @@ class Switchboard:
             if self._links.get(channel) is not link:
                 return
             received.inc(len(data))
+            started_at_s = time.monotonic()
             self._hand_over(channel, data)
-            rest_s = self._throttle.rest_after_reading(channel.peer, len(data))
+            took_s = time.monotonic() - started_at_s
+            rest_s = self._throttle.rest_after_reading(channel.peer, len(data), took_s)
             del data  # otherwise every dealer's link would keep its last megabyte
             # Buffered messages are read without yielding, so a flood would starve other links.
             if rest_s or count % _MESSAGES_A_TURN == 0:

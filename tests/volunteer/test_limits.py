@@ -64,3 +64,29 @@ def test_no_rest_for_the_processor_passes_for_silence() -> None:
     machine = Machine(cores=0.1)
     machine.work(5)
     assert 0 < machine.throttle.rest_after_reading(Peer.HOST_A, 100) <= SILENCE_S / 3
+
+
+@pytest.mark.parametrize("flooder", [Peer.GATEWAY, Peer.DEALER, Peer.FED_HOST])
+def test_a_flood_rests_its_own_link_and_hardly_any_other(flooder: Peer) -> None:
+    throttle = Machine(down=10).throttle
+    assert throttle.rest_after_reading(flooder, 8 * CHUNK_BYTES) > 5
+    assert throttle.rest_after_reading(Peer.HOST_A, 10_000) < 0.02
+    assert throttle.rest_after_reading(Peer.DEALER, 100_000) < 0.3
+
+
+def test_many_dealers_together_keep_to_the_download() -> None:
+    machine, due_s, read_bytes = Machine(down=50), [0.0] * 8, 0
+    while machine.now_s < MINUTE_S:
+        machine.now_s = min(due_s)
+        rest_s = machine.throttle.rest_after_reading(Peer.DEALER, CHUNK_BYTES)
+        due_s[due_s.index(machine.now_s)] += rest_s
+        read_bytes += CHUNK_BYTES
+    assert 8 * read_bytes / machine.now_s == pytest.approx(46.5e6, rel=0.03)
+
+
+def test_a_gateway_that_keeps_us_busy_does_not_use_up_our_share_of_a_core() -> None:
+    machine = Machine(cores=0.25)
+    while machine.now_s < MINUTE_S:
+        machine.work(0.002)
+        machine.rest(machine.throttle.rest_after_reading(Peer.GATEWAY, 100, took_s=0.002))
+        assert machine.throttle.rest_after_reading(Peer.HOST_A, 100) < 0.25

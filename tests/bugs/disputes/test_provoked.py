@@ -1,7 +1,7 @@
-"""One gateway, dealer or partner makes honest volunteers complain of each other.
+"""No gateway, dealer or partner can make honest volunteers complain of each other.
 
-disputes.md: "No gateway can provoke one." Each such complaint separates an honest pair for the
-epoch, and gives the accused two of the six points that suspend it.
+Each such complaint would separate an honest pair for the epoch, and give the accused two of the six
+points that suspend it.
 """
 
 import asyncio
@@ -36,11 +36,10 @@ def complaints(live: LiveCommittee, but: bytes = b"") -> list[tuple[str, str]]:
     return [(names[a.accuser], names[a.accused]) for a in made if but not in a.couple]
 
 
-@known_bug("D6", "")
 def test_a_gateway_cannot_run_up_a_hosts_debt_until_it_accuses_its_partner(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """What a gateway sends is charged to the download limit, and the partner's link pays."""
+    """What a gateway sends is charged to the download limit, and only its own link may pay."""
     monkeypatch.setattr(volunteer, "Settings", partial(volunteer.Settings, download_mbit_s=50))
     padded = Tokens(bytes(32), 0, b"", bytes(64), Transcript((bytes(45_000),)))
     junk = encode(Dispute(bytes(32), TokenConflict((padded, padded))))
@@ -57,7 +56,6 @@ def test_a_gateway_cannot_run_up_a_hosts_debt_until_it_accuses_its_partner(
     asyncio.run(play())
 
 
-@known_bug("D6", "")
 def test_a_dealer_cannot_make_two_honest_hosts_accuse_each_other(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
