@@ -10,7 +10,8 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Accusation, Complaint, Verdict, attest, convict, siblings
 from blindpair.protocol.roster import Machine
 from blindpair.registry.attendance import Attendance
-from tests.support.federation import Federation, operator_of
+from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
+from tests.support.federation import LENDERS, Federation, operator_of
 from tests.support.known_bugs import known_bug
 
 
@@ -126,3 +127,27 @@ def test_a_host_that_sends_an_invalid_message_is_out_within_30_s() -> None:
     victim, cheater = (town.directory.newest[key] for key in town.directory.newest.pairs[0])
     town.complain(victim, cheater, is_partner=True)
     assert cheater.key in town.suspended()
+
+
+@known_bug("N-disputes-1", "share of the dealers rose")
+def test_groups_gain_no_seats_by_trading_made_up_machines_for_honest_ones() -> None:
+    """Four groups have all the seats that the draw allows them. Each spends three machines."""
+    federation = Federation().populate(0)
+    honest = [federation.add(Role.VOLUNTEER, operator_of(n % 16), address="x:1") for n in range(64)]
+    theirs = [
+        federation.add(Role.VOLUNTEER, f"{LENDERS[16 + n % 4]}/m{n}", address="x:1")
+        for n in range(80)
+    ]
+
+    def share() -> float:
+        dealers = federation.roster().dealers
+        return sum(machine.key in dealers for machine in theirs) / len(dealers)
+
+    before, directory = share(), Directory(federation.config)
+    directory.add_roster(federation.roster().signed)
+    suspensions, victims = Suspensions(directory), sorted(honest, key=lambda each: each.group)
+    for at, machine in enumerate(theirs[:12]):
+        suspensions.note_conflict([machine, *victims[at:36:12]])
+    suspensions.tick(VERDICT_DUE_S, [*honest, *theirs], lambda _: True)
+    federation.machines = [each for each in federation.machines if not suspensions.holds(each)]
+    assert share() <= before, f"their share of the dealers rose from {before:.0%} to {share():.0%}"

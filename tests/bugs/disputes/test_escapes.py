@@ -35,7 +35,6 @@ from blindpair.protocol.dispatch import (
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import ConflictNotice
 from blindpair.volunteer import node as volunteer
-from blindpair.volunteer.disputes import MEMORY_S
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.asking import Asking
@@ -125,7 +124,7 @@ class World:
         assert asking.report(Seat.HOST_A)[0].name == "DISPUTED", "the rig is at fault"
 
     async def assert_excluded(self) -> None:
-        """By a verdict, or at the least from its victim."""
+        """By a verdict, or by a suspension."""
         started_s = time.monotonic()
         with contextlib.suppress(TimeoutError):
             await eventually(lambda: not self._may_work(), WAIT_S)
@@ -207,7 +206,10 @@ def test_a_liar_cannot_keep_its_pairs_turn_with_conflicts_that_have_no_witness(
         async with running(tmp_path) as (world, _):
             earlier = [world.ask(2) for _ in range(4)]
             await eventually(lambda: all(asking.is_answered() for asking in earlier))
-            await asyncio.sleep(MEMORY_S + 1)
+            await asyncio.sleep(1)
+            for dealer in world.committee.dealers:  # as if they were two minutes old
+                disputes = world.nodes[dealer].core._disputes
+                disputes._forget(disputes._dealt_until_s, room=0)
             world.cheater._switchboard.report = lambda notice: None  # type: ignore[method-assign]
             keeping = asyncio.create_task(keep_the_turn(world, earlier))
             await asyncio.sleep(0.5)
@@ -262,10 +264,9 @@ def test_a_clients_false_objections_do_not_make_a_host_drop_true_evidence(tmp_pa
     asyncio.run(play())
 
 
-@known_bug("D8", "may work 45 s after the lie")
 def test_a_witness_on_a_slow_line_is_heard(tmp_path: Path) -> None:
     """Nobody interferes. The lie comes late in a usual answer, whose preprocessing takes 24 s at
-    3 Mbit/s. The second hearing halves the line after 8 s, and each judge gives up after 30."""
+    3 Mbit/s. The second hearing halves the line after 8 s, so no verdict may come in time."""
 
     async def play() -> None:
         async with running(tmp_path, upload_mbit_s=3) as (world, _):

@@ -1,0 +1,28 @@
+# D9, O9, X7, N-disputes-1: cheaters that signed nothing went on working
+
+**How it showed.** In the outside check, 5 of 6 cheaters that signed nothing got work more than 30 s after they were detected. A new key cleared a cheater's points, or ended its suspension after 181 s.
+Six lying dealers had their honest victim suspended, and none of themselves. X7: with no attacker, a volunteer whose links had fallen silent was suspended.
+
+**Cause.** Exclusion waited for a verdict, or for six points. Points went by key, and each complaint also counted against its maker.
+
+**Fix.** Nobody can tell a lie from a false complaint of one, so [a quarrel suspends all its parties](../docs/protocol/disputes.md#without-proof), once. A registry keeps each suspension on disk, with the machine's operator and group.
+Stalls are no quarrel. They no longer count against their maker, and never against a group. A machine that keeps stalling is still rested, as it must be, since a liar can fall silent instead of opening its commitment. So X7 is narrowed, and not ended.
+
+**Not built.** Suspending operators in place of machines, or having no limit for a group. In an independent review's simulation, either let one group suspend nearly every honest machine.
+
+**Tests.** `bugs/disputes/test_coming_back.py`, `registry/test_suspension.py`, `registry/test_registries.py`, `lab/test_cheaters.py`.
+The trials' and the simulator's checker now requires an unsigned liar to lose all work in 30 s, and fails any suspension that lacks the cause that was logged for it.
+
+**Cost.** Honest machines are suspended. These figures are for an hour of the real draw and the real `Suspensions`, on paper, with 60 groups, 2,500 machines and registries that agree. Each is the mean of three runs, of the best attack that we tried.
+
+| Attacker | Honest machines out | Questions read, before and after |
+|---|---|---|
+| One group | 14% | none |
+| Two groups | 22% | 2.9%, at most 2.5% |
+| A tenth of the machines, spending half of them | 30% | 4.1%, 1.5% |
+| The same, spending all | 47% | 4.1%, none |
+| Four groups | 37% | 12.3%, 14.3% |
+
+One group stopped every federation of six lending groups, and none of eight or ten, in ten runs each.
+
+**Still open (N-disputes-1).** The last row is a gain. A coalition that already has all the seats that the draw allows it replaces the machines that it spends, and its victims are not replaced. We found no rule that prevents this and still excludes in 30 s.
