@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import tempfile
 from asyncio.staggered import staggered_race
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
 from functools import partial
@@ -212,31 +212,38 @@ class Node:
         log(Convicted(culprit, case.charge.view))
         # A machine that was away for a moment misses a whole epoch, so one roster is too few.
         known = notices.siblings(case.roster[culprit], self._follower.directory.rosters.values())
-        spared = case.spared if case.is_referred else known
+        # A seconder spares only what both judges know, or the first could spare keys yet to come.
+        spared = set(known).intersection(case.spared) if case.is_referred else known
         return notices.convict(case.roster, culprit, evidence.charge_digest(case.charge), spared)
 
     async def _conclude(
         self, case: Case, conviction: Conviction, exhibits: Exhibits, bringer: Link
     ) -> Verdict | None:
-        ours = self.member.attest(conviction)
         if case.is_referred:
-            first = await bringer.call(ours, evidence.decode_seconding, evidence.ABSENT_S)
+            ours = self.member.attest(conviction)
+            await bringer.send(encode((conviction, ours)))
+            first = evidence.decode_attestation(await bringer.receive(evidence.ABSENT_S))
             verdict = Verdict(conviction, (first, ours))
             notices.check_notice(self.member.config, verdict)
             return verdict
-        return await self._keep_referring(case, conviction, exhibits, ours)
+        return await self._keep_referring(case, conviction, exhibits)
 
     async def _keep_referring(
-        self, case: Case, conviction: Conviction, exhibits: Exhibits, ours: Attestation
+        self, case: Case, conviction: Conviction, exhibits: Exhibits
     ) -> Verdict | None:
         """None once the machine is convicted anyway, as when both dealers bring one charge."""
         referral = Referral(case.charge, conviction.spared)
 
-        async def ask(seconder: bytes) -> Verdict:
-            seconding = await _refer(JudgeCall(self.member, seconder), referral, exhibits, ours)
-            verdict = Verdict(conviction, (ours, seconding))
+        def countersign(seconded: Conviction, theirs: Attestation) -> Verdict:
+            """The seconder may know fewer of the machines that are not on the case's own roster."""
+            known = set(conviction.spared).intersection(seconded.spared)
+            agreed = notices.convict(case.roster, conviction.key, conviction.evidence_digest, known)
+            verdict = Verdict(agreed, (self.member.attest(agreed), theirs))
             notices.check_notice(self.member.config, verdict)
             return verdict
+
+        async def ask(seconder: bytes) -> Verdict:
+            return await _refer(JudgeCall(self.member, seconder), referral, exhibits, countersign)
 
         # One at a time, or the second would be turned away, and show the view to a spare too.
         turn = self._referring.setdefault(case.charge.manifest.id(), asyncio.Lock())
@@ -294,8 +301,11 @@ class Node:
 
 
 async def _refer(
-    call: JudgeCall, referral: Referral, exhibits: Exhibits, ours: Attestation
-) -> Attestation:
+    call: JudgeCall,
+    referral: Referral,
+    exhibits: Exhibits,
+    countersign: Callable[[Conviction, Attestation], Verdict],
+) -> Verdict:
     """The seconder gets our signature in return for its own, so that either can publish."""
 
     async def show() -> None:
@@ -306,9 +316,9 @@ async def _refer(
         await link.send(encode(referral))
         evidence.decode_proceed(await call.next_message(link))
         async with background(show()):
-            seconding = evidence.decode_seconding(await call.next_message(link))
-        link.post(encode(ours))
-        return seconding
+            verdict = countersign(*evidence.decode_seconding(await call.next_message(link)))
+        link.post(encode(verdict.judges[0]))
+        return verdict
 
 
 async def run(settings: Settings) -> None:

@@ -12,7 +12,7 @@ from blindpair.net.links import Link
 from blindpair.net.member import Member, background
 from blindpair.protocol.evidence import ABSENT_S, KEEPALIVE, KEEPALIVE_EVERY_S
 
-_MESSAGE_BYTES = 2**12
+MAX_MESSAGE_BYTES = 2**16  # a seconder's conviction, with the most machines spared
 
 
 @contextlib.asynccontextmanager
@@ -41,7 +41,7 @@ class JudgeCall:
 
     async def next_message(self, link: Link) -> bytes:
         """A judge can keep a caller waiting for ever, so the caller must set a limit."""
-        while (frame := await link.receive(ABSENT_S, _MESSAGE_BYTES)) == KEEPALIVE:
+        while (frame := await link.receive(ABSENT_S, MAX_MESSAGE_BYTES)) == KEEPALIVE:
             self.was_present = True
             await asyncio.sleep(KEEPALIVE_EVERY_S / 100)  # or a flood of them would hold the loop
         return frame

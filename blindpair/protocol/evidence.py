@@ -137,7 +137,8 @@ class Seed(Message):
 decode_proceed: Decoder[Proceed] = Decoder(Proceed)
 decode_viewed_messages: Decoder[ViewedMessages] = Decoder(ViewedMessages)
 decode_seed: Decoder[Seed] = Decoder(Seed)
-decode_seconding: Decoder[Attestation] = Decoder(Attestation)
+decode_seconding: Decoder[tuple[Conviction, Attestation]] = Decoder(tuple[Conviction, Attestation])
+decode_attestation: Decoder[Attestation] = Decoder(Attestation)
 # As a judge keeps it on disk.
 decode_judgement: Decoder[tuple[Verdict, Charge]] = Decoder(tuple[Verdict, Charge])
 

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Message, encode
 from blindpair.base.errors import BadInput, PeerFault
-from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.check import Conflict
 from blindpair.protocol.config import Config, Name, Role
@@ -37,7 +36,7 @@ class Attestation(Message):
 class Conviction(Message, tag="conviction"):
     """Puts out the machine, and any other of its operator's that is not in `spared`.
 
-    That holds keys, and digests of addresses, at which a wiped machine may return under a new key.
+    That holds only keys. Were an address spared too, a machine could move, and leave it to another.
     """
 
     key: Bytes32
@@ -46,7 +45,7 @@ class Conviction(Message, tag="conviction"):
     evidence_digest: Bytes32
 
     def bars(self, machine: Machine) -> bool:
-        is_new = machine.operator == self.operator and _names(machine).isdisjoint(self.spared)
+        is_new = machine.operator == self.operator and machine.key not in self.spared
         return machine.role is Role.VOLUNTEER and (machine.key == self.key or is_new)
 
 
@@ -119,21 +118,15 @@ def convict(
 ) -> Conviction:
     """The operator keeps the machines that it has in `roster`, and gets no new ones."""
     listed = set(siblings(roster[key], [roster]))
-    spared = (*sorted(listed), *sorted(set(also_spared) - listed - _names(roster[key])))
+    spared = (*sorted(listed), *sorted(set(also_spared) - listed - {key}))
     return Conviction(key, roster[key].operator, spared[:MAX_SPARED], evidence_digest)
 
 
 def siblings(culprit: Machine, rosters: Iterable[Roster]) -> tuple[bytes, ...]:
-    """The names of its operator's other machines, leaving out any at its own address."""
+    """The keys of its operator's other machines, leaving out any at its own address."""
     machines = (m for roster in rosters for m in roster.listed(Role.VOLUNTEER))
-    names = (_names(machine) for machine in machines if machine.operator == culprit.operator)
-    return tuple({name for each in names if each.isdisjoint(_names(culprit)) for name in each})
-
-
-def _names(machine: Machine) -> set[bytes]:
-    if not machine.address:
-        return {machine.key}
-    return {machine.key, digest("address", machine.address.encode())}
+    kin = (m for m in machines if m.operator == culprit.operator and m.key != culprit.key)
+    return tuple({m.key for m in kin if not m.address or m.address != culprit.address})
 
 
 def attest(signer: Signer, enrolment: Enrolment, claim: Conviction | Accusation) -> Attestation:

@@ -22,6 +22,7 @@ from blindpair.mpc.job import Side
 from blindpair.mpc.replay import chunks_needed
 from blindpair.mpc.seeds import host_seed
 from blindpair.mpc.transcript import Transcript
+from blindpair.net.judges import MAX_MESSAGE_BYTES
 from blindpair.protocol import evidence, heartbeat
 from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.committee_messages import Contradiction, Preprocessing
@@ -486,6 +487,7 @@ def test_no_operator_is_too_large_to_convict(disputed: Disputed, machines: int) 
         attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
         for judge in federation.machines[:2]
     )
+    assert len(encode((conviction, second))) <= MAX_MESSAGE_BYTES
     report = encode(heartbeat.Report(Verdict(conviction, (first, second))))
     assert len(report) <= heartbeat.MAX_REQUEST_BYTES
     assert evidence.decode_opening(referral)

@@ -100,15 +100,14 @@ def test_an_operator_is_held_to_its_invitation_but_may_replace_a_machine() -> No
     assert attendance.vote().enrolments == (second,)
 
 
-def test_a_wiped_sibling_returns_at_its_own_address_and_the_culprit_nowhere() -> None:
+def test_a_sibling_that_was_away_returns_and_no_new_key_does() -> None:
     court = Court()
     culprit, add = court.volunteers[1], court.federation.add
     absent = add(Role.VOLUNTEER, culprit.operator, address="y:1")
     later = court.federation.roster()
     conviction = convict(court.directory.newest, culprit.key, bytes(32), siblings(culprit, [later]))
     assert not conviction.bars(absent)
-    assert not conviction.bars(add(Role.VOLUNTEER, culprit.operator, address="y:1"))
-    for address in (culprit.address, "z:1", ""):
+    for address in (culprit.address, absent.address, "z:1", ""):
         assert conviction.bars(add(Role.VOLUNTEER, culprit.operator, address=address))
 
 

@@ -1,18 +1,32 @@
 """Machines that were put out get new work again, and some that cheat are never put out."""
 
 import time
+from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
 from blindpair.base.signing import Signer
+from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.notices import Accusation, Complaint, Verdict, attest, convict, siblings
+from blindpair.protocol.notices import (
+    Accusation,
+    Complaint,
+    Conviction,
+    Verdict,
+    attest,
+    convict,
+    siblings,
+)
 from blindpair.protocol.roster import Machine
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
+from blindpair_lab.cheating.orders import Orders, Trick
+from tests.support.committee import LiveCommittee
 from tests.support.federation import LENDERS, Federation, operator_of
 from tests.support.known_bugs import known_bug
+from tests.support.waiting import eventually
 
 
 class Town:
@@ -34,9 +48,9 @@ class Town:
         complaint = Complaint(accusation, attest(signer, enrolment, accusation))
         assert self.directory.add_notice(complaint, self.now_s)
 
-    def evict(self, machine: Machine, spared: tuple[bytes, ...] | None = None) -> None:
+    def evict(self, machine: Machine) -> None:
         roster, federation = self.directory.newest, self.federation
-        spared = siblings(machine, [roster]) if spared is None else spared
+        spared = siblings(machine, [roster])
         conviction = convict(roster, machine.key, bytes(32), spared)
         first, second = (
             attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
@@ -55,12 +69,8 @@ class Town:
         return [machine for machine in machines if machine.operator == operator]
 
 
-@known_bug("D12", "")
 def test_an_evicted_machine_does_not_return_by_taking_its_siblings_port() -> None:
-    """ "A verdict evicts the machine for good, and bars its operator from adding others."
-
-    A sibling is spared by its key *or* its address, so it can move, and leave the other half.
-    """
+    """A verdict evicts the machine for good, and bars its operator from adding others."""
     town = Town()
     town.evict(town.volunteers[0])
     attendance = Attendance(town.directory, 0)
@@ -69,13 +79,23 @@ def test_an_evicted_machine_does_not_return_by_taking_its_siblings_port() -> Non
     assert len(town.fit(attendance, "gate/v0")) <= 1
 
 
-@known_bug("D12", "")
-def test_one_judge_cannot_spare_the_cheaters_future_keys() -> None:
-    """The seconder signs whatever `Referral.spared` says, as `judge.Node._hear` does here."""
-    town, future = Town(), Signer.generate()
-    town.evict(town.volunteers[1], spared=(future.public,))
-    again = town.federation.add(Role.VOLUNTEER, operator_of(1), future, address="v1:1")
-    assert town.directory.verdict_on(again)
+async def test_one_judge_cannot_spare_the_cheaters_future_keys(tmp_path: Path) -> None:
+    future = Signer.generate().public
+    async with LiveCommittee(tmp_path).running() as live:
+        committee = live.committee()
+        liar, seconder = (live.judges[key] for key in panel(live.roster, committee, View.HOST_A))
+        hear = liar._hear
+
+        async def spare_it(*arguments: Any) -> Conviction | None:
+            conviction = await hear(*arguments)
+            return conviction and replace(conviction, spared=(*conviction.spared, future))
+
+        liar._hear = spare_it  # type: ignore[method-assign,assignment]
+        live.orders[committee.hosts[0]] = Orders(1, (Trick.OPENING,))
+        live.ask()
+        verdicts = seconder.member.follower.directory.verdicts
+        await eventually(lambda: verdicts, 30)
+    assert future not in verdicts[committee.hosts[0]].conviction.spared
 
 
 def test_a_suspended_machine_does_not_return_under_a_new_key_within_its_hour() -> None:
