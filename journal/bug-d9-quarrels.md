@@ -8,6 +8,8 @@ Six lying dealers had their honest victim suspended, and none of themselves. X7:
 **Fix.** Nobody can tell a lie from a false complaint of one, so [a quarrel suspends all its parties](../docs/protocol/disputes.md#without-proof), once. A registry keeps each suspension on disk, with the machine's operator and group.
 Stalls are no quarrel. They no longer count against their maker, and never against a group. A machine that keeps stalling is still rested, as it must be, since a liar can fall silent instead of opening its commitment. So X7 is narrowed, and not ended.
 
+A test then failed now and then: a registry that had not yet seen an epoch ignored a complaint from it, and said that it had taken it. It now waits a second for the roster, and otherwise says no.
+
 **Not built.** Suspending operators in place of machines, or having no limit for a group. In an independent review's simulation, either let one group suspend nearly every honest machine.
 
 **Tests.** `bugs/disputes/test_coming_back.py`, `registry/test_suspension.py`, `registry/test_registries.py`, `lab/test_cheaters.py`.

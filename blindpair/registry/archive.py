@@ -35,6 +35,7 @@ from blindpair.registry.suspension import Record, Suspensions
 # A report goes to every registry, so reading the ledger is only for what we missed.
 REREAD_S = 30.0
 WRITE_S = 0.5
+_ROSTER_WAIT_S = 1.0
 
 PREFIX = "registry/notice/"
 LastingNotice = Verdict | Complaint | Revocation
@@ -70,8 +71,14 @@ class Archive:
             suspensions.restore(record, now_s=time.time() - began_at_s)
 
     async def take(self, notice: Notice, reporter: bytes) -> None:
-        """Put a notice in force at once, whatever the ledger does. `PeerFault` if it is unsound."""
+        """Put a notice in force at once, whatever the ledger does. `PeerFault` if it is unsound.
+
+        `Unavailable` if its epoch has not reached us, so that the reporter will try again.
+        """
+        if isinstance(notice, Complaint):
+            await self._reach(notice.accusation.epoch)
         if isinstance(notice, ConflictNotice):
+            await self._reach(notice.manifest.terms.epoch)
             self._take_conflict(notice, reporter)
         elif await self._adopt(notice):
             self._unsaved[notice] = ABSENT
@@ -153,6 +160,14 @@ class Archive:
                 self._kept_epochs = list(rosters)
                 files = {f"{epoch}.roster": encode(each.signed) for epoch, each in rosters.items()}
                 await asyncio.to_thread(_mirror_into, self._rosters, files)
+
+    async def _reach(self, epoch: int) -> None:
+        """Its reporter may have had the roster a moment before us, from another registry."""
+        due_s = time.monotonic() + _ROSTER_WAIT_S
+        while max(self._directory.rosters, default=-1) < epoch:
+            if time.monotonic() > due_s:
+                raise Unavailable("that epoch has not begun here")
+            await asyncio.sleep(_ROSTER_WAIT_S / 20)
 
     async def _adopt(self, notice: LastingNotice) -> bool:
         """Whether it was news. Every notice but a conflict comes into force here."""

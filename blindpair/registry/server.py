@@ -179,10 +179,16 @@ class Server:
                     roster = self._directory.rosters.get(epoch)
                     link.post(encode(heartbeat.Fetched(roster.signed if roster else None)))
                 case heartbeat.Report(notice):
-                    await self._take_notice(notice, link.peer)
-                    link.post(encode(heartbeat.Ruling()))
+                    link.post(encode(await self._rule_on(notice, link.peer)))
                 case _:
                     raise PeerFault("that request may be made only once")
+
+    async def _rule_on(self, notice: Notice, reporter: bytes) -> heartbeat.Ruling:
+        try:
+            await self._take_notice(notice, reporter)
+        except Unavailable as error:  # no fault of the reporter's, who keeps its link
+            return heartbeat.Ruling(str(error))
+        return heartbeat.Ruling()
 
     async def _tell(self, link: Link, presence: Presence) -> None:
         machine, clock = presence.enrolment.machine, asyncio.get_running_loop()

@@ -1,12 +1,15 @@
 """What a registry believes of the ledger, to which every other registry can write."""
 
+import asyncio
 import time
 from pathlib import Path
 from typing import cast
 
+import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
+from blindpair.base.errors import Unavailable
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.mpc.job import Side
 from blindpair.net.folder import Folder
@@ -120,3 +123,15 @@ async def test_a_verdict_that_is_overwritten_in_the_ledger_is_put_back(tmp_path:
         ledger.values = dict.fromkeys(ledger.values, b"junk")
         await town.read(ledger)
         assert list(ledger.values.values()) == [encode(verdict)]
+
+
+async def test_a_report_that_comes_before_its_roster_is_not_lost(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    directory = Directory(town.federation.config)
+    archive = Archive(town.folder, cast(Store, Ledger()), Suspensions(directory), lambda: None)
+    complaint = town.complaint(town.host, town.partner)
+    with pytest.raises(Unavailable):
+        await archive.take(complaint, town.host.key)
+    asyncio.get_running_loop().call_soon(directory.add_roster, town.roster.signed)
+    await archive.take(complaint, town.host.key)
+    assert directory.complaints
