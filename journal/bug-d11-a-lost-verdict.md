@@ -4,8 +4,8 @@
 
 **Cause.** `Follower.insist` gave up after 90 tries, and nothing read a judge's `verdicts/` again.
 
-**Fix.** A follower *upholds* each verdict that it has reported: it tells it until a majority has taken it, and again whenever it links to a registry. A judge upholds all those on its disk when it starts.
-A gateway upholds a canary's verdict in memory alone, so that one is still lost if the gateway restarts before any registry is back. The next canary convicts the pair again.
+**Fix.** A follower tells each of its verdicts until a majority has taken it, and again whenever it links to a registry. A judge does so for all those on its disk when it starts.
+A gateway keeps a canary's verdict in memory alone, so that one is still lost if the gateway restarts before any registry is back. The next canary convicts the pair again.
 
 **Tests.** In `bugs/disputes/test_limits_and_proofs.py`, the outage and a judge's restart. In `net/test_follower.py`, a registry that comes back.
 

@@ -131,7 +131,7 @@ class Node:
     async def run(self) -> None:
         for path in sorted(self._verdicts.glob("[0-9a-f]*")):
             with contextlib.suppress(PeerFault):  # A damaged file must not hide the others.
-                self._follower.uphold(evidence.decode_judgement(path.read_bytes())[0])
+                self._follower.keep_reporting(evidence.decode_judgement(path.read_bytes())[0])
         try:
             async with (
                 self.member.links.serve(self._settings.listen, self._attend),

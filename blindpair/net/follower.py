@@ -98,7 +98,7 @@ class Follower:
         self._changed = asyncio.Event()
         self._sessions: dict[Registry, Session] = {}
         self._asks: set[asyncio.Task[bool]] = set()  # the loop itself holds tasks only weakly
-        self._upheld: dict[bytes, Verdict] = {}  # by the convict
+        self._verdicts: dict[bytes, Verdict] = {}  # by the convict
         self._untold: dict[bytes, Verdict] = {}
 
     @property
@@ -169,25 +169,25 @@ class Follower:
             taken = sum(ask.result() for ask in asks if ask.done())
 
     async def insist(self, notice: Notice) -> None:
-        """Report it until a majority has taken it, for a while. A verdict is upheld after that."""
+        """Report it until a majority has taken it, for a while, or for good if it is a verdict."""
         self._take_notice(notice)
         if isinstance(notice, Verdict):
-            self._upheld[notice.conviction.key] = notice
+            self._verdicts[notice.conviction.key] = notice
         for _ in range(REPORT_TRIES):
             with contextlib.suppress(Unavailable):
                 await self.tell(notice)
                 return
             await asyncio.sleep(REPORT_PAUSE_S)
         if isinstance(notice, Verdict):
-            self.uphold(notice)
+            self.keep_reporting(notice)
 
-    def uphold(self, verdict: Verdict) -> None:
+    def keep_reporting(self, verdict: Verdict) -> None:
         """Tell it until a majority has taken it, and again whenever we link to a registry.
 
         That registry may have lost its disk, or have been away for any length of time.
         """
         key = verdict.conviction.key
-        self._upheld[key] = self._untold[key] = verdict
+        self._verdicts[key] = self._untold[key] = verdict
         self._announce()
 
     async def _keep_telling(self) -> None:
@@ -227,8 +227,8 @@ class Follower:
 
     async def _follow(self, registry: Registry, session: Session) -> None:
         self._sessions[registry] = session
-        for verdict in list(self._upheld.values()):
-            self.uphold(verdict)
+        for verdict in list(self._verdicts.values()):
+            self.keep_reporting(verdict)
         jobs = (self._heartbeat, self._listen, self._download)
         tasks = [asyncio.create_task(job(session)) for job in jobs]
         try:
