@@ -131,7 +131,8 @@ class NodeTaps(_Taps):
 
     def _called_ledger(self, _: object, request: Any, *rest: Any) -> None:
         reply = rest[-1]  # A timeout may come before it.
-        self._traffic.write(LedgerCall(request.SerializeToString() + reply.SerializeToString()))
+        sides = (m if isinstance(m, bytes) else m.SerializeToString() for m in (request, reply))
+        self._traffic.write(LedgerCall(b"".join(sides)))
 
     def _works_on(self, attempt: Attempt, *_: object) -> None:
         if self._is_askers(attempt.manifest):

@@ -86,8 +86,9 @@ def rest_of_mark_s(client: object, now_s: float) -> float:
 def watch_gate(notes: Notes) -> None:
     """In a replica's process. A call that only reads a record tells it as much as a write."""
 
-    def note(_: object, request: bytes, __: object) -> None:
-        for key in dict.fromkeys(_TOKEN_KEY.findall(request)):
+    def note(_: object, request: object, *__: object) -> None:
+        passed_on = request if isinstance(request, bytes) else b""  # The gate has calls of its own.
+        for key in dict.fromkeys(_TOKEN_KEY.findall(passed_on)):
             notes.append(_WRITES, f"{clock.unix_s()} {key.decode()}")
 
     after(gate, "call_once", note)
