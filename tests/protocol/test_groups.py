@@ -278,3 +278,11 @@ def test_two_groups_that_flood_the_draw_are_paired_no_more_often_than_their_caps
     pairs = [pair for epoch in range(1, 11) for pair in federation.roster(epoch).pairs]
     share = sum(map(ours.issuperset, pairs)) / len(pairs)
     assert share < 0.02, f"they hold both seats of {share:.1%} of the pairs, and chance gives 0.5%"
+
+
+def test_four_groups_do_not_become_every_dealer_by_being_the_only_ones_that_do_not_host() -> None:
+    federation = founded(6)
+    lend(federation, LENDERS[4:24], 6, address="x:1")
+    ours = {each.key for each in lend(federation, LENDERS[:4], 100)}
+    dealers = federation.roster().dealers
+    assert len(ours.intersection(dealers)) <= 4 * 2 / 24 * len(dealers)
