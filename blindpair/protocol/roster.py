@@ -197,6 +197,8 @@ class Roster:
         narrowed.removals = dict.fromkeys(lacking, Removal.GONE) | self.removals
         narrowed.separated = self.separated | later.separated
         narrowed._whole_pairs = [pair for pair in self.pairs if narrowed.allows(pair)]
+        narrowed.dealers_by_group = narrowed._group_dealers()
+        narrowed.is_thin = self.is_thin or later.is_thin
         return narrowed
 
     def machine(self, key: bytes) -> Machine | None:

@@ -286,3 +286,14 @@ def test_four_groups_do_not_become_every_dealer_by_being_the_only_ones_that_do_n
     ours = {each.key for each in lend(federation, LENDERS[:4], 100)}
     dealers = federation.roster().dealers
     assert len(ours.intersection(dealers)) <= 4 * 2 / 24 * len(dealers)
+
+
+def test_an_earlier_epoch_gives_no_committee_from_the_survivors_of_a_flood() -> None:
+    federation = founded(6, min_groups=8)
+    lend(federation, LENDERS[:4], 20, address="x:1")
+    survivors = list(federation.machines)
+    lend(federation, LENDERS[4:8], 1, address="x:1")
+    earlier = federation.roster()
+    assert has_committee(earlier.within(federation.roster(2)))
+    federation.machines = survivors
+    assert not has_committee(earlier.within(federation.roster(2)))

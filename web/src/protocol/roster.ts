@@ -126,7 +126,7 @@ export class Roster {
   readonly listing: Listing;
   readonly pairs: readonly Pair<Machine>[];
   readonly seats: number;
-  readonly isThin: boolean;
+  isThin: boolean;
   readonly pairLottery: Lottery;
   readonly dealerLottery: Lottery;
   readonly judgesByGroup: ReadonlyMap<string, Machine>;
@@ -184,6 +184,7 @@ export class Roster {
     const narrowed = this.copy();
     narrowed.#removed = new Set([...this.#removed, ...lacking]);
     narrowed.#separated = new Set([...this.#separated, ...later.#separated]);
+    narrowed.isThin ||= later.isThin;
     return narrowed;
   }
 
