@@ -66,7 +66,8 @@ def bad_writes(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
                         await store.list(it) for it in (records.TOKENS, records.GROUPS)
                     ]
                     for node, tried, part in (*_poisons(), *_undoings(tokens, groups)):
-                        await _send(founded, node, tried, part)
+                        outcome = await _send(founded, node, part)
+                        note("attack", name="bad-writes", tried=f"{tried}: {outcome}")
                 await asyncio.sleep(3)
 
     _run_for(seconds, attack())
@@ -121,7 +122,8 @@ def _write(key: bytes, before: Entry | None, value: bytes | None) -> Any:
     return rpc.TxnRequest(compare=compares, success=[step])
 
 
-async def _send(founded: Path, node: str, tried: str, part: Any) -> None:
+async def _send(founded: Path, node: str, part: Any) -> str:
+    """Returns the replica's answer."""
     address = Random().choice(Office(founded / "office").config.replicas).client
     replica, outcome = Replica(address, Credentials(founded / node)), "taken"
     try:
@@ -129,7 +131,7 @@ async def _send(founded: Path, node: str, tried: str, part: Any) -> None:
     except Unavailable as error:
         outcome = str(error).split()[-1]
     await replica.close()
-    note("attack", name="bad-writes", tried=f"{tried}: {outcome}")
+    return outcome
 
 
 @app.command()
@@ -154,9 +156,8 @@ def complaints(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
                     for ago_s in (0, 10, 20):
                         key = layout.NOTICES + os.urandom(32).hex()
                         value = encode(complaint(roster.epoch, victim.key, ago_s))
-                        await _send(
-                            founded, _REGISTRY, "complaint", _write(key.encode(), None, value)
-                        )
+                        outcome = await _send(founded, _REGISTRY, _write(key.encode(), None, value))
+                        note("attack", name="complaints", tried=f"a complaint: {outcome}")
             await asyncio.sleep(20)
 
     _run_for(seconds, attack())
@@ -166,6 +167,7 @@ def complaints(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
 def made_up_names(founded: Path, scratch: Path, seconds: float = 60.0) -> None:
     """Two groups invite dealers of their own. Any two of them together alter an answer."""
     mock.patch.object(seeds, "input_masks", _shifted_masks).start()
+    mock.patch("blindpair.net.member.check_enrolment").start()  # That is for the registries to do.
 
     def made_up(group: str, number: int) -> volunteer.Node:
         folder = Folder(scratch / f"{group}-{number}").path
