@@ -29,7 +29,7 @@ A checksum in each value would not show a key or a page that is missing.
 
 **Tests.** `test_one_flipped_bit_in_one_database_loses_no_charge` in the same file, and `tests/ledger/test_comparison.py`.
 
-**Cost.** A replica applies no write while it hashes, so its clients move to another for that time. A recovery waits for the hashes.
+**Cost.** A replica applies no write while it hashes, so its clients move to another for that time. A recovery waits for the hashes: 26 s, with three million tokens on overloaded cores.
 If two differ while the third is empty or far behind, a ledger that has restarted stays shut until operators act, where it used to serve what might be wrong.
 
 **Still open.** A database that rots under a running etcd is answered from until the next comparison, and `test_a_database_that_rots_while_it_runs_is_not_answered_from` is an expected failure.
@@ -38,3 +38,10 @@ It is no longer copied, unless the leader sends it to one replica while the thir
 ## The faults again
 
 `python -m tests.support.ledger_faults ROUNDS 100` has two new faults: kills with one disk wiped, rewound, torn, flipped or zeroed, and full disks.
+After the last change to the supervisor, no charge was lost or doubled, and no round needed an operator:
+
+| Faults | Rounds | Charges | Slowest batch |
+|---|---|---|---|
+| The nine of [the supervisor's note](ledger-supervisor.md) | 4 each | 7,790 | 11 s |
+| Some killed, and one disk spoilt | 25 | 10,352 | 10 s |
+| One to three disks full for up to 15 s, with restarts | 12 | 3,792 | 22 s |

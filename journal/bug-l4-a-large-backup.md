@@ -16,6 +16,9 @@ Crowded keys are looked for around the floor, because asking etcd which there ar
 |---|---|---|---|---|
 | First | 3,004,930 tokens | 122 s | 9,176 | 1.0 s |
 | Second, with the cores overloaded | 3,005,772 tokens | 192 s | 10,792 | 4.4 s |
+| Third, with the gate's new checks and no restarts | 3,005,498 tokens | 165 s | 9,633 | 1.9 s |
+
+The second and third copies were restored into a new ledger, whose accounts added up, with the filled tokens' payouts exact. The first run hung in its own script, before the restore.
 
 **Cost.** A backup waits, for up to an hour, while a retired key is being folded. It is no longer of one instant: a token spent during it may or may not be in it.
 Other listings take five times as many pages.

@@ -9,4 +9,5 @@ We did not wait for as long as etcd is loading, because it answers no status unt
 
 **Test.** `test_a_ledger_that_takes_over_a_minute_to_load_returns_after_a_power_cut`, in `tests/bugs/ledger/test_recovery_gaps.py`.
 
-**Cost.** The tries that are cut short are wasted, so such a ledger takes up to three times as long as it needs to load.
+**Cost.** The tries that are cut short are wasted, so such a ledger takes about three times as long as it needs to load.
+With three million tokens on overloaded cores, tries of 60, 120 and 240 s were cut short. The fourth loaded in 160 s, and served 617 s after the power cut.

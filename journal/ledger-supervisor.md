@@ -113,6 +113,8 @@ a log is 0.4 s.
   With them, supervisors that skip the agreement lose an entry in 2,238 of 20,000 schedules, and the real
   ones in none. That mutant is now a test.
 
+[Later](bug-l11-one-bad-disk.md), the replicas came to compare their databases as well as their logs.
+
 ## Still open
 
 - In a recovery, a saved entry may have only one copy until the helper has caught up.

@@ -10,7 +10,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger.connection import Replica
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import write_off
-from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.store import Change, Store, StoreSettings
 from tests.support.ledger import PATIENCE_S, SUPERVISED
 from tests.support.ledger_faults import EVERYONE, Rig, rigged
 
@@ -134,3 +134,25 @@ async def test_a_database_that_rots_is_repaired_with_no_restart(tmp_path: Path) 
         rot(rig, leader := await rig.ledger.leader())
         await logged(rig, leader, "DatabaseDamaged")
         await assert_all_sound(rig)
+
+
+async def test_sound_databases_match_when_history_ends_at_a_compacted_delete(
+    tmp_path: Path,
+) -> None:
+    """As on an idle ledger after a fold. etcd then hashes only the present revision."""
+    patch = (
+        "from blindpair.ledger.replica import etcd\n"
+        "etcd._FIXED_FLAGS['auto-compaction-retention'] = '1s'\n"
+    )
+    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+        await save(rig)
+        for victims in ((A,), (A, B, C), (B,), (C,)):
+            async with Store(rig.ledger.settings) as store:
+                await store.put("folded", b"")
+                await store.commit(Change({}, {"folded": None}))
+            await asyncio.sleep(3)
+            rig.ledger.kill(*victims)
+            rig.ledger.start(*victims)
+            await assert_all_sound(rig)
+        logs = [Path(each.folder, "log") for each in rig.ledger.replicas]
+        assert not any("Database" in log.read_text() for log in logs)
