@@ -143,7 +143,7 @@ async def running(
     with LocalLedger(folder / "ledger") as ledger:
         ledger.start(0, 1, 2)
         await ledger.leader()
-        store = ledger.settings_of("registry")
+        store = ledger.settings
         async with Registries(folder, store, **(rules or {})) as registries:
             world = World(folder, registries, **limits)
             nodes = (*world.nodes.values(), *world.judges)
