@@ -14,7 +14,7 @@ from blindpair.ledger.accounts import Accounts
 from blindpair.protocol.config import IDENTITY_SIDE
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
-from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply
+from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply, Submit
 from blindpair.protocol.privacy_pass import BATCH_PREFIX
 from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from blindpair_lab.local.office import LocalOffice
@@ -207,7 +207,8 @@ async def test_a_question_stopped_while_it_waits_is_not_sent_and_polls_as_long(
 
 async def test_a_failure_is_said_and_the_question_is_kept(visit: Visit) -> None:
     meddler = await Meddler(visit).start()
-    meddler.instead = TRICKS["says MALFORMED"]
+    malformed = TRICKS["says MALFORMED"]
+    meddler.instead = lambda poll: malformed(poll) if isinstance(poll.step, Submit) else None
     await visit.enter()
     await visit.ask(PROMPT)
     await visit.is_told("could not be finished")
@@ -247,11 +248,14 @@ async def test_trying_again_continues_the_answer_on_the_same_token(visit: Visit)
 async def test_a_gateway_that_fishes_hears_of_three_committees(visit: Visit) -> None:
     """It plays every trick in turn, and the asker tries again whenever it is offered."""
     meddler, fisher = await Meddler(visit).start(), Fisher()
-    script = iter([*TRICKS, "offers", *["forges output"] * 8, *["says UNAVAILABLE"] * 4])
+    script = [*TRICKS, "offers", *["forges output"] * 8, *["says UNAVAILABLE"] * 4]
+    condemning = {f"says {reason.name}" for reason in Reason if reason >= Reason.MALFORMED}
     is_over = asyncio.Event()
 
     def fish(poll: Poll) -> Reply:
-        fisher.tricks = (next(script, "stalls"),)
+        if script and script[0] in condemning and not isinstance(poll.step, Submit):
+            script.insert(0, "offers")  # Only a token that it has been shown can be condemned.
+        fisher.tricks = (script.pop(0) if script else "stalls",)
         if fisher.tricks == ("stalls",) and fisher.offered and fisher.shown:
             is_over.set()
         return fisher.say(poll)
