@@ -16,6 +16,7 @@ from tools.notes import note
 _CHROMIUM = Path(__file__).resolve().parents[1] / ".tools" / "chromium"
 _VISITORS = 3
 _LENGTH = 100
+_PAUSE_S = 3
 _PATIENCE_MS = 300_000  # after drawing tokens, the page waits for up to two minutes
 _RECORD_ANSWERS = """
     window.shown = new Set();
@@ -66,3 +67,4 @@ async def _ask(page: Page, model: str, random: Random) -> None:
     )
     note("attack", name="browser", tried=f"a question: {status}")
     await page.click("#clear" if status == "done" else "#back")
+    await asyncio.sleep(_PAUSE_S)

@@ -166,6 +166,8 @@ class Record:
         self.tries: dict[str, list[Ask]] = defaultdict(list)  # by prompt, without thieves'
         for ask in (each for each in self.asks if not each.is_thief):
             self.tries[ask.sent["prompt"]].append(ask)
+        self.listed = {k: v for line in self.of["listing"] for k, v in line["machines"].items()}
+        self.groups = {key: operator.split("/")[0] for key, (operator, _) in self.listed.items()}
         self.charged_at = {  # by token, when its record was first read
             token: line["at"] for line in reversed(self.of["ledger"]) for token in meters_in(line)
         }
@@ -591,8 +593,7 @@ def opinions(record: Record) -> Iterator[str]:
 
 def seats(record: Record) -> Iterator[str]:
     """Operators' names cost a group nothing, so a committee's members are of four groups."""
-    listed = {key: each for line in record.of["listing"] for key, each in line["machines"].items()}
-    groups = {key: operator.split("/")[0] for key, (operator, _) in listed.items()}
+    listed, groups = record.listed, record.groups
     see_who_asks = {groups[key] for key, (_, role) in listed.items() if role in IDENTITY_SIDE}
     for committee in sorted({tuple(members) for _, members in _work_given(record)}):
         seated = [groups.get(member, member) for member in committee]
@@ -686,6 +687,10 @@ def suspensions(record: Record) -> Iterator[str]:
 
 def honest_suspended(record: Record) -> set[str]:
     liars = {line["machine"] for kind in ("lie", "stall", "falsehood") for line in record.of[kind]}
+    # A group that makes up machines answers for them with all that it has invited.
+    groups = record.groups
+    rogues = {groups.get(it["machine"]) for it in record.of["falsehood"] if it["role"] == "dealer"}
+    liars |= {machine for machine, group in groups.items() if group in rogues}
     return punished_at(record).keys() - evicted_at(record).keys() - liars
 
 

@@ -194,6 +194,9 @@ RESTORED: dict[str, Any] = {
 }
 ACCEPTED_LATER = {"accepted 2": {"is": "accepted", "at": 220.5, "ask": "2"}, "end 2": {"at": 222}}
 THIRD_READING = {"is": "ledger", "at": 310, "began": 309, "changed": {"group/g": [9, 0]}}
+MADE_UP = suspending("d") | {
+    "made up": {"is": "falsehood", "at": 100, "role": "dealer", "machine": "x"}
+}
 FEWER = ACCOUNTS | {"payout/a": 2}
 WRITTEN_OFF_OFTEN = [each._replace(status=WRITTEN_OFF) for each in wasted(8)]
 
@@ -243,6 +246,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("lost a grant", RESTORED | {"reread": {"changed": {"group/g": None}}}),
     ("from before it", RESTORED | second_answer(1, at=220) | ACCEPTED_LATER),
     ("went back", RESTORED | {"third": THIRD_READING}),
+    ("d was suspended", MADE_UP | listing(x=["rogue/1", "volunteer"], d=["thorn/2", "volunteer"])),
     ("v7-1 logged", {"bug": {"is": "bug", "at": 300, "node": "v7-1", "said": "Bug"}}),
     ("ended by itself", {"died": DIED}),
     ("ended by itself", {"died": DIED | {"at": 133.1}, "filled": FILLED}),
@@ -393,6 +397,7 @@ def test_so_do_an_epoch_and_a_mirrors_eviction_that_come_only_just_in_time() -> 
 
 def test_so_do_a_liars_one_victim_a_lying_relays_old_roster_and_a_death_of_a_full_disk() -> None:
     assert judged(suspending("c", "d") | {"stall": QUARREL, "work": C_AGAIN}) == []
+    assert judged(MADE_UP | listing(x=["rogue/1", "volunteer"], d=["rogue/2", "volunteer"])) == []
     assert judged({"stall": STALL, "parted": PARTED, "work": C_AGAIN}) == []
     lied = {"is": "falsehood", "at": 111, "role": "relay", "machine": "r"}
     assert judged({"roster again": {"version": [1, 0]}, "lied": lied}) == []
