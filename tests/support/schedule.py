@@ -30,6 +30,9 @@ PATIENT = (  # These meet no real clock but their time limit.
     "tests/protocol/",
 )
 LONG = (
+    "tests/bugs/ledger/test_recovery_gaps.py",
+    "tests/bugs/disputes/test_escapes.py",
+    "tests/bugs/ledger/test_whole_federation.py",
     "tests/lab/test_trial_recovery.py",
     "tests/lab/test_fleet.py",
     "tests/ops/test_apart.py",
