@@ -187,3 +187,4 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [D6: a gateway or a dealer made honest hosts accuse each other](bug-d6-one-budget-for-all-links.md): each link now rests for its own bytes.
 - [D9, O9, X7, N-disputes-1: cheaters that signed nothing went on working](bug-d9-quarrels.md): a quarrel now suspends all its parties, and what that costs.
 - [D12: an evicted operator added machines](bug-d12-an-evicted-operator.md): a verdict spares only keys that both judges know.
+- [D8: signed lies went free on a slow line, or in the last epoch](bug-d8-lies-that-went-free.md): two of its three cases now end in exclusion.

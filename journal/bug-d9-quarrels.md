@@ -15,6 +15,8 @@ A test then failed now and then: a registry that had not yet seen an epoch ignor
 **Tests.** `bugs/disputes/test_coming_back.py`, `registry/test_suspension.py`, `registry/test_registries.py`, `lab/test_cheaters.py`.
 The trials' and the simulator's checker now requires an unsigned liar to lose all work in 30 s, and fails any suspension that lacks the cause that was logged for it.
 
+On real processes, 6 of 24 volunteers cheated, half of them without signing. The last of them was out 0.9 s after its lie, and 1.3 s with a judge and a registry dead. Three honest machines were suspended, and all 90 answers were right.
+
 **Cost.** Honest machines are suspended. These figures are for an hour of the real draw and the real `Suspensions`, on paper, with 60 groups, 2,500 machines and registries that agree. Each is the mean of three runs, of the best attack that we tried.
 
 | Attacker | Honest machines out | Questions read, before and after |
@@ -28,3 +30,4 @@ The trials' and the simulator's checker now requires an unsigned liar to lose al
 One group stopped every federation of six lending groups, and none of eight or ten, in ten runs each.
 
 **Still open (N-disputes-1).** The last row is a gain. A coalition that already has all the seats that the draw allows it replaces the machines that it spends, and its victims are not replaced. We found no rule that prevents this and still excludes in 30 s.
+A cheater whose victim is out already is only kept apart from it. That, X7 and N-disputes-1 each have an expected failure in `test_coming_back.py`.

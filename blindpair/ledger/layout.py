@@ -44,7 +44,6 @@ KINDS = (
     Kind(VOTES, f"{_NAME}/{_DIGEST}/[0-9]{{10}}", 257 * _KB, "registry"),
     Kind(NOTICES, _DIGEST, MAX_REPORT_BYTES + _KB, "registry"),
     Kind(UPHELD, _DIGEST, 2 * MAX_REPORT_BYTES, "registry"),
-    Kind("registry/conflict/", _DIGEST, _KB, "registry"),
     Kind("registry/", "(chain|handover)", MAX_REQUEST_BYTES, "registry"),
 )
 _PATTERNS = [(re.compile(re.escape(kind.prefix) + kind.rest), kind) for kind in KINDS]

@@ -41,9 +41,11 @@ class Town:
         self.directory.add_roster(self.federation.roster().signed)
         self.now_s = int(time.time())
 
-    def complain(self, by: Machine, of: Machine, *, is_partner: bool) -> None:
+    def complain(
+        self, by: Machine, of: Machine, *, is_partner: bool, is_deliberate: bool = True
+    ) -> None:
         self.now_s += 5
-        accusation = Accusation(1, self.now_s, by.key, of.key, is_partner, True)
+        accusation = Accusation(1, self.now_s, by.key, of.key, is_partner, is_deliberate)
         signer, enrolment = self.federation.signers[by.key], self.federation.enrolment(by)
         complaint = Complaint(accusation, attest(signer, enrolment, accusation))
         assert self.directory.add_notice(complaint, self.now_s)
@@ -171,3 +173,20 @@ def test_groups_gain_no_seats_by_trading_made_up_machines_for_honest_ones() -> N
     suspensions.tick(VERDICT_DUE_S, [*honest, *theirs], lambda _: True)
     federation.machines = [each for each in federation.machines if not suspensions.holds(each)]
     assert share() <= before, f"their share of the dealers rose from {before:.0%} to {share():.0%}"
+
+
+@known_bug("D9", "its victim was out already")
+def test_a_cheater_is_suspended_though_an_accomplice_has_accused_its_victim() -> None:
+    town = Town()
+    victim, accomplice, cheater = town.volunteers[1:4]
+    town.complain(accomplice, victim, is_partner=False)
+    town.complain(victim, cheater, is_partner=True)
+    assert cheater.key in town.suspended(), "its victim was out already, so the quarrel is void"
+
+
+@known_bug("X7", "suspended for being slow")
+def test_a_machine_that_is_only_slow_with_three_partners_is_not_suspended() -> None:
+    town = Town()
+    for partner in town.volunteers[2:5]:
+        town.complain(partner, town.volunteers[1], is_partner=True, is_deliberate=False)
+    assert not town.suspended(), "it is suspended for being slow"

@@ -39,7 +39,6 @@ from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.asking import Asking
 from tests.support.federation import operator_of
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 from tests.support.registries import Registries
 from tests.support.waiting import eventually
@@ -233,7 +232,7 @@ def test_one_registry_cannot_stop_every_conflict_by_writing_to_the_ledger(tmp_pa
 
     async def play() -> None:
         async with running(tmp_path) as (world, ledger):  # noqa: SIM117
-            async with Store(ledger.settings_of("registry")) as store:
+            async with Store(ledger.settings) as store:
                 lying = asyncio.create_task(take_every_turn(world, store))
                 await asyncio.sleep(1)
                 try:
@@ -276,11 +275,11 @@ def test_a_witness_on_a_slow_line_is_heard(tmp_path: Path) -> None:
     asyncio.run(play())
 
 
-@known_bug("D8", "may work 45 s after the lie")
 def test_a_lie_in_a_committee_of_the_last_epoch_is_judged(tmp_path: Path) -> None:
-    """Registries forget an epoch two deadlines after its end. Gateways and volunteers forget it
-    only when another roster comes, 120 s later by default, and "Try again" names such committees.
-    Here the deadline is 10 s."""
+    """A second try names such committees, so registries must keep an epoch as long as gateways do.
+
+    Here the deadline is 10 s.
+    """
 
     async def play() -> None:
         async with running(tmp_path, {"deadline_s": 10.0, "epoch_s": 80.0}) as (world, _):

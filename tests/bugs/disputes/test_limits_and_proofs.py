@@ -5,6 +5,7 @@ import gc
 import weakref
 from itertools import chain
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -19,6 +20,7 @@ from blindpair.protocol.assignment import View
 from blindpair.protocol.dispatch import MAX_PROOF_PART_BYTES, TokenConflict, Tokens
 from blindpair.protocol.evidence import MAX_VIEWED_BYTES
 from blindpair.protocol.notices import Notice, Verdict
+from blindpair.volunteer.evidence import EvidenceSender
 from blindpair_lab.cheating.cheaters import flipped
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.committee import LiveCommittee
@@ -127,3 +129,13 @@ async def test_a_judge_that_restarts_tells_the_verdicts_on_its_disk(tmp_path: Pa
         live.judges[judge].member.follower.tell = tell  # type: ignore[method-assign]
         await eventually(lambda: told, 10)
     assert told == [verdicts[cheater]]
+
+
+@known_bug("D5", "objections are kept")
+async def test_no_number_of_false_objections_makes_a_host_drop_a_true_one() -> None:
+    sender = EvidenceSender(mock.Mock(), mock.Mock())
+    for _ in range(100):
+        sender.submit(mock.Mock(is_objection=True))
+    kept = len(sender)
+    sender.close()
+    assert kept == 100, f"only {kept} objections are kept"

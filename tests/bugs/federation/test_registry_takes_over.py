@@ -54,7 +54,7 @@ async def test_one_registrys_group_cannot_take_every_seat(tmp_path: Path) -> Non
             group = group_signer(office.path, liar.operator)
             for victim, ago_s in ((victim, ago_s) for victim in victims for ago_s in (0, 10, 20)):
                 complaint = made_up_complaint(group, liar.operator, victim, ago_s)
-                await store.put(archive.PREFIX + os.urandom(8).hex(), encode(complaint))
+                await store.put(archive.PREFIX + os.urandom(32).hex(), encode(complaint))
 
         await asyncio.sleep(archive.REREAD_S + 15)
         roster = await office.roster()
