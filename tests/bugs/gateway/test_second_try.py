@@ -47,15 +47,16 @@ async def test_after_a_try_that_found_no_gateway_on_the_roster(front: Front) -> 
     async with await fail_once(front) as client:
         for poller in client._pollers:
             await poller.task
+        relay_url = next(each.relay_url for each in client.mirror.config.groups if each.relay_url)
         whole = front.listings[1]
         others = tuple(each for each in whole.machines if each.role is not Role.GATEWAY)
         front.listings[2] = replace(whole, epoch=2, machines=others, pairs=(), dealers=())
         front.epoch = 2
-        await client.mirror._fetch_from_any()
+        await client.mirror._fetch_from(relay_url)
         with pytest.raises(BlindpairError, match="no gateway is online") as told:
             await answer(client, [])
         front.epoch = 3
-        await client.mirror._fetch_from_any()
+        await client.mirror._fetch_from(relay_url)
         assert await answer(client, []) == ANSWER
         client.hang_up()
     assert (front.honest.charges, isinstance(told.value, Refused)) == (1, False)
