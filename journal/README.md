@@ -188,3 +188,6 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [D9, O9, X7, N-disputes-1: cheaters that signed nothing went on working](bug-d9-quarrels.md): a quarrel now suspends all its parties, and what that costs.
 - [D12: an evicted operator added machines](bug-d12-an-evicted-operator.md): a verdict spares only keys that both judges know.
 - [D8: signed lies went free on a slow line, or in the last epoch](bug-d8-lies-that-went-free.md): two of its three cases now end in exclusion.
+- [N-trust-1: the proposer of an amendment could become two groups](bug-n-trust-1-a-proposer-became-two-groups.md): each group now checks its own keys before it signs.
+- [N-trust-2: the page took amendments that Python refused](bug-n-trust-2-the-page-took-unsound-amendments.md): both clients now check a signed configuration alike.
+- [N-trust-3: one judge of six can stop the service](bug-n-trust-3-one-judge-of-six.md): open.

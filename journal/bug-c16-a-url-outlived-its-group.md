@@ -9,3 +9,5 @@
 **Tests.** In `bugs/federation/test_upgrading_guide.py`: `test_a_group_that_leaves...`, `test_a_group_that_gives_up...` and `test_a_mistyped_relay...`. `protocol/test_roster.py::test_a_relays_url_is_well_formed`.
 
 **Cost.** The configuration's format changed, and `relays=` now takes `GROUP=URL`.
+
+**An independent review** found no URL that outlives its role. The page took malformed ones ([N-trust-2](bug-n-trust-2-the-page-took-unsound-amendments.md)).

@@ -12,3 +12,5 @@ No code can keep such a group from holding the office, or from posing as two gro
 **Tests.** `bugs/clients/test_both_sides.py`, on paper and on the guide's real federation, `protocol/test_groups.py`, and the vectors.
 
 **Cost.** Those groups can lend no machines. Cover needs an amendment to start at a new group.
+
+**An independent review** found no way across by enrolment or by the roster. A proposer could cross by taking a newcomer's keys ([N-trust-1](bug-n-trust-1-a-proposer-became-two-groups.md)).

@@ -9,3 +9,5 @@
 **Tests.** `bugs/federation/test_upgrading_guide.py::test_the_only_relays_group_can_be_replaced...`.
 
 **Cost.** One more message. Members' cards that name only the lost relay must be handed out again.
+
+**An independent review** read the new message. A registry can only withhold a roster by it, and no asker sends it.

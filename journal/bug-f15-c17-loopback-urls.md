@@ -11,3 +11,5 @@ A DNS name can still point at a relay's own network. With TLS the call then fail
 **Tests.** `bugs/federation/test_one_group.py::test_a_service_cannot_point...` and `registry/test_caps.py::test_no_spelling_of_loopback...`.
 
 **Cost.** None.
+
+**An independent review** read the parsing of URLs and addresses, and found none that passes as not loopback or that ends its reader.

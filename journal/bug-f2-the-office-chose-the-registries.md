@@ -7,10 +7,15 @@
 **Fix.** Each founder refuses a first bundle unless everything under its name (key, roles, URLs, registry, replica) is exactly what it applied with. No entry may stand under a name that is no group's, since nobody would check it.
 The fingerprint now covers the office's key and the genesis, and so is the same for founders and for later groups. `accept` lists every founder. `accept` and `status` say so when the configuration does not hold the group as it applied.
 
-A founder that starts a new folder looks just like this attack. So it says `--rejoin` as it applies, before the office has had any say, and goes by the founders' fingerprint as a later group does.
+A founder that starts a new folder looks just like this attack. So it says `--later` as it applies, before the office has had any say, and goes by the founders' fingerprint as a later group does.
 
 What no program can check is that the names are the real groups: each must still hear the fingerprint from the others.
 
 **Tests.** `bugs/federation/test_lying_office.py`; `ops/test_review.py::test_no_founder_accepts...` and `test_a_later_group_reads_out...`.
 
-**Cost.** One more flag, for a founder that has lost its folder.
+**Cost.** One more flag, for whoever applies after the founding.
+
+**An independent review** found a hole. A group checked the genesis only if it was named in it. So the office could found with look-alike names, such as `alder.`, and hold every key.
+A real founder then accepted as if it were a later group, with a notice, and wrote a launcher. All would have read out one fingerprint.
+Now every group that did not apply with `--later` refuses a genesis that does not hold it: `ops/test_review.py::test_no_founder_accepts_a_federation_of_look_alikes`.
+The same attack also worked through an amendment ([N-trust-1](bug-n-trust-1-a-proposer-became-two-groups.md)).

@@ -20,3 +20,5 @@ We considered counting `min_groups` again after each removal. Attackers would sp
 Tests that counted on six judges who all lend now expect no committee.
 
 **Cost.** The smallest federation has twelve groups, not eight. With only four that lend, the loss of one group's last machine stops the service. The rules have one more field.
+
+**An independent review** compared the checks of rosters and committees in both clients, and read the changed tests. It found no way to two seats, or to a seat and a judge. One judge of six can stop the service ([N-trust-3](bug-n-trust-3-one-judge-of-six.md)).

@@ -13,3 +13,6 @@ Nothing bounds how many volunteers of one group a registry hears and votes for, 
 **Tests.** `bugs/federation/test_one_group.py`, where `test_the_only_gateway...` is expected to fail, and `registry/test_caps.py`.
 
 **Cost.** A fifth gateway needs another group. A restarted mirror is missing from the roster, and so from the status, until the next epoch.
+
+**An independent review** found that any lending group can still have the draw repeated, by enrolling made-up volunteers that number a quarter of the roster. Machines keep 32 epochs, so by our reading it could have a question's roster dropped within a minute, before a dispute is heard.
+Ignoring one group's newcomers would not help: it can hold a quarter of the pairs, and withdraw them. Spacing early epochs would delay recovery from real losses, and we had no time to measure that. `test_a_groups_made_up_volunteers...` is expected to fail.

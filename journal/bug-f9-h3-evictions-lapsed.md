@@ -15,3 +15,7 @@ A gateway or a volunteer that starts afresh cannot check such a verdict, and goe
 **Tests.** `bugs/federation/test_evictions_and_suspensions.py::test_an_eviction_outlasts...`, `bugs/history/test_known_amendments.py::test_a_convict_stays_out...`, and `registry/test_amended.py`, which restarts or wipes all the registries.
 
 **Cost.** One more record in the ledger for each registry and verdict, read every 30 s.
+
+**An independent review** lifted an eviction with one lying registry. The liar kept deleting the others' words from the ledger, so a registry that had lost its disk never learnt of the verdict, and two votes of four listed the cheater again.
+Guarding those keys would not do, since a replica's group can write any. Once a judge's group has changed, registries now also ask each other for their words by link, before their first vote and every 30 s.
+That costs one more message, and up to 10 s at a start while another registry hangs. The test is `registry/test_amended.py::test_one_registry_cannot_lift...`. The review found no way for one group to forge a verdict.

@@ -4,8 +4,10 @@
 
 **Cause.** Cover nodes divide the floor by their number, which was counted in the bundle's applications.
 
-**Fix.** It is counted in the signed configuration. It is still written only when the node is first set up, so after an amendment that changes it, each cover group edits `nodes` in its settings.
+**Fix.** It is counted in the signed configuration.
 
 **Tests.** `ops/test_review.py::test_the_office_cannot_thin_the_cover_with_applications`.
 
 **Cost.** None.
+
+**An independent review** found that the number was written only once, so the cover halved when one of two cover groups left. The supervisor now rewrites it, which restarts the node: `ops/test_review.py::test_a_cover_node_takes_over...`.

@@ -10,3 +10,5 @@ F3's fix alone would have let the same group stop the service.
 **Tests.** `bugs/second/test_all_dealers.py`, on paper and on the real network, and `protocol/test_groups.py`.
 
 **Cost.** Hosts also deal in more networks than before. The shape of the target's is unchanged.
+
+**An independent review** read the caps, the reserve and the search for a committee, and found no way to a second seat. No seat depends on the draw being fair, since each reader of a committee compares its groups.

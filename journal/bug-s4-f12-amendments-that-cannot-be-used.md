@@ -12,3 +12,5 @@ A registry never sits under a configuration that it cannot use: it stays under t
 **Tests.** `bugs/second/test_misdescribed_model.py`, `bugs/federation/test_stuck_amendment.py`, `ops/test_review.py`, and in `registry/test_amended.py` a real volunteer that restarts between the bad amendment and its correction.
 
 **Cost.** A node with another version of the engine now idles and says why, where it used to exit. A volunteer that must first download the model does not freeze its scripts for the collector until its next start.
+
+**An independent review** read every field of an amendment against what a signer checks or is shown, and found none that ends a node unseen. One rule lived only in `propose`: that replacing every issuer calls for a new token key. Signers now check it too (`ops/test_review.py`, "issuers without a token key").

@@ -21,7 +21,7 @@ from blindpair.ops import founding, page, review, sites
 from blindpair.ops.rules import amend_rules
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
-from blindpair.protocol.config import Config, Replica, Role
+from blindpair.protocol.config import Config, Replica
 from blindpair.registry.amendments import CHAIN_FILE
 
 
@@ -92,10 +92,14 @@ def propose(known: Config, earlier: Chain | None, changes: Sequence[str]) -> Ame
     return Amendment(earlier, _dated(config), tuple(files))
 
 
-def examine(known: Config, amendment: Amendment) -> list[str]:
-    """What a group is shown before it signs. `BadInput` for an amendment that none should sign."""
-    lines = list(describe(known, amendment))
-    review.check_amendment(_open(known, amendment.earlier), amendment.config)
+def examine(
+    known: Config, amendment: Amendment, signer: founding.Application | None = None
+) -> list[str]:
+    """What a group is shown before it signs. `BadInput` for an amendment that it should not."""
+    lines, present = list(describe(known, amendment)), _open(known, amendment.earlier)
+    review.check_amendment(present, amendment.config)
+    if signer:
+        review.check_own_entries(signer, present, amendment.config)
     return lines
 
 
@@ -123,6 +127,11 @@ def describe(known: Config, amendment: Amendment) -> Iterator[str]:
     if config.page != present.page:
         is_ours = config.page == hashlib.sha256(_own_page()).digest()
         yield f"The page is {'' if is_ours else 'NOT '}the one in your release of Blindpair."
+    if names := review.changed_groups(present, config):
+        yield (
+            f"Only {', '.join(names)} can tell that those keys and addresses are theirs. Before "
+            "you sign, hear from them by voice that they have signed the hash on the first line."
+        )
     yield f"It needs {present.threshold} of the present groups, and {config.threshold} of the new."
 
 
@@ -193,12 +202,8 @@ def _without_group(config: Config, name: str) -> Config:
 
 
 def _token_key_rule(present: Config, config: Config) -> dict[str, str]:
-    """If no issuer stays, nobody hands the token key on. So the new ones elect another."""
-    before, after = (
-        {group.key for group in each.groups if Role.ISSUER in group.roles}
-        for each in (present, config)
-    )
-    return {"token_key_after_s": str(int(time.time()))} if before and not before & after else {}
+    is_due = review.replaces_every_issuer(present, config)
+    return {"token_key_after_s": str(int(time.time()))} if is_due else {}
 
 
 def _seated(before: tuple[Replica, ...], after: tuple[Replica, ...]) -> tuple[Replica, ...]:

@@ -51,6 +51,7 @@ _FEWEST = {
 _FINGERPRINT_DIGITS = 32
 
 PlainName = Annotated[str, msgspec.Meta(pattern=r"\A[a-z0-9][a-z0-9-]{0,29}\Z")]
+Entries = tuple[Group | None, tuple[Registry, ...], tuple[Replica, ...]]
 
 
 class Application(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -146,9 +147,7 @@ def entries_of(application: Application) -> tuple[Group, tuple[Registry, ...], t
     return Group(name, application.key, roles, relay_url, mirror_url), registries, tuple(replicas)
 
 
-def entries_in(
-    config: Config, name: str
-) -> tuple[Group | None, tuple[Registry, ...], tuple[Replica, ...]]:
+def entries_in(config: Config, name: str) -> Entries:
     """All that stands under one group's name, to compare with `entries_of` its application."""
     registries = tuple(each for each in config.registries if each.operator == name)
     replicas = tuple(each for each in config.replicas if each.operator == name)

@@ -48,7 +48,7 @@ class Record(msgspec.Struct):
     listen: str
     tls: str
     helpline: str = ""
-    is_rejoining: bool = False  # the genesis holds an earlier application of this group's
+    is_later: bool = False  # the federation was founded before this folder's application
     has_moved: bool = False  # the roles' settings still have an earlier host, `listen` or `tls`
 
 
@@ -149,6 +149,13 @@ class GroupFolder(Anchored):
                 if (changed := msgspec.structs.replace(saved, **wanted)) != saved:
                     sites.write_settings(path, changed)
 
+    def follow_cover(self) -> None:
+        """Cover nodes divide the floor among them, so each must know when another has left."""
+        if "cover" in self.duties() and (path := self.path / "cover" / SETTINGS_FILE).exists():
+            saved = sites.read_settings(path, sites.module_of("cover").Settings)
+            if saved.nodes != (nodes := founding.cover_nodes(self.config)):
+                sites.write_settings(path, msgspec.structs.replace(saved, nodes=nodes))
+
     async def invite(self, person: str, machine_limit: int) -> bytes:
         """These refusals only save a volunteer's time. Registries and clients enforce the rules."""
         name = self.application.name
@@ -193,7 +200,7 @@ class GroupFolder(Anchored):
     def _is_founder(self, genesis: Config) -> bool:
         ours = self.application
         is_as_applied = founding.entries_in(genesis, ours.name) == founding.entries_of(ours)
-        return is_as_applied and not self.record.is_rejoining
+        return is_as_applied and not self.record.is_later
 
     def _check(self, bundle: Bundle, earlier: Bundle | None) -> None:
         if earlier and (earlier.office_key, earlier.genesis) != (bundle.office_key, bundle.genesis):
@@ -203,13 +210,18 @@ class GroupFolder(Anchored):
         if self.application not in bundle.applications:
             raise BadInput("that bundle does not hold this group's application as it stands")
         # A later group has the founders' word for the genesis, by its fingerprint.
-        is_named = any(founding.entries_in(bundle.genesis, self.application.name))
-        if is_named and not earlier and not self.record.is_rejoining:
+        if not earlier and not self.record.is_later:
             self._check_founding(bundle)
 
     def _check_founding(self, bundle: Bundle) -> None:
         """Only we know our own keys and addresses. Once every founder has checked its entries and
         read out the same fingerprint, the office has chosen none of them."""
+        if not bundle.genesis.group(self.application.name):
+            raise BadInput(
+                "the federation in that bundle was founded without this group. If this group was "
+                "to be a founder, do not use it, and tell the other groups. If it joins one that "
+                "is already running, apply again with --later"
+            )
         if not self._is_founder(bundle.genesis):
             raise BadInput(
                 "the federation in that bundle has other keys, roles or addresses under this "
@@ -278,7 +290,7 @@ def apply(
     host: str,
     listen: str = "",
     tls: str = "",
-    is_rejoining: bool = False,
+    is_later: bool = False,
 ) -> Application:
     """Make the keys of the group and of its roles. Applying again, with other roles, keeps them."""
     founding.check_roles(founding.check_name(name), roles, host)
@@ -301,7 +313,7 @@ def apply(
         code_hash(_cover_code(path)) if "cover" in roles else "",
     )
     listen = listen or sites.loopback_or(host, sites.EVERYWHERE)
-    record = Record(application, listen, tls, is_rejoining=is_rejoining)
+    record = Record(application, listen, tls, is_later=is_later)
     if earlier:
         is_elsewhere = (host, listen, tls) != (
             earlier.application.host,

@@ -9,6 +9,8 @@ import time
 from collections.abc import Iterator, Sequence
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
+
 from blindpair.base.errors import BadInput, ModelFault
 from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.model import catalogue
@@ -42,8 +44,43 @@ def check_amendment(present: Config, config: Config) -> None:
     changed = sum(old != new for old, new in zip(present.replicas, config.replicas, strict=False))
     if len(config.replicas) != len(present.replicas) or changed > 1:
         raise BadInput("an amendment may replace one of the ledger's replicas, and no more")
-    check_rules(config.rules, present.rules)
+    new, old = config.rules, present.rules
+    renews = (
+        new.token_key_after_s > old.token_key_after_s or new.token_key_floor > old.token_key_floor
+    )
+    if replaces_every_issuer(present, config) and not renews:
+        raise BadInput("no issuer would have the token key, unless token_key_after_s is raised")
+    check_rules(new, old)
     _check_structure(config)
+
+
+def check_own_entries(ours: founding.Application, present: Config, config: Config) -> None:
+    """Only we know our own keys. With its own in their place, a proposer would be two groups."""
+    before, after = (_keyed(founding.entries_in(each, ours.name)) for each in (present, config))
+    is_member = any(group.key == ours.key for group in present.groups)
+    is_leaving = not (any(after) or any(group.key == ours.key for group in config.groups))
+    if after != _keyed(founding.entries_of(ours)) and not (
+        is_member and (after == before or is_leaving)
+    ):
+        raise BadInput(
+            "that amendment does not hold this group with the keys, roles and addresses that it "
+            "applied with in this folder. Do not sign it, and tell the other groups"
+        )
+
+
+def replaces_every_issuer(present: Config, config: Config) -> bool:
+    """Then nobody hands the token key on, so the new ones must elect another."""
+    before, after = (
+        {group.key for group in each.groups if Role.ISSUER in group.roles}
+        for each in (present, config)
+    )
+    return bool(before) and not before & after
+
+
+def changed_groups(present: Config, config: Config) -> list[str]:
+    """Those that an amendment adds or changes. Nobody else can tell that their keys are theirs."""
+    names = (group.name for group in config.groups)
+    return [n for n in names if founding.entries_in(present, n) != founding.entries_in(config, n)]
 
 
 def check_files(present: Config, config: Config, files: Sequence[bytes]) -> None:
@@ -58,6 +95,12 @@ def former_groups(present: Config, groups: Sequence[Group]) -> tuple[Group, ...]
     """Those of the configuration that follows `present`, and has `groups`."""
     replaced = (group for group in present.groups if group not in groups)
     return tuple(dict.fromkeys((*present.former_groups, *replaced)))
+
+
+def _keyed(entries: founding.Entries) -> founding.Entries:
+    """Less the URLs, which an amendment may set by themselves, and which a person can read."""
+    group, registries, replicas = entries
+    return group and replace(group, relay_url="", mirror_url=""), registries, replicas
 
 
 def _check_structure(config: Config) -> None:

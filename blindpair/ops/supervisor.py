@@ -77,6 +77,8 @@ class Supervisor:
             self._group = group = GroupFolder(self._group.path)  # It may have applied again.
             self._duties = group.duties()
             group.renew_handouts()
+            with contextlib.suppress(BadInput, OSError):  # The role itself will say what is wrong.
+                group.follow_cover()
             _DISK_FREE.set(shutil.disk_usage(group.path).free)
             if "ledger" in self._duties:
                 _LEDGER.labels("ledger").set(await status.ledger_bytes(status.own_replica(group)))

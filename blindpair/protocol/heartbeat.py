@@ -43,6 +43,10 @@ class Newest(Message, tag="newest"):
     """As `Download`, for the newest signed roster. It is for a group that knows no living relay."""
 
 
+class Upholding(Message, tag="upholding"):
+    """As `Download`, but from another registry, for this one's word on each verdict in force."""
+
+
 class Fetch(Message, tag="fetch"):
     """Answered by `Fetched`, once for each epoch."""
 
@@ -73,7 +77,7 @@ class Update(Message, tag="update"):
     chain: Chain | None = None  # the latest amendment, so that the machine can prepare for it
 
 
-Request = Join | Download | Newest | Heartbeat | Fetch | Report
+Request = Join | Download | Newest | Upholding | Heartbeat | Fetch | Report
 Reply = Ruling | Fetched | Update
 
 decode_request: Decoder[Request] = Decoder(Request)

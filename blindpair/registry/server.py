@@ -20,6 +20,7 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Notice, Revocation
 from blindpair.protocol.roster import Machine
 from blindpair.registry.attendance import Attendance, Presence
+from blindpair.registry.upholding import saved_words
 
 PROBE_TIMEOUT_S = 5.0
 FIRST_REPROBE_S = 1.0
@@ -120,7 +121,7 @@ class Server:
     def __init__(
         self, folder: Folder, links: Links, attendance: Attendance, news: News, take: TakeNotice
     ) -> None:
-        self._signer, self._files = folder.signer(), Files(folder.path)
+        self._signer, self._folder, self._files = folder.signer(), folder.path, Files(folder.path)
         self._links, self._directory, self._attendance = links, attendance.directory, attendance
         self._news, self._take_notice = news, take
         self._downloads, self._strangers_turn = asyncio.Semaphore(MAX_DOWNLOADS), asyncio.Lock()
@@ -139,19 +140,23 @@ class Server:
                     await self._send(link, partial(self._files.get, digest))
                 case heartbeat.Newest():
                     await self._send(link, partial(encode, self._directory.newest.signed))
+                case heartbeat.Upholding() if self._is_registry(link.peer):
+                    await self._send(link, lambda: encode(saved_words(self._folder)))
         except PeerFault as fault:
             link.post(encode(heartbeat.Ruling(str(fault))))
 
     async def _send(self, link: Link, read: Callable[[], bytes | None]) -> None:
         """What is public. Strangers, such as cover nodes, take turns apart from members."""
-        registries = [registry.key for registry in self._directory.latest.registries]
-        is_known = link.peer in self._sessions or link.peer in registries
+        is_known = link.peer in self._sessions or self._is_registry(link.peer)
         if not is_known:
             async with self._strangers_turn:
                 await asyncio.sleep(STRANGER_GAP_S)
         async with self._downloads if is_known else contextlib.nullcontext():
             content = await asyncio.to_thread(read)
             await link.send(content or b"")
+
+    def _is_registry(self, key: bytes) -> bool:
+        return any(registry.key == key for registry in self._directory.latest.registries)
 
     async def _attend(self, link: Link, presence: Presence) -> None:
         if earlier := self._sessions.get(link.peer):

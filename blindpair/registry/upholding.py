@@ -3,6 +3,8 @@
 A former judge's signature proves nothing by itself, as it can sign whatever it likes once it has
 gone. So each registry signs for every verdict that it holds. One that is new, or has lost its disk,
 takes a verdict on the word of enough of the others, and then signs for it in its turn.
+
+Any one registry or replica can erase those words from the ledger, so they also travel by link.
 """
 
 import asyncio
@@ -10,20 +12,25 @@ import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator
+from pathlib import Path
 
 from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message, encode
-from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.base.signing import is_signed
 from blindpair.ledger.store import ABSENT, Store
 from blindpair.net.folder import Folder, write_if_room
-from blindpair.protocol.config import Config
+from blindpair.net.links import Links
+from blindpair.protocol import heartbeat
+from blindpair.protocol.config import Config, Registry, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Verdict, check_past_verdict
 
 PREFIX = "registry/upheld/"
 REREAD_S = 30.0
 _LOOK_EVERY_S = 0.5
+_ASKING_S = 5.0
+_FOLDER = "upheld"
 _PURPOSE = "upheld verdict"
 
 
@@ -36,6 +43,7 @@ class Upheld(Message):
 
 
 _decode_upheld: Decoder[Upheld] = Decoder(Upheld)
+_decode_words: Decoder[tuple[bytes, ...]] = Decoder(tuple[bytes, ...])
 
 
 class Upholder:
@@ -43,11 +51,11 @@ class Upholder:
         self, folder: Folder, store: Store, directory: Directory, announce: Callable[[], None]
     ) -> None:
         self._store, self._directory, self._announce = store, directory, announce
-        self._signer, self._folder = folder.signer(), Folder(folder.path / "upheld").path
+        self._signer, self._folder = folder.signer(), Folder(folder.path / _FOLDER).path
         self._ours: dict[str, bytes] = {}  # by the ledger's key
         self._unsaved: dict[str, int] = {}  # with the version that the ledger has in its place
         self._signed: set[bytes] = set()  # convicts
-        for word in _genuine(path.read_bytes() for path in self._folder.glob("[0-9a-f]*")):
+        for word in _genuine(saved_words(folder.path)):
             if word.registry == self._signer.public:
                 directory.uphold(word.verdict)
 
@@ -67,7 +75,7 @@ class Upholder:
     async def catch_up(self) -> None:
         """During a handover, the word of the outgoing registries counts too."""
         directory, entries = self._directory, await self._store.list(PREFIX)
-        values = [entry.value for entry in entries.values()]
+        values = [*(entry.value for entry in entries.values()), *await self._ask_the_others()]
         for config in (directory.config, directory.latest):
             for verdict in upheld(config, values, known=directory.verdicts):
                 directory.uphold(verdict)
@@ -75,6 +83,23 @@ class Upholder:
         for key, ours in self._ours.items():
             if not (entry := entries.get(key)) or entry.value != ours:
                 self._unsaved[key] = entry.version if entry else ABSENT
+
+    async def _ask_the_others(self) -> list[bytes]:
+        """Until a judge's group has changed, the judges themselves tell their verdicts again."""
+        config, latest = self._directory.config, self._directory.latest
+        if not any(Role.JUDGE in group.roles for group in latest.former_groups):
+            return []
+        registries = dict.fromkeys((*config.registries, *latest.registries))
+        asked = (self._ask(each) for each in registries if each.key != self._signer.public)
+        return [word for words in await asyncio.gather(*asked) for word in words]
+
+    async def _ask(self, registry: Registry) -> tuple[bytes, ...]:
+        try:
+            with await Links(self._signer).dial(registry.address, registry.key, _ASKING_S) as link:
+                link.post(encode(heartbeat.Upholding()))
+                return _decode_words(await link.receive(_ASKING_S, heartbeat.MAX_FILE_BYTES))
+        except BlindpairError:
+            return ()
 
     async def _sign(self) -> None:
         for convict, verdict in list(self._directory.verdicts.items()):
@@ -86,6 +111,11 @@ class Upholder:
                 self._ours[key], self._unsaved[key] = word, ABSENT
                 if not (path := self._folder / convict.hex()).exists():
                     await asyncio.to_thread(write_if_room, path, word)
+
+
+def saved_words(folder: Path) -> list[bytes]:
+    """Those of the registry whose folder it is."""
+    return [path.read_bytes() for path in sorted((folder / _FOLDER).glob("[0-9a-f]*"))]
 
 
 def upheld(config: Config, values: Iterable[bytes], known: Container[bytes] = ()) -> list[Verdict]:

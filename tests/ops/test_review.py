@@ -2,6 +2,7 @@
 
 import hashlib
 import math
+import shutil
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -46,7 +47,7 @@ def rules(**changes: Any) -> Edit:
     return lambda config: replace(config, rules=replace(config.rules, **changes))
 
 
-def group(name: str, **changes: Any) -> Edit:
+def group(name: str, /, **changes: Any) -> Edit:
     def edit(config: Config) -> Config:
         groups = (replace(g, **changes) if g.name == name else g for g in config.groups)
         return replace(config, groups=tuple(groups))
@@ -100,6 +101,7 @@ ALWAYS_UNSOUND: dict[str, tuple[Edit, str]] = {
 }
 UNSOUND_AMENDMENTS = ALWAYS_UNSOUND | {
     "another size of poll": (rules(poll_request_bytes=8192), "fixed at founding"),
+    "issuers without a token key": (group("dunes", key=bytes(32)), "token_key_after_s"),
     "replicas that change seats": (lambda c: replace(c, replicas=c.replicas[::-1]), "one of the"),
     "the model as the page": (lambda c: replace(c, page=c.rules.model_digest), "lacks the file"),
 }
@@ -266,3 +268,78 @@ def test_the_office_cannot_thin_the_cover_with_applications(tmp_path: Path) -> N
     apart.office("admit", tmp_path / "maple" / "maple.application")
     apart.accept("dunes")
     assert "nodes = 1\n" in (tmp_path / "dunes" / "cover" / "settings.toml").read_text()
+
+
+def test_a_cover_node_takes_over_the_share_of_one_that_has_left(tmp_path: Path) -> None:
+    apart = Apart(tmp_path)
+    for name, roles in (GROUPS | {"maple": "cover"}).items():
+        apart.apply(name, roles)
+    apart.found()
+    for name in ("birch", "dunes"):
+        apart.accept(name)
+    dunes, settings = GroupFolder(tmp_path / "dunes"), tmp_path / "dunes/cover/settings.toml"
+    assert "nodes = 2\n" in settings.read_text()
+    (dunes.path / "config").write_bytes(encode(proposal(apart, "leave=maple").config))
+    dunes.follow_cover()
+    assert "nodes = 1\n" in settings.read_text()
+
+
+@pytest.fixture(scope="module")
+def joining(apart: Apart) -> amendments.Amendment:
+    """Maple has been admitted, and would take the place of gorse."""
+    apart.apply("maple", "registry,judge")
+    apart.office("admit", application := apart.root / "maple" / "maple.application")
+    apart.accept("maple")
+    return proposal(apart, f"join={application}", "leave=gorse")
+
+
+SWAPS: dict[str, Edit] = {
+    "its key": group("maple", key=bytes(32)),
+    "its registry's key": entry("registries", "maple", key=bytes(32)),
+    "its name": both(
+        group("maple", name="map1e"),
+        entry("registries", "maple", operator="map1e", key=bytes(32)),
+    ),
+}
+
+
+@pytest.mark.parametrize("swap", SWAPS)
+def test_a_proposer_cannot_put_its_own_keys_under_a_newcomers_name(
+    apart: Apart, joining: amendments.Amendment, tmp_path: Path, swap: str
+) -> None:
+    """It would then be two groups. Only the newcomer can tell, so the others must hear from it."""
+    file, maple = tmp_path / "amendment", apart.root / "maple"
+    config = SWAPS[swap](joining.config)
+    shutil.rmtree(maple / "signed", ignore_errors=True)
+    amendments.write(file, forged := replace(joining, config=config))
+    with pytest.raises(BadInput, match="tell the other groups"):
+        command("amendment", "sign", file, "--dir", maple, "--yes")
+    shown = amendments.examine(GroupFolder(apart.root / "birch").config, forged)
+    assert any("by voice" in line and config.groups[-1].name in line for line in shown)
+
+    amendments.write(file, joining)
+    command("amendment", "sign", file, "--dir", maple, "--yes")
+
+
+def test_no_group_signs_its_own_registry_away_to_another_key(apart: Apart, tmp_path: Path) -> None:
+    with pytest.raises(BadInput, match="tell the other groups"):
+        sign(apart, edited(apart, entry("registries", "birch", key=bytes(32))), tmp_path)
+
+
+def test_no_founder_accepts_a_federation_of_look_alikes(apart: Apart, tmp_path: Path) -> None:
+    """The office holds every key in it, and all who accepted would read out one fingerprint."""
+    good, office = Office(apart.root / "office").bundle(), Folder(apart.root / "office").signer()
+    genesis = good.genesis
+    groups = (replace(g, name=g.name + ".", key=Signer.generate().public) for g in genesis.groups)
+    keepers = (
+        replace(each, operator=each.operator + ".", key=Signer.generate().public)
+        for each in genesis.registries
+    )
+    replicas = (replace(each, operator=each.operator + ".") for each in genesis.replicas)
+    theirs = replace(
+        genesis, groups=tuple(groups), registries=tuple(keepers), replicas=tuple(replicas)
+    )
+    (path := tmp_path / "bundle").write_bytes(replace(good, genesis=theirs).signed_by(office))
+    with pytest.raises(BadInput, match="founded without this group"):
+        apart.group("cedar", "accept", path)
+    assert not (apart.root / "cedar" / "launcher.html").exists()

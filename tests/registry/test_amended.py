@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
+from blindpair.ledger.store import Store
 from blindpair.net.folder import Folder
 from blindpair.net.member import Member
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Conviction, Verdict, attest
-from blindpair.registry import upholding
+from blindpair.registry import archive, upholding
 from blindpair.registry.amendments import CHAIN_FILE
 from blindpair.volunteer import node as volunteer
 from tests.support.amending import amended
@@ -65,6 +66,40 @@ async def test_registries_that_come_back_uphold_a_former_judges_verdict(
         await registries.until(lambda: directory.newest.epoch > epoch + 2)
         assert cheater.follower.registries_linked
         assert not directory.newest.machine(cheater.signer.public)
+
+
+async def test_one_registry_cannot_lift_an_eviction_by_erasing_the_others_word(
+    ledger: LocalLedger, tmp_path: Path
+) -> None:
+    """Registry 2 has lost its disk. Registry 3 is the liar: it claims to know of no verdict, and
+    keeps deleting from the ledger. Two votes of four would list the cheater, and keep it there."""
+
+    async def erase() -> None:
+        async with Store(ledger.settings) as store:
+            while True:
+                entries = await store.list(upholding.PREFIX) | await store.list(archive.PREFIX)
+                for key, entry in entries.items():
+                    await store.compare_and_set(key, entry.version, None)
+                await asyncio.sleep(0.05)
+
+    async with Registries(tmp_path, ledger.settings, 4, epoch_s=2.0) as registries:
+        federation, gateway = registries.federation, registries.join(Role.GATEWAY, "gate")
+        directory, cheater = gateway.follower.directory, registries.join(Role.VOLUNTEER, "gate/x")
+        key = cheater.signer.public
+        await registries.until(lambda: directory.rosters and directory.machine(key))
+        await registries.until(lambda: gateway.follower.registries_linked == 4)
+        await gateway.follower.report(verdict_on(federation, key, "gate/x"))
+        registries._spawn("eraser", erase())
+        later, chain = without_court0(federation)
+        publish(tmp_path, chain)
+        await registries.until(lambda: directory.config == later)
+
+        await registries.wipe(2, 3)
+        epoch = directory.newest.epoch
+        registries.start(2, 3)
+        await registries.until(lambda: directory.newest.epoch > epoch + 2)
+        assert cheater.follower.registries_linked
+        assert not directory.newest.machine(key)
 
 
 def test_former_judges_evict_nobody_without_enough_registries() -> None:

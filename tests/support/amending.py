@@ -1,16 +1,16 @@
 """Amendments on paper, good and bad, for the tests of both languages."""
 
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Iterable, Iterator
+from typing import Any, TypeVar
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
 from blindpair.ops.review import former_groups
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
-from blindpair.protocol.config import Config, Group, Registry
+from blindpair.protocol.config import Config, Group, Registry, Role
 from blindpair.protocol.roster import (
     Certificate,
     Listing,
@@ -20,6 +20,8 @@ from blindpair.protocol.roster import (
     sign_version,
 )
 from tests.support.federation import Federation
+
+Forced = TypeVar("Forced", Config, Group)
 
 
 def amended(
@@ -87,4 +89,49 @@ def chains(federation: Federation, listing: Listing) -> dict[str, SignedRoster]:
         ),
         "no roots": roster((second, Chain(chain.config, b"[]"))),
         "not JSON": roster((second, Chain(chain.config, b"\xff"))),
+        "the number before a configuration's first epoch": roster_under(
+            second, chain, listing, registries, second.epochs.start - 1
+        ),
+        **{f"all signed for {name}": roster(each) for name, each in _unsound(federation, second)},
     }
+
+
+def _unsound(federation: Federation, sound: Config) -> Iterator[tuple[str, tuple[Config, Chain]]]:
+    """Amendments to the genesis that no `Config` would hold. Only changed code could sign them."""
+    first, second, *others = sound.registries
+    front = sound.groups[0]
+    relay = Group("new", bytes(32), (Role.RELAY,), "https://relay.test")
+
+    def adding(*groups: Group) -> dict[str, Any]:
+        return {"groups": (*sound.groups, *groups)}
+
+    cases: dict[str, dict[str, Any]] = {
+        "two registries with one key": {
+            "registries": (*sound.registries, replace(first, operator="new"))
+        },
+        "two registries of one group": {
+            "registries": (first, replace(second, operator=f"{first.operator}/x"), *others)
+        },
+        "two groups of one name": adding(replace(front, key=bytes(32))),
+        "two groups with one key": adding(replace(front, name="new")),
+        "two groups with one relay": adding(relay, replace(relay, name="two", key=b"2" * 32)),
+        "a slash in a group's name": adding(Group("new/x", bytes(32))),
+        "an issuer that serves the page": adding(Group("n", bytes(32), (Role.ISSUER, Role.MIRROR))),
+        "a relay's URL without the role": adding(_forced(relay, roles=(Role.GATEWAY,))),
+        "a malformed URL": adding(_forced(relay, relay_url="https://relay.test/?")),
+        "a port that cannot be": adding(_forced(relay, relay_url="https://relay.test:65536")),
+        "a name that changes sides": {"former_groups": (replace(relay, name="gate"),)},
+        "a key that changes sides": {"former_groups": (Group("old", front.key),)},
+    }
+    signers, genesis = federation.groups.values(), amendments.extend(None, federation.config, {})
+    for name, changes in cases.items():
+        config = _forced(sound, **changes)
+        signatures = {k: v for each in signers for k, v in amendments.sign(each, config).items()}
+        yield name, (config, amendments.extend(genesis, config, signatures))
+
+
+def _forced(message: Forced, **changes: Any) -> Forced:
+    message = replace(message)
+    for name, value in changes.items():
+        force_setattr(message, name, value)
+    return message

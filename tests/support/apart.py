@@ -14,8 +14,10 @@ import msgspec
 from typer.testing import CliRunner
 
 from blindpair.client.detach import stop_detached
+from blindpair.ops import amendments, founding
 from blindpair.ops.commands.main import app
 from blindpair.ops.status import Status
+from blindpair.protocol.config import decode_config
 from blindpair_lab.local.processes import die_with
 from tests.support.network import COMMAND
 from tests.support.waiting import PATIENCE_S
@@ -53,7 +55,8 @@ class Apart:
         return f"{self._subnet}.{self._hosts}"
 
     def apply(self, group: str, roles: str, host: str = "") -> None:
-        self.group(group, "apply", group, "--run", roles, "--host", host or self.new_host())
+        later = ["--later"] if (self.root / "office").exists() else []
+        self.group(group, "apply", group, "--run", roles, "--host", host or self.new_host(), *later)
 
     def found(self, *options: str, name: str = "test") -> str:
         """The `LENDERS` apply and accept here. The other groups do so for themselves."""
@@ -91,8 +94,12 @@ class Apart:
         """Every group signs. Returns what the last was shown."""
         file, alder = self.root / "amendment", self.root / "alder"
         command("amendment", "propose", *changes, "--dir", alder, "--out", file)
-        for group in sorted(path.parent for path in self.root.glob("*/*.application")):
-            shown = command("amendment", "sign", file, "--dir", group, "--yes")
+        amendment = amendments.read(file)
+        present = decode_config(amendment.earlier.config)
+        members = {group.key for group in (*present.groups, *amendment.config.groups)}
+        for path in sorted(self.root.glob("*/*.application")):
+            if founding.read_application(path).key in members:
+                shown = command("amendment", "sign", file, "--dir", path.parent, "--yes")
         command("amendment", "publish", file, "--dir", alder)
         return shown
 

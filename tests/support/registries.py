@@ -22,17 +22,17 @@ PATIENCE_S = 60
 
 
 class Registries:
-    def __init__(self, folder: Path, store: StoreSettings, **rules: Any) -> None:
+    def __init__(self, folder: Path, store: StoreSettings, count: int = 3, /, **rules: Any) -> None:
         self._folder, self._store, self._ports = folder, store, Ports()
-        self.federation = Federation([self._address() for _ in range(3)], **rules)
+        self.federation = Federation([self._address() for _ in range(count)], **rules)
         self._tasks: dict[object, asyncio.Task[None]] = {}
         self._members = 0
         self.prepare: Prepare | None = None  # for the members that join from now on
         (folder / "config").write_bytes(encode(self.federation.config))
-        self.publish(Publication(), 0, 1, 2)
+        self.publish(Publication(), *range(count))
 
     async def __aenter__(self) -> Self:
-        self.start(0, 1, 2)
+        self.start(*range(len(self.federation.registries)))
         return self
 
     async def __aexit__(self, *_: object) -> None:

@@ -40,8 +40,8 @@ def sign(
     """Show what an amendment changes, and add this group's signature to the file."""
     from blindpair.ops import amendments, group
 
-    amendment = amendments.read(file)
-    typer.echo("\n".join(amendments.examine(group.GroupFolder(folder).config, amendment)))
+    amendment, ours = amendments.read(file), group.GroupFolder(folder)
+    typer.echo("\n".join(amendments.examine(ours.config, amendment, ours.application)))
     if yes or typer.confirm("Sign it?", abort=True):
         amendments.write(file, amendments.sign_once(amendment, folder))
 

@@ -27,10 +27,12 @@ def apply(
         Path | None, typer.Option(help="A PEM file with the host's private key and certificates.")
     ] = None,
     listen: Annotated[str, typer.Option(help="The address to bind, if not all of them.")] = "",
-    rejoin: Annotated[
+    later: Annotated[
         bool,
         typer.Option(
-            "--rejoin", help="For a founding group that starts a new folder, after the founding."
+            "--later",
+            "--rejoin",
+            help="After the founding: for a new group, or a founder that starts a new folder.",
         ),
     ] = False,
 ) -> None:
@@ -39,9 +41,7 @@ def apply(
     from blindpair.ops import founding, group
 
     roles = run.replace(",", " ").split()
-    made = group.apply(
-        folder, name, roles, host, listen, str(tls.absolute()) if tls else "", rejoin
-    )
+    made = group.apply(folder, name, roles, host, listen, str(tls.absolute()) if tls else "", later)
     write_atomically(
         path := folder / f"{name}.application", msgspec.json.format(msgspec.json.encode(made))
     )

@@ -12,7 +12,7 @@ from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
 from blindpair.client import wallet
 from blindpair.client.session import Session
-from blindpair.protocol.assignment import draw_committee
+from blindpair.protocol.assignment import draw_committee, has_committee
 from blindpair.protocol.config import Group, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import check_enrolment, enrol
@@ -162,3 +162,41 @@ def test_the_only_gateway_cannot_have_the_draw_repeated_at_will() -> None:
     attendance.join(again.key, federation.enrolment(again))
     is_wanted = attendance.wants_new_epoch(directory.newest, listing.starts_at_s + 2)
     assert not is_wanted, "a sole gateway has the draw repeated"
+
+
+def settled(federation: Federation) -> tuple[Attendance, int]:
+    """A registry that has been up for 100 s, and when its epoch began. All are linked to it."""
+    listing, directory = federation.listing(), Directory(federation.config)
+    directory.add_roster(federation.sign(listing))
+    attendance = Attendance(directory, 0)
+    for second in range(100):
+        attendance.tick(second)
+    for machine in federation.machines:
+        attendance.join(machine.key, federation.enrolment(machine)).reachable = True
+    return attendance, listing.starts_at_s
+
+
+@known_bug("F7", "made-up volunteers have the draw repeated")
+def test_a_groups_made_up_volunteers_cannot_have_the_draw_repeated_at_will() -> None:
+    """Machines keep 32 epochs, so a question's roster could be gone before its dispute is heard."""
+    federation = Federation().populate(100)
+    attendance, began_s = settled(federation)
+    assert not attendance.wants_new_epoch(attendance.directory.newest, began_s + 2)
+    for at in range(30):
+        machine = federation.add(Role.VOLUNTEER, f"gate/made-up{at}")
+        attendance.join(machine.key, federation.enrolment(machine))
+    is_wanted = attendance.wants_new_epoch(attendance.directory.newest, began_s + 2)
+    assert not is_wanted, "made-up volunteers have the draw repeated"
+
+
+@known_bug("N-trust-3", "one judge has stopped the service")
+def test_one_of_six_judges_cannot_stop_the_service() -> None:
+    """A silent one stays listed. This one says that it is draining, as no honest judge does."""
+    federation = Federation().populate(8)
+    attendance, _ = settled(federation)
+    assert has_committee(attendance.directory.newest)
+    judge = federation.machines[0]
+    attendance.hear(attendance.join(judge.key, federation.enrolment(judge)), draining=True)
+    attendance.tick(100)
+    federation.machines = [each.machine for each in attendance.vote().enrolments]
+    assert has_committee(federation.roster(2)), "one judge has stopped the service"

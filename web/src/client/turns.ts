@@ -5,7 +5,8 @@
  */
 
 import type { Id } from "../base/bytes.ts";
-import { groupOf, type Machine, type Roster } from "../protocol/roster.ts";
+import { groupOf } from "../protocol/config.ts";
+import type { Machine, Roster } from "../protocol/roster.ts";
 import { shuffled } from "./chance.ts";
 
 /**

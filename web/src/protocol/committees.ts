@@ -3,7 +3,8 @@
 import { type Bytes, type Id, item, numbersIn } from "../base/bytes.ts";
 import { id, list, message, type Of, tuple } from "../base/codec.ts";
 import { expand } from "../base/hashing.ts";
-import { groupOf, type Lottery, type Machine, type Roster } from "./roster.ts";
+import { groupOf } from "./config.ts";
+import type { Lottery, Machine, Roster } from "./roster.ts";
 
 export const MAX_COMMITTEES = 3;
 const VIEWS = 3; // host A's, host B's and the dealers', each with judges of its own

@@ -1,6 +1,6 @@
 /** The configuration: what a federation's groups have agreed, and the root of all trust in it. */
 
-import { type Bytes, type Id, toHex } from "../base/bytes.ts";
+import { type Bytes, type Id, item, toHex } from "../base/bytes.ts";
 import {
   bytes,
   count,
@@ -111,7 +111,52 @@ export function openChain(known: Config, chain: Of<typeof Chain>): Config {
     throw new PeerFault("the groups signed another configuration");
   }
   if (!PROTOCOLS.includes(root.protocol)) throw new Outdated("this page is too old");
-  return openConfig(chain.config, hash);
+  const config = openConfig(chain.config, hash);
+  if (!isSound(config)) throw new PeerFault("the groups signed a configuration that is unsound");
+  return config;
+}
+
+/** What Python's `Config` demands, so that no amendment counts for one client and not the other. */
+function isSound({ registries, groups, formerGroups }: Config): boolean {
+  const distinct = [
+    registries.map(({ key }) => key),
+    registries.map(groupOf),
+    groups.map(({ name }) => name),
+    groups.map(({ key }) => key),
+    groups.flatMap(({ relayUrl }) => relayUrl || []),
+  ];
+  const every = [...groups, ...formerGroups];
+  const identity = every.filter(({ roles }) => roles.some(isOnIdentitySide));
+  const others = every.filter((group) => !identity.includes(group));
+  return (
+    !distinct.some(hasRepeats) &&
+    every.every(hasSoundUrls) &&
+    !others.some((one) => identity.some(({ name, key }) => name === one.name || key === one.key)) &&
+    !groups.some(({ name }) => name.includes("/")) &&
+    !groups.some(({ roles }) => roles.includes("issuer") && roles.includes("mirror"))
+  );
+}
+
+function hasSoundUrls({ roles, relayUrl, mirrorUrl }: Of<typeof Group>): boolean {
+  const isSoundFor = (role: Role, url: string) => !url || (roles.includes(role) && isUrl(url));
+  return isSoundFor("relay", relayUrl) && isSoundFor("mirror", mirrorUrl);
+}
+
+function isUrl(url: string): boolean {
+  const match = /^https?:\/\/(?:[\w.-]+|\[[0-9a-fA-F:.]+\])(?::(\d{1,5}))?(?:\/[\w.~-]+)*$/.exec(
+    url,
+  );
+  const port = Number(match?.[1] ?? 1);
+  return match !== null && port > 0 && port < 2 ** 16;
+}
+
+export function hasRepeats(values: readonly unknown[]): boolean {
+  return new Set(values).size !== values.length;
+}
+
+/** The one that invited its operator, and could have made that name up. */
+export function groupOf({ operator }: { readonly operator: string }): string {
+  return item(operator.split("/"), 0);
 }
 
 function follow(known: Config, encoded: Bytes) {

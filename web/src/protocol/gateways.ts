@@ -5,7 +5,8 @@
  */
 
 import type { Id } from "../base/bytes.ts";
-import { groupOf, type Machine, type Roster } from "./roster.ts";
+import { groupOf } from "./config.ts";
+import type { Machine, Roster } from "./roster.ts";
 
 /** 0 for each open gateway, and from 1 up for those that stand by. */
 export function placesInLine(roster: Roster): Map<Id, number> {

@@ -12,6 +12,8 @@ import {
   Chain,
   type Config,
   EPOCHS_PER_CONFIG,
+  groupOf,
+  hasRepeats,
   isOnIdentitySide,
   Name,
   openChain,
@@ -90,11 +92,6 @@ function believed(seatsByPair: number[]): number {
   return seatsByPair.reduce((sum, seats) => sum + Math.min(seats, most), 0);
 }
 
-/** The one that invited its operator, and could have made that name up. */
-export function groupOf({ operator }: { readonly operator: string }): string {
-  return item(operator.split("/"), 0);
-}
-
 /** Pairs, or single dealers, weighted by the smallest capacity of each, up to the median. */
 export class Lottery {
   readonly #entries: readonly (readonly Machine[])[];
@@ -143,7 +140,8 @@ export class Roster {
     checkCertificate(config, signed.certificate);
     const listing = wire.decode(Listing, signed.listing);
     checkListing(config, listing);
-    if (Math.floor(listing.epoch / EPOCHS_PER_CONFIG) !== config.previous.length) {
+    const place = listing.epoch - config.previous.length * EPOCHS_PER_CONFIG;
+    if (place <= 0 || place >= EPOCHS_PER_CONFIG) {
       throw new PeerFault("the roster's epoch belongs to another configuration");
     }
     const at = (position: number) => item(listing.machines, position);
@@ -333,8 +331,4 @@ function checkVolunteers(machines: readonly Machine[], positions: readonly numbe
   if (positions.some((position) => machines[position]?.role !== "volunteer")) {
     throw new PeerFault("the roster gives work to what is not a volunteer");
   }
-}
-
-function hasRepeats(values: readonly unknown[]): boolean {
-  return new Set(values).size !== values.length;
 }
