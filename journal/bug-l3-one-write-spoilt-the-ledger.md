@@ -15,7 +15,7 @@ A gateway could delete a charge, and an issuer a grant. The quota never applied.
 - The gate enforces the quota, by etcd's size.
 
 **Tests.** `bugs/ledger/test_one_bad_write.py`, `test_whole_federation.py`, `bugs/gateway/test_bad_record.py`, `bugs/federation/test_registry_port.py`, and `ledger/test_gate.py`.
-The last runs a fuzzer, `tests/support/ledger_fuzz.py`, under each of the five roles' certificates. With each of six rules of the gate taken out in turn, it failed each time.
+The last runs a fuzzer, `tests/support/ledger_fuzz.py`, under each of the five roles' certificates. With each of six rules of the gate taken out in turn, it failed each time. By hand, it passed 25,000 calls. A run of 75,000 was stopped for time in its fifth role, with no failure.
 
 **Cost.** A nonce has 16 bytes in place of 8. A token's record now shows the office, and any later gateway, which gateway opened each attempt; the replicas always saw that.
 Two gateways in one process wrote batches of 1,000 as fast as they could, to three replicas on seven busy cores. These are the medians and ranges of three alternating runs. "After" includes L1, L9 and the meter's new record.
