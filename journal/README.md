@@ -191,3 +191,7 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [N-trust-1: the proposer of an amendment could become two groups](bug-n-trust-1-a-proposer-became-two-groups.md): each group now checks its own keys before it signs.
 - [N-trust-2: the page took amendments that Python refused](bug-n-trust-2-the-page-took-unsound-amendments.md): both clients now check a signed configuration alike.
 - [N-trust-3: one judge of six can stop the service](bug-n-trust-3-one-judge-of-six.md): open.
+- [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly open.**
+- [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shuts a registry's door. **Open.**
+- [F5](bug-f5-one-invitation-many-links.md): one invitation holds any number of links. **Open.**
+- [D7](bug-d7-one-frame.md): one frame freezes a host. **Open.**

@@ -6,6 +6,7 @@ to the screen in everyday words, and to a file that `blindpair status` reads.
 
 import asyncio
 import contextlib
+import gc
 import math
 import socket
 import time
@@ -171,6 +172,7 @@ class _Lender:
                     await asyncio.sleep(_LOOK_EVERY_S)
                 else:
                     await self._work(Node(self._settings))
+                    gc.collect()  # or the next shift would freeze this one's seeds
         finally:
             self._count_bytes(at_least=0)
             self._live.console.print(f"Stopped. {self._usage}")

@@ -90,6 +90,7 @@ class Node:
         gc.freeze()  # or each full collection would stall a frame to walk the engine's scripts
         gc.set_threshold(_OBJECTS_PER_COLLECTION)
         async with contextlib.AsyncExitStack() as stack:
+            stack.callback(gc.unfreeze)  # or this node and its seeds would outlive a pause
             if listen := self._settings.listen:
                 serving = self.member.links.serve(listen, self._accept, self._switchboard.slots)
                 await stack.enter_async_context(serving)

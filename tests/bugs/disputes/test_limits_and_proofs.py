@@ -29,10 +29,9 @@ from tests.support.rig import Rig
 from tests.support.waiting import eventually
 
 
-@known_bug("D13", r"\d+ secrets and \d+ MB stay")
 def test_a_volunteer_that_pauses_keeps_nothing_of_its_shift(tmp_path: Path) -> None:
-    """`--hours` and `--monthly-gb` make a new node for each shift. `gc.freeze` has put the last one
-    beyond the collector, with its rosters, and the seeds and transcripts of its last attempts."""
+    """`--hours` and `--monthly-gb` make a new node for each shift. The last one must go, with its
+    rosters, and the seeds and transcripts of its last attempts."""
 
     async def shift() -> list[weakref.ref[object]]:
         async with LiveCommittee(tmp_path).running() as live:

@@ -1,0 +1,11 @@
+# D13, E4: a volunteer passes its memory limit, and leaked at each pause
+
+**The leak is fixed. The limit is open.**
+
+**How it showed.** With `--memory-mb 200` a volunteer took 227 MB at its advertised load, and 273 with its spare seats. And each pause for `--hours` or the data cap kept the whole node, with the seeds and transcripts of its last attempts: 21 MB after four answers.
+
+**Cause.** `volunteer/capacity.py` reckons 23 MB a seat, where a usual one peaks at 33. The leak came from `gc.freeze()`, which put each shift's node beyond the collector.
+
+**Fix.** A node unfreezes as it ends, and the command collects between shifts. It costs one collection at each pause. Larger figures for a seat would lower every volunteer's capacity, and were not tried.
+
+**Tests.** `tests/bugs/disputes/test_limits_and_proofs.py::test_a_volunteer_that_pauses_keeps_nothing_of_its_shift` passes. `tests/bugs/disputes/test_memory.py` is an expected failure.
