@@ -195,3 +195,4 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shuts a registry's door. **Open.**
 - [F5](bug-f5-one-invitation-many-links.md): one invitation holds any number of links. **Open.**
 - [D7](bug-d7-one-frame.md): one frame freezes a host. **Open.**
+- [N-clients-1: a saved launcher calls a former mirror](bug-n-clients-1-a-launcher-and-a-former-mirror.md): open.

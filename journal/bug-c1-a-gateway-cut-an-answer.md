@@ -12,3 +12,5 @@ No other value from a gateway, a relay or a host reaches the query. The Python c
 **Tests.** `bugs/clients/test_page.py::test_one_gateway_cannot_cut...`, in Chromium on a real network, and `web/test_page.py::test_only_the_asker_settles_for_a_shorter_answer`.
 
 **Cost.** On a slow network the asker must choose Short herself.
+
+**An independent review** read both clients for another way to end an answer early. It found none: only the whole padded length, authenticated by both hosts, counts as finished.

@@ -9,3 +9,5 @@
 **Tests.** `bugs/clients/test_page.py::test_a_cleared_question_cannot_be_brought_back`, and `web/test_screens.py::test_undo_brings_back...` in all three browsers.
 
 **Cost.** None.
+
+**An independent review** read the page's ways of clearing a question, and found none that keeps the old field.

@@ -4,12 +4,18 @@
 
 **Cause.** A new process kept only the secret of the draw, by way of the refused token. A new epoch draws other committees from the same secret.
 
-**Fix.** `client/offered.py` keeps the shortlist of an unanswered question, with its rosters, beside the wallet. That covers a failure as well as a refusal. The secret is now random.
-An answer erases the record, and the polling process erases the rest after ten minutes.
+**Fix.** The process that polls for a run of `ask` stays for ten minutes after a refusal or a failure, with the question's shortlist in memory. Before each question, a client asks its folder's other processes, by Unix sockets (`client/offered.py`).
+Those that ask the same at once draw by one secret, and so name the same committees while their rosters agree. An answer makes them all forget. The folder holds only links to the sockets, the same for a run that was answered.
 
-**Rejected.** Keeping the shortlist with the refused token would write nothing of the question. But that token is the next for *every* question, so three committees of a past epoch would shut the wallet for minutes.
+**Attempts that failed.**
 
-**Tests.** `test_asking_again_after_a_free_refusal...` and `test_runs_of_ask_share_three_committees...`, with real processes, in `tests/bugs/clients/test_credit.py`.
+- The first fix wrote the shortlist to a file, named by two bytes of a hash of the words. An independent review judged that worse than the bug. Whoever searched the device could confirm a guess at the question, and read which committees had heard it.
+  The file outlived its ten minutes if the device was switched off, as one may be in a hurry, and backups would keep it. The bug gave a colluding gateway three more draws for each run that a person chose to make.
+- No other file would do. A client that can tell the same words from others by its disk alone can be copied, and run on a guess.
+- Keeping the shortlist with the refused token, or for the whole wallet, writes nothing of the question. But it shows a gateway which questions are one person's, lets it steer them all to one committee, and shuts the wallet for minutes once the epoch is gone.
 
-**Cost.** The file's name is two bytes of a hash of the words, so whoever has the folder in those minutes can test a guess. Words that have had three committees in an epoch that is gone are refused until the ten minutes end,
-as they already were within one process. The page stores nothing, so a page that is opened again still draws anew, and so does a process that asks while another is still asking.
+**Tests.** `test_asking_again_after_a_free_refusal...` and `test_runs_of_ask_share_three_committees...`, with real processes, in `tests/bugs/clients/test_credit.py`. `test_processes_that_ask_at_once...` in `tests/client/test_question.py`.
+
+**Cost.** Words that have had three committees in an epoch that is gone are refused until the ten minutes end, as they already were within one process.
+
+**Still open.** A page that is opened again draws anew (`tests/bugs/clients/test_page.py::test_a_page_that_is_opened_again...`, an expected failure), and so does a client whose processes were killed. By the argument above, only a trace on the device could prevent that.

@@ -9,3 +9,5 @@
 **Test.** `bugs/clients/test_one_relay.py::test_a_replay_from_before_a_change_of_protocol_does_not_stop_the_client`.
 
 **Cost.** None.
+
+**An independent review** compared the test with its original, and found it as strict.

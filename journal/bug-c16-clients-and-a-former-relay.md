@@ -10,3 +10,5 @@ A client must still call the relays that it knows until it hears of the amendmen
 **Tests.** `bugs/clients/test_one_relay.py::test_a_relay_that_was_amended_away...`, and `test_a_session_leaves_a_relay...` in both clients.
 
 **Cost.** A relay that moves is asked for no roster until an amendment names its new URL. `client.toml` has lost `mirrors`.
+
+**An independent review** found that a saved launcher still calls a former mirror ([N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md)).

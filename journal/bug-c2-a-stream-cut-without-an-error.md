@@ -9,3 +9,5 @@
 **Tests.** `tests/bugs/clients/test_library_cut.py`: on a real network, and with an interrupt in the middle of a line.
 
 **Cost.** A later call cancels an earlier question that has not left yet, where it used to wait for its answer.
+
+**An independent review** read the numbering for a torn line that passes for another, and found none. It found that leaving a second try showed on the wire ([S3](bug-s3-only-the-padded-length.md)).

@@ -10,3 +10,5 @@ The Python relay still let a gateway choose any status from 400 to 499, and brow
 **Tests.** `bugs/clients/test_nginx_smuggling.py`, with stock nginx, in WebKit and in Chromium over TLS. `relay/test_relay.py::test_a_gateways_failure_is_told_apart`.
 
 **Cost.** Every poll passes through a Python relay, which carries about 19 questions a second. The peak of 300 thus needs about 16 relays. We did not measure what nginx's TLS saves.
+
+**An independent review** read the relay for anything but the body that a gateway can put in a response, and found only its choice among the relay's own few errors.

@@ -17,3 +17,5 @@ If only one relay answers, it and a lying gateway can still mark a question. Tho
 **Tests.** In `bugs/clients/`: `test_one_relay.py`, and `test_page.py::test_the_only_relay_cannot...` in Chromium. `client/test_client.py::test_the_only_relay_that_answers...`, `client/test_session.py`, `web/test/session.test.ts`, and two of `bugs/federation/test_one_group.py`.
 
 **Cost.** Clients fetch certificates and rosters twice as often. While only one relay answers, a question that starts a session leaves one poll later, and one asked just after an epoch has begun waits for the next refresh, which is at most 15 s away.
+
+**An independent review** read both clients for a relay that hangs, replays or withholds removals. It found no mark without a second party, and no poll that the wait for confirmation changes.

@@ -9,3 +9,5 @@
 **Tests.** `bugs/clients/test_page.py::test_one_relay_cannot_crash_the_page`, in Chromium, and `web/test/codec.test.ts`.
 
 **Cost.** One more pass over each message's headers.
+
+**An independent review** read the walk against MessagePack's types, and found no length that it leaves unbounded.

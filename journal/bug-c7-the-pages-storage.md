@@ -9,3 +9,5 @@
 **Tests.** `bugs/clients/test_page.py::test_a_full_storage_costs_one_credit_at_most` and `::test_two_tabs_never_hold_the_same_token`. Each comes in at a website if the page lets it, and otherwise through the launcher.
 
 **Cost.** The code is typed at every visit, and a visit that asks nothing wastes one credit, as was already so through the launcher.
+
+**An independent review** read the changed test and the page's start, and found no way left to storage.

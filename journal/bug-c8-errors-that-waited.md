@@ -9,3 +9,5 @@
 **Tests.** `tests/bugs/clients/test_hangs.py`.
 
 **Cost.** A relay sees when `serve` stops on an error, as it does when `serve` is stopped by hand.
+
+**An independent review** read `serve` and the polling process for an error that still waits, and found none.

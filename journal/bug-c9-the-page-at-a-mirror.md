@@ -10,3 +10,5 @@ A mirror can still serve a look-alike, as any phishing site can. The registries'
 **Tests.** `bugs/clients/test_page.py::test_a_mirrors_address_opens_no_page_that_takes_a_code`, and `web/test_launcher.py::test_nothing_takes_a_code_at_a_website` in all three browsers. Every other browser test now comes through the launcher.
 
 **Cost.** Whoever cannot open a saved file cannot use the page. That probably includes every iPhone; we tested no phone. "Remember me" and the helpline in the address are gone.
+
+**An independent review** read the mirror's headers, the launcher and the page's start, and found no way in at a web address.

@@ -17,3 +17,12 @@ A TLS caller that never reads a 500 kB reply now costs 142 kB, and it cost 1,452
 **Tests.** `bugs/federation/test_http_ports.py`, and two in `net/test_http.py`.
 
 **Cost.** A download of 500 kB over TLS takes 2.6 ms of processor time, both ends together, and it took 1.3 ms.
+
+**An independent review** found two holes, and closed them (two tests in `net/test_http.py`).
+
+- A caller could send 32 requests with long headers behind one whose reply it never read. That cost 5.7 MB for each connection, or 23 GB for one address. A caller with two requests waiting is now dropped.
+- The new accept loop spun on a whole core when no descriptor was free. It now pauses.
+
+**Still open.** With long headers a connection cost up to 0.7 MB afterwards, so one address can take some 3 GB. `test_one_address_cannot_take_a_small_servers_memory` is an expected failure.
+A lower limit for an address would shut out those behind a phone network's. The cure is one budget of bytes for each address, which aiohttp's parser does not report.
+Behind nginx, by reading, all callers share one address's 4,096 places, and nginx counts each IPv6 address by itself.

@@ -11,4 +11,12 @@ last of the padding, since a next question or a missing retry would show the sam
 
 **Cost.** An answer of an odd length ends up to 49 tokens later, and can fail or need another committee in its padding. Prompts of over 704 bytes get up to 100 fewer tokens by default.
 
-**Not covered.** What a program does on seeing part of an answer is its own. `serve` reports success if an answer fails after its `stop`, so the lack of a retry can tell a gateway that the stop had come.
+**Not covered.** What a program does on seeing part of an answer is its own.
+
+**An independent review** found three more ways for a gateway that hands over one token a poll to learn of an answer's text, and closed them.
+
+- `serve` reported success if an answer failed after its `stop`, so a missing retry showed that the stop had come. It now reports the failure, which costs an answer that the program could have used.
+- A program that hung up on a stream, say at a marker of its own, ended the fetches at that very token. `serve` now fetches the rest of any stream that it has begun to show.
+- The library did the same on a second try that needed no new attempt.
+
+The tests are `test_a_failure_is_reported_alike...` and `test_a_program_that_hangs_up...` in `tests/client/test_endpoint.py`, and `test_a_reader_that_leaves_a_second_try...` in `tests/bugs/clients/test_library_cut.py`.

@@ -26,6 +26,7 @@ from blindpair.client.mirror import Mirror, follow
 from blindpair.client.poller import Poller
 from blindpair.client.question import Question
 from blindpair.client.settings import WALLET_FILE, Settings
+from blindpair.client.shortlist import Shortlist
 from blindpair.client.wallet import Wallet
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
@@ -126,7 +127,8 @@ class Client:
         await self.mirror.require_fresh()
         model = model_card(self.mirror.config.rules)
         query = Query(model, prompt, seed, max_tokens, expected, temperature)
-        question = self._question_for(query, 2 if second_opinion else 1)
+        shortlist = await self.wallet.offered.shortlist(query, self.mirror.roster)
+        question = self._question_for(query, shortlist, 2 if second_opinion else 1)
         try:
             question.begin(await self._take_credits(question.credits_needed), time.monotonic())
             async with contextlib.aclosing(self._follow(question, on_progress)) as pieces:
@@ -136,13 +138,12 @@ class Client:
             if question.can_continue:
                 self._unanswered.append(question)
             if question.is_answered:
-                self.wallet.offered.forget(query)
+                await self.wallet.offered.forget(query)
             else:
                 self.wallet.offered.keep(query, question.shortlist)
 
-    def _question_for(self, query: Query, opinions: int) -> Question:
+    def _question_for(self, query: Query, shortlist: Shortlist, opinions: int) -> Question:
         """An unanswered one, which nobody else gets meanwhile, or else a new one."""
-        shortlist = self.wallet.offered.shortlist(query, self.mirror.roster)
         for question in self._unanswered:
             if (question.query, question.opinions) == (query, opinions):
                 self._unanswered.remove(question)

@@ -37,22 +37,26 @@ class _Server:
     async def serve(self, loaded: settings.Settings) -> None:
         reader, self._writer = await asyncio.open_connection(sock=socket.socket(fileno=os.dup(0)))
         try:
-            async with connect(loaded, self._tell_of_wait) as client:
-                self._say(Result())
-                line = await _read_line(reader)
-                while line:
-                    self._has_left = False
-                    self._number, wish = msgspec.json.decode(line, type=tuple[int, Wish | None])
-                    work = asyncio.create_task(
-                        self._answer(client, wish) if wish else _idle(client)
-                    )
-                    line = await _read_line(reader)
-                    if not self._has_left:
-                        work.cancel()  # A question must not set off after its asker has gone.
-                    await asyncio.wait([work])
-            await client.wallet.offered.erase_in_time()
+            # The sharing outlasts the polls, which must not show that a question went unanswered.
+            async with contextlib.AsyncExitStack() as sharing:
+                async with connect(loaded, self._tell_of_wait) as client:
+                    await sharing.enter_async_context(client.wallet.offered.shared())
+                    self._say(Result())
+                    await self._obey(client, reader)
+                await client.wallet.offered.outlive()
         except BlindpairError as error:
             self._say(Result.of(error))
+
+    async def _obey(self, client: Client, reader: asyncio.StreamReader) -> None:
+        line = await _read_line(reader)
+        while line:
+            self._has_left = False
+            self._number, wish = msgspec.json.decode(line, type=tuple[int, Wish | None])
+            work = asyncio.create_task(self._answer(client, wish) if wish else _idle(client))
+            line = await _read_line(reader)
+            if not self._has_left:
+                work.cancel()  # A question must not set off after its asker has gone.
+            await asyncio.wait([work])
 
     async def _answer(self, client: Client, wish: Wish) -> None:
         options = msgspec.structs.asdict(wish)
@@ -61,6 +65,7 @@ class _Server:
             if min_crowd:
                 await client.wait_for_anonymity_set(min_crowd, self._tell, patience_s)
             async for piece in client.ask(**options, on_progress=self._tell):
+                self._has_left = True  # A second try may go on with no new attempt.
                 self._say(piece.text)
             self._say(Result())
         except BlindpairError as error:

@@ -52,6 +52,7 @@ class Endpoint:
         """`rules` gives those in force, since an amendment may change the model."""
         self._client, self._rules = client, rules
         self._room = asyncio.Semaphore(ASKS_AT_ONCE)
+        self._under_way: set[asyncio.Task[web.StreamResponse]] = set()
 
     @contextlib.asynccontextmanager
     async def listen(self, port: int) -> AsyncIterator[str]:
@@ -66,17 +67,32 @@ class Endpoint:
             yield f"http://{_LOOPBACK}:{runner.addresses[0][1]}/v1"
         finally:
             await runner.cleanup()
+            for work in self._under_way:
+                work.cancel()
+            await asyncio.gather(*self._under_way, return_exceptions=True)
 
     async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
+        """A program may hang up at something that it has read. The rest is fetched all the same."""
+        shown = asyncio.Event()
+        work = asyncio.create_task(self._respond(request, shown))
+        self._under_way.add(work)
+        work.add_done_callback(self._under_way.discard)
         try:
-            return await self._route(request)
+            return await asyncio.shield(work)
+        finally:
+            if not shown.is_set():
+                work.cancel()
+
+    async def _respond(self, request: web.BaseRequest, shown: asyncio.Event) -> web.StreamResponse:
+        try:
+            return await self._route(request, shown)
         except BlindpairError as error:
             return _failure(error)
         except Exception as bug:
             log_bug(bug)
             return _reply(HTTPStatus.INTERNAL_SERVER_ERROR, "bug", "internal error")
 
-    async def _route(self, request: web.BaseRequest) -> web.StreamResponse:
+    async def _route(self, request: web.BaseRequest, shown: asyncio.Event) -> web.StreamResponse:
         name = self._rules().model_name
         model = {"id": name, "object": "model", "created": 0, "owned_by": "blindpair"}
         pages = {"/v1/models": {"object": "list", "data": [model]}, f"/v1/models/{name}": model}
@@ -93,26 +109,25 @@ class Endpoint:
             completion = Completion(body, self._rules(), time.time(), is_chat=_PATHS[request.path])
             async with contextlib.aclosing(self._ask(completion)) as texts:
                 if completion.is_streamed:
-                    return await _stream(request, completion, texts)
+                    return await _stream(request, completion, texts, shown)
                 return web.json_response(completion.whole("".join([it async for it in texts])))
 
     async def _ask(self, it: Completion) -> AsyncGenerator[str, None]:
-        """What follows a stop is fetched all the same, or the gateway would learn where it was."""
+        """What follows a stop is fetched all the same, or the gateway would learn where it was.
+
+        A failure there is reported like any other, since a retry that did not come would tell too.
+        """
         pieces = self._client.ask(
             it.prompt, seed=it.seed, max_tokens=it.max_tokens, temperature=it.temperature
         )
         async with contextlib.aclosing(pieces):
-            try:
-                async for piece in pieces:
-                    it.has_ended = piece.has_ended
-                    yield it.take(piece.text)
-            except BlindpairError:
-                if not it.is_stopped:
-                    raise
+            async for piece in pieces:
+                it.has_ended = piece.has_ended
+                yield it.take(piece.text)
 
 
 async def serve(settings: Settings, port: int, say_ready: Callable[[str], None]) -> None:
-    async with connect(settings, batch=BATCH_MAX) as client:
+    async with connect(settings, batch=BATCH_MAX) as client, client.wallet.offered.shared():
         await client.wallet.top_up(client.mirror.roster)
         endpoint = Endpoint(client, lambda: client.mirror.config.rules)
         try:
@@ -138,12 +153,18 @@ async def _read_body(request: web.BaseRequest) -> bytes:
         return await request.clone(client_max_size=_BODY_MAX_BYTES).read()
     except web.HTTPRequestEntityTooLarge:
         raise BadInput("the request is far too long for this model") from None
+    except ConnectionError:
+        raise BadInput("the request was cut short") from None
 
 
 async def _stream(
-    request: web.BaseRequest, completion: Completion, texts: AsyncIterator[str]
+    request: web.BaseRequest,
+    completion: Completion,
+    texts: AsyncIterator[str],
+    shown: asyncio.Event,
 ) -> web.StreamResponse:
     first = await anext(texts)  # before the status goes out, so that a refusal can be a 429
+    shown.set()
     response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
 
     async def send(*events: Json) -> None:
@@ -160,6 +181,9 @@ async def _stream(
             await response.write(b"data: [DONE]\n\n")
         except BlindpairError as error:
             await send(_error(HTTPStatus.BAD_GATEWAY, "failed", str(error)))
+    with contextlib.suppress(BlindpairError):
+        async for _ in texts:  # if the program has hung up
+            pass
     return response
 
 

@@ -1,140 +1,184 @@
 """The shortlists of a member's unanswered questions, so that asking again names no more committees.
 
-Each run of `blindpair ask` is a new process, so they are kept on disk too, for as long as they
-count. A file holds committees and times. Its name is two bytes of a hash of the question: too few
-to find the words from, though whoever has the folder in those minutes could test a guess.
+They are kept in memory alone. Whatever tells the same words from others can also test a guess at
+them, so no form of it is safe on a disk that may be searched. Each run of `blindpair ask` leaves a
+process that polls on, and the next run asks that one, by a socket that only this user can reach.
 """
 
 import asyncio
 import contextlib
 import os
+import tempfile
 import time
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
 from pathlib import Path
 
-from blindpair.base.codec import Count, Decoder, Message, encode
-from blindpair.base.errors import BlindpairError
+from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
+from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.client.attempt import Query
-from blindpair.client.shortlist import MEMORY_S, Choice, Shortlist
-from blindpair.net.folder import write_atomically
+from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Roster, SignedRoster
 
-_TAG_BYTES = 2
-_IN_MEMORY_MAX = 4096
+_HELD_MAX = 4096
+_REPLY_TIMEOUT_S = 2.0
+_LOOK_EVERY_S = 1.0
+
+
+class _Call(Message):
+    name: Bytes32
+    is_answered: bool = False
 
 
 class _Named(Message):
     committee: Committee
-    roster: str  # the name of its file, which all questions share
-    at_s: Count  # Unix time
+    config: Config
+    signed: SignedRoster  # A committee is of use only with this, which the relays may have dropped.
+    age_s: Count
 
 
 class _Record(Message):
     secret: bytes
+    begun_at_s: float
     named: tuple[_Named, ...]
 
 
-class _SavedRoster(Message):
-    config: Config
-    signed: SignedRoster
-
-
+_decode_call: Decoder[_Call] = Decoder(_Call)
 _decode_record: Decoder[_Record] = Decoder(_Record)
-_decode_roster: Decoder[_SavedRoster] = Decoder(_SavedRoster)
+
+
+@dataclass(repr=False)
+class _Held:
+    """Its times are Unix times, which go on while a device sleeps."""
+
+    shortlist: Shortlist
+    begun_at_s: float
+    tried_at_s: float
 
 
 class Offered:
-    """By prompt and model: another seed or length is the same question. `salt` is the member's."""
+    """By prompt and model: another seed or length is the same question.
 
-    def __init__(self, folder: Path | None, salt: bytes) -> None:
-        self._folder, self._salt = folder, salt
-        self._shortlists: dict[bytes, Shortlist] = {}  # oldest first
+    `folder` has a link to the socket of each process that shares.
+    """
 
-    def shortlist(self, query: Query, roster: Roster) -> Shortlist:
-        """The one that these words have, or else a new one."""
-        self._sweep()
-        name = self._name(query)
-        found = self._load(name) or self._shortlists.get(name) or Shortlist(roster, os.urandom(32))
-        self._hold(name, found)
-        return found
+    def __init__(self, folder: Path | None) -> None:
+        self._folder = folder
+        self._link: Path | None = None  # our own
+        self._held: dict[bytes, _Held] = {}  # oldest first
+
+    async def shortlist(self, query: Query, roster: Roster) -> Shortlist:
+        """The one that these words have, in any process, or else a new one."""
+        known = self._held.get(name := _name(query))
+        # Held before we call, so that of two processes that start together one finds the other.
+        held = self._hold(name, known.shortlist if known else Shortlist(roster, os.urandom(32)))
+        for reply in await self._call_others(_Call(name)):
+            with contextlib.suppress(BlindpairError):  # It has none, or ended in mid-reply.
+                _merge(held, _decode_record(reply))
+        return held.shortlist
 
     def keep(self, query: Query, shortlist: Shortlist) -> None:
-        """After a try that gave no answer. Raises `OSError` if the folder cannot be written."""
-        self._hold(name := self._name(query), shortlist)
-        if self._folder and shortlist.named:
-            self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            named = tuple(_saved(choice, self._folder) for choice in shortlist.named)
-            record = encode(_Record(shortlist.secret, named))
-            write_atomically(self._folder / _tag(name), record, durable=False)
+        """After a try that gave no answer."""
+        if shortlist.named:
+            self._hold(_name(query), shortlist)
 
-    def forget(self, query: Query) -> None:
-        self._shortlists.pop(name := self._name(query), None)
-        if self._folder:
-            (self._folder / _tag(name)).unlink(missing_ok=True)
+    async def forget(self, query: Query) -> None:
+        self._held.pop(name := _name(query), None)
+        await self._call_others(_Call(name, is_answered=True))
 
-    async def erase_in_time(self) -> None:
-        """Wait until what is on disk now has ceased to count, and erase it."""
-        await asyncio.sleep(self._sweep())
-        self._sweep()
+    @contextlib.asynccontextmanager
+    async def shared(self) -> AsyncIterator[None]:
+        """Reply to the member's other processes while the block runs."""
+        assert self._folder
+        self._link = self._folder / os.urandom(8).hex()
+        with contextlib.ExitStack() as stack:
+            try:
+                self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+                # Not in `folder` itself, since the path of a socket may have only 104 bytes.
+                path = Path(stack.enter_context(tempfile.TemporaryDirectory()), "socket")
+                stack.callback((await asyncio.start_unix_server(self._reply, path)).close)
+                self._link.symlink_to(path)
+            except OSError as error:
+                raise Unavailable(f"the client's folder cannot be used: {error}") from None
+            stack.callback(self._link.unlink, missing_ok=True)
+            yield
 
-    def _name(self, query: Query) -> bytes:
-        return digest("offered", self._salt, query.model.digest, query.prompt.encode())
+    async def outlive(self) -> None:
+        """Wait until no committee that we know of counts any longer."""
+        while any(_counts(held) and held.shortlist.named for held in self._held.values()):  # noqa: ASYNC110
+            await asyncio.sleep(_LOOK_EVERY_S)
 
-    def _hold(self, name: bytes, shortlist: Shortlist) -> None:
-        self._shortlists.pop(name, None)
-        self._shortlists[name] = shortlist
-        if len(self._shortlists) > _IN_MEMORY_MAX:
-            del self._shortlists[next(iter(self._shortlists))]
+    def _hold(self, name: bytes, shortlist: Shortlist) -> _Held:
+        known, now_s = self._held.pop(name, None), time.time()
+        self._held[name] = _Held(shortlist, known.begun_at_s if known else now_s, now_s)
+        if len(self._held) > _HELD_MAX:
+            del self._held[next(iter(self._held))]
+        return self._held[name]
 
-    def _load(self, name: bytes) -> Shortlist | None:
-        """Unless this process knows as much. A file that a power cut has damaged is passed over."""
-        if not self._folder:
-            return None
-        with contextlib.suppress(FileNotFoundError, BlindpairError):
-            record = _decode_record((self._folder / _tag(name)).read_bytes())
-            known = self._shortlists.get(name)
-            if not known or (
-                record.secret == known.secret and len(record.named) > len(known.named)
-            ):
-                return _restored(record, self._folder)
-        return None
+    async def _reply(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError, BlindpairError):
+            call = _decode_call(await reader.read())
+            if call.is_answered:
+                self._held.pop(call.name, None)
+            elif (held := self._held.get(call.name)) and _counts(held):
+                writer.write(encode(_record_of(held)))
 
-    def _sweep(self) -> float:
-        """Erase the files that no longer count. Returns for how long the newest still does."""
-        longest_s = 0.0
-        for path in self._folder.glob("*") if self._folder else ():
-            with contextlib.suppress(FileNotFoundError):  # another process was quicker
-                left_s = path.stat().st_mtime + MEMORY_S - time.time()
-                if left_s <= 0:
-                    path.unlink()
-                longest_s = max(longest_s, left_s)
-        return min(longest_s, MEMORY_S) + 1 if longest_s else 0
+    async def _call_others(self, call: _Call) -> list[bytes]:
+        links = self._folder.glob("*") if self._folder else ()
+        return await asyncio.gather(*(_call(link, call) for link in links if link != self._link))
 
 
-def _tag(name: bytes) -> str:
-    return name[:_TAG_BYTES].hex()
+async def _call(link: Path, call: _Call) -> bytes:
+    """Nothing, if that process has gone or is stuck."""
+    with contextlib.suppress(OSError):
+        async with asyncio.timeout(_REPLY_TIMEOUT_S):
+            reader, writer = await _open(link)
+            with contextlib.closing(writer):
+                writer.write(encode(call))
+                writer.write_eof()
+                return await reader.read()
+    return b""
 
 
-def _saved(choice: Choice, folder: Path) -> _Named:
-    """A committee is of use only with its roster, which the relays may no longer have."""
-    roster = choice.roster
-    path = folder / f"roster-{roster.epoch}-{roster.version}"
-    try:
-        os.utime(path)
-    except FileNotFoundError:
-        write_atomically(path, encode(_SavedRoster(roster.config, roster.signed)))
-    age_s = time.monotonic() - choice.named_at_s
-    return _Named(choice.committee, path.name, int(time.time() - age_s) + 1)
+async def _open(link: Path) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+    """Raises `OSError`, and clears away what a killed process has left."""
+    path = link.readlink()  # noqa: ASYNC240
+    with contextlib.suppress(FileNotFoundError):
+        # After a restart, another user could make a folder of the name that ours had.
+        if path.parent.lstat().st_uid == os.getuid():
+            with contextlib.suppress(ConnectionRefusedError):
+                return await asyncio.open_unix_connection(path)
+            path.unlink()
+            path.parent.rmdir()
+    link.unlink()  # noqa: ASYNC240
+    raise FileNotFoundError(path)
 
 
-def _restored(record: _Record, folder: Path) -> Shortlist:
-    rosters, choices = dict[str, Roster](), list[Choice]()
-    for place, named in enumerate(record.named):
-        if named.roster not in rosters:
-            saved = _decode_roster((folder / named.roster).read_bytes())
-            rosters[named.roster] = Roster(saved.config, saved.signed)
-        named_at_s = time.monotonic() - max(0, time.time() - named.at_s)
-        choices.append(Choice(place, named.committee, rosters[named.roster], named_at_s))
-    return Shortlist(choices[-1].roster, record.secret, choices)
+def _name(query: Query) -> bytes:
+    return digest("offered", query.model.digest, query.prompt.encode())
+
+
+def _counts(held: _Held) -> bool:
+    return time.time() - held.tried_at_s < MEMORY_S
+
+
+def _record_of(held: _Held) -> _Record:
+    named = (
+        _Named(each.committee, each.roster.config, each.roster.signed, int(age_s))
+        for each in held.shortlist.named
+        if (age_s := max(0.0, time.monotonic() - each.named_at_s)) < MEMORY_S
+    )
+    return _Record(held.shortlist.secret, held.begun_at_s, tuple(named))
+
+
+def _merge(held: _Held, record: _Record) -> None:
+    """All draw by the oldest secret, so those that ask at once go on to the same committees."""
+    if record.begun_at_s < held.begun_at_s:
+        held.shortlist.secret, held.begun_at_s = record.secret, record.begun_at_s
+    for named in record.named:
+        if all(named.committee != each.committee for each in held.shortlist.named):
+            roster = Roster(named.config, named.signed)
+            held.shortlist.include(named.committee, roster, time.monotonic() - named.age_s)

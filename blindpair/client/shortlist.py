@@ -10,7 +10,7 @@ get by refusing.
 """
 
 import copy
-from collections.abc import Sequence, Set
+from collections.abc import Set
 from dataclasses import dataclass
 
 from blindpair.base.errors import Unavailable
@@ -39,9 +39,9 @@ class Choice:
 
 
 class Shortlist:
-    def __init__(self, roster: Roster, secret: bytes, named: Sequence[Choice] = ()) -> None:
+    def __init__(self, roster: Roster, secret: bytes) -> None:
         self.secret = secret
-        self.named = list(named)
+        self.named = list[Choice]()
         self._successor: Roster | None = None  # the newest roster, if that is of another model
         # A copy, since removals that a gateway gave to this question would mark the client's next.
         self.roster = copy.copy(roster)
@@ -58,6 +58,12 @@ class Shortlist:
             self.roster, self._successor = copy.copy(roster), None
         elif roster.epoch == self.roster.epoch:
             self.roster.amend(roster.signed.certificate)
+
+    def include(self, committee: Committee, roster: Roster, named_at_s: float) -> None:
+        """Count a committee that another process has named for the same question."""
+        self.follow(roster)
+        roster = self.roster if roster.epoch == self.roster.epoch else roster
+        self.named.append(Choice(len(self.named), committee, roster, named_at_s))
 
     def choose(self, place: int, avoided: Set[str], now_s: float) -> Choice | None:
         """The first from `place` on that has none of the `avoided` operators, going round."""

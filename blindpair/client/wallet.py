@@ -118,7 +118,7 @@ class Wallet:
         self._batch = batch
         self._on_wait = on_wait
         self._purse = Purse(path)
-        self.offered = Offered(path and path.with_suffix(".offered"), code.encode())
+        self.offered = Offered(path and path.with_suffix(".offered"))
 
     async def count(self) -> int:
         return len(self._purse.read().credits)

@@ -43,6 +43,7 @@ _HEADERS_MAX = 48
 _UNAVAILABLE_RETRY_S = 2.0
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
 _ACCEPTS_PER_TURN = 100
+_ACCEPT_AGAIN_S = 0.1
 
 BURST_EVERY_S = 0.01
 _BUSY_SHARE = 0.15  # of a core; with less, a nap would gather too little to be worth its delay
@@ -142,7 +143,7 @@ async def serve_on(
 ) -> AsyncIterator[None]:
     server, loop = _Server(routes, limits or Limits(), tls), asyncio.get_running_loop()
     listener.setblocking(False)
-    loop.add_reader(listener, server.answer, listener)
+    server.listen(listener)
     sweeper = asyncio.create_task(server.sweep())
     try:
         yield
@@ -158,6 +159,21 @@ class _Connection:
     source: int  # a hash, the same for all of one caller's addresses
     deadline_s: float
     abort: Callable[[], None]
+
+
+class _OneAtATime(web.RequestHandler):
+    """Drops a caller whose requests pile up unanswered. No browser, relay or proxy of ours does so.
+
+    aiohttp would queue 32, which can hold megabytes, and has no setting for this. `test_http.py`
+    fails if an upgrade moves these private names.
+    """
+
+    __slots__ = ()
+
+    def data_received(self, data: bytes) -> None:
+        super().data_received(data)
+        if len(self._messages) > 1 and self.transport:
+            self.transport.abort()
 
 
 class _Server(web.Server):
@@ -187,11 +203,20 @@ class _Server(web.Server):
         self._greediest = 0  # It may have been overtaken since the last sweep.
         self._handshakes: set[asyncio.Task[None]] = set()
 
-    def answer(self, listener: socket.socket) -> None:
-        with suppress(OSError):  # nobody else is waiting, or no descriptor is free
+    def listen(self, listener: socket.socket) -> None:
+        if listener.fileno() >= 0:  # or it was closed during a pause
+            self._loop.add_reader(listener, self._accept, listener)
+
+    def _accept(self, listener: socket.socket) -> None:
+        try:
             for _ in range(_ACCEPTS_PER_TURN):
                 caller, (host, *_port) = listener.accept()
                 self._admit(caller, _source_of(host))
+        except (BlockingIOError, ConnectionAbortedError):
+            return
+        except OSError:  # No descriptor is free. The caller still waits, so we would spin.
+            self._loop.remove_reader(listener)
+            self._loop.call_later(_ACCEPT_AGAIN_S, self.listen, listener)
 
     def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
         super().connection_made(handler, transport)
@@ -230,7 +255,8 @@ class _Server(web.Server):
             return
         if is_full:
             self._cut_off(next(iter(self._by_source[self._greediest])))
-        handler, deadline_s = self(), self._loop.time() + self.limits.step_s
+        handler = _OneAtATime(self, loop=self._loop, **self._kwargs)
+        deadline_s = self._loop.time() + self.limits.step_s
         self._open[handler] = _Connection(source, deadline_s, partial(_shut, caller))
         self._by_source.setdefault(source, {})[handler] = None
         self._greediest = max(self._greediest, source, key=self._held_by)

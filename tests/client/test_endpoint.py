@@ -26,6 +26,7 @@ from blindpair.model import catalogue, reference
 from blindpair.protocol.config import Rules
 from blindpair_lab.local.processes import die_with
 from tests.support.network import COMMAND, LocalNetwork
+from tests.support.waiting import eventually
 
 # The package warns that plain completions are old, and we offer them all the same.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -107,6 +108,7 @@ class Script:
         self.steps: list[str | BlindpairError | asyncio.Event] = ["ab", "c"]
         self.asked: list[tuple[str, int, int]] = []
         self.url = ""
+        self.ends: list[str] = []
 
     @property
     def api(self) -> openai.AsyncOpenAI:
@@ -117,13 +119,18 @@ class Script:
     ) -> AsyncIterator[Piece]:
         assert temperature == 1
         self.asked.append((prompt, seed, max_tokens))
-        for step in self.steps:
-            if isinstance(step, BlindpairError):
-                raise step
-            if isinstance(step, asyncio.Event):
-                await step.wait()
-            else:
-                yield Piece(0, len(step), step)
+        try:
+            for step in self.steps:
+                if isinstance(step, BlindpairError):
+                    raise step
+                if isinstance(step, asyncio.Event):
+                    await step.wait()
+                else:
+                    yield Piece(0, len(step), step)
+        except (asyncio.CancelledError, GeneratorExit):
+            self.ends.append("dropped")
+            raise
+        self.ends.append("fetched")
 
 
 @pytest.fixture
@@ -167,7 +174,39 @@ async def test_the_answer_is_fetched_past_a_stop_and_may_then_fail(script: Scrip
     rest = asyncio.ensure_future(anext(stream))
     assert not (await asyncio.wait([rest], timeout=0.2))[0]
     fetched.set()
-    assert (await rest).choices[0].finish_reason == "stop"
+    with pytest.raises(openai.APIError, match="lost"):  # just as it would before the stop
+        await rest
+
+
+@pytest.mark.parametrize("text", ["a..b", "a.b."])
+async def test_a_failure_is_reported_alike_before_and_after_a_stop(
+    script: Script, text: str
+) -> None:
+    """Otherwise a gateway would learn from the program's retry whether the stop had come."""
+    script.steps = [text, Failed("lost")]
+    with pytest.raises(openai.InternalServerError, match="lost"):
+        await script.api.completions.create(model="tiny", prompt="Hi", stop="..")
+
+
+@pytest.mark.parametrize(("shown", "end"), [("", "dropped"), ("a.", "fetched")])
+async def test_a_program_that_hangs_up_shows_nobody_how_far_it_had_read(
+    script: Script, shown: str, end: str
+) -> None:
+    """One that has read nothing has nothing to give away, and its question must not set off."""
+    script.steps = [*shown, more := asyncio.Event(), "b", "c", "d"]
+    address = urlsplit(script.url)
+    reader, writer = await asyncio.open_connection(address.hostname, address.port)
+    body = b'{"prompt": "Hi", "stream": true}'
+    writer.write(b"POST /v1/completions HTTP/1.1\r\nHost: localhost\r\n")
+    writer.write(b"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n" % len(body) + body)
+    await (reader.readuntil(b'"text":"."') if shown else eventually(lambda: script.asked))
+    writer.write_eof()
+    await reader.read()  # The endpoint has noticed.
+    writer.close()
+    await asyncio.sleep(0.05)
+    more.set()
+    await eventually(lambda: script.ends)
+    assert script.ends == [end]
 
 
 _TEXTS = st.text("ab", max_size=4)

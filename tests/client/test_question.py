@@ -1,6 +1,8 @@
 """The client's core, on a made-up clock, against gateways that lie."""
 
 import asyncio
+import contextlib
+import itertools
 import math
 import os
 import time
@@ -377,18 +379,18 @@ def test_a_refusal_that_no_committee_would_mend_moves_nothing(world: World, tric
     assert len(fisher.offered) == 1
 
 
-def test_a_new_process_that_asks_again_after_a_refusal_names_the_same_committees(
+async def test_a_new_process_that_asks_again_after_a_refusal_names_the_same_committees(
     world: World, tmp_path: Path
 ) -> None:
     fisher, wallet = Fisher(tricks=("says UNAVAILABLE", "says BUSY", "offers")), list[Credit]()
-    for _ in range(20):
-        person = Person(world)
-        person.returned, person.now_s = wallet, int(time.monotonic())
-        person.shortlist = (offered := Offered(tmp_path, b"code")).shortlist(
-            person.query, person.roster
-        )
-        assert isinstance(person.ask(fisher.say), Refused)
-        offered.keep(person.query, person.shortlist)
+    async with contextlib.AsyncExitStack() as processes:
+        for _ in range(20):
+            person, offered = Person(world), Offered(tmp_path)
+            await processes.enter_async_context(offered.shared())
+            person.returned, person.now_s = wallet, int(time.monotonic())
+            person.shortlist = await offered.shortlist(person.query, person.roster)
+            assert isinstance(person.ask(fisher.say), Refused)
+            offered.keep(person.query, person.shortlist)
     assert len(fisher.offered) == 3
 
 
@@ -539,18 +541,35 @@ def test_a_second_try_that_is_cancelled_before_it_leaves_keeps_its_token(world: 
     assert person.drawn == person.honest.charges == 1
 
 
-def test_what_was_offered_is_erased_once_it_is_answered_or_has_ceased_to_count(
+async def test_what_was_offered_is_erased_once_it_is_answered_or_has_ceased_to_count(
+    world: World, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    offered, query = Offered(tmp_path), Query(world.model, "why", 1, 300)
+    async with offered.shared():
+        shortlist = await offered.shortlist(query, world.roster)
+        shortlist.choose(0, set(), time.monotonic())
+        offered.keep(query, shortlist)
+        assert (await Offered(tmp_path).shortlist(query, world.roster)).named
+        await Offered(tmp_path).forget(query)
+        assert not (await Offered(tmp_path).shortlist(query, world.roster)).named
+        offered.keep(query, shortlist)
+        outliving = asyncio.create_task(offered.outlive())
+        assert not (await asyncio.wait([outliving], timeout=0.1))[0]
+        woken_at_s = time.time() + MEMORY_S  # from a sleep, which stops the monotonic clock
+        monkeypatch.setattr(time, "time", lambda: woken_at_s)
+        assert not (await Offered(tmp_path).shortlist(query, world.roster)).named
+        await outliving
+    assert not [*tmp_path.iterdir()]  # noqa: ASYNC240
+
+
+async def test_processes_that_ask_at_once_draw_the_same_committees(
     world: World, tmp_path: Path
 ) -> None:
-    offered, query = Offered(tmp_path, b"code"), Query(world.model, "why", 1, 300)
-    shortlist = offered.shortlist(query, world.roster)
-    shortlist.choose(0, set(), time.monotonic())
-    offered.keep(query, shortlist)
-    assert Offered(tmp_path, b"code").shortlist(query, world.roster).named
-    offered.forget(query)
-    assert not Offered(tmp_path, b"code").shortlist(query, world.roster).named
-    offered.keep(query, shortlist)
-    for path in tmp_path.iterdir():
-        os.utime(path, (0, time.time() - MEMORY_S + 0.1))
-    asyncio.run(offered.erase_in_time())
-    assert not [*tmp_path.iterdir()]
+    one, other, query = Offered(tmp_path), Offered(tmp_path), Query(world.model, "why", 1, 300)
+    (tmp_path / "killed").symlink_to(tmp_path / "gone" / "socket")
+    async with one.shared(), other.shared():
+        both = await asyncio.gather(*(each.shortlist(query, world.roster) for each in (one, other)))
+    for shortlist, place in itertools.product(both, range(5)):
+        shortlist.choose(place, set(), time.monotonic())
+    assert len({choice.committee for shortlist in both for choice in shortlist.named}) == 3
+    assert not [*tmp_path.iterdir()]  # noqa: ASYNC240

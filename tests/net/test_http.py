@@ -3,7 +3,9 @@ import contextlib
 import gzip
 import logging
 import random
+import resource
 import socket
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -179,6 +181,34 @@ async def test_one_address_has_a_limit_of_its_own() -> None:
             with pytest.raises(Unavailable):
                 await post(port)
             assert (await exchange(port, request, source="127.0.0.2"))[0] == 200
+
+
+async def test_a_caller_whose_requests_pile_up_is_dropped(port: int) -> None:
+    """Each may hold 96 kB of headers, and aiohttp would keep 32 for a caller that never reads."""
+    request = b"GET /large HTTP/1.1\r\nHost: x\r\n\r\n"
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with contextlib.closing(writer):
+        writer.write(request)
+        await reader.readexactly(1)
+        writer.write(2 * request)
+        with pytest.raises((ConnectionError, asyncio.IncompleteReadError)):
+            await reader.readexactly(32 * 2**20)
+
+
+async def test_a_server_without_descriptors_waits_for_one_and_does_not_spin(port: int) -> None:
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with socket.create_connection(("127.0.0.1", port)) as caller:
+        caller.sendall(b"GET /none HTTP/1.1\r\nHost: x\r\n\r\n")
+        caller.setblocking(False)
+        used_s = time.thread_time()
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            await asyncio.sleep(0.5)
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        assert time.thread_time() - used_s < 0.05
+        async with asyncio.timeout(PATIENCE_S):
+            assert b" 404 " in await asyncio.get_running_loop().sock_recv(caller, 100)
 
 
 def test_the_ipv6_addresses_of_one_subscriber_count_as_one() -> None:

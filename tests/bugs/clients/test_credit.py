@@ -98,24 +98,27 @@ async def test_asking_again_after_a_free_refusal_names_three_committees_in_ten_m
     assert len(offered) <= 3, len(offered)
 
 
+def written(folder: Path) -> set[Path]:
+    return {path for path in folder.rglob("*") if path.is_file() and path.stat().st_size}
+
+
 async def test_runs_of_ask_share_three_committees_and_hold_up_no_other_question(
-    stage: Stage, tmp_path: Path
+    stage: Stage, tmp_path: Path, request: pytest.FixtureRequest
 ) -> None:
-    """Each run is a process of its own, and ends in a refusal or a failure."""
+    """Each run is a process of its own, and ends in a refusal or a failure. It writes nothing."""
+    request.addfinalizer(lambda: stop_detached(tmp_path))
     stage.set_rules(poll_period_s=0.05, deadline_s=2.0)
     signed_in(stage, tmp_path)
     for _ in range(5):
         credit = mint(stage.world.issuer_key)
         await Wallet("code", stage.caller, tmp_path / settings.WALLET_FILE).give_back(credit)
     stage.say = (fisher := Fisher()).say
+    before = written(tmp_path)
 
     async def run(prompt: str, trick: str) -> int:
         fisher.tricks = (trick,)
         asker = await asyncio.create_subprocess_exec(*COMMAND, "ask", f"--dir={tmp_path}", prompt)
-        try:
-            return await asker.wait()
-        finally:
-            stop_detached(tmp_path)
+        return await asker.wait()
 
     for stage.epoch, trick, code in (
         (1, "says BUSY", 75),
@@ -125,8 +128,7 @@ async def test_runs_of_ask_share_three_committees_and_hold_up_no_other_question(
     ):
         assert await run("why me", trick) == code
     assert len(fisher.offered) == 3
-    kept = b"".join(path.read_bytes() for path in (tmp_path / "wallet.offered").iterdir())
-    assert b"why me" not in kept
+    assert written(tmp_path) == before  # Whoever searches the folder can test no guess.
     assert await run("why not", "says BUSY") == 75
     assert len(fisher.offered) == 4
 

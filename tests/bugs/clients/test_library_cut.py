@@ -4,15 +4,19 @@ import asyncio
 import contextlib
 from pathlib import Path
 
+import pytest
+
 import blindpair
 from blindpair.client.detach import stop_detached
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue, reference
+from blindpair.protocol.polls import Poll, Reply
 from tests.bugs.clients.conftest import Stage
 from tests.client.test_client import ANSWER, signed_in
 from tests.support.network import LocalNetwork
 from tests.support.tokens import mint
+from tests.support.waiting import eventually
 
 PROMPT = "May my landlord change the locks?"
 
@@ -58,5 +62,38 @@ async def test_an_interrupt_leaves_no_gap_and_mixes_no_answers(
 
     try:
         await asyncio.to_thread(ask)
+    finally:
+        stop_detached(tmp_path)
+
+
+async def test_a_reader_that_leaves_a_second_try_shows_the_gateway_nothing(
+    stage: Stage, tmp_path: Path
+) -> None:
+    """The fetches go on, or the gateway would see how far the reader had got."""
+    stage.set_rules(poll_period_s=0.05, deadline_s=3.0)
+    signed_in(stage, tmp_path)
+    await Wallet("code", stage.caller, tmp_path / WALLET_FILE).give_back(
+        mint(stage.world.issuer_key)
+    )
+    fetches = list[int]()
+
+    def stall(poll: Poll) -> Reply:
+        if not (poll.fetch and poll.fetch.index):
+            return stage.honest.say(poll)
+        fetches.append(poll.fetch.index)
+        return Reply()
+
+    def ask() -> None:
+        with blindpair.connect(tmp_path) as connection:
+            with pytest.raises(blindpair.BlindpairError, match="did not finish"):
+                connection.ask("why", seed=1, max_tokens=100)
+            assert next(connection.stream("why", seed=1, max_tokens=100))
+
+    stage.say = stall
+    try:
+        await asyncio.to_thread(ask)
+        fetched, polled = len(fetches), len(stage.seen)
+        await eventually(lambda: len(stage.seen) > polled + 20)
+        assert len(fetches) > fetched + 10
     finally:
         stop_detached(tmp_path)

@@ -8,11 +8,14 @@ import pytest
 from playwright.async_api import Error, Page
 
 from blindpair.net import http
+from blindpair.ops.page import render_launcher
+from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Ask, GatewayStatus, Poll, Reason, Refusal, Reply
 from blindpair.protocol.roster import CERTIFICATE_PATH, MAX_ROSTER_BYTES, MIRROR_PATH
 from blindpair_lab.local import control
 from tests.bugs.clients.conftest import Stage
 from tests.support.browser import PROMPT, Meddler, expected, visiting
+from tests.support.known_bugs import known_bug
 from tests.support.network import LocalNetwork
 from tests.support.waiting import eventually
 
@@ -161,3 +164,48 @@ async def test_a_mirrors_address_opens_no_page_that_takes_a_code(
     with contextlib.suppress(Error):  # A download is no page.
         await tab.goto(str(control.status(network.layout).page_url))
     assert not await tab.is_visible("#code")
+
+
+@known_bug("C13", r"the same words were offered to \d+ committees")
+async def test_a_page_that_is_opened_again_names_no_more_committees(
+    stage: Stage, tab: Page, tmp_path: Path
+) -> None:
+    """A gateway refuses each committee in turn, and the asker reloads and types the same."""
+    offered: list[Committee] = []
+
+    def refuse(poll: Poll) -> Reply:
+        offered.extend([poll.step.committee] if isinstance(poll.step, Ask) else [])
+        return Reply(None, Refusal(Reason.UNAVAILABLE, 3600))
+
+    stage.set_rules(poll_period_s=0.3, deadline_s=60.0)
+    stage.say = refuse
+    for _ in range(3):
+        await enter(tab, stage.launcher(tmp_path))
+        await prepare_to_ask(tab)
+        await tab.click("#ask")
+        await tab.wait_for_selector("[data-mood=failed]")
+    assert len(set(offered)) <= 3, f"the same words were offered to {len(set(offered))} committees"
+
+
+@known_bug("N-clients-1", r"the former mirror got \d+ calls")
+async def test_a_saved_launcher_stops_calling_a_former_mirror(
+    stage: Stage, tab: Page, tmp_path: Path
+) -> None:
+    """The launcher names it and the configuration does not. Its group may now run a gateway."""
+    calls = list[int]()
+
+    async def note(request: http.Request) -> http.Reply:
+        calls.append(1)
+        return await stage.serve_page(request)
+
+    async with http.serve("127.0.0.1", 0, [http.Route("GET", "/", note)]) as port:
+        mirrors = [f"http://127.0.0.1:{port}", stage.url]
+        (saved := tmp_path / "old.html").write_bytes(
+            render_launcher(stage.federation.config, mirrors)
+        )
+        for opening in range(30):  # It picks a mirror by lot.
+            await tab.goto(saved.as_uri())
+            await tab.wait_for_selector("#code:visible")
+            if not opening:  # The first time, it could not have known.
+                calls.clear()
+            assert not calls, f"the former mirror got {len(calls)} calls"

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import socket
+import tracemalloc
 from pathlib import Path
 
 from blindpair.base.errors import BlindpairError
@@ -13,6 +14,7 @@ from blindpair.ops.roles import allow_many_files
 from blindpair.protocol.roster import MAX_ROSTER_BYTES
 from blindpair.relay.service import Relay
 from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
 from tests.support.web import PATIENCE_S, self_signed
 
 
@@ -84,3 +86,23 @@ async def test_callers_that_never_begin_their_handshake_count_and_cost_little(
             assert await member.get(url, timeout_s=PATIENCE_S, max_bytes=MAX_ROSTER_BYTES)
             assert resident_mb() - before_mb < 100
             assert last.recv(1) == b""  # It was turned away.
+
+
+@known_bug("F14", r"one address can take \d+ MB")
+async def test_one_address_cannot_take_a_small_servers_memory() -> None:
+    """Each of its connections sends as many headers as it may, and never ends them."""
+    allow_many_files()
+    headers = b"".join(b"A%d: %s\r\n" % (number, b"x" * 2000) for number in range(46))
+    callers, loop = 500, asyncio.get_running_loop()
+    async with http.serve("127.0.0.1", 0, []) as port:
+        with contextlib.ExitStack() as stack:
+            tracemalloc.start()
+            stack.callback(tracemalloc.stop)
+            for _ in range(callers):
+                with contextlib.suppress(ConnectionError):
+                    caller = await connect(stack, port)
+                    await loop.sock_sendall(caller, b"GET / HTTP/1.1\r\n" + headers)
+            await asyncio.sleep(1)
+            held, _ = tracemalloc.get_traced_memory()
+    most_mb = held * http.Limits().per_source // callers // 10**6
+    assert most_mb < 200, f"one address can take {most_mb} MB"
