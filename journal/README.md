@@ -182,7 +182,7 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [F15, C17: a gateway could make relays call their own loopback](bug-f15-c17-loopback-urls.md)
 - [N-founding-5: the office alone could thin the cover](bug-n-founding-5-thinning-the-cover.md)
 - [N-founding-6: a group would sign a rival to the configuration in force](bug-n-founding-6-signing-a-rival.md)
-- [D2, D3, D4, D15a: a host opened its partner's view for nothing, or kept its own shut](bug-d2-a-view-for-nothing.md): a view now opens only on the word of a majority of registries.
+- [D2, D3, D4, D15a: a host opened its partner's view for nothing, or kept its own shut](bug-d2-a-view-for-nothing.md): a view now opens only on the word of a majority of registries. **Partly open.**
 - [D5: false objections made a host drop true evidence](bug-d5-false-objections.md): clients' objections now have a queue of their own.
 - [D6: a gateway or a dealer made honest hosts accuse each other](bug-d6-one-budget-for-all-links.md): each link now rests for its own bytes.
 - [D9, O9, X7, N-disputes-1: cheaters that signed nothing went on working](bug-d9-quarrels.md): a quarrel now suspends all its parties, and what that costs.

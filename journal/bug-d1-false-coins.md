@@ -14,3 +14,10 @@ The digest therefore comes from the host's own seed. `test_foreseeing_the_digest
 **Tests.** `bugs/engine/test_false_coin.py`, `bugs/disputes/test_two_dealers.py`, and two traps in `mpc/test_traps.py`.
 
 **Cost.** Engine version 14. A lying host can get work beside other dealers until its verdict, which usually takes 3 s.
+
+## What an independent review found
+
+The cryptography held. After a false coin a host sends only sums under fresh pads and a digest that depends on no data, which neither its partner nor a dealer can compute. A replay runs the same code, so an honest host stays clean.
+
+The change at the gateway brought a new bug. Any member could end each attempt as `DISPUTED`, with no conflict, and close only that one committee: it spoilt 24 in 100 s and never rested.
+Now the word also counts against its sender, as an unsound envelope does: three in a row rest it for 10 s. Test: `test_a_member_that_calls_every_attempt_disputed_loses_work_with_others_too`.

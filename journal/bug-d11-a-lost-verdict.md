@@ -10,3 +10,5 @@ A gateway keeps a canary's verdict in memory alone, so that one is still lost if
 **Tests.** In `bugs/disputes/test_limits_and_proofs.py`, the outage and a judge's restart. In `net/test_follower.py`, a registry that comes back.
 
 **Cost.** One message to each registry for each of a judge's verdicts, at each new link.
+
+**An independent review** read the retelling, and found nothing more.

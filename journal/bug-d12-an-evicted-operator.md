@@ -9,3 +9,5 @@
 **Tests.** The first two in `bugs/disputes/test_coming_back.py`. The second now runs real judges.
 
 **Cost.** A sibling that loses its disk needs a pardon. A seconder's reply now carries the conviction.
+
+**An independent review** came back under a key from an earlier roster, which the verdict spared as a sibling. [That is now bounded by the invitation](bug-d9-quarrels.md#what-an-independent-review-found).

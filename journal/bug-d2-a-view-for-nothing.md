@@ -15,3 +15,13 @@ A report waits for a majority of registries and no longer for all, since reports
 
 **Cost.** A dealer keeps a master seed until 120 s after the attempt began, where it was 30 s after its end. If a pair's first conflict cannot be judged, the liar is suspended and not evicted.
 A cheater can still expose two questions for each pair, and one more if one of only three registries helps it.
+
+## What an independent review found
+
+**D2 is still partly open.** A host keeps only as many ended attempts as it has seats, and a dealer keeps 1,024. So a cheater need only wait until its busy partner has forgotten, and no verdict can follow. It then answers for the view only by the quarrel.
+
+That quarrel was void if any member was out. A cheater could therefore pick an attempt whose dealer had since been suspended, read the answer with one judge's help, and lose nothing.
+One dealer that is out no longer voids a conflict. That is safe, since a conflict takes a host or both dealers.
+
+An accomplice can still void it by accusing the honest host, and is then suspended in the cheater's place. To suspend the remaining host regardless would let machines that are already out take their partners with them, beyond their group's limit.
+Both cases are in `test_a_host_whose_partner_has_forgotten_opens_no_view_for_free`, the second as an expected failure.

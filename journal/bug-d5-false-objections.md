@@ -11,3 +11,5 @@
 **Test.** `test_a_clients_false_objections_do_not_make_a_host_drop_true_evidence`, in `bugs/disputes/test_escapes.py`.
 
 **Cost.** None in ordinary running.
+
+**An independent review** read the two queues, and found nothing beyond what remains above.

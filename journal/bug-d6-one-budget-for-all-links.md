@@ -11,3 +11,5 @@
 **Tests.** `bugs/disputes/test_provoked.py`, and three in `volunteer/test_limits.py`.
 
 **Cost.** A burst can pass the download limit by about one message for each link.
+
+**An independent review** read the budgets, and found no way from a flood to a deliberate complaint.

@@ -31,3 +31,17 @@ One group stopped every federation of six lending groups, and none of eight or t
 
 **Still open (N-disputes-1).** The last row is a gain. A coalition that already has all the seats that the draw allows it replaces the machines that it spends, and its victims are not replaced. We found no rule that prevents this and still excludes in 30 s.
 A cheater whose victim is out already is only kept apart from it. That, X7 and N-disputes-1 each have an expected failure in `test_coming_back.py`.
+
+## What an independent review found
+
+It found no way, by reading, for a client, a gateway, one dealer or one registry to start a quarrel among honest machines, nor for a pause, a restart or a lost link to do so. One group cannot gain a second seat, however many it puts out.
+It found these, and each fix has a test that fails without it:
+
+- **A return.** An operator that was invited for one machine listed a key, changed it, cheated, and came back under the first as its own sibling. A machine that is out now keeps its place in the invitation.
+  With a larger invitation the siblings still stay, as designed.
+- **Honest groups were suspended after a restart.** A registry reckoned `q` from the few machines that had rejoined, so any group with four out fell whole. It now counts the roster's machines too.
+- **An escape.** A dealer whose first message was garbage lost its link, and drew no complaint.
+- [A conflict that was void too easily](bug-d2-a-view-for-nothing.md).
+- **The checker allowed too much:** any number of victims for one unsigned liar, and a suspension for stalls after a fault of any kind of node. It still takes `q` to be 4, and does not count a conflict's victims.
+
+Promise 5b had gained two conditions. They are now named as this bug, and the ledger's outage has an expected failure too.

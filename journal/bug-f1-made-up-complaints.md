@@ -20,3 +20,5 @@ Rosters, chains, votes, agendas and ballots are checked by their signatures, and
 **Tests.** `bugs/federation/test_registry_takes_over.py`, on a real network, and `test_evictions_and_suspensions.py` beside it; `registry/test_archive.py`; `net/test_follower.py`.
 
 **Cost.** A registry that loses its disk forgets the complaints of past epochs. The others remember them.
+
+**An independent review** followed every route by which a notice reaches a registry, and found none that skips the check of standing.

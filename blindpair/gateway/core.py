@@ -359,8 +359,10 @@ class Core:
         elif ended.outcome is Outcome.DECLINED:
             self.health.note_decline(member, attempt.epoch, now_s)
         elif ended.outcome is Outcome.DISPUTED:
-            # Two dealers can cause it, and must not be able to close every pair.
+            # Two dealers can cause it, and must not be able to close every pair. But its sender
+            # may have made it up, and must not be able to spoil every committee in turn.
             self.health.note_failure(attempt.committee.members, health.BREACH, now_s)
+            self.health.note_doubt(member, now_s)
         elif ended.outcome in _POINTS:
             couple = attempt.couple(seat, ended.suspect)
             self.health.note_failure(couple, _POINTS[ended.outcome], now_s)

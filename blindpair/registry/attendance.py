@@ -185,7 +185,7 @@ class Attendance:
     def _fit(self) -> list[Presence]:
         watched = self.suspensions.operators()  # or their machines would return under new keys
         version = self._config.version  # a volunteer without its model would only decline work
-        return [
+        fit = [
             presence
             for key, presence in self._presences.items()
             if presence.reachable is not None
@@ -193,6 +193,22 @@ class Attendance:
             and (machine.operator not in watched or self.directory.machine(key))
             and (machine.role is not Role.VOLUNTEER or presence.config_version >= version)
         ]
+        surplus = self._surplus([presence.enrolment for presence in fit])
+        return [presence for presence in fit if presence.enrolment.machine.key not in surplus]
+
+    def _surplus(self, enrolments: list[Enrolment]) -> set[bytes]:
+        """A machine that is out keeps its place in the invitation. Otherwise it could return under
+        a key that it had listed earlier, and pass for its own sibling."""
+        verdicts, pardons = self.directory.verdicts, self.directory.config.pardons
+        taken = self.suspensions.operators()
+        taken.update(verdicts[key].conviction.operator for key in verdicts if key not in pardons)
+        kin = (each for each in enrolments if each.machine.operator in taken)
+        surplus = set()
+        for each in sorted(kin, key=lambda each: each.machine.key):
+            taken[each.machine.operator] += 1
+            if taken[each.machine.operator] > each.invitation.terms.machine_limit:
+                surplus.add(each.machine.key)
+        return surplus
 
     def _is_admitted(self, presence: Presence) -> bool:
         """A machine may join under an amendment that is not yet in force."""

@@ -6,8 +6,9 @@ its parties, of whom at least one has cheated. It is either of these:
     a complaint of deliberate misconduct             its maker and the accused
     a conflict, if no host is convicted in time      the committee
 
-A quarrel is void if one of its parties is already out, so a cheater takes others with it only
-once. A group makes up machines for nothing, so one that has too many out loses all of them.
+A quarrel is void if whoever cheated may be out already, so a cheater takes others with it only
+once. A conflict takes one host or both dealers, so one dealer that is out does not void it.
+A group makes up machines for nothing, so one that has too many out loses all of them.
 
 A stall may be bad luck, and is no quarrel. To suspend for stalls takes several groups' word.
 """
@@ -21,6 +22,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from blindpair.base.codec import Message
+from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Complaint
 from blindpair.protocol.roster import Machine
@@ -85,10 +87,10 @@ class Suspensions:
     def holds(self, machine: Machine) -> bool:
         return machine.key in self._held or machine.group in self._groups
 
-    def operators(self) -> set[str]:
-        """Those with a machine suspended. A verdict has its own bar, which a pardon can lift."""
+    def operators(self) -> Counter[str]:
+        """How many each has suspended. A verdict has its own bar, which a pardon can lift."""
         held = self._held.values()
-        return {each.machine.operator for each in held if each.cause is not Cause.VERDICT}
+        return Counter(each.machine.operator for each in held if each.cause is not Cause.VERDICT)
 
     def note_conflict(self, members: Sequence[Machine]) -> None:
         conflict = OpenConflict(tuple(members), self.now_s + VERDICT_DUE_S)
@@ -104,8 +106,9 @@ class Suspensions:
         self._count_verdicts()
         self._weigh_groups(volunteers)
         for parties, hosts in self._new_quarrels():
-            if not any(self.holds(each) or self.directory.verdict_on(each) for each in parties):
-                for party in parties:
+            suspects = [parties[:1], parties[1:2], *([parties[2:]] if hosts else [])]
+            if not any(all(map(self._is_out, culprits)) for culprits in suspects):
+                for party in (each for each in parties if not self._is_out(each)):
                     self._hold(party, Cause.QUARREL, hosts)
                 self._weigh_groups(volunteers)
         for key in sorted(stallers(self.directory, is_present, self._held.keys())):
@@ -129,6 +132,9 @@ class Suspensions:
         for conflict in record.conflicts:
             self.note_conflict(conflict.members)
         self._taken = set(record.taken)
+
+    def _is_out(self, machine: Machine) -> bool:
+        return self.holds(machine) or self.directory.verdict_on(machine) is not None
 
     def _hold(self, machine: Machine, cause: Cause, hosts: tuple[bytes, ...] = ()) -> None:
         until_s = self.now_s + self.directory.config.rules.suspension_s
@@ -154,7 +160,9 @@ class Suspensions:
         held = [each.machine for each in self._held.values() if each.cause is not Cause.STALLS]
         out, self._groups = Counter(machine.group for machine in held), set()
         if max(out.values(), default=0) >= FEWEST_TO_SUSPEND_A_GROUP:
-            sizes = Counter({each.key: each.group for each in (*volunteers, *held)}.values())
+            # Just after our start few have joined, and every group would seem small.
+            listed = self.directory.newest.listed(Role.VOLUNTEER) if self.directory.rosters else ()
+            sizes = Counter({m.key: m.group for m in (*listed, *volunteers, *held)}.values())
             most = max(FEWEST_TO_SUSPEND_A_GROUP, median_low(sizes.values()))
             self._groups = {group for group, count in out.items() if count >= most}
 

@@ -206,11 +206,12 @@ class Hosting:
 
     def lose(self, channel: Channel, outcome: Outcome) -> None:
         self.engines.pop(channel, None)
+        is_deliberate = outcome is Outcome.MISBEHAVED
         for hosted in list(self._hosted.values()):
             if channel == hosted.partner:
                 self._give_up(hosted, outcome, hosted.request.partner_seat)
             # A dealer that has sent nothing may just have closed an idle link, and dial again.
-            elif channel == hosted.dealer and hosted.has_met_dealer:
+            elif channel == hosted.dealer and (hosted.has_met_dealer or is_deliberate):
                 self._give_up(hosted, outcome, hosted.request.dealer_seat)
 
     def tick(self) -> None:

@@ -1,8 +1,9 @@
 """Judges the promise that a cheater gets no new work 30 s after it is detected.
 
 Nodes do not say when they detect a lie, so the time runs from the lie itself, which is stricter.
-The two conditions below are the promise's own, as docs/PROMISES.md states them. The last part says
-which suspensions a machine may suffer that has not cheated.
+The two conditions below are the promise's own, as docs/PROMISES.md states them. In the cases of
+the known bug D9, only separation is required. The last part says which suspensions a machine may
+suffer that has not cheated.
 """
 
 import math
@@ -189,13 +190,36 @@ def _may_be_suspended(history: History, volunteer: Conduct) -> bool:
     if (at := volunteer.suspended_at) is None:
         return True
     if volunteer.suspended_for == "quarrel":
-        return any(began_at <= at for began_at, _ in _quarrels(history, volunteer))
+        return bool(_liars_beside(history, volunteer)) and not _is_one_too_many(history, volunteer)
     if volunteer.suspended_for == "group":
         kin = (each for each in history.volunteers if each.group == volunteer.group)
         out = (each.evicted_at is not None or each.suspended_for == "quarrel" for each in kin)
         return sum(out) >= FEWEST_TO_SUSPEND_A_GROUP
     faults = (blow for blow in history.blows if blow.fault.do not in ("cheat", "join", "leave"))
-    return bool(volunteer.corruptions) or any(blow.at <= at for blow in faults)
+    stalling = (blow for blow in faults if blow.fault.machine_role in ("volunteer", "node"))
+    return bool(volunteer.corruptions) or any(blow.at <= at for blow in stalling)
+
+
+def _liars_beside(history: History, party: Conduct) -> list[Conduct]:
+    """Those whose lies can have brought about its suspension for a quarrel."""
+    if party.suspended_at is None or party.suspended_for != "quarrel":
+        return []
+    quarrels = _quarrels(history, party)
+    return list({liar.name: liar for at, liar in quarrels if at <= party.suspended_at}.values())
+
+
+def _is_one_too_many(history: History, party: Conduct) -> bool:
+    """Each registry takes one complaint against a key, so only one victim can have a majority.
+
+    One that restarts may have forgotten which it took.
+    """
+    liar, *others = _liars_beside(history, party)
+    if others or liar is party or liar.signs_its_lies:
+        return False
+    if any(blow.fault.role == "registry" for blow in history.blows):
+        return False
+    bystanders = (each for each in history.volunteers if each is not liar)
+    return sum(_liars_beside(history, each) == [liar] for each in bystanders) > len(liar.keys)
 
 
 def _quarrels(history: History, party: Conduct) -> Iterator[tuple[float, Conduct]]:

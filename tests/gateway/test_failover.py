@@ -202,6 +202,27 @@ def test_a_conflict_stops_its_committee_but_two_dealers_cannot_close_the_pair() 
     assert person.is_answered
 
 
+def test_a_member_that_calls_every_attempt_disputed_loses_work_with_others_too() -> None:
+    """It shows no conflict, so only the gateway's own count can stop it."""
+    world = Rehearsal(seats=20)
+    drawn = [world.draw_committee() for _ in range(300)]
+    liar, health = drawn[0].hosts[0], world.core.health
+    its_own = [each for each in drawn if liar in each.members]
+    spoilt = set()
+    for _ in range(100):
+        world.ask(64)
+        world.run(1)
+        for attempt in list(world.core.in_flight):
+            if liar in attempt.committee.members:
+                spoilt.add(attempt.committee.members)
+                world.core.hear(liar, Ended(attempt.manifest, Outcome.DISPUTED), world.now_s)
+        others = [each for each in its_own if each.members not in spoilt]
+        assert others
+        if not any(health.members(each, world.now_s, world.roster.epoch) for each in others):
+            return
+    pytest.fail(f"it spoilt the work of {len(spoilt)} committees, and never rested")
+
+
 def test_a_pair_that_always_stalls_gets_ever_less_work() -> None:
     world = Rehearsal(seats=20)
     staller = world.volunteers[world.roster.pairs[0][0]]

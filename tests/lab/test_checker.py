@@ -441,6 +441,30 @@ def test_an_honest_machine_may_be_suspended_only_as_a_party_to_a_quarrel(
     assert kinds == ([] if is_allowed else [Kind.HONEST_SUSPENDED])
 
 
+@pytest.mark.parametrize(
+    ("role", "is_allowed"), [("host", True), ("node", True), ("judge", False), ("gateway", False)]
+)
+def test_only_a_fault_among_the_volunteers_excuses_a_suspension_for_stalls(
+    role: Target, is_allowed: bool
+) -> None:
+    honest = replace(HONEST, suspended_at=20.0, suspended_for="stalls")
+    blows = [Blow(1.0, Fault("starve", role, for_s=30), ["other"])]
+    kinds = [each.kind for each in check(replace(clean(), volunteers=[honest], blows=blows))]
+    assert kinds == ([] if is_allowed else [Kind.HONEST_SUSPENDED])
+
+
+def test_a_liar_may_take_only_one_victim_with_it() -> None:
+    liar = replace(UNSIGNED, corruptions=[Corruption(5.0, "m0"), Corruption(5.5, "m2")])
+    victims = [
+        Conduct(key, frozenset(key), [], None, suspended_at=6.0, suspended_for="quarrel")
+        for key in "be"
+    ]
+    later = [Attempt(5.2, "m2", [*"xecd"])]
+    history = replace(clean(), volunteers=[liar, *victims], cover_attempts=later)
+    assert {each.kind for each in check(history)} == {Kind.HONEST_SUSPENDED}
+    assert check(replace(history, volunteers=[liar, victims[1]])) == []
+
+
 def test_the_time_that_a_lost_host_adds_leaves_out_the_answers_own_pace() -> None:
     blows = [Blow(4.0, Fault("kill", "host"), ["cheater"]), Blow(4, Fault("leave", "host"), ["c"])]
     assert added_s_by_fault(replace(clean(), blows=blows)) == {"kill host": [3.0]}

@@ -216,6 +216,39 @@ def test_a_conflict_without_a_verdict_suspends_its_committee_until_one_comes() -
     assert town.out(VERDICT_DUE_S + 1) == set()
 
 
+@pytest.mark.parametrize("is_evicted", [False, True])
+def test_a_host_cannot_void_its_conflict_by_choosing_one_whose_dealer_is_out(
+    is_evicted: bool,
+) -> None:
+    town = Town()
+    if is_evicted:
+        town.evict(3)
+    else:
+        town.accuse((9, 3))
+    before = town.out()
+    town.conflict(1, 2, 3, 4)
+    assert town.out(VERDICT_DUE_S) - before == {1, 2, 4}
+    assert town.out(3600) == {1, 2, 4}
+
+
+def test_two_dealers_that_are_out_take_no_more_hosts_with_them() -> None:
+    town = Town()
+    town.conflict(1, 2, 3, 4)
+    town.conflict(5, 6, 3, 4)
+    assert town.out(VERDICT_DUE_S) == {1, 2, 3, 4}
+
+
+def test_a_registry_that_restarts_suspends_no_group_before_its_machines_are_back() -> None:
+    town = Town(200)  # forty groups of five
+    town.accuse(*((1 + 40 * n, 2 + n) for n in range(4)))
+    out = town.out()
+    assert len(out) == 8
+    record, town.suspensions = town.suspensions.record(), Suspensions(town.directory)
+    town.suspensions.restore(record, 0)
+    assert town.suspensions.tick(0, town.volunteers[161:162], lambda _: True) == {}
+    assert not town.suspensions.holds(town.volunteers[161])
+
+
 def test_a_verdict_in_time_suspends_nobody() -> None:
     town = Town()
     town.conflict(1, 2, 3, 4)

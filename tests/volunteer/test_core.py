@@ -147,6 +147,18 @@ def test_a_dealer_that_trickles_cannot_make_one_host_complain_of_the_other(rig: 
     assert accused <= {dealer.key}
 
 
+def test_a_dealer_whose_first_message_is_garbage_is_complained_of(rig: Rig) -> None:
+    host, dealer = rig.member(Seat.HOST_A), rig.member(Seat.DEALER_A)
+    dealer.core.owes_preprocessing = lambda host: False  # type: ignore[method-assign]
+    dealer.core.deal = lambda host: None  # type: ignore[method-assign]
+    rig.ask()
+    rig.until(lambda: Channel(Peer.DEALER, dealer.key) in host.ends)
+    rig.wait(1)
+    host.core.receive(Channel(Peer.DEALER, dealer.key), b"garbage")
+    accusations = [complaint.accusation for complaint in host.complaints]
+    assert [(each.accused, each.is_deliberate) for each in accusations] == [(dealer.key, True)]
+
+
 def test_an_idle_dealer_stalls_only_its_own_request(rig: Rig) -> None:
     rig.member(Seat.DEALER_B).deals = False
     stalled, other = rig.ask(), rig.ask(rig.committee(0, 2))

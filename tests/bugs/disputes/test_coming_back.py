@@ -4,12 +4,14 @@ import time
 from pathlib import Path
 from typing import Any
 
+import pytest
 from msgspec.structs import replace
 
 from blindpair.base.signing import Signer
-from blindpair.protocol.assignment import View, panel
+from blindpair.protocol.assignment import View, draw_committee, panel
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
+from blindpair.protocol.enrolment import enrol
 from blindpair.protocol.notices import (
     Accusation,
     Complaint,
@@ -52,7 +54,7 @@ class Town:
 
     def evict(self, machine: Machine) -> None:
         roster, federation = self.directory.newest, self.federation
-        spared = siblings(machine, [roster])
+        spared = siblings(machine, self.directory.rosters.values())
         conviction = convict(roster, machine.key, bytes(32), spared)
         first, second = (
             attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
@@ -121,6 +123,29 @@ def test_a_suspended_machine_does_not_return_under_a_new_key_within_its_hour() -
         assert not town.fit(attendance, cheater.operator), f"back after {elapsed_s} s of 3600"
 
 
+@pytest.mark.parametrize("limit", [1, 2])
+@pytest.mark.parametrize("is_evicted", [False, True])
+def test_a_cheater_does_not_return_under_a_key_that_it_had_listed_before(
+    is_evicted: bool, limit: int
+) -> None:
+    """If its invitation is for two machines, nobody can tell that key from a sibling's."""
+    town = Town()
+    federation, earlier, directory = town.federation, town.volunteers[1], town.directory
+    federation.machines.remove(earlier)
+    cheater = federation.add(Role.VOLUNTEER, earlier.operator, address="c:1")
+    directory.add_roster(federation.roster(2).signed)
+    if is_evicted:
+        town.evict(cheater)
+    else:
+        town.complain(town.volunteers[2], cheater, is_partner=True)
+    attendance = Attendance(directory, 0)
+    attendance.tick(1)
+    credential = federation.credential(earlier.operator, limit)
+    enrolment = enrol(credential, federation.signers[earlier.key], earlier)
+    attendance.join(earlier.key, enrolment).reachable = True
+    assert len(town.fit(attendance, earlier.operator)) == limit - 1
+
+
 def test_a_cheater_that_changes_its_key_is_suspended_all_the_same() -> None:
     town = Town()
     keys = []
@@ -182,6 +207,15 @@ def test_a_cheater_is_suspended_though_an_accomplice_has_accused_its_victim() ->
     town.complain(accomplice, victim, is_partner=False)
     town.complain(victim, cheater, is_partner=True)
     assert cheater.key in town.suspended(), "its victim was out already, so the quarrel is void"
+
+
+@known_bug("D9", "only the roster can put it out")
+def test_a_gateway_gives_an_unsigned_liar_no_work_while_the_ledger_is_down() -> None:
+    town = Town()
+    committee = draw_committee(roster := town.directory.newest, bytes(32))
+    victim = next(each for each in town.volunteers if each.key not in committee.members)
+    town.complain(victim, roster[committee.dealers[0]], is_partner=False)
+    assert not town.directory.may_work(committee, 1), "only the roster can put it out"
 
 
 @known_bug("X7", "suspended for being slow")

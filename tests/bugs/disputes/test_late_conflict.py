@@ -17,10 +17,12 @@ from blindpair.protocol.assignment import View
 from blindpair.protocol.committee_messages import Stop
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.evidence import Witness, decode_seed
-from blindpair.protocol.notices import ConflictNotice
+from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, attest
+from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
 from blindpair.volunteer.channels import Channel, Engine
 from blindpair.volunteer.disputes import MEMORY_S
 from tests.support.asking import MODEL, Asking
+from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 
 
@@ -100,6 +102,32 @@ def test_a_host_that_keeps_its_dealer_waiting_opens_no_view_for_free() -> None:
     assert is_called_to_account(rig) or not has_read, (
         "read the answer, with no witness or complaint"
     )
+
+
+@pytest.mark.parametrize(
+    "accused",
+    [Seat.DEALER_A, pytest.param(Seat.HOST_A, marks=known_bug("D2", "neither charged nor susp"))],
+)
+def test_a_host_whose_partner_has_forgotten_opens_no_view_for_free(accused: Seat) -> None:
+    """A busy host forgets long before the dealers do. An accomplice has accused one member."""
+    rig = Rig()
+    cheat, honest, federation = Cheat(rig), rig.member(Seat.HOST_A), rig.federation
+    asking = rig.ask(length=16)
+    rig.until(lambda: asking.text() == asking.expected)
+    honest.core._disputes._seats = 0  # as if it had since ended as many attempts as it has seats
+    rig.wait(1)
+    accomplice = rig.roster[rig.roster.pairs[2][0]]
+    claim = Accusation(1, int(rig.now_s), accomplice.key, rig.member(accused).key, False, True)
+    word = attest(federation.signers[accomplice.key], federation.enrolment(accomplice), claim)
+    assert rig.directory.add_notice(Complaint(claim, word), rig.now_s)
+
+    rig.pass_on(cheat.notice(asking))
+    members = [rig.roster[key] for key in rig.committee().members]
+    (suspensions := Suspensions(rig.directory)).note_conflict(members)
+    suspensions.tick(VERDICT_DUE_S, members, lambda _: True)
+    is_punished = honest.submissions or suspensions.holds(members[Seat.HOST_B])
+    assert cheat.read(rig, asking) == asking.expected
+    assert is_punished, "it read the answer, and is neither charged nor suspended"
 
 
 def test_one_registry_cannot_show_a_conflict_to_the_cheaters_dealer_alone() -> None:
