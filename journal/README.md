@@ -196,3 +196,4 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [F5](bug-f5-one-invitation-many-links.md): one invitation holds any number of links. **Open.**
 - [D7](bug-d7-one-frame.md): one frame freezes a host. **Open.**
 - [N-clients-1: a saved launcher calls a former mirror](bug-n-clients-1-a-launcher-and-a-former-mirror.md): open.
+- [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Open.**

@@ -218,6 +218,22 @@ def test_a_gateway_gives_an_unsigned_liar_no_work_while_the_ledger_is_down() -> 
     assert not town.directory.may_work(committee, 1), "only the roster can put it out"
 
 
+@known_bug("N-disputes-2", "had its whole group suspended")
+def test_one_volunteer_cannot_have_the_group_that_invited_it_suspended() -> None:
+    """It has the usual three machines, and has changed the key of one since the last epoch."""
+    town = Town()
+    federation, neighbour = town.federation, town.volunteers[1]
+    keys = [federation.add(Role.VOLUNTEER, f"{neighbour.group}/x", address="x:1") for _ in range(4)]
+    for epoch, absent in ((2, keys[3]), (3, keys[0])):
+        federation.machines.remove(absent)
+        town.directory.add_roster(federation.roster(epoch).signed)
+        federation.machines.append(absent)
+    for machine, victim in zip(keys, town.volunteers[2:6], strict=True):
+        town.complain(machine, victim, is_partner=False)
+    (attendance := Attendance(town.directory, 0)).tick(1)
+    assert not attendance.suspensions.holds(neighbour), "it had its whole group suspended"
+
+
 @known_bug("X7", "suspended for being slow")
 def test_a_machine_that_is_only_slow_with_three_partners_is_not_suspended() -> None:
     town = Town()
