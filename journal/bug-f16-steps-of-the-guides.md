@@ -20,3 +20,7 @@
 **Tests.** `bugs/federation/test_upgrading_guide.py`, `bugs/federation/test_wrong_clocks.py`, `ops/test_deploy.py::test_no_service_can_reach...`. The runbook's step has none.
 
 **Cost.** None.
+
+**An independent review** followed the founding and upgrading guides on loopback, without TLS: it changed the model and the rules, replaced a registry and a replica, changed a group's keys and withdrew a volunteer.
+Two steps failed as written. A rehearsal's volunteers all took one port, and the example published with one signature. Both guides now say what to do.
+With the model `small`, four volunteers and an overloaded machine, most asks were refused, at no cost. They were answered again with `tiny`.
