@@ -157,12 +157,12 @@ class Record:
         self.meters = {k: v for line in self.of["ledger"] for k, v in meters_in(line).items() if v}
         self.attempts = {line["manifest"]: line for line in self.of["attempt"]}
         self.models: dict[str, set[str]] = defaultdict(set)  # by prompt, since tries continue
-        self._models_read: dict[str, set[str]] = defaultdict(set)  # by ask
+        self.models_read: dict[str, set[str]] = defaultdict(set)  # by ask
         prompts = {ask.sent["ask"]: ask.sent["prompt"] for ask in self.asks}
         for line in self.of["read"]:
             reader = self.attempts[line["manifest"]]["ask"]
             self.models[prompts[reader]].add(line["model"])
-            self._models_read[reader].add(line["model"])
+            self.models_read[reader].add(line["model"])
         self.tries: dict[str, list[Ask]] = defaultdict(list)  # by prompt, without thieves'
         for ask in (each for each in self.asks if not each.is_thief):
             self.tries[ask.sent["prompt"]].append(ask)
@@ -178,7 +178,7 @@ class Record:
 
     def questions(self, ask: Ask) -> list[Question]:
         """One for each model that it read from, or else that the try before it read from."""
-        models = self._models_read[ask.sent["ask"]] or self.models[ask.sent["prompt"]]
+        models = self.models_read[ask.sent["ask"]] or self.models[ask.sent["prompt"]]
         prompt, seed, length = (ask.sent[field] for field in ("prompt", "seed", "max_tokens"))
         temperature = ask.sent.get("temperature", 1)
         return [(model, prompt, seed, length, temperature) for model in models]
@@ -534,11 +534,14 @@ def _follows(old: Meter, new: Meter) -> bool:
 
 
 def write_offs(record: Record) -> Iterator[str]:
-    """Unless the model changes, only a retry that has waited out a recall may bring one."""
+    """Unless the model changes, only a retry that has waited out a recall may bring one.
+
+    Cover's attempts are not in the record, so its tokens cannot be judged.
+    """
     known: dict[str, Meter] = {}
     for reading in record.of["ledger"]:
         for token, new in meters_in(reading).items():
-            if new is None:
+            if new is None or token not in record.asks_by_token:
                 continue
             old, known[token] = known.get(token), new
             if not old or new.model != old.model or new.written_off <= old.written_off:
@@ -685,6 +688,21 @@ def suspensions(record: Record) -> Iterator[str]:
             yield f"suspension: {machine[:8]} was suspended, and never lied"
 
 
+def returns(record: Record) -> Iterator[str]:
+    """No later roster may have them in service, even for a moment."""
+    first = {
+        key: line["version"] for line in reversed(record.of["roster"]) for key in _punished(line)
+    }
+    listings = {line.get("epoch"): line["machines"] for line in record.of["listing"]}
+    for machine, version in first.items():
+        later = (line for line in record.of["roster"] if line["version"] > version)
+        if any(
+            machine in listings.get(line["version"][0], ()) and machine not in line["struck"]
+            for line in later
+        ):
+            yield f"exclusion: {machine[:8]} was struck off, and then in service again"
+
+
 def honest_suspended(record: Record) -> set[str]:
     liars = {line["machine"] for kind in ("lie", "stall", "falsehood") for line in record.of[kind]}
     # A group that makes up machines answers for them with all that it has invited.
@@ -819,7 +837,7 @@ def amendments(record: Record) -> Iterator[str]:
         for ask in record.asks if amended["model"] else ():
             is_under_it = in_force_at + REFRESH_S < ask.sent["at"] < following["at"]
             is_new = is_under_it and not ask.sent.get("again")
-            if is_new and record.models[ask.sent["prompt"]] - {amended["model"]}:
+            if is_new and record.models_read[ask.sent["ask"]] - {amended["model"]}:
                 yield f"amendment: {ask.name} was answered by another model"
 
 
@@ -868,7 +886,7 @@ def judge(record: Record, reference: Reference) -> list[str]:
     checks: tuple[Callable[[Record], Iterator[str]], ...]
     checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
     checks += (wages, closed_in_time, write_offs, double_charges, *accounts, *exclusions)
-    checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats)
+    checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats, returns)
     checks += (restores,)
     found = [*answers(record, reference), *pages(record, reference)]
     return found + [each for check in checks for each in check(record)]

@@ -368,7 +368,11 @@ def _note_roster(relay: str, signed: bytes, listed: dict[int, set[str]]) -> None
     if epoch not in listed:
         earlier = listed[max(listed)] if listed and max(listed) < epoch else set()
         listed[epoch] = {machine[0].hex() for machine in machines}
-        note("listing", machines={machine[0].hex(): machine[2:4] for machine in machines})
+        note(
+            "listing",
+            epoch=epoch,
+            machines={machine[0].hex(): machine[2:4] for machine in machines},
+        )
         for machine in earlier - listed[epoch]:
             note("unlisted", machine=machine)
 

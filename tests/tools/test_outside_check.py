@@ -142,7 +142,7 @@ FILLED = {"is": "fault", "at": 100, "machine": 3, "do": "fill", "for_s": 30}
 
 
 def listing(**machines: list[str]) -> dict[str, Any]:
-    return {"listing": {"is": "listing", "at": 110, "machines": machines}}
+    return {"listing": {"is": "listing", "at": 110, "epoch": 2, "machines": machines}}
 
 
 def suspending(*machines: str) -> dict[str, Any]:
@@ -247,6 +247,10 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("from before it", RESTORED | second_answer(1, at=220) | ACCEPTED_LATER),
     ("went back", RESTORED | {"third": THIRD_READING}),
     ("d was suspended", MADE_UP | listing(x=["rogue/1", "volunteer"], d=["thorn/2", "volunteer"])),
+    (
+        "in service again",
+        listing(a=["thorn/1", "volunteer"]) | {"next": NEXT_EPOCH | {"struck": {}}},
+    ),
     ("v7-1 logged", {"bug": {"is": "bug", "at": 300, "node": "v7-1", "said": "Bug"}}),
     ("ended by itself", {"died": DIED}),
     ("ended by itself", {"died": DIED | {"at": 133.1}, "filled": FILLED}),
@@ -384,6 +388,8 @@ def test_so_do_waste_and_declines_up_to_their_limits_and_what_is_rightly_written
         return judged(changed_from(old, new) | UNPUNISHED | more) == []
 
     assert passes(WHOLE, RETRIED, retry=RETRY)
+    cover = {"read": {"changed": ACCOUNTS | {"token/0/t9": WHOLE, "group/g": [9, 3]}}}
+    assert judged(cover | reread(RETRIED, "t9") | UNPUNISHED) == []
     assert passes(PAID._replace(is_closed=False), RETRIED._replace(model="new"))
     assert passes(WHOLE, closed(FIRST, *wasted(3)))
     assert passes(WHOLE, closed(FIRST, *[NEVER_RAN] * 23))
