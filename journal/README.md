@@ -197,3 +197,4 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [D7](bug-d7-one-frame.md): one frame freezes a host. **Open.**
 - [N-clients-1: a saved launcher calls a former mirror](bug-n-clients-1-a-launcher-and-a-former-mirror.md): open.
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Open.**
+- [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regains a suspension. **Open.**

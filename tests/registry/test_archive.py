@@ -32,6 +32,7 @@ from blindpair.registry.archive import PREFIX, Archive
 from blindpair.registry.suspension import Suspensions
 from tests.support.asking import Asking
 from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
 from tests.support.waiting import eventually
 
 
@@ -103,6 +104,27 @@ async def test_a_complaint_outlasts_a_restart_on_our_own_disk(tmp_path: Path) ->
     async with background(archive.keep_complaints()):
         await eventually(lambda: town.start(Ledger())[1].complaints, 10)
     assert list(town.start(Ledger())[1].complaints.values()) == [complaint]
+
+
+@known_bug("N-check-1", "the cheater is not held")
+async def test_a_wiped_registry_regains_a_suspension_of_an_earlier_epoch(tmp_path: Path) -> None:
+    town, ledger = Town(tmp_path / "first"), Ledger()
+    stall = town.complaint(town.host, town.partner)
+    accusation = replace(stall.accusation, is_deliberate=True)
+    signer, enrolment = town.federation.signers[town.host.key], stall.accuser.enrolment
+    first, _ = town.start(ledger)
+    await first.take(Complaint(accusation, attest(signer, enrolment, accusation)), town.host.key)
+    async with background(first.keep_notices()):
+        await eventually(lambda: ledger.values, 10)
+
+    directory = Directory(town.federation.config)
+    suspensions = Suspensions(directory)
+    wiped = Archive(Folder(tmp_path / "wiped"), cast(Store, ledger), suspensions, lambda: None)
+    directory.add_roster(town.federation.roster(epoch=2).signed)
+    async with background(wiped.keep_notices()):
+        await wiped.is_read.wait()
+    suspensions.tick(1, town.roster.listed(Role.VOLUNTEER), lambda _: True)
+    assert suspensions.holds(town.partner), "the cheater is not held"
 
 
 async def test_a_conflict_in_the_ledger_is_not_passed_on(tmp_path: Path) -> None:
