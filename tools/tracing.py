@@ -89,7 +89,7 @@ class _GatewayTrace:
     def polled(self, _: Core, holder: bytes, *__: object) -> None:
         self._holder = holder
 
-    def vetted(self, result: object, core: Core, ask: Ask, now_s: float) -> None:
+    def vetted(self, result: object, core: Core, _: bytes, ask: Ask, now_s: float) -> None:
         if isinstance(result, Refusal):
             admission = core.admission
             note(

@@ -14,13 +14,14 @@ from random import Random
 from msgspec.structs import replace
 
 from blindpair.base.errors import ClientFault, PeerFault
-from blindpair.gateway import disputes, health
+from blindpair.gateway import disputes, health, setbacks
 from blindpair.gateway.admission import Admission
 from blindpair.gateway.attempt import Attempt, Conflict, Ending, State
 from blindpair.gateway.batch import Accounts, Queue, Save
 from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.health import Health, Volunteer
 from blindpair.gateway.messages import Delivery, Report
+from blindpair.gateway.setbacks import Setbacks
 from blindpair.gateway.strikes import Strikes
 from blindpair.ledger import meter
 from blindpair.ledger.records import TokenId
@@ -60,6 +61,13 @@ _REASONS = {
 }
 _FOR_CHEATING = (Removal.SUSPENDED, Removal.EVICTED)
 _A_CLIENT_CAN_CAUSE = (Outcome.BAD_ENVELOPE, Outcome.ABANDONED, Outcome.STALE)
+_BLAMES_ANOTHER = (
+    Outcome.SILENT,
+    Outcome.MISBEHAVED,
+    Outcome.DISPUTED,
+    Outcome.ABANDONED,
+    Outcome.CHUNKS_DIFFER,
+)
 _POINTS = {
     Outcome.SILENT: health.STALL,
     Outcome.MISBEHAVED: health.BREACH,
@@ -103,6 +111,7 @@ class Core:
         self._earlier_run = self._run
         self._earlier_refusals: dict[bytes, Refusal] = {}
         self._strikes = Strikes()
+        self._setbacks = Setbacks()
         self._lopsided: dict[Attempt, None] = {}  # One host's output is far ahead of the other's.
         self._effects: list[Effect] = []
         # What a poll sets off waits for the boundary. If it left at once, a member who also
@@ -132,7 +141,7 @@ class Core:
         should_move = attempt.needs_successor(fetch.index, now_s) if fetch and attempt else True
         # Without the ledger an ask is left open: its client may yet find another gateway.
         if isinstance(step, Ask) and should_move and not self.accounts.lacks_ledger:
-            decision = self._ask(step, attempt, now_s)
+            decision = self._ask(holder, step, attempt, now_s)
         names_earlier_run = isinstance(step, Submit) and step.run == self._earlier_run
         return Reply(stream, decision, self._earlier_run if names_earlier_run else self._run)
 
@@ -146,14 +155,17 @@ class Core:
         if attempt is None or attempt.ending is Ending.OBJECTED:
             return
         if isinstance(objection, TagMismatch):
+            self._note_setback(attempt, attempt.committee.hosts, setbacks.WRONG_TAG)
             self._deferred += _to_members(attempt, disputes.of_mismatch(attempt, objection))
         elif prosecution := disputes.of_canary(attempt, objection):
             self._deferred.append(prosecution)
         self._deferred += self._withdraw(attempt, Ending.OBJECTED)
 
-    def _ask(self, ask: Ask, current: Attempt | None, now_s: float) -> Offer | Refusal:
+    def _ask(
+        self, holder: bytes, ask: Ask, current: Attempt | None, now_s: float
+    ) -> Offer | Refusal:
         """`current` is the attempt that the client is reading, if we know it."""
-        members = self._vet(ask, now_s)
+        members = self._vet(holder, ask, now_s)
         if isinstance(members, Refusal):
             return members
         if current in self.in_flight and not self._is_better(ask, members, current, now_s):
@@ -168,10 +180,10 @@ class Core:
         has_room = than.is_stalled or all(map(Volunteer.has_room, members, Seat))
         return is_other_pair and has_room and self.admission.is_better(pace_s, than, now_s)
 
-    def _vet(self, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
+    def _vet(self, holder: bytes, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         """The committee's members, if it may have this attempt."""
         refusal = self._refusal_for_any_committee(ask)
-        members = refusal or self._committee_for(ask, now_s)
+        members = refusal or self._committee_for(holder, ask, now_s)
         if isinstance(members, Refusal) and not ask.is_retry:
             self.totals.refusals[members.reason] += 1
         return members
@@ -202,13 +214,14 @@ class Core:
         is_past = self._directory.rosters and epoch < self._directory.newest.epoch
         return Reason.OLD_EPOCH if is_past else Reason.BUSY
 
-    def _committee_for(self, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
+    def _committee_for(self, holder: bytes, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         roster, committee = self._directory.rosters[ask.epoch], ask.committee
         try:
             check_committee(roster, committee)
         except PeerFault:
             return self._refusal(Reason.MALFORMED)
-        members = self.health.members(committee, now_s, ask.epoch)
+        is_avoided = self._setbacks.avoids(holder, committee)
+        members = None if is_avoided else self.health.members(committee, now_s, ask.epoch)
         is_up = members is not None and self._directory.may_work(committee, ask.epoch)
         if members and is_up and self._fits(ask, members):
             return members
@@ -281,7 +294,7 @@ class Core:
         terms = submit.question.manifest.terms
         length = terms.job.answer_length
         ask = Ask(terms.epoch, 0, terms.committee, length, submit.left_s, submit.is_retry)
-        members = self._vet(ask, now_s)
+        members = self._vet(submit.question.manifest.holder, ask, now_s)
         if isinstance(members, Refusal) or all(map(Volunteer.honours, members, terms.nonces)):
             return members
         return self._refusal(Reason.STALE)
@@ -327,8 +340,9 @@ class Core:
     def lose(self, volunteer: bytes, now_s: float) -> None:
         """Its link has dropped, and it gives up our work when that happens."""
         if lost := self.health.volunteers.pop(volunteer, None):
-            for manifest in list(lost.seats):
-                self._fail(self.attempts[manifest], Ending.MEMBER_LOST, now_s)
+            for attempt in [self.attempts[manifest] for manifest in lost.seats]:
+                self._note_setback(attempt, [volunteer], setbacks.QUIT)
+                self._fail(attempt, Ending.MEMBER_LOST, now_s)
 
     def _take_output(self, attempt: Attempt, seat: Seat, delivery: Delivery, now_s: float) -> None:
         """Even after the attempt has failed: a liar may quit before its partner's word has come."""
@@ -354,6 +368,10 @@ class Core:
         member = attempt.committee.members[seat]
         if attempt.state is State.RUNNING:
             attempt.was_declined = ended.outcome in (Outcome.FULL, Outcome.DECLINED)
+            is_free = attempt.was_declined and not attempt.output.reach
+            # Whoever blames another may be the victim, or the culprit.
+            suspects = attempt.seats if ended.outcome in _BLAMES_ANOTHER else [member]
+            self._note_setback(attempt, suspects, setbacks.DECLINE if is_free else setbacks.QUIT)
         if ended.outcome is Outcome.FULL:
             attempt.members[seat].said_full = True
         elif ended.outcome is Outcome.DECLINED:
@@ -373,6 +391,10 @@ class Core:
         is_unsound = ended.outcome is Outcome.BAD_ENVELOPE
         ending = Ending.BAD_ENVELOPE if is_unsound else Ending.MEMBER_QUIT
         self._fail(attempt, ending, now_s)
+
+    def _note_setback(self, attempt: Attempt, suspects: Iterable[bytes], points: int) -> None:
+        if attempt.ordinal:
+            self._setbacks.note(attempt.holder, suspects, points)
 
     # The batch boundary
 
@@ -481,6 +503,7 @@ class Core:
             self.accounts.settle(attempt, attempt.output.count)
             if self._newest.get(attempt.token.handle) is attempt:
                 del self._newest[attempt.token.handle]
+                self._setbacks.forget(attempt.holder)
 
     # Endings
 

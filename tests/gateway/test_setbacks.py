@@ -1,0 +1,111 @@
+"""One bad machine cannot use up a credit token, even while its other committees are away."""
+
+from collections.abc import Callable
+
+import pytest
+
+from blindpair.client.request import State
+from blindpair.gateway import core as core_module
+from blindpair.protocol.dispatch import Ended, Outcome, Tokens
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
+from blindpair_lab.cheating.cheaters import flipped
+from tests.support.known_bugs import known_bug
+from tests.support.rehearsal import STEP_S, Person, Rehearsal
+from tests.support.stand_ins import Volunteer
+
+Trick = Callable[[Rehearsal, Volunteer], None]  # played at every step
+
+
+def wrong_tags(_: Rehearsal, host: Volunteer) -> None:
+    host.alter = lambda it: Tokens.signed(host.signer, it.manifest, it.index, flipped(it.sealed, 1))
+
+
+def junk_and(outcome: Outcome) -> Trick:
+    """Too little junk to open the pair's circuit."""
+
+    def trick(world: Rehearsal, host: Volunteer) -> None:
+        for manifest, work in list(world.work[world.core].items()):
+            if host in work.committee[:2]:
+                del world.work[world.core][manifest]
+                junk = bytes(SEALED_TOKEN_BYTES * min(64, world.core.attempts[manifest].length))
+                world.tell(world.core, host, Tokens.signed(host.signer, manifest, 0, junk))
+                world.tell(world.core, host, Ended(manifest, outcome))
+
+    return trick
+
+
+def drops_its_link(world: Rehearsal, member: Volunteer) -> None:
+    for manifest, work in list(world.work[world.core].items()):
+        if member in work.committee:
+            del world.work[world.core][manifest]
+            world.core.lose(member.key, world.now_s)
+
+
+def excuse(outcome: Outcome) -> Trick:
+    return lambda _, member: setattr(member, "excuse", outcome)
+
+
+TRICKS = {
+    "wrong tags": (Seat.HOST_A, wrong_tags),
+    "junk, and says full": (Seat.HOST_A, junk_and(Outcome.FULL)),
+    "junk, and blames the client": (Seat.HOST_A, junk_and(Outcome.BAD_ENVELOPE)),
+    "blames the client": (Seat.DEALER_A, excuse(Outcome.BAD_ENVELOPE)),
+    "blames another": (Seat.DEALER_A, excuse(Outcome.ABANDONED)),
+    "says full": (Seat.DEALER_A, excuse(Outcome.FULL)),
+    "drops its link": (Seat.DEALER_A, drops_its_link),
+}
+
+
+def meet(world: Rehearsal, tokens: int, trick: str, away_s: float) -> Person:
+    """Its first committee has the bad machine, and for `away_s` no other takes work."""
+    person = world.ask(tokens)
+    world.run_until(lambda: person.attempts)
+    seat, play = TRICKS[trick]
+    committee, back_at_s = world.committee_of(person), world.now_s + away_s
+    while not person.request.is_over:
+        for each in world.volunteers.values():
+            each.is_leaving = each not in committee and world.now_s < back_at_s
+        play(world, committee[seat])
+        world.tell(world.core, committee[seat], committee[seat].advertise())
+        world.run(STEP_S)
+    return person
+
+
+@pytest.mark.parametrize("trick", TRICKS)
+@pytest.mark.parametrize("tokens", [16, 50, 300])
+def test_an_answer_outlasts_one_bad_machine(trick: str, tokens: int) -> None:
+    person = meet(Rehearsal(volunteers=24), tokens, trick, away_s=70)
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("trick", TRICKS)
+def test_a_token_outlasts_a_try_that_finds_no_other_committee(trick: str) -> None:
+    assert meet(Rehearsal(volunteers=24), 16, trick, away_s=999).request.state is State.FAILED
+
+
+def test_a_claim_against_a_host_costs_nobody_else_that_host() -> None:
+    world = Rehearsal(volunteers=24)
+    committee = meet(world, 16, "wrong tags", away_s=5).attempts[0].committee
+    world.volunteers[committee.hosts[0]].alter = lambda tokens: tokens
+    other = world.ask(16, committee=committee)
+    world.finish()
+    assert other.is_answered
+
+
+def test_setbacks_are_forgotten_with_the_attempts() -> None:
+    world = Rehearsal(volunteers=24)
+    meet(world, 16, "wrong tags", away_s=5)
+    assert world.core._setbacks._points
+    world.run(world.rules.deadline_s + core_module.KEPT_AFTER_DEADLINE_S + 1)
+    assert not world.core._setbacks._points
+
+
+@known_bug("N-credit-2", "buys no more")
+def test_a_short_answer_outlasts_two_hosts_that_each_give_a_wrong_tag() -> None:
+    world = Rehearsal(volunteers=24)
+    person = world.ask(16)
+    for count in (1, 2):
+        world.run_until(lambda count=count: len(person.attempts) == count)  # type: ignore[misc]
+        wrong_tags(world, world.committee_of(person)[0])
+    world.finish()
+    assert person.is_answered, person.request.error
