@@ -19,7 +19,8 @@ from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from pathlib import Path
 from typing import Self
 
-from blindpair.base.errors import Refused
+from blindpair.base.errors import PeerFault, Refused
+from blindpair.client import unfinished
 from blindpair.client.attempt import Query
 from blindpair.client.events import AnonymitySet, Event, Piece
 from blindpair.client.mirror import Mirror, follow
@@ -50,6 +51,7 @@ class Client:
         self.mirror, self.wallet, self._caller, self._gateway = mirror, wallet, caller, gateway
         self._pollers: list[Poller] = []
         self._unanswered: deque[Question] = deque(maxlen=_UNANSWERED_MAX)
+        wallet.offered.hand_over = self._hand_over
 
     async def __aenter__(self) -> Self:
         return self
@@ -128,7 +130,9 @@ class Client:
         model = model_card(self.mirror.config.rules)
         query = Query(model, prompt, seed, max_tokens, expected, temperature)
         shortlist = await self.wallet.offered.shortlist(query, self.mirror.roster)
-        question = self._question_for(query, shortlist, 2 if second_opinion else 1)
+        opinions = 2 if second_opinion else 1
+        await self._take_over(query, shortlist, opinions)
+        question = self._question_for(query, shortlist, opinions)
         try:
             question.begin(await self._take_credits(question.credits_needed), time.monotonic())
             async with contextlib.aclosing(self._follow(question, on_progress)) as pieces:
@@ -151,6 +155,21 @@ class Client:
                     question.change_model(query, shortlist)
                 return question
         return Question(query, opinions, shortlist, os.urandom)
+
+    async def _take_over(self, query: Query, shortlist: Shortlist, opinions: int) -> None:
+        """Each run of `ask` has its own process, and the one that failed has the credit token."""
+        for packed in await self.wallet.offered.take_over(unfinished.name_of(query, opinions)):
+            with contextlib.suppress(PeerFault):  # It ended in mid-reply.
+                question = Question(query, opinions, shortlist, os.urandom)
+                unfinished.unpack_into(question, packed)
+                self._unanswered.append(question)
+
+    def _hand_over(self, name: bytes) -> bytes:
+        for question in self._unanswered:
+            if unfinished.name_of(question.query, question.opinions) == name:
+                self._unanswered.remove(question)
+                return unfinished.pack(question)
+        return b""
 
     async def _follow(
         self, question: Question, on_progress: Listener

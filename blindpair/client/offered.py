@@ -10,7 +10,7 @@ import contextlib
 import os
 import tempfile
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -31,6 +31,7 @@ _LOOK_EVERY_S = 1.0
 class _Call(Message):
     name: Bytes32
     is_answered: bool = False
+    takes_over: bool = False  # Then the name is that of `unfinished.py`.
 
 
 class _Named(Message):
@@ -69,6 +70,7 @@ class Offered:
         self._folder = folder
         self._link: Path | None = None  # our own
         self._held: dict[bytes, _Held] = {}  # oldest first
+        self.hand_over: Callable[[bytes], bytes] = lambda _: b""  # replies to `take_over`
 
     async def shortlist(self, query: Query, roster: Roster) -> Shortlist:
         """The one that these words have, in any process, or else a new one."""
@@ -88,6 +90,10 @@ class Offered:
     async def forget(self, query: Query) -> None:
         self._held.pop(name := _name(query), None)
         await self._call_others(_Call(name, is_answered=True))
+
+    async def take_over(self, name: bytes) -> list[bytes]:
+        """The unfinished questions of that name, which the other processes then no longer have."""
+        return [each for each in await self._call_others(_Call(name, takes_over=True)) if each]
 
     @contextlib.asynccontextmanager
     async def shared(self) -> AsyncIterator[None]:
@@ -121,7 +127,9 @@ class Offered:
     async def _reply(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError, BlindpairError):
             call = _decode_call(await reader.read())
-            if call.is_answered:
+            if call.takes_over:
+                writer.write(self.hand_over(call.name))
+            elif call.is_answered:
                 self._held.pop(call.name, None)
             elif (held := self._held.get(call.name)) and _counts(held):
                 writer.write(encode(_record_of(held)))

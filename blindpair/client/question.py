@@ -9,7 +9,7 @@ from itertools import takewhile
 from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client.attempt import Query
 from blindpair.client.events import Disagreed, Failed, Piece
-from blindpair.client.request import Request, State
+from blindpair.client.request import Progress, Request, State
 from blindpair.client.shortlist import Shortlist
 from blindpair.model.tokenizer import Speller
 from blindpair.protocol.privacy_pass import Credit
@@ -35,6 +35,14 @@ class Question:
         """Whether it holds a credit token or some output that another try could use."""
         is_of_use = any(request.output or not request.needs_credit for request in self.requests)
         return is_of_use and not self._is_given_up
+
+    def restore(self, progresses: Sequence[Progress]) -> None:
+        """Take a new question to where another process left it."""
+        claims: dict[str, Request] = {}
+        for each in progresses:
+            request = Request(self.query, each.credit, self.shortlist, 0, self._entropy, claims)
+            request.restore(each)
+            self.requests.append(request)
 
     def change_model(self, query: Query, shortlist: Shortlist) -> None:
         """Another model gives another answer, so only the credit tokens stay."""

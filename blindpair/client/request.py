@@ -12,6 +12,7 @@ import contextlib
 import enum
 from collections.abc import Callable
 
+from blindpair.base.codec import Count, Message
 from blindpair.base.errors import BlindpairError, PeerFault, Refused
 from blindpair.client.attempt import Attempt, Query
 from blindpair.client.events import Accepted, Attempting, Event, Failed, Reconnecting, error_for
@@ -87,6 +88,17 @@ _TRANSITIONS: dict[State, dict[_Change, State]] = {
 _UNDER_WAY = (State.UNSPENT, State.SUBMITTED, State.CHARGED)
 
 
+class Progress(Message):
+    """What another process needs to go on with a request whose try is over."""
+
+    credit: Credit
+    state: State
+    output: str
+    attempts: Count
+    is_admitted: bool
+    operators: tuple[str, ...]  # who have served it, and so may not serve the other opinion
+
+
 class Request:
     """The two requests of a second opinion share `claims`, so that no operator serves both."""
 
@@ -133,6 +145,18 @@ class Request:
     @property
     def needs_credit(self) -> bool:
         return self.state in (State.REFUSED, State.SPENT)
+
+    def progress(self) -> Progress:
+        operators = tuple(name for name, request in self._claims.items() if request is self)
+        return Progress(
+            self.credit, self.state, self.output, self._attempts, self._is_admitted, operators
+        )
+
+    def restore(self, progress: Progress) -> None:
+        """For a request that has just been made, on that credit token. `resume` comes next."""
+        self.state, self.output = progress.state, progress.output
+        self._attempts, self._is_admitted = progress.attempts, progress.is_admitted
+        self._claims.update(dict.fromkeys(progress.operators, self))
 
     def take_events(self) -> list[Event]:
         events, self._events = self._events, []

@@ -7,12 +7,14 @@ from typing import Annotated
 
 import typer
 
+from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.ops.commands.arguments import MaxTokens, ModelName, Prompt, Seed, read_prompt
 
 Folder = Annotated[Path, typer.Option("--dir", help="The folder that holds client.toml.")]
 Temperature = Annotated[
     float, typer.Option(help="From 1 down to 0.53, in eight steps, if the model has them.")
 ]
+ON_THE_SAME_CREDIT = "To use what is left of its credit, ask the same within ten minutes, with"
 LOG_WARNING = (
     "Some programs keep their own log of your questions, or send it away. "
     "With llm, run `llm logs off`; with LangChain, leave tracing off."
@@ -51,7 +53,7 @@ def ask(
         if is_typed:
             network.idle()
             prompt = read_prompt(prompt)
-        for text in network.stream(
+        pieces = network.stream(
             prompt,
             seed=seed,
             max_tokens=max_tokens,
@@ -59,9 +61,15 @@ def ask(
             second_opinion=second_opinion,
             min_crowd=min_crowd,
             patience_s=patience_s,
-        ):
-            sys.stdout.write(text)
-            sys.stdout.flush()
+        )
+        try:
+            for text in pieces:
+                sys.stdout.write(text)
+                sys.stdout.flush()
+        except BlindpairError as error:
+            if not isinstance(error, Refused | BadInput):
+                typer.echo(f"\n{ON_THE_SAME_CREDIT} --seed {seed}", err=True)
+            raise
 
 
 def serve(

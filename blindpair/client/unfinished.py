@@ -1,0 +1,38 @@
+"""A failed question's credit tokens and its answer so far, as one run of `ask` gives them the next.
+
+They pass by the sockets of `offered.py`, and are never written to a disk.
+"""
+
+from blindpair.base.codec import Bytes32, Decoder, Message, encode
+from blindpair.base.hashing import digest
+from blindpair.client.attempt import Query
+from blindpair.client.question import Question
+from blindpair.client.request import Progress
+
+
+class _Record(Message):
+    model: Bytes32
+    progresses: tuple[Progress, ...]
+
+
+_decode_record: Decoder[_Record] = Decoder(_Record)
+
+
+def name_of(query: Query, opinions: int) -> bytes:
+    """Like the equality of queries, it leaves the model out."""
+    options = repr((query.seed, query.max_tokens, float(query.temperature), opinions))
+    return digest("unfinished", query.prompt.encode(), query.expected.encode(), options.encode())
+
+
+def pack(question: Question) -> bytes:
+    """Between two tries."""
+    progresses = tuple(request.progress() for request in question.requests)
+    return encode(_Record(question.query.model.digest, progresses))
+
+
+def unpack_into(question: Question, packed: bytes) -> None:
+    """`question` is new, and of the same name. Raises `PeerFault`, and then leaves it so."""
+    record = _decode_record(packed)
+    question.restore(record.progresses)
+    if record.model != question.query.model.digest:
+        question.change_model(question.query, question.shortlist)
