@@ -198,3 +198,7 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [N-clients-1: a saved launcher calls a former mirror](bug-n-clients-1-a-launcher-and-a-former-mirror.md): open.
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Open.**
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regains a suspension. **Open.**
+- [N-credit-1: one bad machine used up an honest credit token](bug-n-credit-1-one-bad-machine-used-up-a-token.md): a token now avoids whoever has spoilt its attempts.
+- [N-credit-2: two wrong tags use up a short answer's token](bug-n-credit-2-two-wrong-tags.md). **Open.**
+- [N-credit-3: a second run of `ask` paid again](bug-n-credit-3-a-second-run-paid-again.md): with its seed, it now goes on.
+- [N-credit-4: an answer was moved to slower pairs, and missed its deadline](bug-n-credit-4-moved-to-slower-pairs.md). **Open.**

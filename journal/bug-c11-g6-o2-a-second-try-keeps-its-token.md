@@ -9,4 +9,6 @@ A try that cannot be sent ends each request with that reason, which is a failure
 
 **Tests.** `tests/bugs/gateway/test_second_try.py`, `test_each_failed_request_continues_on_its_credit`, `test_a_second_try_that_is_cancelled_before_it_leaves_keeps_its_token`, and `web/test/client.test.ts`.
 
-**Cost.** Memory for up to 1,024 unanswered questions, where it was 256. They end with their process, as before.
+**Cost.** Memory for up to 1,024 unanswered questions, where it was 256.
+
+**An independent review** ran O2's two halves together (`tests/gateway/test_new_model.py`): the real question against real gateways that stay, restart or die, with one opinion or two. None was charged twice. It also made the token outlast its process ([N-credit-3](bug-n-credit-3-a-second-run-paid-again.md)).

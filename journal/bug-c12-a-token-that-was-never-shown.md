@@ -9,3 +9,5 @@
 **Tests.** `test_a_run_that_costs_a_credit_does_not_exit_as_bad_input`, `test_another_try_continues_the_answer_and_on_the_same_token_if_it_can`, and the conversations in `vectors.json`.
 
 **Cost.** A charged request that meets such a gateway fails at its deadline, and not at once.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

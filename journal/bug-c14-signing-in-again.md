@@ -9,3 +9,5 @@
 **Tests.** `test_signing_in_again_tries_the_code`, `test_an_old_card_undoes_no_amendment` and `test_another_federations_card_is_refused_and_costs_nothing`, in `tests/bugs/clients/test_credit.py`.
 
 **Cost.** Signing in again needs an issuer, and moves one more credit into the wallet.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

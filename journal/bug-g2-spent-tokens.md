@@ -11,3 +11,5 @@
 **Cost.** The anonymity set lags by one more batch. A gateway remembers up to 100,000 tokens.
 
 **What remains.** Each spent token still holds four seats for one batch, eight times at each start of each gateway and then once in ten minutes. By arithmetic, to hold four seats all the time takes 400 tokens.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

@@ -11,3 +11,5 @@
 **Cost.** A member that always gives one of those excuses is rested for only 10 s at a time.
 
 **What remains.** A token still rests one member twice for 10 s.
+
+**An independent review** found that the shorter rest let one member use up a token with such excuses, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)).

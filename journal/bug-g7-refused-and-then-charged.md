@@ -11,3 +11,5 @@
 **Test.** `test_a_refusal_stays_free_however_many_others_follow`.
 
 **Cost.** None: two tables of 50,000 in place of one of 100,000.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

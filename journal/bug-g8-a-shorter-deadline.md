@@ -9,3 +9,5 @@
 **Test.** `test_an_amendment_that_shortens_the_deadline_fails_no_answer_under_way`.
 
 **Cost.** None.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

@@ -20,3 +20,5 @@ The two cases above now give two answers each, and the second is paid for: 600 m
 - K(c): one long length can be spent on several short answers.
 
 Only binding a retry to its question would end these. By reading, reusing the prompt's mask would let a host of one attempt and a dealer of another read the prompt; a linear fingerprint does not bind, since the accomplice leaks its key; and commitments need 5 kB more in a poll. None was built.
+
+**An independent review** found that the smaller spare let one bad host use up a short answer's token, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)). Two still can ([N-credit-2](bug-n-credit-2-two-wrong-tags.md)).

@@ -9,3 +9,5 @@
 **Tests.** `test_an_answer_under_the_old_model_gets_past_machines...`, `test_an_answer_outlives_three_volunteers_that_leave_at_an_amendment`, and a conversation in `vectors.json`.
 
 **Cost.** None was seen. Only the signed roster frees a place, as before.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

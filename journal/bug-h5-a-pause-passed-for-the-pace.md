@@ -12,3 +12,5 @@
 
 **Tried, and undone.** We also let an idle gateway believe that less load is faster, so that a slow burst could not close it either. But it cannot tell that from pairs that are simply slow, and `test_pace_is_learnt_from_answers_and_forgotten_again` then accepted an answer that could not finish.
 So a pace that two spans confirm still stands for 30 s. A refusal with a hint is the lesser harm.
+
+**An independent review** took this fix out to see whether it caused [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md). It did not.

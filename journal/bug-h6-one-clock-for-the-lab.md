@@ -12,3 +12,5 @@ The nodes still decide by the wall clock, so a step tests them as it should.
 **Cost.** None in the system. A fleet's machines must agree on the time as their players start, and no longer follow corrections after that.
 
 `tests/lab/test_fleet.py` had another chance failure, about once in 1,000 runs: if all six asks drew one pair, the attacker's rate and a guess's were both 1, and the test wanted the first to be greater. It now allows that one case.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

@@ -9,3 +9,5 @@
 **Tests.** `test_a_paid_draw_outlives...` in `tests/bugs/ledger/test_issuers_and_wallet.py`, and `web/test/client.test.ts`.
 
 **Cost.** While a listed issuer gives no answer, a group cannot spend its last credits, fewer than a batch, and one with none is told to try again.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

@@ -9,3 +9,5 @@
 **Tests.** The first two of `tests/bugs/outside/test_lent_cores.py`, and the last two of `tests/volunteer/test_limits.py`.
 
 **Cost.** A single computation that would need over a second of rest is partly forgiven, such as preparing the model at a start. At `--cores 0.25` that is one of over 0.4 s.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

@@ -11,3 +11,5 @@
 **Tests.** `test_attempts_that_members_decline_do_not_use_up_the_credit_token`, `tests/protocol/test_directory.py`, and the last two tests of `tests/gateway/test_meter.py`.
 
 **Cost.** A record can have 24 entries. An accomplice that declines late can make committees read 24 prompts for a token, where it was 8. A registry keeps an old epoch until the next one starts.
+
+**An independent review** found that in a network of six, a dealer that always said it was full still used up all 24 entries, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)).

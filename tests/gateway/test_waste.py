@@ -236,11 +236,18 @@ def test_a_token_whose_answer_was_fetched_buys_no_other_if_the_model_changes() -
 
 
 @known_bug("N-meter-1", "buys no more")
-def test_a_client_that_was_away_for_three_minutes_continues_on_its_token() -> None:
+@pytest.mark.parametrize("loses_a_host", [False, True])
+def test_a_client_that_was_away_for_three_minutes_continues_on_its_token(
+    loses_a_host: bool,
+) -> None:
     """Its gateway has settled as if all had been fetched, since no write may say otherwise."""
     world = Rehearsal()
     person = midway(world)
     person.is_cut_off = True
+    if loses_a_host:
+        [attempt] = world.core.in_flight
+        world.run_until(lambda: attempt.output.count > 260)
+        world.kill(world.committee_of(person)[0])
     world.run(180)
     person.is_cut_off = False
     person.request.resume(person.request.credit, world.now_s)

@@ -1,0 +1,15 @@
+# N-credit-3: a second run of `ask` paid again
+
+**Showed.** After exit code 1, the same question with the same seed took a new credit token. Only `serve`, the page and one connection of the library went on with the first.
+
+**Cause.** A charged token was known only to the process that had taken it.
+
+**Fix.** That process already stays for ten minutes ([C13](bug-c13-committees-across-runs.md)). A later one now asks it, by the same sockets, for a failed question with the same words, seed and options. It hands over the tokens, the count of attempts, the answer so far and the opinions' operators, and forgets them (`client/unfinished.py`). `ask` says which `--seed` to give.
+
+**Tried first.** A file, sealed under the words and the seed. It worked, but with a seed that can be guessed, whoever searched the device could test a guess at the words.
+
+**Tests.** `tests/client/test_unfinished.py`. Without the fix, the second run of its first test is charged again.
+
+**Cost.** One more call to the member's other processes before each question, which waits 2 s for one that is stuck.
+
+**What remains.** A rerun without the seed is another question. A process that is killed hands nothing over, and nor does `serve`. [N-meter-1](bug-n-meter-1-a-late-second-try.md) applies as to any second try.
