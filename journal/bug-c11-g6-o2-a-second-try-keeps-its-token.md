@@ -12,3 +12,4 @@ A try that cannot be sent ends each request with that reason, which is a failure
 **Cost.** Memory for up to 1,024 unanswered questions, where it was 256.
 
 **An independent review** ran O2's two halves together (`tests/gateway/test_new_model.py`): the real question against real gateways that stay, restart or die, with one opinion or two. None was charged twice. It also made the token outlast its process ([N-credit-3](bug-n-credit-3-a-second-run-paid-again.md)).
+It ran the case once on real processes too. A try was stopped at 48 of 300 output tokens, an amendment changed the model, and the second try gave the new model's answer. The ledger held one record, with the first attempt written off.
