@@ -12,4 +12,4 @@
 
 **Cost.** One more call to the member's other processes before each question, which waits 2 s for one that is stuck.
 
-**What remains.** A rerun without the seed is another question. A process that is killed hands nothing over, and nor does `serve`. [N-meter-1](bug-n-meter-1-a-late-second-try.md) applies as to any second try.
+**What remains.** A rerun without the seed is another question. A process that is killed hands nothing over. [N-meter-1](bug-n-meter-1-a-late-second-try.md) applies as to any second try.
