@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError
+from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client import settings as client_settings
 from blindpair.client.client import Client
@@ -41,6 +41,17 @@ def made_up_complaint(group: Signer, name: str, victim: bytes, ago_s: int) -> Co
     return Complaint(accusation, attest(signer, enrolment, accusation))
 
 
+async def plant(store: Store, complaint: Complaint) -> None:
+    """The liar tries again if the ledger is slow, so that every complaint is surely there."""
+    key = archive.PREFIX + os.urandom(32).hex()
+    async with asyncio.timeout(60):
+        while True:
+            with contextlib.suppress(Unavailable):
+                await store.put(key, encode(complaint))
+                return
+            await asyncio.sleep(1)
+
+
 async def test_one_registrys_group_cannot_take_every_seat(tmp_path: Path) -> None:
     async with launch(tmp_path, Plan(volunteers=12, colluding=True)) as network, Caller() as caller:
         liar, office = network.of_role("registry")[0].site, network.office
@@ -54,7 +65,7 @@ async def test_one_registrys_group_cannot_take_every_seat(tmp_path: Path) -> Non
             group = group_signer(office.path, liar.operator)
             for victim, ago_s in ((victim, ago_s) for victim in victims for ago_s in (0, 10, 20)):
                 complaint = made_up_complaint(group, liar.operator, victim, ago_s)
-                await store.put(archive.PREFIX + os.urandom(32).hex(), encode(complaint))
+                await plant(store, complaint)
 
         await asyncio.sleep(archive.REREAD_S + 15)
         roster = await office.roster()
