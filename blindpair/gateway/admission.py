@@ -21,6 +21,7 @@ _FURTHER_RETRY_S = 0.04  # for each output token beyond those
 # Round trips hold steady, but queueing differs from pair to pair, and from minute to minute.
 _QUEUEING_MARGIN = 0.5
 _LATE_SHARE = 0.1  # of running answers, for which the limit does not fall
+_STRAGGLING = 2.0  # times the usual pace
 _BATCHES_TO_SET_ASIDE = 3  # over the limit, so that one pause costs nobody an attempt
 _RISE_PER_BATCH = 1.05
 
@@ -70,7 +71,7 @@ class Admission:
         self.paces.exchanges_per_token = self.rules.exchanges_per_token
         self.paces.update(running, pairs, self.load, now_s)
         self._rise *= _RISE_PER_BATCH
-        bearable = self.paces.load_for(_needed_pace_s(running, now_s))
+        bearable = self.paces.load_for(_needed_pace_s(running, self.paces.usual_s, now_s))
         self.limit = min(bearable, self.load + self._rise)
         is_over_limit = len(running) > self.limit
         for attempt in running:
@@ -122,8 +123,8 @@ class Admission:
 
     def _may_move(self, attempt: Attempt, now_s: float) -> bool:
         pace_s, left_s = attempt.pace.sustained_s or 0.0, attempt.deadline_s - now_s
-        # A retry has had one chance to find out whether the other pairs are any faster.
-        is_blind = attempt.is_retry and self.paces.is_guessed
+        # One move is enough to find out whether the other pairs are any faster.
+        is_blind = attempt.follows_a_move and self.paces.is_guessed
         if is_blind or attempt.ordinal + _ATTEMPTS_FOR_FAULTS >= MAX_ATTEMPTS:
             return False
         if not self._gains(pace_s, self.paces.usual_s, attempt.tokens_left, left_s):
@@ -150,12 +151,14 @@ def _tokens_within(left_s: float, pace_s: float) -> float:
     return _USUAL_TOKENS + (tokens - _USUAL_TOKENS) * token_s / (token_s + _FURTHER_RETRY_S)
 
 
-def _needed_pace_s(running: list[Attempt], now_s: float) -> float:
+def _needed_pace_s(running: list[Attempt], usual_s: float, now_s: float) -> float:
     """The pace at which nearly all running answers would end with room for one retry.
 
     Retries have no say. They were not admitted by this measure, so a few clients could send some
-    with no time to spare, and shut everyone else out.
+    with no time to spare, and shut everyone else out. Nor have stragglers: what holds them up is
+    their pair, and not the load.
     """
-    firsts = (each for each in running if not each.is_retry)
+    usual = (each for each in running if (each.pace.latest_s or 0.0) <= _STRAGGLING * usual_s)
+    firsts = (each for each in usual if not each.is_retry)
     paces_s = sorted((it.deadline_s - now_s - START_S - _FETCH_S) / it.tokens_left for it in firsts)
     return paces_s[int(_LATE_SHARE * len(paces_s))] if paces_s else math.inf

@@ -198,6 +198,7 @@ class Attempt:
 
         self.pace = Pace(now_s)
         self.is_slow = False
+        self.follows_a_move = False  # an earlier attempt on its token was left as slow
         self.offers_from_s = now_s
         # Since the last output. It is counted in batches, so our own pauses are nobody's silence.
         self.idle_s = 0.0

@@ -318,6 +318,7 @@ class Core:
         self._queued[attempt.token.handle] = self.attempts[attempt.manifest] = attempt
         self.in_flight[attempt] = None
         earlier = self._newest.get(attempt.token.handle)
+        attempt.follows_a_move = earlier is not None and (earlier.is_slow or earlier.follows_a_move)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
         is_own_doing = earlier is not None and _was_left_by_choice(earlier)
         self.queue.add(attempt, is_restart=attempt.is_retry and not is_own_doing)

@@ -53,9 +53,8 @@ def test_clients_leave_a_gateway_that_alone_has_lost_the_registries() -> None:
     assert all(each.is_answered for each in people), {str(each.request.error) for each in people}
 
 
-@known_bug("G11", "did not finish within 90 s, after")
 def test_on_a_quiet_day_a_retry_is_moved_off_a_slow_pair_too() -> None:
-    """`is_blind` forbids it, although this retry followed a lost host and has tried no other."""
+    """This retry followed a lost host, so it has not yet tried whether a move helps."""
     world = Rehearsal(volunteers=24)
     world.set_pace(0.1, round_trip_ms_for(0.1))
     person = midway(world)

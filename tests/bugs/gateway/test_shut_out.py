@@ -9,7 +9,6 @@ from blindpair.client.attempt import Attempt, Query
 from blindpair.client.shortlist import Choice
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Offer, Poll, Submit
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Rehearsal, issuer_key
 from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
@@ -50,9 +49,8 @@ def test_unsound_envelopes_do_not_open_the_circuits_of_honest_hosts() -> None:
     assert lost == 0, f"{len(tokens)} tokens shut out {lost} of {len(people)}, over eight minutes"
 
 
-@known_bug("G5", r"assert \[\d+.*\] == \[\]")
 def test_one_answer_that_cannot_finish_closes_the_gateway_to_nobody() -> None:
-    """With under ten answers running, the one furthest behind sets the limit, even below zero.
+    """With under ten answers running, the one furthest behind must not set the limit.
 
     No attacker is needed: one pair is slow for one answer, whose asker has closed the page.
     """
