@@ -33,10 +33,12 @@ from blindpair.protocol.privacy_pass import BATCH_MAX
 from blindpair_lab.local import amending
 from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.office import group_signer
+from blindpair_lab.local.overdue import due_within
 
 NEWCOMER = "newcomer"
 PAGE_MARK = "<!-- amended -->"
 _PATIENCE_S = 180.0
+_OVERDUE_S = 1800.0  # On a starved machine, a run has taken 610 s.
 _LOOK_EVERY_S = 0.1
 
 
@@ -66,8 +68,8 @@ class Upgrade:
         self._asks: list[_Ask] = []
         self._steps_s: dict[str, float] = {}
 
-    async def run(self) -> dict[str, object]:
-        async with self._asking():
+    async def run(self, within_s: float = _OVERDUE_S) -> dict[str, object]:
+        async with due_within(within_s), self._asking():
             await self._until(lambda: any(ask.outcome == "finished" for ask in self._asks))
             for step in (self.change_model_page_and_rule, self.gain_group, self.replace_registry):
                 started_s = time.monotonic()

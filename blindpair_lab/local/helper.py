@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, NoReturn
 
 from blindpair.base.errors import Unavailable
+from blindpair_lab.local import overdue
 from blindpair_lab.local.processes import Process
 
 _LENGTH_BYTES = 4
@@ -31,8 +32,9 @@ class Helper:
 
     @classmethod
     async def start(cls, module: str) -> "Helper":
+        listen = f"from {overdue.__name__} import listen; listen()"
         child = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-P", "-c", f"from {module} import main; main()"),
+            *(sys.executable, "-P", "-c", f"{listen}; from {module} import main; main()"),
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},

@@ -9,7 +9,6 @@ import random
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, cast
 
 import msgspec
 
@@ -23,6 +22,7 @@ from blindpair_lab.linking.live import STRONGEST, link
 from blindpair_lab.local import disks
 from blindpair_lab.local.helper import Helper
 from blindpair_lab.local.network import Network, launch
+from blindpair_lab.local.overdue import due_within
 from blindpair_lab.local.plan import Plan, cores
 from blindpair_lab.trial import checker, page, report
 from blindpair_lab.trial.asker import DRAW_AHEAD_S
@@ -41,7 +41,8 @@ _CORES_PER_CROWD = 4
 _LINE_S = 100
 _LENGTHS_SAMPLED = 1000
 SETTLE_WITHIN_S = checker.DEADLINE_S + 30
-_OVERDUE_S = 300.0  # after the last ask
+_OVERDUE_S = 400.0  # after the last ask or fault
+_CHECKING_S = 1.0  # more for each ask, whose reference must be worked out
 _LOOK_EVERY_S = 0.5
 
 Say = Callable[[str], None]
@@ -116,14 +117,10 @@ def node_violations(network: Network, faults: Faults, witness: Witness) -> list[
     return found
 
 
-def _say_what_is_awaited(say: Say) -> None:
-    """One trial once hung, and left nothing to go by."""
-    for task in asyncio.all_tasks():
-        places, awaited = [], cast(Any, task.get_coro())
-        while frame := getattr(awaited, "cr_frame", None):
-            places.append(f"{frame.f_code.co_name}:{frame.f_lineno}")
-            awaited = awaited.cr_await
-        say(f"Overdue, and still in {' > '.join(places)}")
+def _due_s(workload: Workload) -> float:
+    ends_s = [at_s for at_s, _ in workload.asks]
+    ends_s += [at_s + (fault.for_s or 0) for at_s, fault in workload.faults]
+    return max(ends_s, default=0) + _OVERDUE_S + _CHECKING_S * len(workload.asks)
 
 
 class _Trial:
@@ -145,8 +142,19 @@ class _Trial:
 
     async def run(self, say: Say) -> report.Report:
         say(f"Playing {len(self._asks)} asks and {len(self._workload.faults)} faults.")
-        overdue_s = max((at for at, _ in self._asks), default=0) + _OVERDUE_S
-        alarm = asyncio.get_running_loop().call_later(overdue_s, _say_what_is_awaited, say)
+        async with due_within(_due_s(self._workload)):
+            summary, records = await self._play_and_judge(say)
+        if self._seizures:
+            say("Searching all that each node could know.")
+            summary.audit, leaks = await self._audit(self._seizures, records)
+            summary.violations += map(str, leaks)
+            summary.link_coalitions = link(self._network.layout, records)
+            if linking := summary.link_coalitions.get(STRONGEST):
+                report.add_linking(summary, linking)
+        write_results(self._network.layout.root, summary, records)
+        return summary
+
+    async def _play_and_judge(self, say: Say) -> tuple[report.Report, list[Record]]:
         before = await self._cost()
         witness = self._witness
         watching = [witness.keep_reading_books(), witness.keep_reading_gateways()]
@@ -160,17 +168,7 @@ class _Trial:
         cost = await self._cost() - before
         await self._network.wiring.capture(None)
         say("Checking every answer against the reference.")
-        summary = await self._judge(records, is_settled, cost)
-        alarm.cancel()
-        if self._seizures:
-            say("Searching all that each node could know.")
-            summary.audit, leaks = await self._audit(self._seizures, records)
-            summary.violations += map(str, leaks)
-            summary.link_coalitions = link(self._network.layout, records)
-            if linking := summary.link_coalitions.get(STRONGEST):
-                report.add_linking(summary, linking)
-        write_results(self._network.layout.root, summary, records)
-        return summary
+        return await self._judge(records, is_settled, cost), records
 
     async def _audit(
         self, seizures: Seizures, records: list[Record]

@@ -34,7 +34,8 @@ async def test_everything_changes_and_no_answer_fails(tmp_path: Path) -> None:
         saved.write_bytes((network.layout.office / LAUNCHER_FILE).read_bytes())
         early = amending.signed(network.layout, ["min_operators=5"])
 
-        report = await Upgrade(network, str(model), Load(0.7, 20, 30), epoch_s=5).run()
+        upgrade = Upgrade(network, str(model), Load(0.7, 20, 30), epoch_s=5)
+        report = await upgrade.run(within_s=540)  # before pytest's own limit, which shows less
 
         outcomes, versions = report["outcomes"], report["finished_by_config_version"]
         assert isinstance(outcomes, dict)
