@@ -1,0 +1,78 @@
+"""What an asker is told, and when: a client on a made-up clock, before an honest gateway."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from blindpair.base.errors import Refused
+from blindpair.client import client, poller
+from blindpair.client.events import Failed
+from blindpair.client.session import Route
+from blindpair.client.wallet import Wallet
+from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply, SignedPoll, Submit
+from tests.client.test_question import ANSWER, DEADLINE_S, Person
+from tests.support import stand_ins
+from tests.support.known_bugs import known_bug
+from tests.support.paper import now_s, on_paper
+from tests.support.tokens import mint
+from tests.web.world import NOW_S, World
+
+
+@known_bug("O8", r"1 charged, and told: one of the two opinions could not be had")
+def test_a_second_opinion_is_answered_or_refused_as_a_whole() -> None:
+    """The gateway has taken one half, and is busy for a single poll of the other."""
+    person = Person(World(volunteers=40, operators=40), opinions=2)
+    busy = [Reply(None, Refusal(Reason.BUSY, 5))]
+
+    def gateway(poll: Poll) -> Reply:
+        is_the_other_half = person.honest.accepted and isinstance(poll.step, Submit)
+        return busy.pop() if busy and is_the_other_half else person.honest.say(poll)
+
+    error, charged = person.ask(gateway), len(person.honest.accepted)
+    is_free = isinstance(error, Refused) and not charged
+    assert error is None or is_free, f"{charged} charged, and told: {error}"
+
+
+@pytest.mark.parametrize(
+    "draw_s", [0, pytest.param(12, marks=known_bug("X5", r"ended \d+ s after it was asked"))]
+)
+def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int) -> None:
+    """The gateway begins the answer, and is never heard again. The first case is the control.
+
+    A silent issuer is waited for for 8 s, so 12 s is one that is down and one that is slow.
+    """
+    world = World()
+    gateway = stand_ins.Gateway(world.sealing_secrets, ANSWER)
+    mirror = mock.Mock(roster=world.roster, config=world.config, require_fresh=mock.AsyncMock())
+    wallet = Wallet("code", mock.Mock())
+
+    async def draw(*_: object) -> None:
+        await asyncio.sleep(draw_s)
+        await wallet.give_back(mint(world.issuer_key))
+
+    async def post(
+        shell: poller.Poller, route: Route, poll: SignedPoll | None, at_s: float
+    ) -> Reply | None:
+        await shell._sleep_until(at_s)
+        if gateway.accepted:
+            return None
+        shell._hear(route, GatewayStatus(0, False, False, world.roster.epoch))
+        return gateway.say(poll.open(route.gateway.key)) if poll else None
+
+    async def read_all(asker: client.Client) -> None:
+        async for piece in asker.ask("why", seed=1, max_tokens=300):
+            assert ANSWER.startswith(piece.text, piece.index)
+
+    async def play() -> None:
+        async with client.Client(mirror, wallet, mock.Mock()) as asker:
+            with pytest.raises(Failed, match="did not finish"):
+                await read_all(asker)
+            took_s = now_s()
+        assert took_s <= DEADLINE_S, f"it ended {took_s:.0f} s after it was asked"
+
+    with (
+        mock.patch.object(wallet, "draw_up_to", draw),
+        mock.patch.object(poller.Poller, "_post", post),
+    ):
+        on_paper(play(), client, poller, unix_s=NOW_S)
