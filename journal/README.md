@@ -202,3 +202,23 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [N-credit-2: two wrong tags use up a short answer's token](bug-n-credit-2-two-wrong-tags.md). **Open.**
 - [N-credit-3: a second run of `ask` paid again](bug-n-credit-3-a-second-run-paid-again.md): with its seed, it now goes on.
 - [N-credit-4: an answer was moved to slower pairs, and missed its deadline](bug-n-credit-4-moved-to-slower-pairs.md). **Open.**
+- [G5: one straggler closed a gateway to everyone](bug-g5-one-straggler.md): an answer at over twice the usual pace now has no say in the limit.
+- [G11: on a quiet day a retry was never moved off a slow pair](bug-g11-a-retry-on-a-slow-pair.md): only a move now uses up the one chance to move on a guess.
+- [X6, K(g): one trial and two upgrade runs never ended](bug-x6-runs-that-never-ended.md): still unexplained; an overdue run now shows its stacks and fails.
+- [X4: with half of the processor taken, later asks failed](bug-x4-half-of-the-processor.md): open, and no test shows it.
+- [O8: a second opinion is admitted and charged by halves](bug-o8-half-a-second-opinion.md): open.
+- [X5: waiting for an issuer lies outside the deadline](bug-x5-waiting-for-an-issuer.md): open.
+- [X3: true evidence is crowded out, or dropped by a judge with a full disk](bug-x3-dropped-cases.md): open, in three ways.
+- [O5, F17: a change of model slows answers, and its five minutes are no bound](bug-o5-f17-a-change-of-model.md): open, but for O5b.
+- [O4, K(d): the 90 s start before acceptance](bug-o4-the-deadline-starts-too-soon.md): open.
+- [O7: an ask that nobody accepted hangs for 88 s, and gets no hint](bug-o7-an-ask-that-nobody-accepted.md): open.
+- [H7, K(f): long answers are accepted on a guess, charged, and fail with no fault](bug-h7-long-answers-on-a-guess.md): open.
+- [G4: clients never leave a gateway that has lost its volunteers or registries](bug-g4-a-gateway-that-cannot-serve.md): open.
+- [K(e): the standby gateway takes no load](bug-ke-the-standby-takes-no-load.md): open.
+- [G9: batching can pass 2 s, and its gauge cannot show it](bug-g9-the-gauge-of-batching.md): open.
+- [G10: one volunteer can take 1.6 cores of a gateway](bug-g10-one-volunteers-flood.md): open.
+- [L7: replacing a replica by amendment stops the ledger](bug-l7-replacing-a-replica.md): open.
+- [L12: after a restart of all, a replica votes before it has caught up](bug-l12-voting-before-catching-up.md): open.
+- [F8: one registry stops the rosters, spoils every pair, or gets two of one version](bug-f8-one-lying-registry.md): open.
+- [D15b: padded round hashes are no proof](bug-d15b-padded-round-hashes.md): open.
+- [D14: a dealer on the guide's slowest line cannot deal](bug-d14-a-dealer-on-a-slow-line.md): open.

@@ -1,0 +1,11 @@
+# X6, K(g): one trial and two upgrade runs never ended
+
+**Showed.** Three runs hung, and left nothing to go by. None has recurred.
+
+**Cause.** Unknown. 7,469 cancellations of a trial's readings, at random moments, lost none. A later upgrade run that seemed to hang ended after 610 s.
+
+**Test.** No test shows the hang, since we cannot cause it. `tests/bugs/gateway/test_overdue.py` tests the alarm alone, with planted hangs.
+
+**Open.** The hang is unexplained. So that the next can be diagnosed, an overdue run shows the threads and tasks of all its Python processes, and fails (`blindpair_lab/local/overdue.py`).
+A trial is overdue 400 s after its last ask or fault, plus 1 s for each ask; an upgrade run after 30 minutes.
+The alarm needs the launcher's event loop. It does not cover a network's start or end, or a trial's audit, and neither etcd nor a paused node shows a stack.
