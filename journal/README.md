@@ -205,7 +205,7 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [G5: one straggler closed a gateway to everyone](bug-g5-one-straggler.md): an answer at over twice the usual pace now has no say in the limit.
 - [G11: on a quiet day a retry was never moved off a slow pair](bug-g11-a-retry-on-a-slow-pair.md): only a move now uses up the one chance to move on a guess.
 - [X6, K(g): one trial and two upgrade runs never ended](bug-x6-runs-that-never-ended.md): still unexplained; an overdue run now shows its stacks and fails.
-- [X4: with half of the processor taken, later asks failed](bug-x4-half-of-the-processor.md): open, and no test shows it.
+- [X4: with half of the processor taken, later asks fail](bug-x4-half-of-the-processor.md): open.
 - [O8: a second opinion is admitted and charged by halves](bug-o8-half-a-second-opinion.md): open.
 - [X5: waiting for an issuer lies outside the deadline](bug-x5-waiting-for-an-issuer.md): open.
 - [X3: true evidence is crowded out, or dropped by a judge with a full disk](bug-x3-dropped-cases.md): open, in three ways.

@@ -1,10 +1,12 @@
-# X4: with half of the processor taken, later asks failed
+# X4: with half of the processor taken, later asks fail
 
 **Showed.** On real machines at 3e1622d, 49 of the 428 asks that were accepted from 15 s after the starvation failed. The aim is under 2%.
+In the rehearsal, at 4 asks a second, 3 of 13 runs missed that aim: 6 of 138, 8 of 113 and 8 of 112 failed. The other ten lost none. The runs differ in their random keys.
 
-**Cause.** Not established. [A margin on queueing](a-cut-is-not-overload.md#a-margin-on-queueing) was meant to cure it, and that run was not repeated.
+**Cause.** Not traced. In the one run that we looked at, all eight were asked within two seconds, 50 s after the starvation, and six were a few tokens short.
+So admission seems to let in too many at once, despite [its margin on queueing](a-cut-is-not-overload.md#a-margin-on-queueing). The rehearsal starves neither gateways nor clients, so real machines may have further causes.
 
-**Test.** **None shows it.** In the rehearsal, with half taken, none of 182, 122 and 173 later asks failed, at 3, 4 and 8 asks a second; with three quarters taken, none of 58. That was before G5's fix.
-`tests/bugs/gateway/test_starvation.py` keeps the case of 4 a second, and passes. It proves no cure: the rehearsal shares the processor evenly, and starves neither gateways nor clients.
+**Test.** `tests/bugs/gateway/test_starvation.py`, with a seed that was chosen because it shows the bug. It fails alike with and without G5's fix.
+Any change to how keys are drawn may hide the bug, so a pass is allowed, and proves nothing.
 
-**Open.** Not reached. Suggested: run the scenarios `starve-half` and `starve-three-quarters` on an otherwise idle machine, and fix what still fails.
+**Open.** Not reached. Suggested: bound how many newcomers enter in one batch while the network is loaded. Then run the scenarios `starve-half` and `starve-three-quarters` on an otherwise idle machine.
