@@ -16,6 +16,7 @@ from random import Random
 from typing import Any
 
 from blindpair.base.errors import ClientFault
+from blindpair.base.signing import Signer
 from blindpair.client.attempt import Query
 from blindpair.client.events import Attempting, Event
 from blindpair.client.request import Request, State
@@ -97,7 +98,9 @@ class Rehearsal:
         self.federation = Federation(model_digest=self.model.digest, **rules).populate(0)
         self.federation.publication = Publication((issuer_key().public.encoded,))
         self.rules = self.federation.config.rules
-        self.volunteers = {v.key: v for v in (Volunteer(seats) for _ in range(volunteers))}
+        # The draw of pairs follows from the keys, and a rehearsal must be the same at every run.
+        signers = (Signer(number.to_bytes(32)) for number in range(volunteers))
+        self.volunteers = {signer.public: Volunteer(seats, signer) for signer in signers}
         self._enrol(gateways)
         self.listing = self.federation.listing()
         self.roster = Roster(self.federation.config, self.federation.sign(self.listing))
