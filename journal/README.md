@@ -222,3 +222,4 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [F8: one registry stops the rosters, spoils every pair, or gets two of one version](bug-f8-one-lying-registry.md): open.
 - [D15b: padded round hashes are no proof](bug-d15b-padded-round-hashes.md): open.
 - [D14: a dealer on the guide's slowest line cannot deal](bug-d14-a-dealer-on-a-slow-line.md): open.
+- [N-credit-5: polls that keep failing use up a token's attempts](bug-n-credit-5-lossy-paths.md). **Open.**
