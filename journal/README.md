@@ -223,3 +223,8 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [D15b: padded round hashes are no proof](bug-d15b-padded-round-hashes.md): open.
 - [D14: a dealer on the guide's slowest line cannot deal](bug-d14-a-dealer-on-a-slow-line.md): open.
 - [N-credit-5: polls that keep failing use up a token's attempts](bug-n-credit-5-lossy-paths.md). **Open.**
+- [N-ledger-1: a replica whose database had rotted confirmed writes alone](bug-n-ledger-1-out-of-step.md). **Partly open.**
+- [N-ledger-2: one gateway could stop every batch of another](bug-n-ledger-2-one-contested-token.md)
+- [N-ledger-3: one issuer of three could stop every election](bug-n-ledger-3-an-old-ballot.md)
+- [N-ledger-4: after a large `token_key_floor`, nothing was folded again](bug-n-ledger-4-a-fold-that-crawled.md)
+- [N-ledger-5: one registry could make every backup useless](bug-n-ledger-5-a-backup-that-would-not-go-back.md)

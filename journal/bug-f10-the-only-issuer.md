@@ -17,3 +17,6 @@ We did not let issuers call an election by saying that they have no key: a sole 
 **Tests.** The last two of `tests/bugs/federation/test_upgrading_guide.py`, two in `tests/issuer/test_rotation.py`, and one in `tests/issuer/test_issuer.py`.
 
 **Cost.** One more rule in the configuration, and up to 5 kB in a ballot. A replica's group that also steals a sole issuer's sealing key now has its token keys, as was already so with two issuers.
+
+**An independent review** found that the early election did void tokens: it retired the key before the present one, up to 30 days too soon.
+Now a rotation that is brought forward keeps every key, until the next one by the calendar. `test_a_rotation_that_is_brought_forward_keeps_the_previous_key_too` shows it. For that time three keys are good.

@@ -12,3 +12,5 @@ So the gate adds up the largest sizes of the keys that a gateway, issuer or regi
 **Tests.** `bugs/ledger/test_one_bad_write.py`, and `ledger/test_gate.py`, whose fuzzer sets any field of any of etcd's calls.
 
 **Cost.** A range can no longer be read inside a transaction, so `tools/record.py` now takes a revision first. [L3](bug-l3-one-write-spoilt-the-ledger.md) has the cost in writes.
+
+**An independent review** read the shapes against every call that the store makes, and found no way past them.

@@ -33,7 +33,7 @@ A checksum in each value would not show a key or a page that is missing.
 If two differ while the third is empty or far behind, a ledger that has restarted stays shut until operators act, where it used to serve what might be wrong.
 
 **Still open.** A database that rots under a running etcd is answered from until the next comparison, and `test_a_database_that_rots_while_it_runs_is_not_answered_from` is an expected failure.
-It is no longer copied, unless the leader sends it to one replica while the third is away. To close that, every read would need the answers of two replicas.
+It is no longer copied, unless the leader sends it to one replica while the third is away, and all then restart. To close that, every read would need the answers of two replicas.
 
 ## The faults again
 
@@ -45,3 +45,10 @@ After the last change to the supervisor, no charge was lost or doubled, and no r
 | The nine of [the supervisor's note](ledger-supervisor.md) | 4 each | 7,790 | 11 s |
 | Some killed, and one disk spoilt | 25 | 10,352 | 10 s |
 | One to three disks full for up to 15 s, with restarts | 12 | 3,792 | 22 s |
+
+**An independent review** found no schedule, on paper, in which an arbiter's old log loses a saved entry. It found that a database which rots while it runs also [confirms writes alone](bug-n-ledger-1-out-of-step.md).
+
+It also ran the copy that is made while the third replica is away. The third came back, found the other two equal, and gave up the only sound database.
+Now a replica reports that its database is a copy until a third has vouched for it. Such a copy outvotes nobody, and a replica that returns beside one first tries its own disk, as an arbiter.
+If all three restart before then, the copy is forgotten and the sound database is still given up, though it stays in `previous`.
+`test_a_damaged_database_that_is_sent_while_the_third_is_away_is_not_copied_again` has both cases, the second as an expected failure.

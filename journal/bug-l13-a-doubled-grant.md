@@ -8,3 +8,5 @@
 A command that is killed outright prints nothing, so scripts should give their own.
 
 **Test.** `test_a_grant_that_was_reported_as_failed_is_not_doubled`, in `tests/bugs/ledger/test_office.py`. The fix costs nothing.
+
+**An independent review** read the fix, and found no hole.

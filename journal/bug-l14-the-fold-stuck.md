@@ -9,3 +9,5 @@
 **Test.** `bugs/ledger/test_large_ledger.py::test_records_with_many_committees_are_folded`.
 
 **Cost.** None for ordinary records, of which 100 still fit.
+
+**An independent review** found that the fold also [crawled after a large floor](bug-n-ledger-4-a-fold-that-crawled.md).

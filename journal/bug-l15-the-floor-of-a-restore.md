@@ -15,3 +15,5 @@ For the same reason a noted floor that no rule could have reached is ignored.
 **Cost.** One more record in a backup.
 
 **What it rests on.** If the groups amend the floor to above the clock after the last backup, the office must have heard of that amendment, as it does at any command while a relay is up.
+
+**An independent review** read the fix, and found nothing beyond what it rests on.

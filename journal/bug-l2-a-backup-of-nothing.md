@@ -12,3 +12,5 @@ A backup keeps the file's former content as `.previous`. If that content has a g
 **Tests.** The first four of `tests/bugs/ledger/test_office.py`, and the last of `tests/ledger/test_backup.py`.
 
 **Cost.** No grant, code or revocation until the restore. Nobody can draw in that time anyway.
+
+**An independent review** read the fix, and found no hole. [A registry could spoil a backup](bug-n-ledger-5-a-backup-that-would-not-go-back.md) in another way.

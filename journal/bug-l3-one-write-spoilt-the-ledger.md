@@ -31,8 +31,12 @@ The target load needs about 2,800.
 
 **What remains.**
 
-- **N-gate-1, open.** The gate cannot tell a made-up token from a real one, so one gateway can fill the quota, and then no gateway can charge until that key is folded. An issuer can do the same with draws, and a registry with notices or votes, which the other registries then load.
+- **N-gate-1, open.** The gate cannot tell a made-up token from a real one, so one gateway can fill the quota, and then no gateway can charge. An issuer can do the same with draws, and a registry with notices or votes, which the other registries then load.
   Nothing saved is lost. The cure would be a share of the quota for each group, which needs a count that the three gates agree on. It was not tried.
 - A gateway can settle its own attempts low, and an issuer can spend a group's balance on draws that nobody asked for. Each looks just like honest work.
 - A registry can delete or overwrite the other registries' keys. They believe nothing there without signatures, and write their own again.
 - The office and the replicas may write anything of a sound shape.
+
+**An independent review** looked for an honest step that the gate refuses, and for a step that lowers another gateway's charge or pay, and found neither.
+It found [N-ledger-1](bug-n-ledger-1-out-of-step.md), which comparing values makes far likelier, [N-ledger-2](bug-n-ledger-2-one-contested-token.md) and [N-ledger-3](bug-n-ledger-3-an-old-ballot.md).
+By reading, N-gate-1 is worse than was said: a record under a key number that is far ahead, or folded already, is never folded. So only a restore makes room again, and the same records can [stop backups](bug-l4-a-large-backup.md).

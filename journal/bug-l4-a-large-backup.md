@@ -24,3 +24,5 @@ The second and third copies were restored into a new ledger, whose accounts adde
 Other listings take five times as many pages.
 
 **What it rests on.** Millions of records under one key number far from the floor, or in one bucket, are still one long range. Only a cheating gateway writes those.
+
+**An independent review** followed the sums through a fold and an outage, on paper, and found that each token counts once.

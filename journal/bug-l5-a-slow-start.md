@@ -11,3 +11,5 @@ We did not wait for as long as etcd is loading, because it answers no status unt
 
 **Cost.** The tries that are cut short are wasted, so such a ledger takes about three times as long as it needs to load.
 With three million tokens on overloaded cores, tries of 60, 120 and 240 s were cut short. The fourth loaded in 160 s, and served 617 s after the power cut.
+
+**An independent review** read the fix, and found no hole.

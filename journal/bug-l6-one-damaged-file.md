@@ -14,3 +14,7 @@ So a log that is strictly the furthest, with a database that looks whole and tha
 **Tests.** The first two of `tests/bugs/ledger/test_recovery_gaps.py`, and two plans in `tests/ledger/test_recovery.py`.
 
 **Cost.** None, but for one failed plan of about 5 s.
+
+**An independent review** emptied the database under a log that was strictly the furthest, as a leader's usually is, and the ledger stayed down. etcd had made a new database, which looked whole.
+Now a log that has a snapshot and no database counts as lost, before etcd is started. An old database under such a log still needs its operator.
+`test_a_database_that_is_behind_the_furthest_logs_snapshot_is_survived` has both cases, the second as an expected failure.

@@ -15,3 +15,5 @@ A forced new cluster leaves everything on one disk, whose term then rises unaide
 The open cases' tests are expected failures in `tests/bugs/ledger/test_recovery_gaps.py`.
 
 **Cost.** If both survivors were rewound to before they first served, a write-off now founds an empty ledger. The runbook already forbids a write-off when two have lost their data.
+
+**An independent review** read the founding by two, and found no way for a replica that has served to take part with its own disk.

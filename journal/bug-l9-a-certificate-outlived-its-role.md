@@ -22,3 +22,5 @@ A gateway keeps its rights for 180 s after it has lost its role.
 
 **What remains.** Callers check only that a replica's certificate is the office's, so a former replica that can also divert their traffic could pass for one.
 A replica whose whole folder is rewound admits former members until a registry reaches it. The configuration does not name the ledger keys themselves, so the office could certify a second key for a member.
+
+**An independent review** followed amendments, rival amendments and restores through the gate, on paper, and found no honest member shut out.

@@ -12,3 +12,5 @@ If one disk is lost already, that one stands in, so no second is given up for an
 [The trial](bug-l11-one-bad-disk.md#the-faults-again) now passes.
 
 **Cost.** A recovery waits while both possible helpers have less than 16 MB free.
+
+**An independent review** read the choice of who stands in, and found no plan that gives up the furthest log.

@@ -14,3 +14,6 @@ A list of retired keys in the roster would have grown for ever, and been lost at
 **Test.** `test_a_wiped_issuer_and_a_liar_cannot_bring_back_a_retired_key`, in `tests/issuer/test_rotation.py`.
 
 **Cost.** One more search for a prime each month. Clients and the formats do not change.
+
+**An independent review** found the step sound. It publishes 32 bits of the modulus, and none of either prime, whereas Coppersmith's attack needs half of a prime's bits.
+One prime is untouched, and the other moves by about 2^42. Sixty keys, with the least and greatest numbers among them, had the right size and number, distant primes and a large private exponent.

@@ -8,6 +8,7 @@ import contextlib
 from collections.abc import Mapping
 from pathlib import Path
 
+from msgspec.structs import replace
 from nacl.exceptions import CryptoError
 from nacl.public import PrivateKey, PublicKey, SealedBox
 
@@ -19,7 +20,7 @@ from blindpair.protocol.privacy_pass import IssuerKey, keyring
 from blindpair.protocol.roster import Roster
 from blindpair.protocol.rotation import Ballot, due_key_epoch
 
-_MOST_SHARED = 3  # the two keys that may be spent, and a candidate
+_MOST_SHARED = 3  # the two newest keys that may be spent, and a candidate
 
 
 class Voter:
@@ -32,6 +33,16 @@ class Voter:
 
     def ballot(self, roster: Roster, ballots: Mapping[bytes, Ballot]) -> Ballot:
         """Ours, given everyone's. Every key that it names is on our disk when this returns."""
+        ours, last = self._draft(roster, ballots), ballots.get(self._issuer)
+        if last is None:
+            return ours
+        return (
+            last
+            if last == replace(ours, serial=last.serial)
+            else replace(ours, serial=last.serial + 1)
+        )
+
+    def _draft(self, roster: Roster, ballots: Mapping[bytes, Ballot]) -> Ballot:
         published = keyring(roster.listing.publication).keys
         received = self._receive(ballots)
         for sender, key in received:
@@ -41,7 +52,7 @@ class Voter:
             )
             if is_wanted and not self._folder.holds(key.public):
                 add_key(self._path, key)
-        shared = [self._folder.key(key) for key in published if self._folder.holds(key)]
+        shared = [self._folder.key(key) for key in published[-2:] if self._folder.holds(key)]
         if (key_epoch := due_key_epoch(roster)) is None:
             return Ballot(0, b"", self._seal(roster, shared))
         votes = {ballot.vote for ballot in ballots.values() if ballot.key_epoch == key_epoch}

@@ -1,16 +1,18 @@
 """Bounded growth: the records of retired epochs are added into totals, and deleted."""
 
-from collections.abc import Iterator, Mapping
 from functools import partial
 
 from blindpair.base.codec import encode
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.store import SLICE_KEYS, Entry, Store, Transaction
+from blindpair.ledger.store import Store, Transaction, slices, span_of
 
 # A machine's key takes 32 bytes of a record, and its payout two of the 2,048 comparisons that etcd
 # allows in one transaction.
 _SLICE_BYTES = 32 * 900
+_FEW_EPOCHS = 4
+_MOST_DIGITS = 20
+_WALK_TIMEOUT_S = 20.0
 
 
 async def fold_retired_epoch(store: Store) -> None:
@@ -24,32 +26,39 @@ async def fold_retired_epoch(store: Store) -> None:
         return
     for prefix in (records.TOKENS, records.DRAWS):
         for bucket in records.BUCKETS:
-            for keys in _slices(await store.list(f"{prefix}{epoch}/{bucket}")):
+            entries = (await store.list(f"{prefix}{epoch}/{bucket}")).items()
+            for keys in slices({key: entry.value for key, entry in entries}, _SLICE_BYTES):
                 if not await store.transact(partial(_fold, epoch, keys)):
                     return
-    await store.transact(partial(_fold, epoch, [], is_last=True))
+    following = await _next_epoch(store, epoch, records.number(floor))
+    await store.transact(partial(_fold, epoch, [], following=following))
 
 
-def _slices(entries: Mapping[str, Entry]) -> Iterator[list[str]]:
-    keys: list[str] = []
-    size_bytes = 0
-    for key, entry in entries.items():
-        size_bytes += len(entry.value)
-        if keys and (len(keys) == SLICE_KEYS or size_bytes > _SLICE_BYTES):
-            yield keys
-            keys, size_bytes = [], len(entry.value)
-        keys.append(key)
-    if keys:
-        yield keys
+async def _next_epoch(store: Store, epoch: int, floor: int) -> int:
+    """An amendment can raise the floor by billions, so then we skip the epochs without a record.
+
+    Only then, since asking which there are has etcd walk every key.
+    """
+    if floor - epoch <= _FEW_EPOCHS:
+        return epoch + 1
+    following = floor
+    for prefix in (records.TOKENS, records.DRAWS):
+        first, end = span_of(prefix)
+        while key := await store.first_key(first, end, _WALK_TIMEOUT_S):
+            name, slash, _ = key.removeprefix(prefix.encode()).partition(b"/")
+            if name.isdigit() and epoch < int(name[:_MOST_DIGITS]):
+                following = min(following, int(name[:_MOST_DIGITS]))
+            first = prefix.encode() + name + b"0" if slash else key + b"\0"  # "0" follows "/"
+    return following
 
 
 async def _fold(
-    epoch: int, keys: list[str], transaction: Transaction, *, is_last: bool = False
+    epoch: int, keys: list[str], transaction: Transaction, *, following: int = 0
 ) -> bool:
     """False if it is no longer due: a fold takes long, and must not outlive its floor."""
     floor, stored_totals, *values = await transaction.read(records.FLOOR, records.TOTALS, *keys)
     totals = records.totals(stored_totals)
-    if epoch >= records.number(floor) or totals.folded_below != epoch:
+    if max(epoch + 1, following) > records.number(floor) or totals.folded_below != epoch:
         return False
     # A key that is gone was folded by another replica, or by an earlier run of this transaction.
     found = {key: value for key, value in zip(keys, values, strict=True) if value is not None}
@@ -58,7 +67,7 @@ async def _fold(
     for key, earlier in zip(payouts, await transaction.read(*payouts), strict=True):
         transaction.write[key] = encode(records.number(earlier) + payouts[key])
     totals = records.Totals(
-        folded_below=epoch + 1 if is_last else epoch,
+        folded_below=following or epoch,
         drawn=totals.drawn + sum(draw.count for draw in part.draws),
         charged=totals.charged + part.charged,
         debited=totals.debited + part.debited,

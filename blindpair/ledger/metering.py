@@ -11,10 +11,12 @@ from blindpair.base.errors import PeerFault
 from blindpair.ledger import meter, records
 from blindpair.ledger.meter import Meter, Refusal, Write
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.store import Store, Transaction
+from blindpair.ledger.store import Contested, Store, Transaction
 
 # So many tokens share one compare-and-set. If another gateway changes any of them, all start over.
 _SLICE_TOKENS = 128
+_TRIES_TOGETHER = 2
+_TRIES_ALONE = 8  # An honest gateway writes a token once a batch.
 _MOST_RECALLS = 4096  # that fit in a batch's key; any others go in a later batch
 
 Recall = tuple[bytes, Count]
@@ -48,8 +50,9 @@ async def write_batch(
     # Any client can count the ledger's revisions. So even an empty batch makes one, or an issuer
     # would see when a quiet network has a question.
     notice = {records.BATCHES + store.name: encode(sorted(recalls)[:_MOST_RECALLS])}
-    bodies = (partial(_write, each, notice if each is slices[0] else {}) for each in slices)
-    found = await asyncio.gather(*map(store.transact, bodies))
+    found = await asyncio.gather(
+        *(_write_slice(store, each, notice if each is slices[0] else {}) for each in slices)
+    )
     results = {token: iter(each) for part in found for token, each in part.items()}
     return [next(results[write.token]) for write in writes]
 
@@ -61,6 +64,24 @@ async def read_recalls(store: Store) -> list[Recall]:
         with contextlib.suppress(PeerFault):  # One gateway's nonsense must not hide the others'.
             recalls += _decode_recalls(entry.value)
     return recalls
+
+
+async def _write_slice(
+    store: Store, writes: dict[TokenId, list[Write]], notice: dict[str, bytes]
+) -> _Results:
+    """Another gateway can keep changing a record, which must cost that token alone."""
+    with contextlib.suppress(Contested):
+        return await store.transact(partial(_write, writes, notice), _TRIES_TOGETHER)
+
+    async def write_alone(token: TokenId) -> _Results:
+        with contextlib.suppress(Contested):
+            return await store.transact(partial(_write, {token: writes[token]}, {}), _TRIES_ALONE)
+        return {token: [Refusal.SUPERSEDED] * len(writes[token])}
+
+    found = await asyncio.gather(
+        store.transact(partial(_write, {}, notice)), *map(write_alone, writes)
+    )
+    return {token: results for each in found for token, results in each.items()}
 
 
 async def _write(

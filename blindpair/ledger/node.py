@@ -34,7 +34,7 @@ async def run(settings: Settings) -> None:
         peers = Peers(settings)
         stack.push_async_callback(peers.close)
         supervisor = Supervisor(settings, peers, own, is_open)
-        await stack.enter_async_context(peers.publishing(lambda: supervisor.report, membership))
+        await stack.enter_async_context(peers.publishing(supervisor.current_report, membership))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(supervisor.run())
             tasks.create_task(_fold_while_leading(settings, own))

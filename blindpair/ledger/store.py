@@ -8,7 +8,7 @@ import asyncio
 import os
 import secrets
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Self, TypeVar
 
@@ -24,8 +24,9 @@ T = TypeVar("T")
 
 NO_KEY = "/"  # Any role may read it, to learn the revision.
 ABSENT = 0  # The version of a key that does not exist.
-SLICE_KEYS = 100  # Many more writes in one transaction would stall every other.
 
+_SLICE_KEYS = 100  # Many more writes in one transaction would stall every other.
+_SLICE_BYTES = 1 << 17  # An office may be on a home line.
 _ATTEMPT_ID_BYTES = 8
 _PAGE_KEYS = 1000
 _MAX_CONFLICTS = 32
@@ -54,6 +55,10 @@ class Change:
     write: Mapping[str, bytes | None] = field(repr=False)
     # What some of the expected versions store. The gate needs it to check a write to the accounts.
     before: Mapping[str, bytes] = field(default_factory=dict, repr=False)
+
+
+class Contested(Unavailable):
+    """Others kept changing what a transaction had read."""
 
 
 class _Overtaken(Unavailable):
@@ -123,6 +128,15 @@ class Store:
                 return entries
             request.key = page.kvs[-1].key + b"\0"
 
+    async def first_key(self, first: bytes, end: bytes, timeout_s: float) -> bytes | None:
+        """From `first` up to `end`, without it. etcd walks all of that range even so."""
+        revision = await self.revision()
+        request = rpc.RangeRequest(
+            key=first, range_end=end, revision=revision, serializable=True, limit=1
+        )
+        page, _ = await self._rotation.call(lambda each: each.keys.Range, request, timeout_s)
+        return bytes(page.kvs[0].key) if page.kvs else None
+
     async def compare_and_set(self, key: str, version: int, value: bytes | None) -> bool:
         return await self.commit(Change({key: version}, {key: value}))
 
@@ -141,12 +155,14 @@ class Store:
             raise _Overtaken("the ledger did not say whether a write was saved")
         return False
 
-    async def transact(self, body: Callable[["Transaction"], Awaitable[T]]) -> T:
+    async def transact(
+        self, body: Callable[["Transaction"], Awaitable[T]], tries: int = _MAX_CONFLICTS
+    ) -> T:
         """Run `body` until its writes commit with all that it read unchanged.
 
         A run can follow one that did commit, so `body` must recognise its own work.
         """
-        for _ in range(_MAX_CONFLICTS):
+        for _ in range(tries):
             transaction = Transaction(self)
             result = await body(transaction)
             try:
@@ -154,7 +170,7 @@ class Store:
                     return result
             except _Overtaken:
                 continue
-        raise Unavailable("too many writers are competing for one ledger entry")
+        raise Contested("too many writers are competing for one ledger entry")
 
     async def overwrite(self, values: Mapping[str, bytes], also: str | None = None) -> None:
         """In order, and in slices, each of which rewrites the key `also` too.
@@ -166,9 +182,8 @@ class Store:
             await transaction.read(*part)
             transaction.write |= part
 
-        items = list(values.items())
-        for start in range(0, len(items), SLICE_KEYS):
-            part = dict(items[start : start + SLICE_KEYS]) | ({also: b""} if also else {})
+        for keys in slices(values, _SLICE_BYTES):
+            part = {key: values[key] for key in keys} | ({also: b""} if also else {})
             await self.transact(body)
 
     async def size_bytes(self) -> int:
@@ -276,6 +291,20 @@ class _Batcher:
                 batch.append(call)
                 written.update(call.writes)
         return batch
+
+
+def slices(values: Mapping[str, bytes], most_bytes: int) -> Iterator[list[str]]:
+    """The keys in order, as many at a time as one transaction should take."""
+    keys: list[str] = []
+    size_bytes = 0
+    for key, value in values.items():
+        size_bytes += len(value)
+        if keys and (len(keys) == _SLICE_KEYS or size_bytes > most_bytes):
+            yield keys
+            keys, size_bytes = [], len(value)
+        keys.append(key)
+    if keys:
+        yield keys
 
 
 def span_of(prefix: str) -> tuple[bytes, bytes]:

@@ -26,6 +26,7 @@ class Ballot(Message):
     key_epoch: Count
     vote: bytes  # a public key; empty while no rotation is due
     sealed: dict[Bytes32, tuple[bytes, ...]]  # for each issuer, private keys sealed to it
+    serial: Count = 0  # The highest counts, since another issuer can post a copy of an old ballot.
 
 
 _decode_signed: Decoder[tuple[bytes, Ballot, bytes]] = Decoder(tuple[Bytes32, Ballot, Bytes64])
@@ -37,11 +38,13 @@ def sign_ballot(issuer: Signer, ballot: Ballot) -> bytes:
 
 def open_ballots(roster: Roster, entries: Iterable[bytes]) -> dict[bytes, Ballot]:
     """By issuer. An entry that no issuer on the roster has signed is left out."""
-    issuers, ballots = {machine.key for machine in roster.listed(Role.ISSUER)}, {}
+    issuers = {machine.key for machine in roster.listed(Role.ISSUER)}
+    ballots: dict[bytes, Ballot] = {}
     for entry in entries:
         with contextlib.suppress(BlindpairError):
             key, ballot, signature = _decode_signed(entry)
-            if key in issuers and is_signed(key, signature, "token key ballot", encode(ballot)):
+            is_latest = key in issuers and ballot.serial >= ballots.get(key, ballot).serial
+            if is_latest and is_signed(key, signature, "token key ballot", encode(ballot)):
                 ballots[key] = ballot
     return ballots
 
@@ -61,7 +64,11 @@ def rotated(roster: Roster, ballots: dict[bytes, Ballot]) -> Publication:
     present, key_epoch = roster.listing.publication, due_key_epoch(roster)
     if key_epoch is None or not (elected := _elected(roster, ballots, key_epoch)):
         return present
-    kept = present.token_keys[-1:] if key_epoch > roster.config.rules.token_key_floor else ()
+    rules = roster.config.rules
+    # If an amendment has brought this rotation forward, the key before has not had its period.
+    is_early = roster.listing.starts_at_s - present.token_key_since_s < rules.token_key_s
+    unexpired = present.token_keys if is_early else present.token_keys[-1:]
+    kept = unexpired[max(0, len(unexpired) - (key_epoch - rules.token_key_floor)) :]
     return replace(
         present,
         token_keys=(*kept, elected),

@@ -226,3 +226,33 @@ def test_an_amended_floor_voids_every_earlier_key_at_once(election: Election) ->
     assert (len(after.token_keys), after.token_key_floor) == (1, 1)
     assert stolen not in after.token_keys
     assert election.run(*election.issuers) == after
+
+
+def test_a_rotation_that_is_brought_forward_keeps_the_previous_key_too(election: Election) -> None:
+    """Its last tokens were drawn moments ago, and are good for a whole period."""
+    federation, now_s = election.federation, int(time.time())
+    election.age()
+    before = election.run(*election.issuers)
+    federation.publication = replace(before, token_key_since_s=now_s - 100)
+    rules = replace(federation.config.rules, token_key_after_s=now_s - 50)
+    federation.config = replace(federation.config, rules=rules)
+    early = election.run(*election.issuers)
+    assert (early.token_keys[:-1], early.token_key_floor) == (before.token_keys, 0)
+    election.age()
+    last = election.run(*election.issuers)
+    assert (last.token_keys[:-1], last.token_key_floor) == (early.token_keys[-1:], 2)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_liar_cannot_hide_a_vote_behind_an_old_ballot(
+    election: Election, is_restored: bool
+) -> None:
+    """It abstains, and puts a copy under its own name, which the ledger lists last."""
+    _, *honest = election.issuers
+    old = election.ledger[honest[0].key]
+    election.ledger = {
+        each.key: b"" if is_restored else election.ledger[each.key] for each in honest
+    }
+    election.ledger[b"the liar's"] = old
+    election.age()
+    assert len(election.run(*honest).token_keys) == 2

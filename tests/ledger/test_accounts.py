@@ -362,3 +362,15 @@ async def test_a_fold_stops_with_the_floor_that_it_began_on(
     monkeypatch.setattr(Transaction, "read", stale_read)
     await fold_retired_epoch(store)
     assert (await take_audit(store)).folded == records.Totals()
+
+
+async def test_the_fold_skips_the_numbers_that_an_amendment_left_out(store: Store) -> None:
+    """In the order of their keys, 10 comes before 9, and the key in use before both."""
+    floor, current = 10**9, new_token(10**9)
+    tokens = [new_token(0), new_token(9), new_token(10), new_token(floor - 1), current]
+    await write_batch(store, [write for token in tokens for write in whole_answer(token)])
+    await Accounts(store).draw("opening", 7, b"never spent", 500)
+    await Accounts(store).raise_floor(floor)
+    audit = await audit_when(store, lambda each: each.folded.folded_below == floor)
+    assert (list(audit.meters), audit.draws) == ([current], [])
+    assert (audit.folded.charged, audit.folded.drawn) == (4, 5007)

@@ -9,7 +9,7 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Unavailable
-from blindpair.ledger import backup, records
+from blindpair.ledger import backup, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.folding import fold_retired_epoch
@@ -73,3 +73,11 @@ async def test_an_interrupted_restore_is_not_mixed_with_another_backup(store: St
     await Accounts(store).grant("alder", 5, os.urandom(8))
     with pytest.raises(BadInput, match="another backup"):
         await backup.restore(store, EMPTY, [0])
+
+
+async def test_a_registrys_large_values_do_not_make_a_backup_useless(store: Store) -> None:
+    """The gate allows each. Together they are more than one call may carry."""
+    junk = {f"{layout.UPHELD}{number:064}": bytes(250_000) for number in range(40)}
+    for _ in range(2):  # A repeat sends what it replaces too.
+        await backup.restore(store, EMPTY | junk, [0])
+    assert await backup.read(store, layout.UPHELD) == junk

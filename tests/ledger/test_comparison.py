@@ -1,6 +1,7 @@
 """One damaged database under a sound log is never served after a restart, and never copied."""
 
 import asyncio
+import contextlib
 import re
 from pathlib import Path
 
@@ -29,9 +30,13 @@ async def save(rig: Rig) -> None:
     await asyncio.sleep(1)  # Each etcd then has it in its database.
 
 
-async def read(rig: Rig, index: int) -> bytes | None:
+def only(rig: Rig, index: int) -> Store:
     settings = rig.ledger.settings
-    async with Store(StoreSettings((settings.replicas[index],), settings.credentials)) as store:
+    return Store(StoreSettings((settings.replicas[index],), settings.credentials))
+
+
+async def read(rig: Rig, index: int) -> bytes | None:
+    async with only(rig, index) as store:
         return entry.value if (entry := await store.get("key")) else None
 
 
@@ -104,27 +109,49 @@ async def test_without_a_third_opinion_the_two_wait_for_an_operator(
         await assert_all_sound(rig)
 
 
+async def leave_one_behind(rig: Rig) -> tuple[int, int, int]:
+    """Returns the replica that is cut off, the leader, and the third."""
+    ledger = rig.ledger
+    leader = await ledger.leader()
+    lagging = (leader + 1) % 3
+    await rig.cut(lagging)
+    own = Replica(ledger.settings.replicas[leader], Credentials(ledger.settings.credentials))
+    until = (await own.status()).raftIndex + 6000  # etcd keeps 5,000 entries for stragglers.
+    while (await own.status()).raftIndex < until:
+        await asyncio.gather(*(own.commit_nothing() for _ in range(100)), return_exceptions=True)
+    await own.close()
+    leader = await ledger.leader()
+    (third,) = set(EVERYONE) - {leader, lagging}
+    return lagging, leader, third
+
+
 async def test_a_running_replica_that_is_sent_a_damaged_database_does_not_vouch_for_it(
     tmp_path: Path,
 ) -> None:
     async with rigged(tmp_path, OFTEN_SNAPSHOTS) as rig:
-        ledger = rig.ledger
         await save(rig)
-        leader = await ledger.leader()
-        lagging = (leader + 1) % 3
-        await rig.cut(lagging)
-        own = Replica(ledger.settings.replicas[leader], Credentials(ledger.settings.credentials))
-        until = (await own.status()).raftIndex + 6000  # etcd keeps 5,000 entries for stragglers.
-        while (await own.status()).raftIndex < until:
-            await asyncio.gather(
-                *(own.commit_nothing() for _ in range(100)), return_exceptions=True
-            )
-        await own.close()
-        rot(rig, leader := await ledger.leader())
-        (sound,) = set(EVERYONE) - {leader, lagging}
+        lagging, leader, sound = await leave_one_behind(rig)
+        rot(rig, leader)
         await rig.cut()
         await logged(rig, lagging, "wait_for_operator")
         assert await read(rig, sound) == VALUE
+
+
+@pytest.mark.parametrize("disk", ["kept", "wiped", "rewound"])
+async def test_a_replica_returns_beside_a_sound_copy(tmp_path: Path, disk: str) -> None:
+    """While it was away, one of the others was sent the leader's database."""
+    async with rigged(tmp_path, OFTEN_SNAPSHOTS) as rig:
+        await save(rig)
+        for index in EVERYONE:
+            rig.back_up(index)
+        lagging, leader, third = await leave_one_behind(rig)
+        rig.ledger.kill(third)
+        await rig.cut()
+        await rig.ledger.serving(lagging, leader)
+        if disk != "kept":
+            (rig.wipe if disk == "wiped" else rig.rewind)(third)
+        rig.ledger.start(third)
+        await assert_all_sound(rig)
 
 
 async def test_a_database_that_rots_is_repaired_with_no_restart(tmp_path: Path) -> None:
@@ -156,3 +183,27 @@ async def test_sound_databases_match_when_history_ends_at_a_compacted_delete(
             await assert_all_sound(rig)
         logs = [Path(each.folder, "log") for each in rig.ledger.replicas]
         assert not any("Database" in log.read_text() for log in logs)
+
+
+async def fall_out_of_step(rig: Rig, index: int) -> None:
+    """A write compares the old value, so it applies everywhere but where that has rotted."""
+    await save(rig)
+    async with only(rig, index) as rotten, only(rig, (index + 1) % 3) as sound:
+        entry = await sound.get("key")
+        assert entry
+        with contextlib.suppress(Unavailable):  # It may have noticed already.
+            while await rotten.revision() == await sound.revision():
+                await sound.put("other", b"")  # etcd may still have the sound value in memory.
+                await asyncio.sleep(0.3)
+                rot(rig, index)
+                assert await sound.commit(Change({}, {"next": b""}, {"key": entry.stored}))
+
+
+async def test_a_replica_that_makes_something_else_of_the_log_stops_at_once(tmp_path: Path) -> None:
+    """Until it does, it confirms writes that the others do not apply."""
+    async with rigged(tmp_path) as rig:
+        await fall_out_of_step(rig, A)
+        await logged(rig, A, "DatabaseDamaged")
+        await assert_all_sound(rig)
+        logs = [Path(rig.ledger.replicas[index].folder, "log") for index in (B, C)]
+        assert not any("DatabaseDamaged" in log.read_text() for log in logs)

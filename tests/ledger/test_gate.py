@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -20,7 +21,7 @@ from blindpair.ledger.connection import through_log
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.meter import Attempt, Debit, Entry, Meter, Refusal, Settle, Status
-from blindpair.ledger.metering import write_batch
+from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.records import Group, TokenId, Transfer
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.store import Change, Store, _read, _transaction
@@ -188,6 +189,30 @@ async def test_no_record_makes_an_honest_gateway_write_what_the_gate_refuses(
     async with Store(ledger.settings_of("gateway")) as gateway:
         debit = Debit(TOKEN, attempt(gateway.name, 2), 300, 48, model=b"m" * 32)
         assert await write_batch(gateway, [debit]) == [Refusal.SPENT]
+
+
+async def test_a_gateway_that_keeps_rewriting_a_record_holds_up_no_other_token(
+    ledger: LocalLedger, office: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its accomplice shows the token to an honest gateway, whose every write it then overtakes."""
+    async with (
+        Store(ledger.settings_of("gateway")) as honest,
+        Store(ledger.settings_of("gateway", "-rogue")) as rogue,
+    ):
+        theirs, totals, commit = attempt(rogue.name), itertools.count(1), honest.commit
+
+        async def overtaken(change: Change) -> bool:
+            if RECORD in change.expect:
+                await write_batch(rogue, [Debit(TOKEN, theirs, 1000, next(totals))])
+            return await commit(change)
+
+        monkeypatch.setattr(honest, "commit", overtaken)
+        tokens = [TokenId(0, bytes([n]) * 32) for n in range(3)]
+        debits = [Debit(each, attempt(honest.name, 2), 1, 1) for each in tokens]
+        contested, *others = await write_batch(honest, debits, [(b"recall", 2)])
+        assert (contested, [type(each) for each in others]) == (Refusal.SUPERSEDED, [Meter] * 2)
+        assert await read_recalls(honest) == [(b"recall", 2)]
+    assert (await take_audit(office)).meters[TOKEN].entries[-1].attempt == theirs
 
 
 SMALL_QUOTA = SUPERVISED.replace(

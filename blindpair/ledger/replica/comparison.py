@@ -23,3 +23,13 @@ async def fingerprints(replicas: Mapping[int, Replica]) -> dict[int, Fingerprint
     if len({reply.compact_revision for reply in replies.values()}) > 1:
         raise Unavailable("the ledger dropped its history during a comparison")
     return {index: (revisions[index], reply.hash) for index, reply in replies.items()}
+
+
+async def are_in_step(one: Replica, other: Replica) -> bool:
+    """Sound replicas always are, and this is far cheaper to ask than a hash.
+
+    A write compares the old value. So a replica where that has rotted makes something else of the
+    log, and from then on numbers its revisions differently.
+    """
+    revisions = [await each.commit_nothing() for each in (one, other, one)]
+    return revisions == sorted(revisions)

@@ -108,7 +108,10 @@ class Disk:
         if self._is_foreign() or self.has_replaced_database():
             return None
         segments = sorted(self.data.glob("member/wal/*.wal"))
-        snapshots = self.data.glob("member/snap/*.snap")
+        snapshots = list(self.data.glob("member/snap/*.snap"))
+        # etcd would make a new database, which looks whole and lacks all that came before.
+        if snapshots and not (self._database.exists() and self._database.stat().st_size):
+            return None
         return read_log(map(Path.read_bytes, segments), map(Path.read_bytes, snapshots))
 
     def has_room(self) -> bool:

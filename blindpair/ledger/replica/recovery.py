@@ -44,6 +44,7 @@ class Report(Message):
     running: bool = False
     has_caught_up: bool = False  # so that its database can be compared
     is_arbiter: bool = False  # It runs to tell which of the other two databases is damaged.
+    is_copy: bool = False  # Its database is the leader's, and no third has vouched for that yet.
 
     @property
     def asking(self) -> bool:

@@ -18,7 +18,7 @@ from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
 from blindpair.ledger.membership import Membership
 from blindpair.ledger.replica import recovery
-from blindpair.ledger.replica.comparison import fingerprints
+from blindpair.ledger.replica.comparison import are_in_step, fingerprints
 from blindpair.ledger.replica.etcd import Disk, Etcd
 from blindpair.ledger.replica.peer_gate import caller_of
 from blindpair.ledger.replica.recovery import Past, Report, Reports, Step
@@ -184,6 +184,9 @@ class Supervisor:
         self._logged: Step | None = None
         self.report: Report | None = None
 
+    def current_report(self) -> Report | None:
+        return self.report and replace(self.report, is_copy=self._is_copy())
+
     async def run(self) -> None:
         while True:
             pause_s = _POLL_S
@@ -284,7 +287,8 @@ class Supervisor:
 
     async def _join_or_arbitrate(self) -> None:
         """We would copy whichever of the others leads, so first we see that both are sound."""
-        others = _caught_up(self._settings.index, await self._reports())
+        reports = await self._reports()
+        others = _caught_up(self._settings.index, reports)
         if len(others) < len(self._peers.replicas):
             return
         if not (comparison := self._comparison_of(others)):
@@ -292,6 +296,9 @@ class Supervisor:
             expires_at_s = time.monotonic() + _COMPARISON_LIFETIME_S
             comparison = _Comparison(others, len(set(found.values())) == 1, expires_at_s)
             self._comparison = comparison
+            if comparison.are_equal and not _are_two_opinions(others, reports):
+                await self._arbitrate()  # If our disk cannot do that, we join at our next ticket.
+                return
         if comparison.are_equal:
             await self._join()
         else:
@@ -371,8 +378,12 @@ class Supervisor:
         """Opens if another replica agrees with us, and stops etcd if two agree against us."""
         me, reports = self._settings.index, await self._reports()
         others = _caught_up(me, reports)
-        if self._is_open.is_set() and self._database != self._disk.database_file():
+        if self._is_copy():
             await self._check_copy(others)
+            return
+        can_be_outvoted = _are_two_opinions(others, reports)
+        if self._is_open.is_set() and can_be_outvoted and await self._is_out_of_step():
+            self._give_way()
             return
         is_in_doubt = not self._is_open.is_set() or any(reports[i].is_arbiter for i in others)
         is_due = time.monotonic() > self._checked_at_s + _CHECK_EVERY_S
@@ -383,19 +394,34 @@ class Supervisor:
         ours, theirs = found.pop(me), list(found.values())
         if ours in theirs:
             self._open()
-        elif len(set(theirs)) < len(theirs):
-            log(DatabaseDamaged())
-            self._is_open.clear()
-            self._etcd.stop()
+        elif can_be_outvoted and len(set(theirs)) == 1:
+            self._give_way()
         else:
             log(DatabasesDiffer((me, *others)))
+
+    def _is_copy(self) -> bool:
+        return self._is_open.is_set() and self._database != self._disk.database_file()
+
+    async def _is_out_of_step(self) -> bool:
+        """With both others. We would then confirm writes that they do not apply."""
+        for other in self._peers.replicas.values():
+            if await are_in_step(self._own, other):
+                return False
+        return True
+
+    def _give_way(self) -> None:
+        log(DatabaseDamaged())
+        self._is_open.clear()
+        self._etcd.stop()
 
     async def _check_copy(self, others: dict[int, bytes]) -> None:
         """We fell so far behind that the leader sent us its database. Were that damaged, it would
         now have two votes against the only sound one."""
         if len(others) < len(self._peers.replicas):
             return
-        if len(set((await fingerprints(self._peers.replicas)).values())) == 1:
+        replicas = self._peers.replicas
+        is_level = await are_in_step(*replicas.values())
+        if is_level and len(set((await fingerprints(replicas)).values())) == 1:
             self._database = self._disk.database_file()
         else:
             log(DatabasesDiffer(tuple(others)))
@@ -428,6 +454,10 @@ class Supervisor:
 def _caught_up(me: int, reports: Reports) -> dict[int, bytes]:
     """The tickets of the other replicas whose databases can be compared."""
     return {i: each.ticket for i, each in reports.items() if i != me and each.has_caught_up}
+
+
+def _are_two_opinions(others: dict[int, bytes], reports: Reports) -> bool:
+    return sum(not reports[index].is_copy for index in others) > 1
 
 
 async def _commits(replica: Replica) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import signal
 import time
 from pathlib import Path
 
@@ -20,7 +21,7 @@ from blindpair.ledger.store import Store, StoreSettings
 from tests.ledger import test_comparison
 from tests.ledger.test_recovery import disk, steps
 from tests.support.known_bugs import known_bug
-from tests.support.ledger import SUPERVISED, LocalLedger
+from tests.support.ledger import PATIENCE_S, SUPERVISED, LocalLedger
 from tests.support.ledger_faults import EVERYONE, rigged
 
 A, B, C = EVERYONE
@@ -136,6 +137,78 @@ async def test_a_database_that_rots_while_it_runs_is_not_answered_from(tmp_path:
         with contextlib.suppress(Unavailable):
             value = await test_comparison.read(rig, A)
             assert value == test_comparison.VALUE, "a damaged value was served"
+
+
+@known_bug("N-ledger-1", "a confirmed write is on one replica", is_race=True)
+async def test_a_database_that_rots_while_it_runs_confirms_no_write_alone(tmp_path: Path) -> None:
+    """Its versions are no longer the others'. It is shut within seconds, but not at once."""
+    async with rigged(tmp_path) as rig:
+        await test_comparison.fall_out_of_step(rig, A)
+        async with test_comparison.only(rig, A) as store:
+            try:
+                await store.put("key", b"first")
+                entry = await store.get("key")
+                assert entry
+                assert await store.compare_and_set("key", entry.version, b"confirmed")
+            except Unavailable:
+                return
+        value = await test_comparison.read(rig, B)
+        assert value == b"confirmed", "a confirmed write is on one replica"
+
+
+@pytest.mark.parametrize(
+    "restarted",
+    [
+        "the third",
+        pytest.param("all", marks=known_bug("L11", "the sound database was given up")),
+    ],
+)
+async def test_a_damaged_database_that_is_sent_while_the_third_is_away_is_not_copied_again(
+    tmp_path: Path, restarted: str
+) -> None:
+    async with rigged(tmp_path, test_comparison.OFTEN_SNAPSHOTS) as rig:
+        await test_comparison.save(rig)
+        lagging, leader, sound = await test_comparison.leave_one_behind(rig)
+        test_comparison.rot(rig, leader)
+        rig.ledger.send(signal.SIGSTOP, sound)
+        await rig.cut()
+        await rig.ledger.serving(lagging)
+        rig.ledger.kill(*(victims := EVERYONE if restarted == "all" else (sound,)))
+        rig.ledger.start(*victims)
+        logs = [Path(each.folder, "log") for each in rig.ledger.replicas]
+        async with asyncio.timeout(PATIENCE_S):
+            while "wait_for_operator" not in logs[lagging].read_text():
+                assert not (rig.disk(sound).root / "previous").exists(), (
+                    "the sound database was given up"
+                )
+                await asyncio.sleep(0.1)
+        assert test_comparison.VALUE in (rig.disk(sound).data / "member/snap/db").read_bytes()
+
+
+@pytest.mark.parametrize(
+    "damage",
+    ["emptied", pytest.param("outdated", marks=known_bug("L6", "the ledger is still down"))],
+)
+async def test_a_database_that_is_behind_the_furthest_logs_snapshot_is_survived(
+    tmp_path: Path, damage: str
+) -> None:
+    """etcd will not start on it, though it looks whole. So would one that etcd made anew."""
+    async with rigged(tmp_path, test_comparison.OFTEN_SNAPSHOTS) as rig:
+        ledger = rig.ledger
+        databases = [rig.disk(index).data / "member/snap/db" for index in EVERYONE]
+        old = [each.read_bytes() if damage == "outdated" else b"" for each in databases]
+        for _ in range(150):
+            await save(ledger, "charge")
+        leader = await ledger.leader()
+        own = Replica(ledger.settings.replicas[leader], Credentials(ledger.settings.credentials))
+        ledger.kill(*set(EVERYONE) - {leader})
+        with contextlib.suppress(Unavailable):
+            await own.commit_nothing()  # So its log is the furthest, as a leader's usually is.
+        await own.close()
+        ledger.kill(leader)
+        databases[leader].write_bytes(old[leader])
+        ledger.start(*EVERYONE)
+        assert await read_within(ledger, "charge", 40) == b"saved"
 
 
 async def test_a_disk_from_before_a_restore_does_not_displace_the_new_ledger(
