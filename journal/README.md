@@ -228,3 +228,5 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [N-ledger-3: one issuer of three could stop every election](bug-n-ledger-3-an-old-ballot.md)
 - [N-ledger-4: after a large `token_key_floor`, nothing was folded again](bug-n-ledger-4-a-fold-that-crawled.md)
 - [N-ledger-5: one registry could make every backup useless](bug-n-ledger-5-a-backup-that-would-not-go-back.md)
+- [N-upgrade-1: a paid token was stranded when the model lost its temperature](bug-n-upgrade-1-a-temperature-that-is-gone.md)
+- [N-upgrade-2: the old model's last roster had no committee](bug-n-upgrade-2-the-last-roster-of-a-model.md)

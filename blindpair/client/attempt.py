@@ -1,6 +1,6 @@
 """A question as sealed for one committee: fresh seeds, and the keys to its output."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 
 from blindpair.base.errors import PeerFault
@@ -42,6 +42,17 @@ class Query:
     def __post_init__(self) -> None:
         tokenizer.encode(self.prompt, self.max_tokens)
         reference.check_temperature(self.temperature, self.model.has_temperature)
+
+    def may_follow(self, earlier: "Query") -> bool:
+        """Whether the credit token of an unfinished answer to `earlier` pays for this one.
+
+        Under another model the answer starts afresh, and the temperature may have had to change.
+        """
+        if self.model.digest == earlier.model.digest:
+            return self == earlier
+        return self.prompt == earlier.prompt and earlier == replace(
+            self, model=earlier.model, temperature=earlier.temperature
+        )
 
     @property
     def length(self) -> int:

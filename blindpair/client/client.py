@@ -118,7 +118,8 @@ class Client:
 
         The same words, asked again after a refusal or a failure, go to the same committees. If
         nothing else has changed either, the answer goes on from where it stopped, on the same
-        credit token. A second opinion takes two tokens.
+        credit token. After a change of model it starts afresh on that token, at any temperature
+        that the new model allows. A second opinion takes two tokens.
 
         After an end token the pieces are empty, but they go on to `max_tokens`, and may still end
         in `Failed`. Otherwise the time of the next question, or a retry, would tell where it fell.
@@ -148,13 +149,18 @@ class Client:
 
     def _question_for(self, query: Query, shortlist: Shortlist, opinions: int) -> Question:
         """An unanswered one, which nobody else gets meanwhile, or else a new one."""
-        for question in self._unanswered:
-            if (question.query, question.opinions) == (query, opinions):
-                self._unanswered.remove(question)
-                if question.query.model.digest != query.model.digest:
-                    question.change_model(query, shortlist)
-                return question
-        return Question(query, opinions, shortlist, os.urandom)
+        earlier = [
+            each
+            for each in self._unanswered
+            if each.opinions == opinions and query.may_follow(each.query)
+        ]
+        if not earlier:
+            return Question(query, opinions, shortlist, os.urandom)
+        question = next((each for each in earlier if each.query == query), earlier[0])
+        self._unanswered.remove(question)
+        if question.query.model.digest != query.model.digest:
+            question.change_model(query, shortlist)
+        return question
 
     async def _take_over(self, query: Query, shortlist: Shortlist, opinions: int) -> None:
         """Each run of `ask` has its own process, and the one that failed has the credit token."""
@@ -166,7 +172,7 @@ class Client:
 
     def _hand_over(self, name: bytes) -> bytes:
         for question in self._unanswered:
-            if unfinished.name_of(question.query, question.opinions) == name:
+            if name in unfinished.names_of(question):
                 self._unanswered.remove(question)
                 return unfinished.pack(question)
         return b""

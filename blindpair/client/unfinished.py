@@ -19,8 +19,18 @@ _decode_record: Decoder[_Record] = Decoder(_Record)
 
 
 def name_of(query: Query, opinions: int) -> bytes:
-    """Like the equality of queries, it leaves the model out."""
-    options = repr((query.seed, query.max_tokens, float(query.temperature), opinions))
+    """It leaves the model out, and the temperature too if the model leaves no choice of one."""
+    return _name(query, opinions, float(query.temperature) if query.model.has_temperature else None)
+
+
+def names_of(question: Question) -> list[bytes]:
+    """Those that a later run may ask for it by, whichever model is then in force."""
+    temperatures = (float(question.query.temperature), None)
+    return [_name(question.query, question.opinions, each) for each in temperatures]
+
+
+def _name(query: Query, opinions: int, temperature: float | None) -> bytes:
+    options = repr((query.seed, query.max_tokens, temperature, opinions))
     return digest("unfinished", query.prompt.encode(), query.expected.encode(), options.encode())
 
 

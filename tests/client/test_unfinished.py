@@ -14,8 +14,9 @@ from blindpair.client.question import Question
 from blindpair.client.request import State
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.shortlist import Shortlist
-from blindpair.client.unfinished import name_of, pack, unpack_into
+from blindpair.client.unfinished import name_of, names_of, pack, unpack_into
 from blindpair.client.wallet import Wallet
+from blindpair.protocol.config import ModelCard
 from blindpair.protocol.polls import Reply
 from tests.client import test_client
 from tests.client.test_client import ANSWER, Front, signed_in
@@ -94,3 +95,13 @@ def test_only_the_same_query_has_the_same_name() -> None:
     change_the_model(world)
     names = [name_of(it.query, it.opinions) for it in (first, asked(world), *others)]
     assert [name == names[0] for name in names] == [True, True, False, False]
+
+
+def test_another_temperature_finds_it_only_under_a_model_that_has_none() -> None:
+    world = Rehearsal()
+    warm, plain = (ModelCard(bytes([has]) * 32, world.model.alphabet, has) for has in (True, False))
+    shortlist = Shortlist(world.roster, os.urandom(32))
+    names = names_of(Question(Query(warm, "why", 1, 300, "", 0.8), 1, shortlist, os.urandom))
+    tries = ((warm, 0.8), (warm, 1), (plain, 1))
+    found = [name_of(Query(model, "why", 1, 300, "", at), 1) in names for model, at in tries]
+    assert found == [True, False, True]

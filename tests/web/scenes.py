@@ -18,6 +18,7 @@ from blindpair.client.session import Session
 from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.protocol import envelopes, polls
 from blindpair.protocol.assignment import Committee
+from blindpair.protocol.draw import draw
 from blindpair.protocol.polls import Ask, Offer, PackedRemovals, Reason, Refusal, Reply, Submit
 from blindpair.protocol.roster import Removal, Roster, SignedRoster
 from blindpair_lab.cheating.fisher import OFFER
@@ -134,6 +135,21 @@ class Scene:
         gone = {*self._named[0].dealers, *(committee.hosts[0] for committee in self._named)}
         left = tuple(machine for machine in listing.machines if machine.key not in gone)
         later = replace(listing, machines=left, pairs=(), dealers=())
+        self.follow(roster_under(config, chain, later, federation.registries))
+
+    def next_model_after_restarts(self) -> None:
+        """The old model's last roster has no volunteers. All but one host are back in the next."""
+        federation, listing = self._world.federation, self._world.listing
+        others = tuple(each for each in listing.machines if each not in self._world.volunteers)
+        self.follow(
+            federation.sign(replace(listing, epoch=4, machines=others, pairs=(), dealers=()))
+        )
+        self.turn()
+        rules = replace(self._world.config.rules, model_digest=bytes(32))
+        config, chain = amended(self._world.config, federation.groups.values(), rules=rules)
+        left = tuple(each for each in listing.machines if each.key != self._named[0].hosts[0])
+        pairs, dealers = draw(rules, left, bytes(32))
+        later = replace(listing, machines=left, pairs=pairs, dealers=dealers)
         self.follow(roster_under(config, chain, later, federation.registries))
 
     def begin(self) -> None:
@@ -292,6 +308,8 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     yield "a token that was not shown is called spent", [begin, spent, finish]
     yield "another try, afresh", [begin, _silence, lambda s: s.ask(is_afresh=True), finish]
     yield "members leave at a change of model", [begin, full, Scene.next_model, full, finish]
+    restarts = Scene.next_model_after_restarts
+    yield "the old model's last roster has no committee", [begin, restarts, full, full, finish]
     yield "silence in the padding", [_reach_padding, _silence]
     yield "a new committee for the padding", [_reach_padding, finish]
     yield "a new gateway for the padding", [_reach_padding, _move]

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { fromHex, item } from "../src/base/bytes.ts";
 import { decode } from "../src/base/codec.ts";
-import { Refused } from "../src/base/errors.ts";
+import { BadInput, Refused } from "../src/base/errors.ts";
 import { Client } from "../src/client/client.ts";
 import { Failed } from "../src/client/events.ts";
 import type { Mirror } from "../src/client/mirror.ts";
@@ -50,6 +50,41 @@ test("each answer that failed keeps its token, even through a try with no gatewa
   refuses.mock.restore();
   await assert.rejects(ask(1n), Failed);
   assert.equal(taken, 2);
+});
+
+test("a token stays with its question when the model loses its temperature", async (t) => {
+  const [warm, plain] = [true, false].map((hasTemperature) => {
+    const rules = { ...config.rules, hasTemperature, modelDigest: `${hasTemperature}` };
+    const roster = Object.assign(rosterOf(), { config: { ...config, rules } });
+    t.mock.method(roster, "copy", () => roster);
+    return { roster, config: roster.config, requireFresh: async () => roster };
+  });
+  const mirror = { ...warm };
+  let taken = 0;
+  const wallet = {
+    giveBack() {},
+    async take(_: unknown, count: number) {
+      taken += count;
+      return Array(count).fill(credit);
+    },
+  };
+  t.mock.getter(Session.prototype, "isOver", () => true);
+  t.mock.method(Poller.prototype, "carry", (request: Request) => {
+    request.state = "charged";
+    request.stop("it failed");
+  });
+  const client = new Client(mirror as unknown as Mirror, wallet as unknown as Wallet, () => {});
+  const wish = { prompt: "why", seed: 1n, maxTokens: 16, secondOpinion: false, temperature: 0.8 };
+  await assert.rejects(client.ask(wish, listener), Failed);
+  assert.equal(client.creditsNeeded({ ...wish, temperature: 1 }), 1);
+
+  Object.assign(mirror, plain);
+  await assert.rejects(client.ask(wish, listener), BadInput);
+  assert.equal(client.creditsNeeded({ ...wish, temperature: 1 }), 0);
+  for (const _ of [1, 2]) {
+    await assert.rejects(client.ask({ ...wish, temperature: 1 }, listener), Failed);
+  }
+  assert.equal(taken, 1);
 });
 
 for (const statuses of [

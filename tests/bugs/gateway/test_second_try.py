@@ -6,7 +6,8 @@ import pytest
 import pytest_asyncio
 from msgspec.structs import replace
 
-from blindpair.base.errors import BlindpairError, Refused
+from blindpair.base.errors import BadInput, BlindpairError, Refused
+from blindpair.client.client import Client
 from blindpair.client.events import Failed
 from blindpair.protocol.config import Role
 from blindpair.protocol.polls import Reply
@@ -18,12 +19,25 @@ from tests.support.amending import amended, roster_under
 front = pytest_asyncio.fixture(test_client.front.__wrapped__)  # type: ignore[attr-defined]
 
 
-async def fail_once(front: Front) -> Any:
-    front.set_rules(deadline_s=4.0)
+def amend(front: Front, client: Client, **changes: Any) -> None:
+    federation = front.federation
+    rules = replace(federation.config.rules, model_digest=bytes(32), **changes)
+    later = amended(federation.config, federation.groups.values(), rules=rules)
+    signed = roster_under(*later, front.listings[1], federation.registries)
+    client.mirror._adopt(Roster(federation.config, signed))
+
+
+async def answer_at(client: Client, temperature: float) -> str:
+    pieces = client.ask("why", seed=1, max_tokens=100, temperature=temperature)
+    return "".join([piece.text async for piece in pieces])
+
+
+async def fail_once(front: Front, temperature: float = 1) -> Any:
+    front.set_rules(deadline_s=4.0, has_temperature=temperature != 1)
     front.say = lambda poll: Reply() if poll.fetch and poll.fetch.index else front.honest.say(poll)
     client = await front.client(tokens=2)
     with pytest.raises(Failed, match="did not finish"):
-        await answer(client, [])
+        await answer_at(client, temperature)
     front.say, front.honest.lost = front.honest.say, {*front.honest.accepted}
     return client
 
@@ -31,12 +45,29 @@ async def fail_once(front: Front) -> Any:
 @pytest.mark.asyncio
 async def test_after_a_change_of_model(front: Front) -> None:
     async with await fail_once(front) as client:
-        federation = front.federation
-        rules = replace(federation.config.rules, model_digest=bytes(32))
-        later = amended(federation.config, federation.groups.values(), rules=rules)
-        signed = roster_under(*later, front.listings[1], federation.registries)
-        client.mirror._adopt(Roster(federation.config, signed))
+        amend(front, client)
         await answer(client, [])
+        client.hang_up()
+    assert front.honest.charges == 1
+
+
+@pytest.mark.asyncio
+async def test_after_a_change_to_a_model_without_its_temperature(front: Front) -> None:
+    async with await fail_once(front, 0.8) as client:
+        amend(front, client, has_temperature=False)
+        with pytest.raises(BadInput, match="only at a temperature of 1"):
+            await answer_at(client, 0.8)
+        await answer_at(client, 1)
+        client.hang_up()
+    assert front.honest.charges == 1
+
+
+@pytest.mark.asyncio
+async def test_after_a_change_to_a_model_with_a_temperature(front: Front) -> None:
+    """`serve` ignores a program's temperature until then."""
+    async with await fail_once(front) as client:
+        amend(front, client, has_temperature=True)
+        await answer_at(client, 0.8)
         client.hang_up()
     assert front.honest.charges == 1
 

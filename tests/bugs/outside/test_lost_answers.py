@@ -44,6 +44,32 @@ def test_an_answer_outlives_three_volunteers_that_leave_at_an_amendment(change: 
     assert person.is_answered, person.request.error
 
 
+@pytest.mark.parametrize("named_hosts", ["come back", "stay away"])
+def test_an_answer_outlives_a_last_roster_of_its_model_that_has_no_committee(
+    named_hosts: str,
+) -> None:
+    """Most volunteers are restarting just as the model changes, and are back a moment later."""
+    world = Rehearsal(volunteers=40, min_operators=4)
+    person, federation = midway(world), world.federation
+    shortlist = person.request._shortlist
+    choices = [shortlist.choose(at, set(), world.now_s) for at in range(3)]
+    hosts = {choice.committee.hosts[0] for choice in choices}  # type: ignore[union-attr]
+    others = tuple(each for each in federation.machines if each.key not in world.volunteers)
+    last = replace(
+        world.listing, epoch=world.listing.epoch + 1, machines=others, pairs=(), dealers=()
+    )
+    world.directory.add_roster(signed := federation.sign(last))
+    shortlist.follow(Roster(federation.config, signed))
+    gone = hosts if named_hosts == "stay away" else {choices[0].committee.hosts[0]}  # type: ignore[union-attr]
+    amend(world, gone, model_name="small", model_digest=catalogue.load("small").digest)
+    for key in gone:
+        world.kill(world.volunteers[key])
+    world.finish()
+    assert person.is_answered, person.request.error
+    counted = [choice for choice in shortlist.named if gone.isdisjoint(choice.committee.members)]
+    assert len(counted) <= 3
+
+
 @known_bug("O4", r"given up [\d.]+ s after acceptance")
 def test_an_accepted_request_gets_its_90_seconds() -> None:
     """The client counts from sending, so the wait for admission is taken from the answer's time."""

@@ -1,7 +1,7 @@
 /** Asking Blindpair a question. */
 
 import { randomBytes } from "../base/bytes.ts";
-import { Refused } from "../base/errors.ts";
+import { BadInput, Refused } from "../base/errors.ts";
 import type { Query } from "../mpc/asker.ts";
 import { Speller, tokenize } from "../mpc/tokenizer.ts";
 import { roundUp } from "../protocol/lengths.ts";
@@ -33,7 +33,7 @@ export class Client {
   readonly #mirror: Mirror;
   readonly #wallet: Wallet;
   readonly #onAnonymitySet: (anonymitySet: number) => void;
-  readonly #unanswered = new Map<string, Question>(); // by `nameOf`
+  readonly #unanswered = new Map<Question, Wish>();
   readonly #shortlists = new Map<string, Shortlist>(); // by model and prompt
   #poller: Poller | null = null;
 
@@ -54,7 +54,8 @@ export class Client {
 
   /** How many tokens `ask` would take from the wallet. */
   creditsNeeded(wish: Wish): number {
-    return this.#unanswered.get(nameOf(wish))?.creditsNeeded ?? opinionsOf(wish);
+    const { modelDigest } = this.#mirror.config.rules;
+    return this.#earlier(wish, modelDigest)?.creditsNeeded ?? opinionsOf(wish);
   }
 
   /**
@@ -62,10 +63,14 @@ export class Client {
    *
    * The same words, asked again after a refusal or a failure, go to the same committees. If nothing
    * else has changed either, the answer goes on from where it stopped, on the same credit token.
+   * After a change of model it starts afresh on that token, at any temperature that the model allows.
    */
   async ask(wish: Wish, listener: Listener): Promise<void> {
     tokenize(wish.prompt, wish.maxTokens); // bad input needs no network
     const roster = await this.#mirror.requireFresh();
+    if (temperatureOf(wish) !== 1 && !roster.config.rules.hasTemperature) {
+      throw new BadInput("this model samples only at a temperature of 1");
+    }
     const words = roster.config.rules.modelDigest + wish.prompt;
     const shortlist =
       this.#shortlists.get(words) ?? new Shortlist(roster, randomBytes(SECRET_BYTES));
@@ -77,19 +82,26 @@ export class Client {
       this.#shortlists.delete(words);
     } finally {
       this.#wallet.giveBack(question.stop());
-      if (question.canContinue) this.#unanswered.set(nameOf(wish), question);
-      else this.#unanswered.delete(nameOf(wish));
+      if (question.canContinue) this.#unanswered.set(question, wish);
+      else this.#unanswered.delete(question);
     }
   }
 
   #questionFor(wish: Wish, shortlist: Shortlist): Question {
     const query = { ...wish, length: roundUp(wish.maxTokens) };
-    const known = this.#unanswered.get(nameOf(wish));
-    const question = known ?? new Question(query, opinionsOf(wish), shortlist, randomBytes);
-    if (question.rules.modelDigest !== shortlist.roster.config.rules.modelDigest) {
-      question.changeModel(shortlist);
-    }
+    const { modelDigest } = shortlist.roster.config.rules;
+    const question = this.#earlier(wish, modelDigest);
+    if (!question) return new Question(query, opinionsOf(wish), shortlist, randomBytes);
+    if (question.rules.modelDigest !== modelDigest) question.changeModel(shortlist, query);
+    this.#unanswered.set(question, wish);
     return question;
+  }
+
+  /** Under another model the answer starts afresh, and the temperature may have had to change. */
+  #earlier(wish: Wish, modelDigest: string): Question | undefined {
+    const alike = [...this.#unanswered].filter(([, each]) => nameOf(each) === nameOf(wish));
+    const same = alike.find(([, each]) => temperatureOf(each) === temperatureOf(wish));
+    return (same ?? alike.find(([{ rules }]) => rules.modelDigest !== modelDigest))?.[0];
   }
 
   /** The listener is called from here, so that its errors stop no poll. */
@@ -130,7 +142,11 @@ function opinionsOf(wish: Wish): number {
   return wish.secondOpinion ? 2 : 1;
 }
 
+function temperatureOf(wish: Wish): number {
+  return wish.temperature ?? 1;
+}
+
 /** With another seed or length it is another answer, on a credit token of its own. */
 function nameOf(wish: Wish): string {
-  return [wish.seed, wish.maxTokens, wish.temperature ?? 1, opinionsOf(wish), wish.prompt].join();
+  return [wish.seed, wish.maxTokens, opinionsOf(wish), wish.prompt].join();
 }

@@ -44,8 +44,8 @@ export class Question {
   }
 
   /** Another model gives another answer, so only the credit tokens stay. */
-  changeModel(shortlist: Shortlist): void {
-    this.#occasion = { ...this.#occasion, shortlist, claims: new Map() };
+  changeModel(shortlist: Shortlist, query = this.#occasion.query): void {
+    this.#occasion = { ...this.#occasion, query, shortlist, claims: new Map() };
     for (const request of this.requests) request.startAfresh(this.#occasion);
   }
 

@@ -65,9 +65,38 @@ export class Shortlist {
   }
 
   #draw(counted: readonly Choice[], avoided: ReadonlySet<string>, nowS: number): Choice | null {
+    for (const source of this.#sources(nowS)) {
+      const choice = this.#drawFrom(source, counted, avoided, nowS);
+      if (choice) return choice;
+    }
+    return null;
+  }
+
+  /**
+   * The rosters to draw from, newest first.
+   *
+   * A model's last roster is never replaced, and may be from the worst moment of an upgrade. So those
+   * that gave this question a committee serve too, while gateways are sure to keep them.
+   */
+  #sources(nowS: number): Roster[] {
+    if (!this.#successor) return [this.roster];
+    const sinceS = nowS - this.roster.config.rules.deadlineS;
+    const used = this.#named
+      .filter(({ namedAtS }) => namedAtS > sinceS)
+      .map(({ roster }) => roster);
+    const byEpoch = new Map([...used, this.roster].map((roster) => [roster.epoch, roster]));
+    return [...byEpoch.values()].sort((a, b) => b.epoch - a.epoch);
+  }
+
+  #drawFrom(
+    source: Roster,
+    counted: readonly Choice[],
+    avoided: ReadonlySet<string>,
+    nowS: number,
+  ): Choice | null {
     const place = this.#named.length;
     let tried = new Set(counted.flatMap(({ members }) => members.map(({ key }) => key)));
-    const roster = this.#successor ? this.roster.within(this.#successor) : this.roster;
+    const roster = this.#successor ? source.within(this.#successor) : source;
     if (roster.workingPairs().every((pair) => pair.some(({ key }) => tried.has(key)))) {
       // The network is so small that no pair is new. Take one that has at least not hosted.
       tried = new Set(counted.flatMap(({ committee }) => committee.hosts));
@@ -75,14 +104,12 @@ export class Shortlist {
     const seed = concat(this.#secret, littleEndian(place, 4));
     const drawn = drawCommittee(roster, seed, tried, avoided);
     if (!drawn) return null;
-    const choice = { ...drawn, place, roster: this.roster, namedAtS: nowS };
+    const choice = { ...drawn, place, roster: source, namedAtS: nowS };
     this.#named.push(choice);
     return choice;
   }
 
   #isWhole({ roster, members }: Choice): boolean {
-    return [roster, this.roster, this.#successor ?? this.roster].every((each) =>
-      each.allows(members),
-    );
+    return roster.allows(members) && (this.#successor ?? this.roster).allows(members);
   }
 }

@@ -117,9 +117,14 @@ export class Visit {
   }
 
   #send(order: Order, watcher: Watcher): Promise<void> {
-    const ask = (listener: Listener) => this.#client.ask(order, listener);
+    const ask = (listener: Listener) => this.#client.ask(this.#asAllowed(order), listener);
     if (!this.#takesTime(order)) return ask(watcher);
     return revealSlowly(ask, watcher, order.maxTokens, this.#mirror.config.rules.deadlineS);
+  }
+
+  /** The model may have changed since the form offered a temperature. */
+  #asAllowed(wish: Wish): Wish {
+    return this.hasTemperature ? wish : { ...wish, temperature: 1 };
   }
 
   #takesTime(order: Order): boolean {
@@ -149,7 +154,8 @@ export class Visit {
   }
 
   async #drawFor(wish: Order, watcher: Watcher): Promise<void> {
-    await this.#topUp(this.#client.creditsNeeded(wish), WAIT_AFTER_LATE_DRAW_MAX_S);
+    const needed = this.#client.creditsNeeded(this.#asAllowed(wish));
+    await this.#topUp(needed, WAIT_AFTER_LATE_DRAW_MAX_S);
     this.#stayOnline();
     while (wallNowS() < Math.max(this.#quietUntilS, this.#takesTime(wish) ? this.#mingledAtS : 0)) {
       watcher.onWaitingAfterDraw();
