@@ -9,3 +9,5 @@
 **Fix.** A node unfreezes as it ends, and the command collects between shifts. It costs one collection at each pause. Larger figures for a seat would lower every volunteer's capacity, and were not tried.
 
 **Tests.** `tests/bugs/disputes/test_limits_and_proofs.py::test_a_volunteer_that_pauses_keeps_nothing_of_its_shift` passes. `tests/bugs/disputes/test_memory.py` is an expected failure.
+
+**An independent review** read the fix, and found no hole. The test collects by itself, so it covers the unfreezing but not the command's collection.

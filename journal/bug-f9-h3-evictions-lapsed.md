@@ -19,3 +19,6 @@ A gateway or a volunteer that starts afresh cannot check such a verdict, and goe
 **An independent review** lifted an eviction with one lying registry. The liar kept deleting the others' words from the ledger, so a registry that had lost its disk never learnt of the verdict, and two votes of four listed the cheater again.
 Guarding those keys would not do, since a replica's group can write any. Once a judge's group has changed, registries now also ask each other for their words by link, before their first vote and every 30 s.
 That costs one more message, and up to 10 s at a start while another registry hangs. The test is `registry/test_amended.py::test_one_registry_cannot_lift...`. The review found no way for one group to forge a verdict.
+
+**A second independent review** found that this let one registry halt the others. A reply of 64 MB took 16 to 34 s to check (extrapolated from shorter ones), on the loop that serves heartbeats, and was asked for again 30 s later.
+A reply may now hold 16,384 words, and all words are checked in a thread. A federation with more verdicts than that has only the ledger's copies. The test is `test_one_registry_cannot_halt_the_others...`.

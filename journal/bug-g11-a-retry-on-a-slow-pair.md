@@ -9,3 +9,5 @@
 **Fix.** The chance is used up only if an earlier attempt on the token was left as slow (`Attempt.follows_a_move`).
 
 **Cost.** A gateway knows only its own attempts, so an answer may be moved on a guess once at each gateway. It was not run on a real network.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

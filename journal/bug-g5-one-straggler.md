@@ -9,3 +9,5 @@
 **Fix.** An attempt that takes over twice the usual time for a token has no say in the limit.
 
 **Cost.** None was seen in the rehearsal or the simulator. It was not run on a real network. An attempt that is behind for another reason, or whose pace is not yet measured, still has its say.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

@@ -13,4 +13,4 @@ The nodes still decide by the wall clock, so a step tests them as it should.
 
 `tests/lab/test_fleet.py` had another chance failure, about once in 1,000 runs: if all six asks drew one pair, the attacker's rate and a guess's were both 1, and the test wanted the first to be greater. It now allows that one case.
 
-**An independent review** read the fix, and found no hole. It ran no new attack on it.
+**An independent review** read the fix, and found no hole. A second one put the wall clock back into `clock.py`, and the new test then failed with the first message.

@@ -13,3 +13,5 @@
 **Cost.** One more call to the member's other processes before each question, which waits 2 s for one that is stuck.
 
 **What remains.** A rerun without the seed is another question. A process that is killed hands nothing over. [N-meter-1](bug-n-meter-1-a-late-second-try.md) applies as to any second try.
+
+**An independent review** read the fix, and found no hole. It ran no new attack on it.

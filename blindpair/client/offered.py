@@ -79,7 +79,7 @@ class Offered:
         held = self._hold(name, known.shortlist if known else Shortlist(roster, os.urandom(32)))
         for reply in await self._call_others(_Call(name)):
             with contextlib.suppress(BlindpairError):  # It has none, or ended in mid-reply.
-                _merge(held, _decode_record(reply))
+                await _merge(held, _decode_record(reply))
         return held.shortlist
 
     def keep(self, query: Query, shortlist: Shortlist) -> None:
@@ -182,11 +182,17 @@ def _record_of(held: _Held) -> _Record:
     return _Record(held.shortlist.secret, held.begun_at_s, tuple(named))
 
 
-def _merge(held: _Held, record: _Record) -> None:
+async def _merge(held: _Held, record: _Record) -> None:
     """All draw by the oldest secret, so those that ask at once go on to the same committees."""
     if record.begun_at_s < held.begun_at_s:
         held.shortlist.secret, held.begun_at_s = record.secret, record.begun_at_s
     for named in record.named:
-        if all(named.committee != each.committee for each in held.shortlist.named):
-            roster = Roster(named.config, named.signed)
-            held.shortlist.include(named.committee, roster, time.monotonic() - named.age_s)
+        if _lacks(held.shortlist, named.committee):
+            # In a thread, since a poll that left late would show a relay when the question came.
+            roster = await asyncio.to_thread(Roster, named.config, named.signed)
+            if _lacks(held.shortlist, named.committee):  # Another ask may have been quicker.
+                held.shortlist.include(named.committee, roster, time.monotonic() - named.age_s)
+
+
+def _lacks(shortlist: Shortlist, committee: Committee) -> bool:
+    return all(committee != each.committee for each in shortlist.named)

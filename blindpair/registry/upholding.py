@@ -13,6 +13,9 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Iterator
 from pathlib import Path
+from typing import Annotated
+
+import msgspec
 
 from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
@@ -30,6 +33,7 @@ PREFIX = "registry/upheld/"
 REREAD_S = 30.0
 _LOOK_EVERY_S = 0.5
 _ASKING_S = 5.0
+_MOST_WORDS = 2**14  # in one reply, since each costs a signature check
 _FOLDER = "upheld"
 _PURPOSE = "upheld verdict"
 
@@ -43,7 +47,9 @@ class Upheld(Message):
 
 
 _decode_upheld: Decoder[Upheld] = Decoder(Upheld)
-_decode_words: Decoder[tuple[bytes, ...]] = Decoder(tuple[bytes, ...])
+_decode_words: Decoder[tuple[bytes, ...]] = Decoder(
+    Annotated[tuple[bytes, ...], msgspec.Meta(max_length=_MOST_WORDS)]
+)
 
 
 class Upholder:
@@ -77,7 +83,8 @@ class Upholder:
         directory, entries = self._directory, await self._store.list(PREFIX)
         values = [*(entry.value for entry in entries.values()), *await self._ask_the_others()]
         for config in (directory.config, directory.latest):
-            for verdict in upheld(config, values, known=directory.verdicts):
+            # In a thread, or a liar's many words would keep every heartbeat waiting.
+            for verdict in await asyncio.to_thread(upheld, config, values, set(directory.verdicts)):
                 directory.uphold(verdict)
                 self._announce()
         for key, ours in self._ours.items():

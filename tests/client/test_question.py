@@ -5,6 +5,9 @@ import contextlib
 import itertools
 import math
 import os
+import socket
+import tempfile
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -22,7 +25,7 @@ from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.model import catalogue
 from blindpair.protocol import lengths
 from blindpair.protocol.assignment import Committee
-from blindpair.protocol.config import Role
+from blindpair.protocol.config import Config, Role
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import Seat, open_as_dealer
 from blindpair.protocol.polls import (
@@ -36,7 +39,7 @@ from blindpair.protocol.polls import (
     Submit,
 )
 from blindpair.protocol.privacy_pass import Credit
-from blindpair.protocol.roster import Removal, Roster
+from blindpair.protocol.roster import Removal, Roster, SignedRoster
 from blindpair_lab.cheating.fisher import OFFER, TRICKS, Fisher
 from tests.support import stand_ins
 from tests.support.tokens import mint
@@ -573,3 +576,43 @@ async def test_processes_that_ask_at_once_draw_the_same_committees(
         shortlist.choose(place, set(), time.monotonic())
     assert len({choice.committee for shortlist in both for choice in shortlist.named}) == 3
     assert not [*tmp_path.iterdir()]  # noqa: ASYNC240
+
+
+async def test_taking_in_another_process_shortlist_holds_up_no_poll(
+    world: World, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A large roster is slow to check, and a late poll would show a relay when someone asked."""
+    threads = list[threading.Thread]()
+
+    def check(config: Config, signed: SignedRoster) -> Roster:
+        threads.append(threading.current_thread())
+        return Roster(config, signed)
+
+    monkeypatch.setattr("blindpair.client.offered.Roster", check)
+    first, query = Offered(tmp_path), Query(world.model, "why", 1, 300)
+    async with first.shared():
+        theirs = await first.shortlist(query, world.roster)
+        for place in range(3):
+            theirs.choose(place, set(), time.monotonic())
+        ours = await Offered(tmp_path).shortlist(query, world.roster)
+    assert len(ours.named) == 3
+    assert threads
+    assert threading.main_thread() not in threads
+
+
+async def test_a_stuck_process_holds_up_no_ask_and_another_users_socket_is_never_called(
+    world: World, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("blindpair.client.offered._REPLY_TIMEOUT_S", 0.1)
+    query, stranger = Query(world.model, "why", 1, 300), os.getuid() + 1
+    with tempfile.TemporaryDirectory() as folder, socket.socket(socket.AF_UNIX) as stuck:
+        stuck.bind(path := f"{folder}/socket")
+        stuck.listen()
+        stuck.setblocking(False)
+        (tmp_path / "link").symlink_to(path)
+        assert not (await Offered(tmp_path).shortlist(query, world.roster)).named
+        stuck.accept()[0].close()
+        monkeypatch.setattr(os, "getuid", lambda: stranger)
+        await Offered(tmp_path).shortlist(query, world.roster)
+        with pytest.raises(BlockingIOError):
+            stuck.accept()

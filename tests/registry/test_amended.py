@@ -1,6 +1,7 @@
 """Real registries, under amendments that take judges away or that cannot be used."""
 
 import asyncio
+import threading
 import time
 from pathlib import Path
 
@@ -17,7 +18,7 @@ from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Conviction, Verdict, attest
-from blindpair.registry import archive, upholding
+from blindpair.registry import archive, server, upholding
 from blindpair.registry.amendments import CHAIN_FILE
 from blindpair.volunteer import node as volunteer
 from tests.support.amending import amended
@@ -100,6 +101,33 @@ async def test_one_registry_cannot_lift_an_eviction_by_erasing_the_others_word(
         await registries.until(lambda: directory.newest.epoch > epoch + 2)
         assert cheater.follower.registries_linked
         assert not directory.newest.machine(key)
+
+
+@pytest.mark.parametrize("count", [8000, 200_000])
+async def test_one_registry_cannot_halt_the_others_with_a_flood_of_words(
+    ledger: LocalLedger, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, count: int
+) -> None:
+    """Each word costs a signature check. Those are bounded, and keep no heartbeat waiting."""
+    checked: list[tuple[int, threading.Thread]] = []
+
+    def note(_: Config, values: list[bytes], known: object) -> list[Verdict]:
+        checked.append((len(values), threading.current_thread()))
+        return []
+
+    monkeypatch.setattr(server, "saved_words", lambda _: [b"junk"] * count)
+    monkeypatch.setattr(upholding, "upheld", note)
+    monkeypatch.setattr(upholding, "REREAD_S", 0.5)
+    async with Registries(tmp_path, ledger.settings, epoch_s=2.0) as registries:
+        federation, gateway = registries.federation, registries.join(Role.GATEWAY, "gate")
+        federation.add(Role.JUDGE, "court0")
+        await registries.until(lambda: gateway.follower.directory.rosters)
+        later, chain = without_court0(federation)
+        publish(tmp_path, chain)
+        await registries.until(lambda: gateway.follower.directory.config == later)
+        checked.clear()
+        await registries.until(lambda: len(checked) >= 12)
+    assert max(size for size, _ in checked) == (2 * count if count == 8000 else 0)
+    assert all(thread is not threading.main_thread() for _, thread in checked)
 
 
 def test_former_judges_evict_nobody_without_enough_registries() -> None:

@@ -21,6 +21,7 @@ from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from tests.bugs.clients.conftest import Stage
 from tests.client.test_client import signed_in
 from tests.support.amending import amended
+from tests.support.known_bugs import known_bug
 from tests.support.network import COMMAND, LocalNetwork, blindpair
 from tests.support.tokens import mint
 
@@ -131,6 +132,27 @@ async def test_runs_of_ask_share_three_committees_and_hold_up_no_other_question(
     assert written(tmp_path) == before  # Whoever searches the folder can test no guess.
     assert await run("why not", "says BUSY") == 75
     assert len(fisher.offered) == 4
+
+
+@known_bug("C13", r"the same words were offered to \d+ committees")
+async def test_runs_of_ask_share_three_committees_though_their_processes_are_killed(
+    stage: Stage, tmp_path: Path
+) -> None:
+    """As when the device restarts between two runs."""
+    stage.set_rules(poll_period_s=0.05, deadline_s=2.0)
+    signed_in(stage, tmp_path)
+    for _ in range(5):
+        credit = mint(stage.world.issuer_key)
+        await Wallet("code", stage.caller, tmp_path / settings.WALLET_FILE).give_back(credit)
+    stage.say = (fisher := Fisher(tricks=("says UNAVAILABLE",))).say
+    for stage.epoch in (1, 2, 3, 4):
+        asker = await asyncio.create_subprocess_exec(*COMMAND, "ask", f"--dir={tmp_path}", "why me")
+        try:
+            assert await asker.wait() == 75
+        finally:
+            stop_detached(tmp_path)
+        count = len(fisher.offered)
+        assert count <= 3, f"the same words were offered to {count} committees"
 
 
 async def test_an_old_card_undoes_no_amendment(stage: Stage, tmp_path: Path) -> None:
