@@ -52,3 +52,4 @@ It also ran the copy that is made while the third replica is away. The third cam
 Now a replica reports that its database is a copy until a third has vouched for it. Such a copy outvotes nobody, and a replica that returns beside one first tries its own disk, as an arbiter.
 If all three restart before then, the copy is forgotten and the sound database is still given up, though it stays in `previous`.
 `test_a_damaged_database_that_is_sent_while_the_third_is_away_is_not_copied_again` has both cases, the second as an expected failure.
+After those changes, 12 rounds with one disk spoilt (4,180 charges) and 5 with full disks (2,826) lost and doubled none.
