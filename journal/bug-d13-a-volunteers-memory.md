@@ -11,3 +11,4 @@
 **Tests.** `tests/bugs/disputes/test_limits_and_proofs.py::test_a_volunteer_that_pauses_keeps_nothing_of_its_shift` passes. `tests/bugs/disputes/test_memory.py` is an expected failure.
 
 **An independent review** read the fix, and found no hole. The test collects by itself, so it covers the unfreezing but not the command's collection.
+Without the unfreezing, it fails.

@@ -25,3 +25,5 @@ One dealer that is out no longer voids a conflict. That is safe, since a conflic
 
 An accomplice can still void it by accusing the honest host, and is then suspended in the cheater's place. To suspend the remaining host regardless would let machines that are already out take their partners with them, beyond their group's limit.
 Both cases are in `test_a_host_whose_partner_has_forgotten_opens_no_view_for_free`, the second as an expected failure.
+
+**A second independent review** read the mended rule of quarrels, and found no new hole. The stricter checker passed 200 fresh simulator seeds, with 30 suspensions, and a real trial with an unsigned liar. Its new tests fail on the old checker.
