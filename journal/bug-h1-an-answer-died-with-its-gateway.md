@@ -30,3 +30,6 @@ Three had framed a host with a false objection, two had met seven lies, and two 
 So 300 requests a second need 2,400 to 3,300 writes a second, as before. A write-off is part of a debit, and costs no write.
 
 **What remains.** An answer is still lost once committees have made twice the allowance, as with three gateways that each die with all of it unfetched. See also [N-meter-1](bug-n-meter-1-a-late-second-try.md).
+
+**An independent review** ran 3,000 more seeds (92400000 to 92402999) with the gate's and the quarrels' changes, the last 2,341 of them with the fix of N-credit-1. Two broke a rule: 92401917 by [X1](bug-x1-two-colluders.md), and 92400661 by [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md).
+In those 2,341, two questions that shared their token with no other were told that it bought no more. One met a gateway that spoilt tags, and the other is [N-credit-5](bug-n-credit-5-lossy-paths.md).
