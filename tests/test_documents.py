@@ -14,6 +14,7 @@ _LINK = re.compile(r"\]\((?!\w+://)([^)#\s]*)(?:#([^)]+))?\)")
 _HEADING = re.compile(r"^#+ (.+)", re.MULTILINE)
 _NAMED_FILE = re.compile(r"`([\w.-]+/[\w./-]+\.(?:py|ts|h|c|md))(?:::(\w+))?`")
 _NAMED_PAGE = re.compile(r"\bdocs/[\w/-]+\.(?:md|txt)")
+_KNOWN_BUG = re.compile(r'known_bug\(\s*"([^"]+)"')
 
 
 def prose(page: Path) -> str:
@@ -57,6 +58,16 @@ def test_every_file_and_test_that_a_document_names_exists() -> None:
 def test_the_index_lists_every_entry_of_the_journal() -> None:
     listed = {name for name, _ in _LINK.findall(prose(ROOT / "journal/README.md"))}
     assert {entry.name for entry in ENTRIES} - listed == {"README.md"}
+
+
+def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail() -> None:
+    """A row may give a bug's other names too. X6 is a hang that nobody can bring about."""
+    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    rows = [set(names.split(", ")) for names in re.findall(r"(?m)^\| (?!Bug )(.+?) \|", section)]
+    tests = (path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
+    marked = {name for text in tests for name in _KNOWN_BUG.findall(text)}
+    assert marked - set().union(*rows) == set()
+    assert [row for row in rows if not row & marked] == [{"X6", "K(g)"}]
 
 
 @pytest.mark.parametrize("folder", ["blindpair", "blindpair_lab", "tools", "web/src"])

@@ -262,3 +262,17 @@ def test_past_the_quota_the_registries_go_on_for_a_while() -> None:
     assert is_allowed("registry", agenda, fullness=1.1)
     assert not is_allowed("registry", agenda, fullness=1.3)
     assert is_allowed("office", agenda, fullness=2)
+
+
+@known_bug("L3", "on the gateway's word alone")
+def test_a_gateway_cannot_take_its_own_committees_pay_back() -> None:
+    """Nothing in the step shows whether the hosts had signed the 48 output tokens."""
+    old = Meter(300, (Entry(first := attempt(OURS), 48),))
+    settled = meter.apply(old, Settle(TOKEN, first, 0))
+    assert not is_allowed("gateway", step({RECORD: (old, settled)})), "on the gateway's word alone"
+
+
+@known_bug("L3", "on the issuer's word alone")
+def test_an_issuer_cannot_spend_a_balance_on_a_draw_that_no_member_made() -> None:
+    spent = step({ACCOUNT: (Group(10, 0), Group(10, 10)), DRAW: (None, Transfer("a", 10))})
+    assert not is_allowed("issuer", spent), "on the issuer's word alone"
