@@ -197,7 +197,9 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [D7](bug-d7-one-frame.md): one frame freezes a host. **Open.**
 - [N-clients-1: a saved launcher calls a former mirror](bug-n-clients-1-a-launcher-and-a-former-mirror.md): open.
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Open.**
-- [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regains a suspension. **Open.**
+- [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly open.**
+- [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again.
+- [N-check-3](bug-n-check-3-tracebacks-at-a-restart.md): a replica logged tracebacks at a polite restart.
 - [N-credit-1: one bad machine used up an honest credit token](bug-n-credit-1-one-bad-machine-used-up-a-token.md): a token now avoids whoever has spoilt its attempts.
 - [N-credit-2: two wrong tags use up a short answer's token](bug-n-credit-2-two-wrong-tags.md). **Open.**
 - [N-credit-3: a second run of `ask` paid again](bug-n-credit-3-a-second-run-paid-again.md): with its seed, it now goes on.

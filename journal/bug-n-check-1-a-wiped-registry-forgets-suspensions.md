@@ -1,6 +1,6 @@
-# N-check-1: a wiped registry never regains a suspension
+# N-check-1: a wiped registry never regained a suspension
 
-**Open.** The outside check found it, at 1a87b0b. It breaks the bound of 30 s on a cheater's work, and the rule that a node catches up before it votes.
+**Partly open.** The outside check found it, at 1a87b0b. It broke the bound of 30 s on a cheater's work, and the rule that a node catches up before it votes.
 
 **How it showed.** A cheater and its victim were suspended. One registry was then wiped, and another went back to an old disk. Their two votes listed both machines again, and the other two registries could not remove them.
 The cheater was offered 17 attempts, the last one 70 s after its suspension.
@@ -8,4 +8,17 @@ The cheater was offered 17 attempts, the last one 70 s after its suspension.
 **Cause.** A complaint in the ledger counts only if the roster of its epoch gives it standing, as [F1](bug-f1-made-up-complaints.md) demands. A wiped registry gets only the newest roster, so it ignores every earlier complaint for good.
 The one with the old disk still had that roster, but voted 26 s before it took the complaint up again.
 
-**Test.** `test_a_wiped_registry_regains_a_suspension_of_an_earlier_epoch`, in `registry/test_archive.py`, is an expected failure.
+**Fix.** A registry that starts asks each of the others, by link, whom it keeps out (`registry/catching_up.py`). It takes a suspension, or a conflict that awaits its verdict, on the word of two of four, and never of one.
+An answer cannot shorten what it holds. It votes once a majority has answered, itself included, and goes on asking the rest. It also reads the ledger's complaints again as soon as it has a roster.
+
+**Not built.** Keeping old rosters, to replay the complaints. Whether a quarrel is void depends on the order, which the ledger does not keep, and conflicts are not there at all.
+Nor do registries ask each other all the time: a cheater could then name a different victim to each, and one lying registry second them all. That can still happen at a registry that restarts within the hour.
+
+**Tests.** `registry/test_catching_up.py`, with four real registries, of which one is wiped and one rewound; `registry/test_archive.py`.
+
+**Cost.** One new request between registries. A start takes 3 s longer while another registry is silent, and 30 s longer if it can reach no majority.
+Two lying registries, which is more than the design allows, can now make one that starts suspend whom they like, and so have a majority for it.
+
+**Still open.** While only one other registry tells of a suspension, it is not regained. That takes two faults besides the wipe with four registries, and one with three.
+A registry that has reached no majority in 30 s votes with what it has. Stalls and separations of past epochs are not regained.
+`test_a_wiped_registry_regains_a_suspension_of_an_earlier_epoch`, in `registry/test_archive.py`, is the expected failure for the first.

@@ -47,6 +47,10 @@ class Upholding(Message, tag="upholding"):
     """As `Download`, but from another registry, for this one's word on each verdict in force."""
 
 
+class Excluding(Message, tag="excluding"):
+    """As `Upholding`, for whom this one keeps out without a verdict."""
+
+
 class Fetch(Message, tag="fetch"):
     """Answered by `Fetched`, once for each epoch."""
 
@@ -77,7 +81,7 @@ class Update(Message, tag="update"):
     chain: Chain | None = None  # the latest amendment, so that the machine can prepare for it
 
 
-Request = Join | Download | Newest | Upholding | Heartbeat | Fetch | Report
+Request = Join | Download | Newest | Upholding | Excluding | Heartbeat | Fetch | Report
 Reply = Ruling | Fetched | Update
 
 decode_request: Decoder[Request] = Decoder(Request)

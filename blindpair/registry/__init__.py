@@ -5,5 +5,6 @@ agreeing with the others   agreement.py, on the `agenda` and the `votes`; seat.p
 serving the machines       server.py
 what it keeps              archive.py for notices and past rosters; amendments.py for the chain;
                            upholding.py for verdicts whose judges have left
+what it has missed         catching_up.py
 the process                node.py
 """

@@ -121,12 +121,14 @@ class Archive:
         self.is_read.set()
 
     async def keep_notices(self) -> None:
-        reread_at_s = 0.0
+        """No complaint has standing until we have a roster, so the first one brings a reading."""
+        reread_at_s, had_roster = 0.0, False
         while True:
             with contextlib.suppress(Unavailable):
-                if time.monotonic() > reread_at_s:
+                has_roster = bool(self._directory.rosters)
+                if time.monotonic() > reread_at_s or has_roster != had_roster:
                     await self._reread()
-                    reread_at_s = time.monotonic() + REREAD_S
+                    reread_at_s, had_roster = time.monotonic() + REREAD_S, has_roster
                 for notice, version in list(self._unsaved.items()):
                     await self._store.compare_and_set(_key(notice), version, encode(notice))
                     del self._unsaved[notice]

@@ -29,6 +29,7 @@ from blindpair.protocol.roster import Removal, Roster, SignedRoster
 from blindpair.registry.amendments import hand_over, spread
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
+from blindpair.registry.catching_up import CatchingUp
 from blindpair.registry.seat import Seat, has_opened
 from blindpair.registry.server import News, Server
 from blindpair.registry.suspension import Cause
@@ -101,9 +102,11 @@ class Node:
         self._archive = Archive(self._folder, store, suspensions, self._news.announce)
         self._upholder = Upholder(self._folder, store, self._directory, self._news.announce)
         self._watcher = Watcher(self._folder.path, self._directory, settings.watch_proxy)
+        self._catching_up = CatchingUp(self._folder.signer(), suspensions, self._watcher)
 
     async def run(self) -> None:
-        server = Server(self._folder, self._links, self._attendance, self._news, self._archive.take)
+        take, answer = self._archive.take, self._catching_up.answer
+        server = Server(self._folder, self._links, self._attendance, self._news, take, answer)
         amendments = spread(self._folder.path, self._store, self._directory, self._news.announce)
         informing = [keep_informed(each, self._directory) for each in self._store.replicas]
         self._write_status()
@@ -122,29 +125,38 @@ class Node:
     async def _keep_time(self) -> None:
         while True:
             await asyncio.sleep(TICK_S)
-            self._directory.forget(time.time())
-            self._attendance.lying_mirrors = self._watcher.liars
-            for key, cause in self._attendance.tick(time.monotonic()).items():
-                log(Suspended(key, cause))
+            self._tick()
+
+    def _tick(self) -> None:
+        self._directory.forget(time.time())
+        self._attendance.lying_mirrors = self._watcher.liars
+        for key, cause in self._attendance.tick(time.monotonic()).items():
+            log(Suspended(key, cause))
 
     async def _keep_seat(self) -> None:
-        """Sit under one configuration, until all machines are ready for the next. We wait only
-        so long for that, or one machine could hold an amendment up."""
         page_hash = None
         while page_hash is None:
             known_version = self._directory.latest.version
             config, chain = await self._first_seat()
             page_hash = await self._prepare(config, known_version)
+        async with background(self._catching_up.run(config)):
+            await self._sit(config, chain, page_hash)
+
+    async def _sit(self, config: Config, chain: Chain, page_hash: bytes) -> None:
+        """Sit under one configuration, until all machines are ready for the next. We wait only
+        so long for that, or one machine could hold an amendment up."""
         while True:
             first_keys = Path(self._settings.publication)
             seat = Seat(config, self._folder, self._store, self._attendance, first_keys)
             self._attendance.adopt(config)
+            await self._catching_up.may_vote.wait()
+            self._tick()
             async with background(seat.run(page_hash, partial(self._publish, chain))):
-                page_hash = None
-                while page_hash is None:
+                next_hash = None
+                while next_hash is None:
                     config, chain = await self._latest(config.version)
-                    page_hash = await self._prepare(config, config.version)
-                due_s = time.monotonic() + PREPARATION_S
+                    next_hash = await self._prepare(config, config.version)
+                page_hash, due_s = next_hash, time.monotonic() + PREPARATION_S
                 while time.monotonic() < due_s and not await self._may_move_to(config):  # noqa: ASYNC110
                     await asyncio.sleep(TICK_S)
 
@@ -212,6 +224,7 @@ class Node:
         with contextlib.suppress(PeerFault):  # only a majority of liars can have signed such
             self._directory.add_roster(SignedRoster(signed.listing, signed.certificate, chain))
             self._archive.note_roster()
+            self._watcher.note_roster()
             self._news.announce(is_new_epoch=not known)
             self._log_change(before)
             self._write_status()

@@ -20,6 +20,7 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Notice, Revocation
 from blindpair.protocol.roster import Machine
 from blindpair.registry.attendance import Attendance, Presence
+from blindpair.registry.catching_up import Exclusions
 from blindpair.registry.upholding import saved_words
 
 PROBE_TIMEOUT_S = 5.0
@@ -119,11 +120,17 @@ class Feed:
 
 class Server:
     def __init__(
-        self, folder: Folder, links: Links, attendance: Attendance, news: News, take: TakeNotice
+        self,
+        folder: Folder,
+        links: Links,
+        attendance: Attendance,
+        news: News,
+        take: TakeNotice,
+        exclusions: Callable[[], Exclusions],
     ) -> None:
         self._signer, self._folder, self._files = folder.signer(), folder.path, Files(folder.path)
         self._links, self._directory, self._attendance = links, attendance.directory, attendance
-        self._news, self._take_notice = news, take
+        self._news, self._take_notice, self._exclusions = news, take, exclusions
         self._downloads, self._strangers_turn = asyncio.Semaphore(MAX_DOWNLOADS), asyncio.Lock()
         self._probes = asyncio.Semaphore(MAX_PROBES)
         self._sessions: dict[bytes, Link] = {}
@@ -142,6 +149,8 @@ class Server:
                     await self._send(link, partial(encode, self._directory.newest.signed))
                 case heartbeat.Upholding() if self._is_registry(link.peer):
                     await self._send(link, lambda: encode(saved_words(self._folder)))
+                case heartbeat.Excluding() if self._is_registry(link.peer):
+                    await link.send(encode(self._exclusions()))
         except PeerFault as fault:
             link.post(encode(heartbeat.Ruling(str(fault))))
 
@@ -156,7 +165,8 @@ class Server:
             await link.send(content or b"")
 
     def _is_registry(self, key: bytes) -> bool:
-        return any(registry.key == key for registry in self._directory.latest.registries)
+        registries = (*self._directory.config.registries, *self._directory.latest.registries)
+        return any(registry.key == key for registry in registries)
 
     async def _attend(self, link: Link, presence: Presence) -> None:
         if earlier := self._sessions.get(link.peer):

@@ -133,6 +133,12 @@ class Suspensions:
             self.note_conflict(conflict.members)
         self._taken = set(record.taken)
 
+    def adopt(self, suspension: Suspension) -> None:
+        """One that other registries hold. It never shortens ours."""
+        ours = self._held.get(key := suspension.machine.key)
+        if suspension.until_s > (ours.until_s if ours else self.now_s):
+            self._held[key] = replace(ours or suspension, until_s=suspension.until_s)
+
     def _is_out(self, machine: Machine) -> bool:
         return self.holds(machine) or self.directory.verdict_on(machine) is not None
 

@@ -19,7 +19,7 @@ from blindpair.net.logs import Event, Key, log
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, Directory
 from blindpair.protocol.launching import PAGE_MAX_BYTES
-from blindpair.protocol.roster import Machine
+from blindpair.protocol.roster import Machine, Removal
 
 ROUND_S = 60.0  # each mirror is visited once in a round, at a random moment
 # A mirror could send most of the real page, and add a script once the watcher had hung up.
@@ -27,6 +27,7 @@ VISIT_TIMEOUT_S = 900.0
 # An honest mirror sends none of these. With the last, browsers may read a body that we cannot.
 _FORBIDDEN_HEADERS = ("Location", "Refresh", "Transfer-Encoding")
 _MALFORMED = b"a malformed reply"
+_CAUGHT_BY_OTHERS = b"other registries caught this mirror"
 _GZIP_ONLY = 16 + zlib.MAX_WBITS
 _BROWSERS = (
     "Mozilla/5.0 (Windows NT 10.0; Win64; x64; rv:140.0) Gecko/20100101 Firefox/140.0",
@@ -81,6 +82,20 @@ class Watcher:
             log(MirrorLied(mirror.key))
             self.liars.add(mirror.operator)
             write_if_room(self._caught / mirror.operator, shown)
+
+    def adopt(self, operator: str) -> None:
+        """Others caught it. We may never, since nobody visits a mirror that has been removed."""
+        if operator not in self.liars:
+            self.liars.add(operator)
+            write_if_room(self._caught / operator, _CAUGHT_BY_OTHERS)
+
+    def note_roster(self) -> None:
+        """Or our vote alone would list an evicted mirror, whenever another vote is missing."""
+        roster = self._directory.newest
+        for mirror in roster.listed(Role.MIRROR):
+            is_evicted = roster.removals.get(mirror.key) is Removal.EVICTED
+            if is_evicted and not self._directory.verdict_on(mirror):
+                self.adopt(mirror.operator)
 
     def review(self) -> None:
         """If we were behind the other registries, what we took for a lie was the next page."""

@@ -10,7 +10,7 @@ import pytest
 from blindpair.net.folder import add_page
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import Publication
+from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry.watcher import Watcher, visit
 from tests.support.federation import Federation
 from tests.support.web import raw_reply, recorder
@@ -111,6 +111,20 @@ def test_a_watcher_that_was_behind_takes_its_accusation_back(tmp_path: Path) -> 
     watch.publish(NEXT_PAGE, epoch=2)
     watch.watcher.review()
     assert not watch.watcher.liars
+
+
+def test_a_watcher_that_saw_no_lie_keeps_out_a_mirror_that_the_others_evicted(
+    tmp_path: Path,
+) -> None:
+    watch = Watch(tmp_path)
+    listing = watch.federation.listing(epoch=2)
+    watch.directory.add_roster(watch.federation.sign(listing))
+    watch.watcher.note_roster()
+    assert not watch.watcher.liars
+    watch.directory.add_roster(watch.federation.sign(listing, {watch.mirror.key: Removal.EVICTED}))
+    watch.watcher.note_roster()
+    watch.watcher.review()
+    assert Watcher(tmp_path, watch.directory).liars == {"front"}
 
 
 def test_a_watcher_without_the_new_page_accuses_nobody(tmp_path: Path) -> None:

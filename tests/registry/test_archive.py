@@ -108,6 +108,7 @@ async def test_a_complaint_outlasts_a_restart_on_our_own_disk(tmp_path: Path) ->
 
 @known_bug("N-check-1", "the cheater is not held")
 async def test_a_wiped_registry_regains_a_suspension_of_an_earlier_epoch(tmp_path: Path) -> None:
+    """Even if only one other registry can tell of it. For two, see `test_catching_up.py`."""
     town, ledger = Town(tmp_path / "first"), Ledger()
     stall = town.complaint(town.host, town.partner)
     accusation = replace(stall.accusation, is_deliberate=True)
@@ -157,3 +158,14 @@ async def test_a_report_that_comes_before_its_roster_is_not_lost(tmp_path: Path)
     asyncio.get_running_loop().call_soon(directory.add_roster, town.roster.signed)
     await archive.take(complaint, town.host.key)
     assert directory.complaints
+
+
+async def test_the_ledgers_complaints_are_read_again_once_there_is_a_roster(tmp_path: Path) -> None:
+    town = Town(tmp_path)
+    directory = Directory(town.federation.config)
+    ledger = cast(Store, Ledger(town.complaint(town.host, town.partner)))
+    archive = Archive(town.folder, ledger, Suspensions(directory), lambda: None)
+    async with background(archive.keep_notices()):
+        await archive.is_read.wait()
+        directory.add_roster(town.roster.signed)
+        await eventually(lambda: directory.complaints, 10)

@@ -47,7 +47,8 @@ async def guarding_peers(settings: Settings, membership: Membership) -> AsyncIte
 async def _pass_on(
     membership: Membership, path: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
 ) -> None:
-    with contextlib.suppress(OSError), contextlib.closing(writer):
+    """Nobody awaits this task, and Python 3.11 logs a traceback if it ends as cancelled."""
+    with contextlib.suppress(OSError, asyncio.CancelledError), contextlib.closing(writer):
         is_admitted = partial(membership.admits, caller_of(writer))
         if not is_admitted():
             return

@@ -1,0 +1,17 @@
+# N-check-2: an evicted mirror was listed again
+
+**How it showed.** In the outside check, at 1a87b0b, a mirror that had been evicted was listed twice more, for about a second each, while registries restarted.
+
+**Cause.** Three of four registries had caught it, and had that on disk. The fourth never did, since nobody visits a mirror that has been removed, so it went on voting for it.
+When one registry's vote is missing, a single vote lists a machine. A registry that lost its disk would have forgotten the mirror too, and any did for its first quarter of a second.
+
+**Fix.** A registry records every mirror that a signed roster evicts, as if it had caught it. One that starts [asks the others](bug-n-check-1-a-wiped-registry-forgets-suspensions.md), and reads its own records, before it votes.
+
+**An attempt that failed.** At first the word of two others was enough. `mirror/test_mirrors.py` showed that two false accusations then evicted an honest mirror at the next restart. It takes a majority.
+
+**Tests.** `mirror/test_watcher.py`, `registry/test_catching_up.py`.
+
+**Cost.** To forgive a mirror, the registries must delete its file together.
+
+**What remains.** If two of four registries lose their record at once, or one does while another lies, the mirror returns until it is caught again.
+A lying registry can still have an evicted mirror listed while another's vote is missing, until the others remove it. So can an honest one, once, if it saw no roster with the eviction and has not restarted since.

@@ -1,0 +1,30 @@
+"""The way in to a replica's Raft, when its process ends."""
+
+import asyncio
+from pathlib import Path
+from types import SimpleNamespace
+from typing import cast
+
+import pytest
+
+from blindpair.ledger.membership import Membership
+from blindpair.ledger.replica.peer_gate import _pass_on
+
+
+async def test_a_connection_that_is_open_at_the_end_logs_no_traceback(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)  # a socket's path must be short
+    everyone = cast(Membership, SimpleNamespace(admits=lambda _: True))
+    accepted = asyncio.Queue[asyncio.StreamWriter]()
+    async with await asyncio.start_unix_server(lambda _, end: accepted.put_nowait(end), "raft"):
+        reader, writer = await asyncio.open_unix_connection("raft")
+        peer = await accepted.get()
+        passing = asyncio.create_task(_pass_on(everyone, "raft", reader, writer))
+        etcd = await accepted.get()
+        passing.cancel()
+        await asyncio.wait([passing])
+        peer.close()
+        etcd.close()
+    assert writer.is_closing()
+    assert not passing.cancelled()

@@ -1,0 +1,105 @@
+"""What a registry with an old or empty disk learns from the others, before it votes."""
+
+import asyncio
+import math
+import shutil
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.signing import Signer
+from blindpair.net.member import background
+from blindpair.protocol.directory import Directory
+from blindpair.registry import catching_up
+from blindpair.registry.catching_up import CatchingUp, Exclusions, agreed
+from blindpair.registry.suspension import Cause, Suspension, Suspensions
+from blindpair.registry.watcher import Watcher
+from tests.registry.test_registries import World, key
+from tests.support.federation import Federation
+from tests.support.ledger import LocalLedger, ledger
+from tests.support.registries import Registries
+
+__all__ = ["ledger"]
+
+NOBODY_THERE = [f"127.0.0.1:{port}" for port in range(1, 5)]
+
+
+@pytest.fixture
+async def world(ledger: LocalLedger, tmp_path: Path) -> AsyncIterator[World]:
+    async with await ledger.empty_store():
+        pass
+    registries = Registries(tmp_path, ledger.settings, 4, heartbeat_s=0.5, silence_s=3.0)
+    async with registries:
+        world = World(registries)
+        await world.until_serving(world.gateway, *world.judges, *world.volunteers)
+        yield world
+
+
+async def test_a_wiped_and_a_rewound_registry_list_nobody_that_was_out(
+    world: World, tmp_path: Path
+) -> None:
+    registries, accuser = world.registries, world.volunteers[0]
+    await registries.stop(2)
+    shutil.copytree(tmp_path / "registry-2", tmp_path / "old")
+    registries.start(2)
+    await world.until_later_epoch()
+    cheater = world.volunteer(world.roster.partner(key(accuser)) or b"")
+    await world.complain(accuser, cheater)
+    await world.until(lambda: not world.roster.is_serving(key(cheater)))
+    await world.until_later_epoch()
+
+    await registries.wipe(1, 2)
+    (tmp_path / "old").rename(tmp_path / "registry-2")
+    first_epoch = world.roster.epoch
+    registries.start(1, 2)
+    await world.until(lambda: cheater.follower.registries_linked == 4)
+    await world.until_later_epoch()
+    await world.until_later_epoch()
+    for roster in world.directory.rosters.values():
+        if roster.epoch >= first_epoch:
+            assert not roster.machine(key(cheater)), "the cheater is listed"
+
+
+async def test_a_wiped_registry_regains_a_mirrors_eviction(world: World, tmp_path: Path) -> None:
+    await world.registries.stop(0, 2, 3)
+    await world.registries.wipe(1)
+    for index in (0, 2, 3):
+        (tmp_path / f"registry-{index}/caught/front").write_bytes(b"<script>")
+    world.registries.start(0, 1, 2, 3)
+    await world.until((tmp_path / "registry-1/caught/front").exists)
+
+
+def test_one_registrys_word_neither_makes_nor_lifts_nor_lengthens_a_suspension() -> None:
+    federation = Federation(NOBODY_THERE).populate(8)
+    config, (cheater, honest, *rest) = federation.config, federation.machines[-6:]
+    true = Exclusions((Suspension(cheater, Cause.QUARREL, 100),), (tuple(rest),))
+    framed = Suspension(honest, Cause.QUARREL, 100)
+    lie = Exclusions((framed, framed), ((honest,), (honest,)), ("gate", "gate"))
+    assert agreed(config, [lie, true]) == Exclusions()
+    assert agreed(config, [lie, true, true]) == true
+    caught = Exclusions(mirrors=("front", "front"))
+    assert agreed(config, [caught] * 2) == Exclusions()
+    assert agreed(config, [caught] * 3).mirrors == ("front",)
+    for until_s in (0, 1e9, math.nan):
+        skewed = Exclusions((replace(true.suspensions[0], until_s=until_s),))
+        assert agreed(config, [true, skewed, true]) == true
+    assert agreed(Federation(NOBODY_THERE[:2]).config, [lie]) == Exclusions()
+
+    suspensions = Suspensions(Directory(config))
+    suspensions.adopt(framed)
+    suspensions.adopt(replace(framed, until_s=1))
+    assert suspensions.record().suspensions == (framed,)
+
+
+async def test_a_registry_that_reaches_no_other_waits_but_not_for_ever(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(catching_up, "PATIENCE_S", 1.0)
+    directory, began_s = Directory(Federation(NOBODY_THERE).config), time.monotonic()
+    starting = CatchingUp(Signer.generate(), Suspensions(directory), Watcher(tmp_path, directory))
+    async with asyncio.timeout(30), background(starting.run(directory.config)):
+        await starting.may_vote.wait()
+    assert time.monotonic() - began_s >= 1.0
