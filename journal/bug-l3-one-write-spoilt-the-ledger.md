@@ -40,3 +40,4 @@ The target load needs about 2,800.
 **An independent review** looked for an honest step that the gate refuses, and for a step that lowers another gateway's charge or pay, and found neither.
 It found [N-ledger-1](bug-n-ledger-1-out-of-step.md), which comparing values makes far likelier, [N-ledger-2](bug-n-ledger-2-one-contested-token.md) and [N-ledger-3](bug-n-ledger-3-an-old-ballot.md).
 By reading, N-gate-1 is worse than was said: a record under a key number that is far ahead, or folded already, is never folded. So only a restore makes room again, and the same records can [stop backups](bug-l4-a-large-backup.md).
+The quota's test in `test_one_bad_write.py` had come to be refused for its keys. It now writes what the gate allows, must reach the quota, and fails at 82 MB without the gate's limit.

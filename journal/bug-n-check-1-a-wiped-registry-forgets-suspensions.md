@@ -22,3 +22,7 @@ Two lying registries, which is more than the design allows, can now make one tha
 **Still open.** While only one other registry tells of a suspension, it is not regained. That takes two faults besides the wipe with four registries, and one with three.
 A registry that has reached no majority in 30 s votes with what it has. Stalls and separations of past epochs are not regained.
 `test_a_wiped_registry_regains_a_suspension_of_an_earlier_epoch`, in `registry/test_archive.py`, is the expected failure for the first.
+
+**An independent review** found no way for one lying registry alone to add a suspension or an eviction. But its answer could hold 22 million entries and be malformed at the end.
+Each reading took 1.8 s of the event loop and 1.6 GB, and the registry asked again half a second later, for ever. Every list in an answer is now bounded (`registry/test_catching_up.py`).
+By reading, a liar can also second one honest registry that is mistaken about a mirror. A third that restarts then makes a majority, and the eviction lasts until operators delete its files.

@@ -10,7 +10,9 @@ import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Collection
+from typing import Annotated
 
+import msgspec
 from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, Message, encode
@@ -18,6 +20,7 @@ from blindpair.base.errors import BlindpairError
 from blindpair.base.signing import Signer
 from blindpair.net.links import Links
 from blindpair.protocol import heartbeat
+from blindpair.protocol.assignment import MEMBERS
 from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.roster import Machine
 from blindpair.registry.suspension import Suspension, Suspensions
@@ -27,14 +30,18 @@ from blindpair.registry.watcher import Watcher
 PATIENCE_S = 30.0
 _ASKING_S = 3.0
 _AGAIN_S = 0.5
+_MOST_TOLD = 2**13  # of each kind, or a liar's answers would keep every heartbeat waiting
+_BOUNDED = msgspec.Meta(max_length=_MOST_TOLD)
+
+_Members = Annotated[tuple[Machine, ...], msgspec.Meta(max_length=MEMBERS)]
 
 
 class Exclusions(Message):
     """One registry's answer."""
 
-    suspensions: tuple[Suspension, ...] = ()  # by a clock that reads zero now
-    conflicts: tuple[tuple[Machine, ...], ...] = ()  # the members of each that awaits a verdict
-    mirrors: tuple[str, ...] = ()  # their operators
+    suspensions: Annotated[tuple[Suspension, ...], _BOUNDED] = ()  # by a clock that reads zero now
+    conflicts: Annotated[tuple[_Members, ...], _BOUNDED] = ()  # those that await a verdict
+    mirrors: Annotated[tuple[str, ...], _BOUNDED] = ()  # their operators
 
 
 _decode_exclusions: Decoder[Exclusions] = Decoder(Exclusions)
@@ -48,8 +55,8 @@ class CatchingUp:
     def answer(self) -> Exclusions:
         record = self._suspensions.record()
         return Exclusions(
-            _shifted(record.suspensions, -self._suspensions.now_s),
-            tuple(conflict.members for conflict in record.conflicts),
+            _shifted(record.suspensions[:_MOST_TOLD], -self._suspensions.now_s),
+            tuple(conflict.members for conflict in record.conflicts[:_MOST_TOLD]),
             tuple(self._watcher.liars),
         )
 

@@ -17,8 +17,9 @@ import enum
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence, Set
 from statistics import median_low
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from blindpair.base.codec import Message
@@ -58,7 +59,8 @@ class Suspension(Message):
     machine: Machine
     cause: Cause
     until_s: float
-    hosts: tuple[bytes, ...] = ()  # of its conflict: a verdict on either frees it
+    # Those of its conflict: a verdict on either frees it.
+    hosts: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=2)] = ()
 
 
 class OpenConflict(Message):

@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from blindpair.base.codec import Decoder, encode
+from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
 from blindpair.net.member import background
 from blindpair.protocol.directory import Directory
@@ -92,6 +94,31 @@ def test_one_registrys_word_neither_makes_nor_lifts_nor_lengthens_a_suspension()
     suspensions.adopt(framed)
     suspensions.adopt(replace(framed, until_s=1))
     assert suspensions.record().suspensions == (framed,)
+
+
+def test_no_answer_is_long_enough_to_keep_a_registry_from_its_heartbeats(tmp_path: Path) -> None:
+    """A frame has room for millions of entries, and one that ends badly is asked for again."""
+    federation = Federation(NOBODY_THERE).populate(8)
+    machine, many = federation.machines[-1], 10_000
+    decode: Decoder[Exclusions] = Decoder(Exclusions)
+    suspension = Suspension(machine, Cause.QUARREL, 100)
+    for lie in (
+        Exclusions((suspension,) * many),
+        Exclusions((replace(suspension, hosts=(b"",) * many),)),
+        Exclusions(conflicts=((),) * many),
+        Exclusions(conflicts=((machine,) * many,)),
+        Exclusions(mirrors=("ab",) * many),
+    ):
+        with pytest.raises(PeerFault):
+            decode(encode(lie))
+
+    directory = Directory(federation.config)
+    suspensions = Suspensions(directory)
+    suspensions.adopt(suspension)
+    for number in range(many):  # Nor can a cheater's conflicts spoil an honest answer.
+        suspensions.note_conflict([replace(machine, key=number.to_bytes(32))])
+    honest = CatchingUp(Signer.generate(), suspensions, Watcher(tmp_path, directory))
+    assert decode(encode(honest.answer())).suspensions == (suspension,)
 
 
 async def test_a_registry_that_reaches_no_other_waits_but_not_for_ever(
