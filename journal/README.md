@@ -232,3 +232,4 @@ Independent reviews of 58be72e named each bug with a letter and a number. Their 
 - [N-ledger-5: one registry could make every backup useless](bug-n-ledger-5-a-backup-that-would-not-go-back.md)
 - [N-upgrade-1: a paid token was stranded when the model lost its temperature](bug-n-upgrade-1-a-temperature-that-is-gone.md)
 - [N-upgrade-2: the old model's last roster had no committee](bug-n-upgrade-2-the-last-roster-of-a-model.md)
+- [O5c: a dearer model took the seats of questions under the earlier one](bug-o5c-seats-of-a-pending-model.md)

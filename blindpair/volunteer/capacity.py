@@ -4,6 +4,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from fractions import Fraction
 from itertools import chain
 
 from blindpair.base.errors import BadInput
@@ -123,11 +124,18 @@ class Advertiser:
         self, context: Context, capacity: Capacity, nonces: Nonces, requests: Iterable[Request]
     ) -> None:
         self._clock, self._watch = context.clock, context.watch
-        self.capacity, self._nonces, self._requests = capacity, nonces, requests
+        self._directory, self._nonces, self._requests = context.directory, nonces, requests
+        self._most = capacity
+        self.by_model: dict[bytes, Capacity] = {}  # where it is less than the most
         self._sent: dict[Channel, tuple[AdvertisedCapacity, float]] = {}
         self._closes_at_s = math.inf
         # No room is kept for these gateways. The spare seats cover what they are offered.
         self.standing_by: set[bytes] = set()
+
+    @property
+    def capacity(self) -> Capacity:
+        """For the model in force, which is the one that newcomers ask."""
+        return self.by_model.get(self._directory.config.rules.model_digest, self._most)
 
     @property
     def is_closed(self) -> bool:
@@ -138,9 +146,14 @@ class Advertiser:
         self._closes_at_s = self._clock.now_s() + PROMISE_S
 
     def has_room_for(self, seat: Seat) -> bool:
-        capacity = self.capacity.hosting if seat.is_host else self.capacity.dealing
-        taken = sum(request.seat.is_host == seat.is_host for request in self._requests)
-        return taken < seats_for(capacity) and not self.is_closed
+        """Each request weighs by its own model, since those under way keep theirs."""
+        alike = (each for each in self._requests if each.seat.is_host == seat.is_host)
+        taken = Fraction(0)
+        for model, count in Counter(request.terms.model for request in alike).items():
+            capacity = self.by_model.get(model, self._most)
+            seats = seats_for(capacity.hosting if seat.is_host else capacity.dealing)
+            taken += Fraction(count, seats)
+        return taken < 1 and not self.is_closed
 
     def forget(self, gateway: Channel) -> None:
         self._sent.pop(gateway, None)

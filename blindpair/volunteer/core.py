@@ -122,9 +122,9 @@ class Volunteer:
         self._advertiser.standing_by = {gateway for gateway, place in places.items() if place}
         self._disputes.read_directory()
 
-    def limit_to(self, capacity: Capacity) -> None:
-        """For a dearer model. It may not be more than the equipment's."""
-        self._advertiser.capacity = capacity
+    def limit_to(self, model: bytes, capacity: Capacity) -> None:
+        """For requests under a dearer model. It may not be more than the equipment's."""
+        self._advertiser.by_model[model] = capacity
 
     def drain(self) -> None:
         self._advertiser.withdraw()

@@ -119,9 +119,7 @@ class Node:
 
         cores = min(_PREPARING_CORES, _PREPARING_SHARE * self._settings.cores)
         capacity = await asyncio.to_thread(_paced, get_ready, cores, is_ahead)
-        # After a restart, the model in force may be prepared after the one that will replace it.
-        if config.version >= self.member.follower.ready_version:
-            self.core.limit_to(capacity)
+        self.core.limit_to(model.digest, capacity)
         self._models[model.digest] = model
 
     async def _accept(self, link: Link) -> None:

@@ -1,17 +1,23 @@
-"""A volunteer that lends less than a core stalls its answers, and a pending model takes its
-seats.
-"""
+"""Neither the limit on the processor nor a pending model may stall a volunteer's answers."""
 
 import asyncio
 from types import SimpleNamespace
+from unittest import mock
+
+import pytest
 
 from blindpair.model import catalogue
 from blindpair.protocol.committee_messages import SILENCE_S
-from blindpair.volunteer.channels import Peer
+from blindpair.protocol.config import with_model
+from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, Outcome
+from blindpair.protocol.envelopes import Seat
+from blindpair.volunteer.capacity import seats_for
+from blindpair.volunteer.channels import TICK_S, Peer
 from blindpair.volunteer.host import PREPROCESSING_S
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.node import Node, Settings
-from tests.support.known_bugs import known_bug
+from tests.support.amending import amended, roster_under
+from tests.support.rig import SEATS, Rig
 
 
 def throttle_after(wall_s: float, processor_s: float, cores: float) -> Throttle:
@@ -32,24 +38,28 @@ def test_a_restarted_host_does_not_rest_until_it_calls_its_partner_silent() -> N
     assert throttle_after(13, 3, cores=0.4).rest_after_reading(Peer.HOST_A, 20) < SILENCE_S
 
 
-@known_bug("O5", r"assert \[Capacity\(")
-def test_a_model_that_is_not_in_force_takes_no_seats() -> None:
-    """The roster still promises them, so gateways send retries that are then turned away as
-    FULL.
-    """
-    limits = []  # type: ignore[var-annotated]
-
-    async def model(*_: object) -> object:
-        return catalogue.load("dictionary")
-
+@pytest.mark.parametrize("is_in_force", [False, True])
+def test_a_model_that_is_not_in_force_takes_no_seats(is_in_force: bool) -> None:
+    """Nor does it once it is, from the questions that keep the earlier model."""
+    rig, model = Rig(), catalogue.load("dictionary")
+    host, federation = rig.member(Seat.HOST_A), rig.federation
+    rules = with_model(federation.config.rules, model)
+    later, chain = amended(federation.config, federation.groups.values(), rules=rules)
     node = object.__new__(Node)
-    node._settings, node._models = Settings(dir="", config="", credential=""), {}
-    node.core = SimpleNamespace(limit_to=limits.append)  # type: ignore[assignment]
-    node.member = SimpleNamespace(  # type: ignore[assignment]
-        files=SimpleNamespace(model=model),
-        links=None,
-        config=SimpleNamespace(version=1),
-        follower=SimpleNamespace(ready_version=0),
-    )
-    asyncio.run(node._prepare(SimpleNamespace(version=2)))  # type: ignore[arg-type]
-    assert limits in ([], [node._settings.capacity()])
+    node._settings = Settings(dir="", config="", credential="", cores=0.1)
+    node._models, node.core = {}, host.core
+    node.member = mock.Mock(config=federation.config, follower=mock.Mock(ready_version=0))
+    node.member.files.model = mock.AsyncMock(return_value=model)
+    with mock.patch("blindpair.volunteer.node.warm_up"):
+        asyncio.run(node._prepare(later))
+    if is_in_force:
+        signed = roster_under(later, chain, rig.roster.listing, federation.registries)
+        rig.directory.add_roster(signed)
+    rig.wait(ADVERTISE_EVERY_S)
+    assert rig.adverts[rig.gateways[0], host.key].hosting == (1 if is_in_force else SEATS)
+
+    for _ in range(seats_for(SEATS) + 1):
+        rig.release(asking := rig.seal(length=300), Seat.HOST_A)
+    rig.wait(TICK_S)
+    assert len(host.core.hosting()) == seats_for(SEATS)
+    assert asking.report(Seat.HOST_A) == (Outcome.FULL, None)
