@@ -110,6 +110,7 @@ def test_a_registry_adopts_an_amendment_within_five_minutes(
 
     with (
         mock.patch.object(registry, "Seat", seat),
+        mock.patch.object(registry, "CatchingUp", return_value=mock.AsyncMock()),
         mock.patch.multiple(
             registry.Node,
             _first_seat=mock.AsyncMock(return_value=(federation.config, None)),
