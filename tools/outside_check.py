@@ -426,7 +426,9 @@ def _named(attempts: list[Line], entry: Entry) -> Line:
 
 
 def _has_stopped(record: Record, attempt: Line) -> bool:
-    stops = (line for line in record.of["stopped"] if line["gateway"] == attempt["gateway"])
+    """Its gateway, or the whole ledger."""
+    stops = [line for line in record.of["stopped"] if line["gateway"] == attempt["gateway"]]
+    stops += record.of["restored"]
     return any(attempt["at"] <= line["at"] <= attempt["at"] + CLOSING_S for line in stops)
 
 
@@ -609,9 +611,12 @@ def seats(record: Record) -> Iterator[str]:
 def revocations(record: Record) -> Iterator[str]:
     for revoked in record.of["revoked"]:
         key = f"group/{revoked['group']}"
-        for before, line in pairwise(record.of["ledger"]):
-            if key in line["changed"] and before["began"] > revoked["at"] + REVOCATION_S:
+        known = None  # A restore removes the account for a while, and brings it back.
+        for before, line in pairwise([{"began": -math.inf}, *record.of["ledger"]]):
+            account = line["changed"].get(key) or known
+            if account != known and before["began"] > revoked["at"] + REVOCATION_S:
                 yield f"revocation: {key} changed after its code was revoked"
+            known = account
 
 
 def majority(record: Record) -> Iterator[str]:
