@@ -1,17 +1,16 @@
-# D2, D3, D4, D15a: a host opened its partner's view for nothing, or kept its own shut
+# D2, D15a: a host opened its partner's view for nothing
 
 **How it showed.** A host can make a conflict of any past step, by signing a second result.
 
 - D2: it kept its own dealer busy until the witness against it had forgotten the attempt. With the judge of its partner's view it then read the answer, unaccused. With one registry it could show the conflict to its own dealer alone.
 - D15a: without the ledger, it gave each registry another conflict, and three views were opened.
-- D3: stale conflicts held its pair's turn until the true one was given up. D4: one registry held every pair's turn, by writing an unsigned key.
 
-**Cause.** Members acted on any one registry's word. Registries agreed on one conflict at a time through the ledger, and believed what they read there. Nothing followed from a conflict that no judge could decide.
+**Cause.** Members acted on any one registry's word. Registries agreed on one conflict at a time through the ledger, and without it each went its own way. Nothing followed from a conflict that no judge could decide.
 
-**Fix.** The ledger's turn is gone, and [four rules](../docs/protocol/disputes.md#proof) replace it. The two dealers' clocks still differ a little, and a conflict that is shown in that moment costs the cheater [a suspension](bug-d9-quarrels.md).
+**Fix.** The ledger's turn is gone, and [four rules](../docs/protocol/disputes.md#proof) replace it. That also ends [D3](bug-d3-stale-conflicts.md) and [D4](bug-d4-one-registry-held-every-turn.md). The two dealers' clocks still differ a little, and a conflict that is shown in that moment costs the cheater [a suspension](bug-d9-quarrels.md).
 A report waits for a majority of registries and no longer for all, since reports now go one at a time and a silent registry would have held up each for 30 s.
 
-**Tests.** `bugs/disputes/test_late_conflict.py` and `test_escapes.py`. `registry/test_registries.py` has split conflicts, also with a registry down.
+**Tests.** `bugs/disputes/test_late_conflict.py` and `test_escapes.py::test_without_the_ledger_one_eviction_opens_one_view`. `registry/test_registries.py` has split conflicts, also with a registry down.
 
 **Cost.** A dealer keeps a master seed until 120 s after the attempt began, where it was 30 s after its end. If a pair's first conflict cannot be judged, the liar is suspended and not evicted.
 A cheater can still expose two questions for each pair, and one more if one of only three registries helps it.

@@ -1,12 +1,12 @@
-# D9, O9, X7, N-disputes-1: cheaters that signed nothing went on working
+# D9, O9: cheaters that signed nothing went on working
 
 **How it showed.** In the outside check, 5 of 6 cheaters that signed nothing got work more than 30 s after they were detected. A new key cleared a cheater's points, or ended its suspension after 181 s.
-Six lying dealers had their honest victim suspended, and none of themselves. X7: with no attacker, a volunteer whose links had fallen silent was suspended.
+Six lying dealers had their honest victim suspended, and none of themselves.
 
 **Cause.** Exclusion waited for a verdict, or for six points. Points went by key, and each complaint also counted against its maker.
 
 **Fix.** Nobody can tell a lie from a false complaint of one, so [a quarrel suspends all its parties](../docs/protocol/disputes.md#without-proof), once. A registry keeps each suspension on disk, with the machine's operator and group.
-Stalls are no quarrel. They no longer count against their maker, and never against a group. A machine that keeps stalling is still rested, as it must be, since a liar can fall silent instead of opening its commitment. So X7 is narrowed, and not ended.
+Stalls are no quarrel, and have [rules of their own](bug-x7-suspended-for-being-slow.md).
 
 A test then failed now and then: a registry that had not yet seen an epoch ignored a complaint from it, and said that it had taken it. It now waits a second for the roster, and otherwise says no.
 
@@ -29,8 +29,9 @@ On real processes, 6 of 24 volunteers cheated, half of them without signing. The
 
 One group stopped every federation of six lending groups, and none of eight or ten, in ten runs each.
 
-**Still open (N-disputes-1).** The last row is a gain. A coalition that already has all the seats that the draw allows it replaces the machines that it spends, and its victims are not replaced. We found no rule that prevents this and still excludes in 30 s.
-A cheater whose victim is out already is only kept apart from it. That, X7 and N-disputes-1 each have an expected failure in `test_coming_back.py`.
+The last row is a gain, and so a new bug: [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md). The rule for groups brought another, [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md).
+
+**Still open.** A cheater whose victim is out already is only kept apart from it. So is any while the ledger is down, since only a roster can put it out. Each case has an expected failure in `test_coming_back.py`.
 
 ## What an independent review found
 
@@ -44,4 +45,4 @@ It found these, and each fix has a test that fails without it:
 - [A conflict that was void too easily](bug-d2-a-view-for-nothing.md).
 - **The checker allowed too much:** any number of victims for one unsigned liar, and a suspension for stalls after a fault of any kind of node. It still takes `q` to be 4, and does not count a conflict's victims.
 
-Promise 5b had gained two conditions. They are now named as this bug, and the ledger's outage has an expected failure too.
+Promise 5b had gained two conditions. They are now named as this bug.

@@ -19,6 +19,6 @@ Rosters, chains, votes, agendas and ballots are checked by their signatures, and
 
 **Tests.** `bugs/federation/test_registry_takes_over.py`, on a real network, and `test_evictions_and_suspensions.py` beside it; `registry/test_archive.py`; `net/test_follower.py`.
 
-**Cost.** A registry that loses its disk forgets the complaints of past epochs. The others remember them.
+**Cost.** A registry that loses its disk forgets the complaints of past epochs. The others remember them, which proved not to be enough ([N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md)).
 
 **An independent review** followed every route by which a notice reaches a registry, and found none that skips the check of standing.

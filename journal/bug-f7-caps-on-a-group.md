@@ -5,7 +5,7 @@
 **Cause.** A group signs its own `machine_limit`, and only `group accept` kept it to 16. Lengths were bounded in characters. Any role that had no machine in service called for a new epoch.
 
 **Fix.** A registry hears, and a listing holds, at most four machines of a group in each role but the volunteer's. A volunteer has no URL or gateway's key, and addresses and URLs are ASCII.
-A listing's machines fill at most half of a download; past that, the groups that fill most of it lose volunteers. A mirror serves without being listed, so it calls for no epoch. Clients choose a group first, which is part of C5's fix.
+A listing's machines fill at most half of a download; past that, the groups that fill most of it lose volunteers. A mirror serves without being listed, so it calls for no epoch. Clients choose a group first, which is part of [C5's fix](bug-c5-one-relay-marks-an-asker.md).
 
 **Open.** A federation's only gateway, relay or issuer can still have the draw repeated, since nobody can ask until it is listed again. Making it wait would cost up to five minutes of service at each honest restart. A second group in that role ends it.
 Nothing bounds how many volunteers of one group a registry hears and votes for, but its limit on links.

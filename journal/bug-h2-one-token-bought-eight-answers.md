@@ -1,4 +1,4 @@
-# H2, K(a) and K(c): one token bought eight answers (bounded, and still open)
+# H2, K(a), K(c): one token bought eight answers
 
 **Showed.** One token bought eight answers of 16 output tokens. With an accomplice as host it bought eight of 300, and the committees made 2,400 output tokens for the pay of 300.
 
@@ -18,6 +18,7 @@ The two cases above now give two answers each, and the second is paid for: 600 m
 - The spare buys one short second answer. It must exist, because output that follows a wrong tag is sent in vain, and any client can claim a wrong tag.
 - An accomplice reads a second answer. To a gateway that is a client who was cut off, and to refuse it would let one bad host burn a token.
 - K(c): one long length can be spent on several short answers.
+- Since [H1](bug-h1-an-answer-died-with-its-gateway.md), a client that has its answer can get a second if its gateway dies or the model changes. The outside check saw a token of 100 yield 235.
 
 Only binding a retry to its question would end these. By reading, reusing the prompt's mask would let a host of one attempt and a dealer of another read the prompt; a linear fingerprint does not bind, since the accomplice leaks its key; and commitments need 5 kB more in a poll. None was built.
 

@@ -1,4 +1,4 @@
-# L3, G1, F6 and N-gate-1: one write ended every reader, or erased a charge
+# L3, G1, F6: one write ended every reader, or erased a charge
 
 **How it showed.** A key that is not text ended every gateway, issuer or registry at each start (F6). Junk in a token's record ended or wedged each gateway that was shown the token (G1), stopped backups, and ended each replica that folded it.
 A gateway could delete a charge, and an issuer a grant. The quota never applied.
@@ -31,13 +31,11 @@ The target load needs about 2,800.
 
 **What remains.**
 
-- **N-gate-1, open.** The gate cannot tell a made-up token from a real one, so one gateway can fill the quota, and then no gateway can charge. An issuer can do the same with draws, and a registry with notices or votes, which the other registries then load.
-  Nothing saved is lost. The cure would be a share of the quota for each group, which needs a count that the three gates agree on. It was not tried.
-- A gateway can settle its own attempts low, and an issuer can spend a group's balance on draws that nobody asked for. Each looks just like honest work.
+- One gateway, issuer or registry can fill the quota: [N-gate-1](bug-n-gate-1-filling-the-ledger.md).
+- A gateway can settle its own attempts low, and an issuer can spend a group's balance on draws that nobody asked for. Each looks just like honest work, and has an expected failure in `ledger/test_gate.py`.
 - A registry can delete or overwrite the other registries' keys. They believe nothing there without signatures, and write their own again.
 - The office and the replicas may write anything of a sound shape.
 
 **An independent review** looked for an honest step that the gate refuses, and for a step that lowers another gateway's charge or pay, and found neither.
 It found [N-ledger-1](bug-n-ledger-1-out-of-step.md), which comparing values makes far likelier, [N-ledger-2](bug-n-ledger-2-one-contested-token.md) and [N-ledger-3](bug-n-ledger-3-an-old-ballot.md).
-By reading, N-gate-1 is worse than was said: a record under a key number that is far ahead, or folded already, is never folded. So only a restore makes room again, and the same records can [stop backups](bug-l4-a-large-backup.md).
 The quota's test in `test_one_bad_write.py` had come to be refused for its keys. It now writes what the gate allows, must reach the quota, and fails at 82 MB without the gate's limit.

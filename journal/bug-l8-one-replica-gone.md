@@ -2,6 +2,8 @@
 
 **Partly fixed.** It showed in three ways.
 
+**Cause.** A replica that restarts cannot know that its own disk is not old, and founding needed all three.
+
 | Case | Now |
 |---|---|
 | With one replica's group gone for good, no backup could be restored. Founding needed all three, and an amendment needs a ledger | **Fixed.** Two replicas that never served found the ledger once both have written the third off. `test_a_backup_can_be_restored_while_one_group_is_gone_for_good`, in `tests/bugs/ledger/test_office.py` |

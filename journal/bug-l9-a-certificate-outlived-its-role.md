@@ -1,7 +1,7 @@
-# L9 and S2a: a ledger certificate needed no amendment, and outlived one
+# L9: a ledger certificate needed no amendment, and outlived one
 
 **How it showed.** A replaced replica could still void every token, and evicted its successor if it merely booted again. A restore certified it afresh. A group that had left kept its cover code.
-And the relay's group got a replica's certificate by applying, with no amendment, and read the committee of a question that it had relayed (S2a).
+The same cause let the relay's group into the ledger ([S2a](bug-s2-an-unapproved-application.md)).
 
 **Cause.** A certificate named only a role, and whatever the office had signed was good for ten years.
 

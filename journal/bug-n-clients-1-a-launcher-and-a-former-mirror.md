@@ -1,11 +1,11 @@
 # N-clients-1: a saved launcher calls a former mirror
 
 **Showed.** An independent review opened a launcher that named a mirror which the configuration did not. It called that mirror again after it had fetched a genuine proof from another.
-The former mirror cannot change the page. But its group sees the address and the time, though it may have been expelled, or now run a gateway, which sees sessions begin.
+The former mirror cannot change the page. But its group sees the address and the time, though it may have been expelled, or now run a gateway under another name, which sees sessions begin.
 
 **Cause.** The mirrors are written into the file, and a launcher keeps nothing between two openings. This is C16 for launchers.
 
 **Not fixed.** Remembering would leave a trace in the browser, and would not help at the first opening. Asking another party first only moves the problem to that party's address.
-Forbidding a group ever to change sides would help, but not against one that was expelled. Groups should hand out new launchers when a mirror goes.
+No group may change sides any more, but that does not bind one that was expelled, or that returns under a new name. Groups should hand out new launchers when a mirror goes.
 
 **Test.** `tests/bugs/clients/test_page.py::test_a_saved_launcher_stops_calling_a_former_mirror`, an expected failure.
