@@ -46,15 +46,17 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Stop and Hide](stop-and-hide.md): clearing the screen, or closing a program, without telling the relay.
 - [The web client](web-client.md): keeping a second client equal to the first.
 - [The client owns its request](the-client-owns-its-request.md): three committees for a question, and when to leave a gateway.
+- **Overturned** in part by [C4](bug-c4-nginx-as-a-relay.md): nginx as a relay, in [the cost of a poll](cost-of-a-beat.md). By [C9](bug-c9-the-page-at-a-mirror.md): the page at a mirror's address, in [the launcher](the-launcher.md).
 - **Overturned** by [ordinary days](ordinary-days.md): [how much cover](cover.md).
 
 ## Committees and cheaters
 
 - [Pairs that wear away](pairs-that-wear-away.md): a reserve, against six other cures.
-- [Suspending cheaters who never sign](suspension.md).
 - [Liars that quit](liars-that-quit.md): a race of 2 ms, and output that a gateway can compare.
 - [A lying judge](a-lying-judge.md): why only a verdict ends a case.
 - [Canaries](canaries.md): evidence against two colluders.
+- **Overturned** by [D9](bug-d9-quarrels.md), but for stalls: [suspending cheaters who never sign](suspension.md).
+- **Overturned** in part by [D2](bug-d2-a-view-for-nothing.md): one conflict of a pair at a time, in [views on proof](views-on-proof.md).
 - **Overturned** by [committees that nobody chooses](nobody-chooses.md): [sixteen candidates](candidate-crews.md) and [stranded asks](stranded-asks.md).
 - **Overturned** in part by [views on proof](views-on-proof.md): [judging](judging.md), [charges that wait](charges-that-wait.md) and [substitute judges](substitutes.md).
 
@@ -83,6 +85,9 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [Rotating token keys](rotating-token-keys.md): an election among the issuers, which nobody can hasten.
 - **Overturned** by [the meter](the-meter.md): [admission and settlement](admission-and-settlement.md), [who pays](who-pays.md), and the holds of [the accounts](ledger-accounts.md).
 - **Overturned** by [the debit is the pay](the-debit-is-the-pay.md): [a gateway that was left](a-gateway-that-was-left.md), and paying when a record closes.
+- **Overturned** in part by [H1](bug-h1-an-answer-died-with-its-gateway.md) and [H2](bug-h2-one-token-bought-eight-answers.md): the spare, and what is given back, in [the meter](the-meter.md) and [the debit is the pay](the-debit-is-the-pay.md).
+- **Overturned** in part by [F9](bug-f9-h3-evictions-lapsed.md): verdicts that lapse, in [amendments](amendments.md). By [F3](bug-f3-made-up-names.md): a federation of eight groups, in [founding in three commands](founding-in-three-commands.md).
+- **Overturned** in part by [L3](bug-l3-one-write-spoilt-the-ledger.md) and [L9](bug-l9-a-certificate-outlived-its-role.md): rights by role and prefix alone, in [a gate before etcd](a-gate-before-etcd.md).
 
 ## Measurements
 

@@ -31,7 +31,7 @@ One group stopped every federation of six lending groups, and none of eight or t
 
 The last row is a gain, and so a new bug: [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md). The rule for groups brought another, [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md).
 
-**Still open.** A cheater whose victim is out already is only kept apart from it. So is any while the ledger is down, since only a roster can put it out. Each case has an expected failure in `test_coming_back.py`.
+**Still open.** A cheater whose victim is out already is only kept apart from it. A cheater also stays in while the ledger is down, since only a roster can put it out. Each case has an expected failure in `test_coming_back.py`.
 
 ## What an independent review found
 

@@ -10,4 +10,4 @@
 
 **Test.** `bugs/disputes/test_coming_back.py::test_a_machine_that_is_only_slow_with_three_partners_is_not_suspended`, an expected failure. The rules of points are in `registry/test_suspension.py`.
 
-**Cost.** A false report of a stall now costs its maker nothing.
+**Cost.** A false report of a stall now earns its maker no points.
