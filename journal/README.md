@@ -112,129 +112,150 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 
 ## The bugs of 0.2.0
 
-Independent reviews of 58be72e named each bug with a letter and a number. Their tests are in `tests/bugs/`.
+Each bug has one entry. Independent reviews of 58be72e named them with a letter and a number, so one that was found more than once has several names. A name that begins with N is of a bug that was found later, or that a fix caused.
 
-- [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial.
+**Open** and **partly fixed** bugs are in the [known issues](../README.md#known-issues), and each but X6 has a test that is expected to fail. A *gap* is a remainder that no test shows yet, and is listed there too.
 
-- [C1: one gateway cut an answer, and the page called it finished](bug-c1-a-gateway-cut-an-answer.md)
-- [H5](bug-h5-a-pause-passed-for-the-pace.md): an idle gateway refused for 30 s after one pause.
-- [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt.
+### Wrong answers, and who can read
+
+- [S1](bug-s1-every-dealer.md): one group became every dealer. Fixed.
+- [F1, F1b](bug-f1-made-up-complaints.md): made-up complaints suspended every honest volunteer. Fixed, but for a gap.
+- [C1](bug-c1-a-gateway-cut-an-answer.md): one gateway cut an answer, and the page called it finished. Fixed.
+- [C2](bug-c2-a-stream-cut-without-an-error.md): `idle()` cut an answer without an error. Fixed.
+- [F3, D10, S5](bug-f3-made-up-names.md): a group's made-up names counted as strangers. Fixed.
+- [C3, F3b](bug-c3-both-sides.md): a relay's group could seat its own volunteers. Fixed.
+- [N-owners-1](bug-n-owners-1-capped-side-by-side.md): two large groups were paired with each other. Fixed.
+- [F2](bug-f2-the-office-chose-the-registries.md): the office alone could own every registry at founding. Fixed, but for a gap.
+- [N-founding-1](bug-n-founding-1-a-genesis-with-a-past.md): the office could give every launcher a root of its own. Fixed.
+- [N-founding-2](bug-n-founding-2-the-rules-ranges.md): only the proposer's and the office's commands checked the rules. Fixed.
+- [N-founding-3](bug-n-founding-3-the-federations-shape.md): only the proposer's and the office's commands checked who runs what. Fixed.
+- [N-founding-4](bug-n-founding-4-hosts-and-plain-http.md): only the office's commands kept relays on TLS and groups on separate machines. Fixed.
+- [N-founding-5](bug-n-founding-5-thinning-the-cover.md): the office alone could thin the cover. Fixed.
+- [N-founding-6](bug-n-founding-6-signing-a-rival.md): a group would sign a rival to the configuration in force. Fixed.
+- [N-trust-1](bug-n-trust-1-a-proposer-became-two-groups.md): the proposer of an amendment could become two groups. Fixed, but for a gap.
+- [N-trust-2](bug-n-trust-2-the-page-took-unsound-amendments.md): the page took amendments that Python refused. Fixed, but for a gap.
+- [S2](bug-s2-an-unapproved-application.md): an application that no group approved put one party on both sides. Fixed.
+- [C4](bug-c4-nginx-as-a-relay.md): one gateway learnt the asker's address through the nginx relay. Fixed.
+- [C9](bug-c9-the-page-at-a-mirror.md): a mirror alone could read the code and the question of whoever opened its page. Fixed.
+- [D2, D15a](bug-d2-a-view-for-nothing.md): a host opened its partner's view for nothing. **Partly fixed.**
+- [C5](bug-c5-one-relay-marks-an-asker.md): one relay marked an asker with an old epoch. Fixed.
+- [S3](bug-s3-only-the-padded-length.md): one gateway read the exact length of an answer, and of a prompt. Fixed.
+- [C10](bug-c10-undo.md): Undo and Redo brought back a cleared question. Fixed.
+- [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.**
+- [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
+- [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.**
+- [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Open.**
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.**
-- [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40.
+- [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40. Fixed.
+- [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial. Fixed.
 
-- [C1: one gateway cut an answer, and the page called it finished](bug-c1-a-gateway-cut-an-answer.md)
-- [C4: one gateway learnt the asker's address through the nginx relay](bug-c4-nginx-as-a-relay.md)
-- [C9: a mirror alone could read the code and the question of whoever opened its page](bug-c9-the-page-at-a-mirror.md)
-- [C7: a page whose storage was full drained its group's credit](bug-c7-the-pages-storage.md)
-- [C10: Undo and Redo brought back a cleared question](bug-c10-undo.md)
-- [C2: `idle()` cut an answer without an error](bug-c2-a-stream-cut-without-an-error.md)
-- [S3: one gateway read the exact length of an answer, and of a prompt](bug-s3-only-the-padded-length.md)
-- [C13: asking again after a refusal named nine committees](bug-c13-committees-across-runs.md)
-- [C11, G6 and O2 in the clients: a second try lost the token that the first was charged on](bug-c11-g6-o2-a-second-try-keeps-its-token.md)
-- [C12: a gateway destroyed a token that it never saw](bug-c12-a-token-that-was-never-shown.md)
-- [C14: a mistyped second sign-in overwrote the good code](bug-c14-signing-in-again.md)
-- [L16: one issuer's false 402 discarded a paid draw](bug-l16-a-false-402.md)
-- [C8: `serve` and `ask` sat on errors](bug-c8-errors-that-waited.md)
-- [H4 and O5b: after a change of model, an answer could not get past lost machines](bug-h4-o5b-members-that-leave-at-a-change-of-model.md)
-- [F1, F1b: made-up complaints suspended every honest volunteer](bug-f1-made-up-complaints.md): a registry believed what another had written to the ledger.
-- [D11: a verdict was lost if no registry answered for 180 s](bug-d11-a-lost-verdict.md): judges now tell their verdicts again at every new link.
-- [D1, E1: two dealers made honest hosts accuse each other](bug-d1-false-coins.md): a false coin is now a conflict, and the first cure would have let any lie pass.
-- [C5, and the clients' half of F7: one relay marked an asker with an old epoch, or hid the honest relay](bug-c5-one-relay-marks-an-asker.md)
-- [C16, the clients' half: a relay that was removed went on seeing addresses](bug-c16-clients-and-a-former-relay.md)
-- [C15: a replayed chain of amendments stopped a client](bug-c15-a-replayed-chain.md)
-- [C6: one relay crashed the page](bug-c6-one-relay-crashed-the-page.md)
-- [S1](bug-s1-every-dealer.md): one group became every dealer.
-- [F3, D10, S5](bug-f3-made-up-names.md): a group's made-up names counted as strangers.
-- [C3, F3b](bug-c3-both-sides.md): a relay's group could seat its own volunteers.
-- [N-owners-1](bug-n-owners-1-capped-side-by-side.md): two large groups were paired with each other.
-- [F2: the office alone could own every registry at founding](bug-f2-the-office-chose-the-registries.md)
-- [S2b, S2c: an application that no group approved sent members to the other side](bug-s2-cards-and-launchers.md)
-- [C16, F13: a relay's URL outlived its group, and a mistyped one ended every registry](bug-c16-a-url-outlived-its-group.md)
-- [F9, H3: an eviction lapsed when a judge's group changed](bug-f9-h3-evictions-lapsed.md)
-- [S4, F12: an amendment that could not be used ended every volunteer, or blocked all later ones](bug-s4-f12-amendments-that-cannot-be-used.md)
-- [N-founding-1: the office could give every launcher a root of its own](bug-n-founding-1-a-genesis-with-a-past.md)
-- [N-founding-2: only the proposer's and the office's commands checked the rules](bug-n-founding-2-the-rules-ranges.md)
-- [N-founding-3: only the proposer's and the office's commands checked who runs what](bug-n-founding-3-the-federations-shape.md)
-- [N-founding-4: only the office's commands kept relays on TLS and groups on separate machines](bug-n-founding-4-hosts-and-plain-http.md)
-- [F11: a lost sole relay could not be replaced](bug-f11-the-only-relay.md)
-- [F16: steps of the guides failed, and a role could read its group's key](bug-f16-steps-of-the-guides.md)
-- [L1: one read ended the ledger for good](bug-l1-one-read-ended-the-ledger.md)
-- [L3, G1, F6 and N-gate-1: one write ended every reader, or erased a charge](bug-l3-one-write-spoilt-the-ledger.md)
-- [L9 and S2a: a ledger certificate needed no amendment, and outlived one](bug-l9-a-certificate-outlived-its-role.md)
-- [L14: records with many committees stopped the fold for ever](bug-l14-the-fold-stuck.md)
-- [L10: one issuer ended or hung the others](bug-l10-one-key-ended-the-issuers.md)
-- [F14: strangers exhausted a relay's memory and connections](bug-f14-strangers-at-an-http-port.md)
-- [H1, K(b), O1, and O2 and K(h) in the meter: a paid answer died with its gateway, or with its model](bug-h1-an-answer-died-with-its-gateway.md)
-- [H2, K(a) and K(c): one token bought eight answers (bounded, and still open)](bug-h2-one-token-bought-eight-answers.md)
-- [N-meter-1: a second try that comes after two minutes can be charged again (open)](bug-n-meter-1-a-late-second-try.md)
-- [O6: attempts that members declined used up a paid token](bug-o6-declined-attempts.md)
-- [G7: a request was refused, and then charged](bug-g7-refused-and-then-charged.md)
-- [G8: an amendment that shortened the deadline killed running answers and their tokens](bug-g8-a-shorter-deadline.md)
-- [G2: spent tokens closed a gateway, and forged its anonymity set](bug-g2-spent-tokens.md)
-- [G3: six tokens shut a small network for eight minutes](bug-g3-six-tokens-shut-a-network.md)
-- [L2: during a restore, the daily backup overwrote the only backup](bug-l2-a-backup-of-nothing.md)
-- [L4: a large ledger could not be backed up](bug-l4-a-large-backup.md)
-- [L11: one bad disk erased confirmed writes on all three](bug-l11-one-bad-disk.md). **Partly open.**
-- [L15: a restore could make spent tokens good again](bug-l15-the-floor-of-a-restore.md)
-- [X2: a wiped issuer and a liar could elect a retired key](bug-x2-a-retired-key-again.md)
-- [L13: a grant that was reported as failed was doubled](bug-l13-a-doubled-grant.md)
-- [F10: a sole issuer that was restored or replaced had no token key](bug-f10-the-only-issuer.md)
-- [L5: a ledger that was slow to load never returned](bug-l5-a-slow-start.md)
-- [L6: one damaged file kept the ledger down](bug-l6-one-damaged-file.md)
-- [L8: with one replica gone, a restart stops the ledger](bug-l8-one-replica-gone.md). **Partly open.**
-- [N-office-1: full disks made two sound replicas give up their data](bug-n-office-1-full-disks.md)
-- [F7: one group could enrol any number of services, and overfill the roster](bug-f7-caps-on-a-group.md) **Partly open.**
-- [F15, C17: a gateway could make relays call their own loopback](bug-f15-c17-loopback-urls.md)
-- [N-founding-5: the office alone could thin the cover](bug-n-founding-5-thinning-the-cover.md)
-- [N-founding-6: a group would sign a rival to the configuration in force](bug-n-founding-6-signing-a-rival.md)
-- [D2, D3, D4, D15a: a host opened its partner's view for nothing, or kept its own shut](bug-d2-a-view-for-nothing.md): a view now opens only on the word of a majority of registries. **Partly open.**
-- [D5: false objections made a host drop true evidence](bug-d5-false-objections.md): clients' objections now have a queue of their own.
-- [D6: a gateway or a dealer made honest hosts accuse each other](bug-d6-one-budget-for-all-links.md): each link now rests for its own bytes.
-- [D9, O9, X7, N-disputes-1: cheaters that signed nothing went on working](bug-d9-quarrels.md): a quarrel now suspends all its parties, and what that costs.
-- [D12: an evicted operator added machines](bug-d12-an-evicted-operator.md): a verdict spares only keys that both judges know.
-- [D8: signed lies went free on a slow line, or in the last epoch](bug-d8-lies-that-went-free.md): two of its three cases now end in exclusion.
-- [N-trust-1: the proposer of an amendment could become two groups](bug-n-trust-1-a-proposer-became-two-groups.md): each group now checks its own keys before it signs.
-- [N-trust-2: the page took amendments that Python refused](bug-n-trust-2-the-page-took-unsound-amendments.md): both clients now check a signed configuration alike.
-- [N-trust-3: one judge of six can stop the service](bug-n-trust-3-one-judge-of-six.md): open.
-- [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly open.**
-- [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shuts a registry's door. **Open.**
-- [F5](bug-f5-one-invitation-many-links.md): one invitation holds any number of links. **Open.**
-- [D7](bug-d7-one-frame.md): one frame freezes a host. **Open.**
-- [N-clients-1: a saved launcher calls a former mirror](bug-n-clients-1-a-launcher-and-a-former-mirror.md): open.
+### Lost data and credit
+
+- [L1](bug-l1-one-read-ended-the-ledger.md): one read ended the ledger for good. Fixed.
+- [L2](bug-l2-a-backup-of-nothing.md): during a restore, the daily backup overwrote the only backup with an empty one. Fixed.
+- [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. Fixed, but for a gap.
+- [C11, G6 and O2 in the clients](bug-c11-g6-o2-a-second-try-keeps-its-token.md): a second try lost the token that the first was charged on. Fixed.
+- [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
+- [N-upgrade-1, the rest of O2](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
+- [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Open.**
+- [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.**
+- [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. Fixed, but for a gap.
+- [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. Fixed, but for a gap.
+- [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.**
+- [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. **Partly fixed.**
+- [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
+- [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. **Partly fixed.**
+- [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
+- [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. Fixed, but for a gap.
+- [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Open.**
+- [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. Fixed, but for a gap.
+- [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Open.**
+- [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
+- [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed, but for a gap.
+- [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.
+- [L15](bug-l15-the-floor-of-a-restore.md): a restore could make spent tokens good again. Fixed, but for a gap.
+- [X2](bug-x2-a-retired-key-again.md): a wiped issuer and a liar could elect a retired key. Fixed.
+- [L13](bug-l13-a-doubled-grant.md): a grant that was reported as failed was doubled. Fixed.
+- [L16](bug-l16-a-false-402.md): one issuer's false 402 discarded a paid draw. Fixed.
+- [G6](bug-g6-a-try-that-found-no-gateway.md): a second try that found no gateway discarded its charged token. Fixed.
+- [G7](bug-g7-refused-and-then-charged.md): a request was refused, and then charged. Fixed.
+- [G8](bug-g8-a-shorter-deadline.md): an amendment that shortened the deadline killed running answers and their tokens. Fixed.
+- [C7](bug-c7-the-pages-storage.md): a page whose storage was full drained its group's credit. Fixed.
+- [C12](bug-c12-a-token-that-was-never-shown.md): a gateway destroyed a token that it never saw. Fixed.
+- [C14](bug-c14-signing-in-again.md): a mistyped second sign-in overwrote the good code. Fixed.
+
+### Cheaters that stay, and honest machines that are put out
+
+- [D1, E1](bug-d1-false-coins.md): two dealers made honest hosts accuse each other. Fixed.
+- [D9, O9](bug-d9-quarrels.md): cheaters that signed nothing went on working. **Partly fixed.**
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Open.**
-- [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly open.**
-- [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again.
-- [N-check-3](bug-n-check-3-tracebacks-at-a-restart.md): a replica logged tracebacks at a polite restart.
-- [N-credit-1: one bad machine used up an honest credit token](bug-n-credit-1-one-bad-machine-used-up-a-token.md): a token now avoids whoever has spoilt its attempts.
-- [N-credit-2: two wrong tags use up a short answer's token](bug-n-credit-2-two-wrong-tags.md). **Open.**
-- [N-credit-3: a second run of `ask` paid again](bug-n-credit-3-a-second-run-paid-again.md): with its seed, it now goes on.
-- [N-credit-4: an answer was moved to slower pairs, and missed its deadline](bug-n-credit-4-moved-to-slower-pairs.md). **Open.**
-- [G5: one straggler closed a gateway to everyone](bug-g5-one-straggler.md): an answer at over twice the usual pace now has no say in the limit.
-- [G11: on a quiet day a retry was never moved off a slow pair](bug-g11-a-retry-on-a-slow-pair.md): only a move now uses up the one chance to move on a guess.
-- [X6, K(g): one trial and two upgrade runs never ended](bug-x6-runs-that-never-ended.md): still unexplained; an overdue run now shows its stacks and fails.
-- [X4: with half of the processor taken, later asks fail](bug-x4-half-of-the-processor.md): open.
-- [O8: a second opinion is admitted and charged by halves](bug-o8-half-a-second-opinion.md): open.
-- [X5: waiting for an issuer lies outside the deadline](bug-x5-waiting-for-an-issuer.md): open.
-- [X3: true evidence is crowded out, or dropped by a judge with a full disk](bug-x3-dropped-cases.md): open, in three ways.
-- [O5, F17: a change of model slows answers, and its five minutes are no bound](bug-o5-f17-a-change-of-model.md): open, but for O5b.
-- [O4, K(d): the 90 s start before acceptance](bug-o4-the-deadline-starts-too-soon.md): open.
-- [O7: an ask that nobody accepted hangs for 88 s, and gets no hint](bug-o7-an-ask-that-nobody-accepted.md): open.
-- [H7, K(f): long answers are accepted on a guess, charged, and fail with no fault](bug-h7-long-answers-on-a-guess.md): open.
-- [G4: clients never leave a gateway that has lost its volunteers or registries](bug-g4-a-gateway-that-cannot-serve.md): open.
-- [K(e): the standby gateway takes no load](bug-ke-the-standby-takes-no-load.md): open.
-- [G9: batching can pass 2 s, and its gauge cannot show it](bug-g9-the-gauge-of-batching.md): open.
-- [G10: one volunteer can take 1.6 cores of a gateway](bug-g10-one-volunteers-flood.md): open.
-- [L7: replacing a replica by amendment stops the ledger](bug-l7-replacing-a-replica.md): open.
-- [L12: after a restart of all, a replica votes before it has caught up](bug-l12-voting-before-catching-up.md): open.
-- [F8: one registry stops the rosters, spoils every pair, or gets two of one version](bug-f8-one-lying-registry.md): open.
-- [D15b: padded round hashes are no proof](bug-d15b-padded-round-hashes.md): open.
-- [D14: a dealer on the guide's slowest line cannot deal](bug-d14-a-dealer-on-a-slow-line.md): open.
-- [N-credit-5: polls that keep failing use up a token's attempts](bug-n-credit-5-lossy-paths.md). **Open.**
-- [N-ledger-1: a replica whose database had rotted confirmed writes alone](bug-n-ledger-1-out-of-step.md). **Partly open.**
-- [N-ledger-2: one gateway could stop every batch of another](bug-n-ledger-2-one-contested-token.md)
-- [N-ledger-3: one issuer of three could stop every election](bug-n-ledger-3-an-old-ballot.md)
-- [N-ledger-4: after a large `token_key_floor`, nothing was folded again](bug-n-ledger-4-a-fold-that-crawled.md)
-- [N-ledger-5: one registry could make every backup useless](bug-n-ledger-5-a-backup-that-would-not-go-back.md)
-- [N-upgrade-1: a paid token was stranded when the model lost its temperature](bug-n-upgrade-1-a-temperature-that-is-gone.md)
-- [N-upgrade-2: the old model's last roster had no committee](bug-n-upgrade-2-the-last-roster-of-a-model.md)
-- [O5c: a dearer model took the seats of questions under the earlier one](bug-o5c-seats-of-a-pending-model.md)
+- [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.**
+- [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. Fixed, but for a gap.
+- [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
+- [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
+- [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. **Partly fixed.**
+- [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. Fixed, but for a gap.
+- [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. **Partly fixed.**
+- [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker. **Partly fixed.**
+- [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
+- [D15b](bug-d15b-padded-round-hashes.md): padded round hashes are no proof. **Open.**
+- [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. **Open.**
+
+### Accepted requests that fail, and refusals that are not made
+
+- [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt. Fixed.
+- [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s start before acceptance. **Open.**
+- [O5, F17](bug-o5-f17-a-change-of-model.md): a change of model slows answers, and its five minutes are no bound. **Partly fixed.**
+- [H4 and O5b](bug-h4-o5b-members-that-leave-at-a-change-of-model.md): after a change of model, an answer could not get past lost machines. Fixed.
+- [O5c](bug-o5c-seats-of-a-pending-model.md): a dearer model took the seats of questions under the earlier one. Fixed.
+- [N-upgrade-2, the rest of O5b](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. Fixed, but for a gap.
+- [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hangs for 88 s, and gets no hint. **Open.**
+- [O8](bug-o8-half-a-second-opinion.md): a second opinion is admitted and charged by halves. **Open.**
+- [H7, K(f)](bug-h7-long-answers-on-a-guess.md): long answers are accepted on a guess, charged, and fail with no fault. **Open.**
+- [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md): an answer was moved to slower pairs, and missed its deadline. **Open.**
+- [G4](bug-g4-a-gateway-that-cannot-serve.md): clients never leave a gateway that has lost its volunteers or registries. **Open.**
+- [H5](bug-h5-a-pause-passed-for-the-pace.md): an idle gateway refused for 30 s after one pause. Fixed.
+- [G5](bug-g5-one-straggler.md): one straggler closed a gateway to everyone. Fixed.
+- [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway takes no load. **Open.**
+- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Open.**
+- [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
+- [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. **Open.**
+- [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lies outside the deadline. **Open.**
+
+### Crashes, hangs, and one party stopping the service
+
+- [S4](bug-s4-an-amendment-that-cannot-be-used.md): an amendment that could not be used ended every volunteer for good. Fixed.
+- [L5](bug-l5-a-slow-start.md): a ledger that took over a minute to load never returned after a power cut. Fixed.
+- [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. **Partly fixed.**
+- [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
+- [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry can fill the ledger. **Open.**
+- [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
+- [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
+- [N-ledger-4](bug-n-ledger-4-a-fold-that-crawled.md): after a large `token_key_floor`, nothing was folded again. Fixed.
+- [G2](bug-g2-spent-tokens.md): spent tokens closed a gateway, and forged its anonymity set. Fixed, but for a gap.
+- [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. Fixed, but for a gap.
+- [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shuts a registry's door. **Open.**
+- [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. **Partly fixed.**
+- [F8](bug-f8-one-lying-registry.md): one registry stops the rosters, spoils every pair, or gets two of one version. **Open.**
+- [F7](bug-f7-caps-on-a-group.md): one group could enrol any number of services, and overfill the roster. **Partly fixed.**
+- [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six can stop the service. **Open.**
+- [F5](bug-f5-one-invitation-many-links.md): one invitation holds any number of links. **Open.**
+- [L10](bug-l10-one-key-ended-the-issuers.md): one issuer ended or hung the others. Fixed.
+- [C6](bug-c6-one-relay-crashed-the-page.md): one relay crashed the page. Fixed.
+- [D7](bug-d7-one-frame.md): one frame freezes a host. **Open.**
+- [F15, C17](bug-f15-c17-loopback-urls.md): a gateway could make relays call their own loopback. **Partly fixed.**
+- [L7](bug-l7-replacing-a-replica.md): replacing a replica by amendment stops the ledger. **Open.**
+- [L8](bug-l8-one-replica-gone.md): with one replica gone, a restart stops the ledger, and two remedies failed. **Partly fixed.**
+- [L14](bug-l14-the-fold-stuck.md): records with many committees stopped the fold for ever. Fixed.
+- [F11](bug-f11-the-only-relay.md): a lost sole relay could not be replaced. Fixed.
+- [F12](bug-f12-a-missing-file.md): an amendment with a missing file blocked all later ones. Fixed.
+- [F13](bug-f13-a-mistyped-relay.md): a mistyped relay ended every registry and mirror. Fixed.
+- [C8](bug-c8-errors-that-waited.md): `serve` and `ask` sat on errors. Fixed.
+- [C15](bug-c15-a-replayed-chain.md): a replayed chain of amendments stopped a client. Fixed.
+- [G10](bug-g10-one-volunteers-flood.md): one volunteer can take 1.6 cores of a gateway. **Open.**
+- [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly fixed.**
+- [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. **Open.**
+- [F16](bug-f16-steps-of-the-guides.md): steps of the guides failed, and a role could read its group's key. Fixed, but for a gap.
+- [L12](bug-l12-voting-before-catching-up.md): after a restart of all, a replica votes before it has caught up. **Open.**
+- [X6, K(g)](bug-x6-runs-that-never-ended.md): one trial and two upgrade runs never ended. **Open.**
+- [N-check-3](bug-n-check-3-tracebacks-at-a-restart.md): a replica logged tracebacks at a polite restart. Fixed.
