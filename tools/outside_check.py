@@ -15,8 +15,8 @@ text of prompts or answers was found, which node ended by itself, and which logg
 {"is": "searched", "at": TIME, "holders": [PROCESS_OR_FILE, ...]}
 {"is": "died", "at": TIME, "machine": NUMBER, "node": NAME, "code": NUMBER}
 {"is": "bug", "at": TIME, "node": NAME, "said": TEXT}
-A restored ledger forgets what came after its backup. So from a restore on, `restores` judges what
-the new one kept, in place of the rules that add up the accounts:
+A restored ledger forgets what came after its backup. So from a restore on, `restores` and `backups`
+judge what the new one kept, in place of the rule that adds up the payouts:
 {"is": "restored", "at": FROM, "until": TO}
 """
 
@@ -52,6 +52,7 @@ EPOCHS_PER_CONFIGURATION = 2**20
 ROSTER_LAG_S = 5  # a gateway may show a client a removal before we read it from an issuer
 DROUGHT_S = 30  # without an answer to any new question; the longest bearable outage lasts 15 s
 NOTICE_S = 3  # the player looks for dead nodes every 2 s
+BACKUP_AGE_S = 15  # backups are made one after another, from this long before a restore
 IDENTITY_SIDE = ("relay", "issuer", "mirror")
 
 Line = dict[str, Any]
@@ -561,10 +562,42 @@ def write_offs(record: Record) -> Iterator[str]:
 def credit(record: Record) -> Iterator[str]:
     groups = [entry for key, entry in record.ledger.items() if key.startswith("group/")]
     used = record.meters.keys() | {token for ask in record.asks for token in ask.tokens}
-    if len(used) > sum(drawn for _, drawn in groups) and not record.of["restored"]:
+    if len(used) > sum(drawn for _, drawn in groups) + _forgotten_draws(record):
         yield "credit: more tokens exist than were paid for"
     if any(drawn > granted for granted, drawn in groups):
         yield "credit: a group is overdrawn"
+
+
+def _forgotten_draws(record: Record) -> int:
+    """Those that a restore's backup lacked."""
+    drawn = defaultdict(list)
+    for line in record.of["ledger"] if record.of["restored"] else ():
+        for key, account in line["changed"].items():
+            if account and key.startswith("group/"):
+                drawn[key].append(account[1])
+    return sum(max(0, old - new) for each in drawn.values() for old, new in pairwise(each))
+
+
+def _last_values(readings: Iterable[Line]) -> dict[str, Any]:
+    return {key: value for line in readings for key, value in line["changed"].items() if value}
+
+
+def backups(record: Record) -> Iterator[str]:
+    """A restore keeps every draw and every closed record's pay from before its backup."""
+    for restored in record.of["restored"]:
+        readings, at = record.of["ledger"], restored["at"]
+        saved = _last_values(line for line in readings if line["at"] < at - BACKUP_AGE_S)
+        after = _last_values(line for line in reversed(readings) if line["at"] > at)  # the first
+        owed: Counter[str] = Counter()
+        for key, old in saved.items():
+            if key.startswith("group/") and after.get(key, old)[1] < old[1]:
+                yield f"restore: {key} got back credit that it had drawn"
+            if key.startswith("token/") and (meter := Meter.of(old)).is_closed:
+                for entry in meter.entries:
+                    owed.update(dict.fromkeys(entry.committee, entry.debited))
+        for machine, due in owed.items():
+            if (paid := record.ledger.get(f"payout/{machine}", 0)) < due:
+                yield f"restore: {machine[:8]} has {paid} shares, and had earned {due}"
 
 
 def restores(record: Record) -> Iterator[str]:
@@ -892,7 +925,7 @@ def judge(record: Record, reference: Reference) -> list[str]:
     checks = (substance, privacy, endings, survival, committees, opinions, payouts, earnings)
     checks += (wages, closed_in_time, write_offs, double_charges, *accounts, *exclusions)
     checks += (service, unsigned_cheaters, suspensions, roster_order, health, seats, returns)
-    checks += (restores,)
+    checks += (restores, backups)
     found = [*answers(record, reference), *pages(record, reference)]
     return found + [each for check in checks for each in check(record)]
 

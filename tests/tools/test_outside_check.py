@@ -189,9 +189,10 @@ PAGE = {"is": "page", "at": 120, "question": ["old", "why?", 1, 4, 1], "status":
     "shown": ["", "be", "beca"],
 }
 RESTORED: dict[str, Any] = {
-    "restored": {"is": "restored", "at": 200, "until": 210},
+    "restored": {"is": "restored", "at": 165, "until": 210},
     "reread": {"changed": {"group/g": [9, 1], "token/0/t1": None}},
 }
+BACKED_UP = RESTORED | {"restored": RESTORED["restored"] | {"at": 165.1}}
 ACCEPTED_LATER = {"accepted 2": {"is": "accepted", "at": 220.5, "ask": "2"}, "end 2": {"at": 222}}
 THIRD_READING = {"is": "ledger", "at": 310, "began": 309, "changed": {"group/g": [9, 0]}}
 MADE_UP = suspending("d") | {
@@ -244,6 +245,9 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("ended as failed", {"page": PAGE | {"status": "failed"}}),
     ("lost a grant", RESTORED | {"reread": {"changed": {"group/g": [8, 1]}}}),
     ("lost a grant", RESTORED | {"reread": {"changed": {"group/g": None}}}),
+    ("got back credit", BACKED_UP),
+    ("has 0 shares, and had earned 16", BACKED_UP),
+    ("more tokens exist", RESTORED | {"second": SECOND}),
     ("from before it", RESTORED | second_answer(1, at=220) | ACCEPTED_LATER),
     ("went back", RESTORED | {"third": THIRD_READING}),
     ("d was suspended", MADE_UP | listing(x=["rogue/1", "volunteer"], d=["thorn/2", "volunteer"])),
@@ -368,6 +372,7 @@ def test_so_do_the_spare_tokens_and_what_a_promise_itself_excepts() -> None:
     assert judged(second_answer(28)) == []
     assert judged({"moved": MOVED}) == []
     assert judged(RESTORED | {"page": PAGE}) == []
+    assert judged(BACKED_UP | {"reread": {"changed": FOLDED | {"group/g": [9, 2]}}}) == []
     assert judged(listing(c=["thorn/1", "volunteer"], g=["thorn", "gateway"])) == []
     tried = ATTEMPT | {"at": 112, "ask": "2", "committee": OTHERS[0], "manifest": "o"}
     charged = reread(OPEN._replace(entries=[entry(1, OTHERS[0])]), "t2")
