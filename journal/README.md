@@ -190,7 +190,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D9, O9](bug-d9-quarrels.md): cheaters that signed nothing went on working. **Partly fixed.**
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Open.**
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.**
-- [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. Fixed, but for a gap.
+- [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. **Partly fixed.**
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
 - [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. **Partly fixed.**
@@ -210,6 +210,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [O5c](bug-o5c-seats-of-a-pending-model.md): a dearer model took the seats of questions under the earlier one. Fixed.
 - [N-upgrade-2, the rest of O5b](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. Fixed, but for a gap.
 - [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hangs for 88 s, and gets no hint. **Open.**
+- [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks fail with no hint. **Open.**
+- [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock fails with no hint. **Open.**
 - [O8](bug-o8-half-a-second-opinion.md): a second opinion is admitted and charged by halves. **Open.**
 - [H7, K(f)](bug-h7-long-answers-on-a-guess.md): long answers are accepted on a guess, charged, and fail with no fault. **Open.**
 - [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md): an answer was moved to slower pairs, and missed its deadline. **Open.**

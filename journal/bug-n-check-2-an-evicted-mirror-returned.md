@@ -14,4 +14,5 @@ When one registry's vote is missing, a single vote lists a machine. A registry t
 **Cost.** To forgive a mirror, the registries must delete its file together.
 
 **What remains.** If two of four registries lose their record at once, or one does while another lies, the mirror returns until it is caught again.
-A lying registry can still have an evicted mirror listed while another's vote is missing, until the others remove it. So can an honest one, once, if it saw no roster with the eviction and has not restarted since.
+A lying registry can still have an evicted mirror listed while another's vote is missing. It takes three of four to remove it, so it serves for as long as that registry is away. An honest one can have it listed too, once, if it saw no roster with the eviction and has not restarted since.
+`test_one_registry_cannot_bring_an_evicted_mirror_back_while_another_is_away`, in `tests/bugs/federation/test_lying_registry_on_paper.py`, is the expected failure for the liar.

@@ -3,15 +3,18 @@ version, and one bad registry does not delay it"."""
 
 import os
 
+import pytest
+
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.protocol.config import Role
-from blindpair.protocol.roster import Publication
+from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry import agenda as agendas
 from blindpair.registry.agenda import Agenda, Changes, Opening, Statement
 from blindpair.registry.agreement import Memory
 from blindpair.registry.votes import Vote, open_vote, vote_digest
 from tests.registry.test_agreement import Chamber
+from tests.support.federation import GROUPS
 from tests.support.known_bugs import known_bug
 
 HONEST = (1, 2, 3)
@@ -123,3 +126,20 @@ def test_a_wiped_registry_beside_a_liar_signs_no_second_roster_of_one_version() 
     second = {signs(2, 1), signs(3, 1)}
     # With the liar's signature, each set of two is a majority.
     assert not (len(first) == len(second) == 1 and first != second and None not in first | second)
+
+
+@known_bug("N-check-2", "the evicted mirror is in service")
+def test_one_registry_cannot_bring_an_evicted_mirror_back_while_another_is_away(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Registry 0 votes for it, and 3 is away. The other two leave it out, and would remove it."""
+    monkeypatch.setitem(GROUPS, "pages", (Role.MIRROR,))
+    chamber = Chamber(4)
+    mirror = chamber.federation.add(Role.MIRROR, "pages")
+    chamber.sees[0] = (*chamber.enrolments, chamber.federation.enrolment(mirror))
+    chamber.sit(0, 1, 2)
+    listed = enumerate(chamber.roster().listing.machines)
+    evicted = {at: Removal.EVICTED for at, machine in listed if machine.key == mirror.key}
+    chamber.removals[1] = chamber.removals[2] = evicted
+    chamber.sit(0, 1, 2, rounds=60)
+    assert not chamber.roster().is_serving(mirror.key), "the evicted mirror is in service"

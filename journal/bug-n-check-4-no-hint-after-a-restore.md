@@ -1,0 +1,10 @@
+# N-check-4: just after a restore, asks fail with no hint
+
+**Showed.** In the outside check, at 1a87b0b, 30 asks around a restore were neither accepted nor refused. For about 8 s nearly all ended with "the token has expired" or "the federation has published no token key", and so did their second tries.
+
+**Cause.** A restore retires every token key, and the first roster after it has none. A client that still has the roster before it shows an old token, and reports the gateway's `TOKEN_EXPIRED` as `BadToken` (`client/events.py`).
+One that has the new roster gets `Unavailable` from `Keyring.current` (`protocol/privacy_pass.py`). Neither is a `Refused`, though nothing was charged and the trouble passes by itself.
+
+**Tests.** `test_an_ask_whose_gateway_heard_of_a_restore_first_is_told_when_to_come_back` and `test_an_ask_before_the_first_token_key_after_a_restore_is_told_so_too`, in `tests/bugs/outside/test_failures_without_a_hint.py`.
+
+**Open.** Found too late to try a fix. Suggested: refuse both with a hint. The page's client has not been tried.

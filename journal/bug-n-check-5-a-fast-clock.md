@@ -1,0 +1,9 @@
+# N-check-5: an ask from a device with a fast clock fails with no hint
+
+**Showed.** In the outside check, at 1a87b0b, 7 asks ended at once with "the roster has expired; check this machine's clock", while their client's clock was an hour fast. They cost nothing. The code was the same at 58be72e.
+
+**Cause.** By that clock every roster has expired, and `Mirror.require_fresh` raises `Unavailable`, which is no refusal (`client/mirror.py`). The client is right not to ask, since it cannot tell a fast clock from relays that replay an old roster.
+
+**Test.** `test_an_ask_from_a_device_whose_clock_is_an_hour_fast_is_told_so_too`, in `tests/bugs/outside/test_failures_without_a_hint.py`.
+
+**Open.** Found too late to try a fix. Suggested: refuse with a hint, and keep the advice about the clock.

@@ -1,0 +1,70 @@
+"""An ask that nobody accepted, and that cost nothing, must be told when to come back."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError, Refused
+from blindpair.client import client, mirror
+from blindpair.client.wallet import Wallet
+from blindpair.protocol.roster import MIRROR_PATH, Publication, Roster
+from tests.support.known_bugs import known_bug
+from tests.support.paper import on_paper
+from tests.support.rehearsal import Rehearsal
+from tests.web.world import NOW_S, World
+
+
+def restored_roster(world: Rehearsal) -> Roster:
+    """Every token key is retired, and the issuers have yet to elect another."""
+    listing = replace(world.listing, epoch=2, publication=Publication(token_key_floor=1))
+    return Roster(world.federation.config, world.federation.sign(listing))
+
+
+async def require_refusal(following: mirror.Mirror) -> None:
+    async with client.Client(following, Wallet("code", mock.Mock()), mock.Mock()) as asker:
+        with pytest.raises(BlindpairError) as raised:
+            await anext(asker.ask("why", seed=1, max_tokens=16))
+    assert isinstance(raised.value, Refused), f"no hint: {raised.value}"
+
+
+@known_bug("N-check-4", "no hint: the token has expired")
+def test_an_ask_whose_gateway_heard_of_a_restore_first_is_told_when_to_come_back() -> None:
+    world = Rehearsal()
+    world.directory.add_roster(restored_roster(world).signed)
+    world.run(1)
+    person = world.ask()
+    world.finish()
+    assert not world.ledger.meters
+    assert isinstance(person.request.error, Refused), f"no hint: {person.request.error}"
+
+
+@known_bug("N-check-4", "no hint: the federation has published no token key")
+async def test_an_ask_before_the_first_token_key_after_a_restore_is_told_so_too() -> None:
+    roster = restored_roster(Rehearsal())
+    await require_refusal(
+        mock.Mock(roster=roster, config=roster.config, require_fresh=mock.AsyncMock())
+    )
+
+
+@known_bug("N-check-5", "no hint: the roster has expired")
+def test_an_ask_from_a_device_whose_clock_is_an_hour_fast_is_told_so_too() -> None:
+    """The relays serve the same roster throughout, so an hour on this clock is a step of it."""
+    world = World()
+    first, *rest = world.config.groups
+    config = replace(world.config, groups=(replace(first, relay_url="https://relay.test"), *rest))
+    world.federation.config = config
+    signed = world.federation.sign(world.listing)
+
+    async def get(url: str, **_: object) -> bytes:
+        return encode(signed if url.endswith(MIRROR_PATH) else signed.certificate)
+
+    async def play() -> None:
+        following = mirror.Mirror(config, mock.Mock(get=get))
+        await following.refresh()
+        await asyncio.sleep(3600)
+        await require_refusal(following)
+
+    on_paper(play(), client, mirror, unix_s=NOW_S)
