@@ -154,9 +154,9 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L1](bug-l1-one-read-ended-the-ledger.md): one read ended the ledger for good. Fixed.
 - [L2](bug-l2-a-backup-of-nothing.md): during a restore, the daily backup overwrote the only backup with an empty one. Fixed.
 - [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. Fixed, but for a gap.
-- [C11, G6 and O2 in the clients](bug-c11-g6-o2-a-second-try-keeps-its-token.md): a second try lost the token that the first was charged on. Fixed.
+- [O2, K(h)](bug-o2-a-second-try-under-another-model.md): a second try after a change of model was charged again. Fixed.
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
-- [N-upgrade-1, the rest of O2](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
+- [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Open.**
 - [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.**
 - [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. Fixed, but for a gap.
@@ -205,10 +205,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 
 - [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt. Fixed.
 - [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s start before acceptance. **Open.**
-- [O5, F17](bug-o5-f17-a-change-of-model.md): a change of model slows answers, and its five minutes are no bound. **Partly fixed.**
-- [H4 and O5b](bug-h4-o5b-members-that-leave-at-a-change-of-model.md): after a change of model, an answer could not get past lost machines. Fixed.
-- [O5c](bug-o5c-seats-of-a-pending-model.md): a dearer model took the seats of questions under the earlier one. Fixed.
-- [N-upgrade-2, the rest of O5b](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. Fixed, but for a gap.
+- [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. **Partly fixed.**
+- [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. Fixed, but for a gap.
 - [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hangs for 88 s, and gets no hint. **Open.**
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks fail with no hint. **Open.**
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock fails with no hint. **Open.**

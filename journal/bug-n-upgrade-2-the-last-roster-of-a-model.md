@@ -1,9 +1,9 @@
-# N-upgrade-2, the rest of O5b: the old model's last roster had no committee
+# N-upgrade-2: the old model's last roster had no committee
 
 **Showed.** In the outside check, some 40 accepted answers had no committee for 17 s after a change of model, and missed their deadline.
 The old model's last roster listed 9 of 29 volunteers, because the rest were restarting. Five of the nine then restarted too, while others came back.
 
-**Cause.** A question under the old model drew only from that roster, which nothing ever replaces. A committee with a member that it lacked stayed broken, even once that member was back.
+**Cause.** This was the rest of [O5b](bug-o5-f17-a-change-of-model.md). A question under the old model drew only from that roster, which nothing ever replaces. A committee with a member that it lacked stayed broken, even once that member was back.
 The record does not point at the other fixes of 0.3.0: the gateways still had every epoch, and the new model's rosters had at least five operators of four groups. Release 0.2.0 was held to the same roster.
 
 **Fix, in both clients.** A committee is whole if its own roster and the newest allow it. If the last roster gives no new committee, the question draws from those that gave it one within the last deadline, less whatever the newest does not allow.

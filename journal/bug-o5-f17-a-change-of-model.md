@@ -1,15 +1,45 @@
-# O5, F17: a change of model slows answers, and its five minutes are no bound
+# O5, F17, H4: a change of model fails answers, and its five minutes are no bound
 
-**Showed.** Two runs with a change of model during restarts failed 17 and 28 answers. With no other fault, a token took 0.36 s in place of 0.06.
+**Showed.** Two runs with a change of model during restarts failed 17 and 28 answers. With no other fault, a token took 0.36 s in place of 0.06. At 1a87b0b the outside check still failed 43 there.
 
-**Cause.** Two remain. [O5b](bug-h4-o5b-members-that-leave-at-a-change-of-model.md) and [O5c](bug-o5c-seats-of-a-pending-model.md) are fixed.
+It has four causes, of which two are fixed.
+
+## Fixed: answers could not get past lost machines (O5b, H4)
+
+**Showed.** With three of 40 volunteers gone, an answer under the old model failed at its deadline.
+
+**Cause.** The shortlist ignored every roster of another model, so none of its three places was ever freed.
+
+**Fix, in both clients.** The newest such roster frees places like any other. New committees come from the old epoch, less whatever the new roster does not allow (`Roster.within`).
+
+**Tests.** `test_an_answer_under_the_old_model_gets_past_machines...`, `test_an_answer_outlives_three_volunteers_that_leave_at_an_amendment`, and a conversation in `vectors.json`.
+
+**Cost.** None was seen. Only the signed roster frees a place, as before.
+
+An independent review read the fix, and found no hole. The outside check then found one: [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md).
+
+## Fixed: a dearer model took the seats of questions under the earlier one (O5c)
+
+**Showed.** Around a change of model, retries were counted by the ledger and then ended as FULL.
+
+**Cause.** A volunteer cut its seats to the new model's as soon as it had prepared it, and counted every request against those.
+
+**Fix.** It advertises the seats of the model in force, and weighs each request that it holds by that request's own model.
+
+**Test.** `test_a_model_that_is_not_in_force_takes_no_seats`, now with a real volunteer's core, before and after the amendment takes effect. Without the fix it advertises 1 seat of 4, and takes 2 requests of 8.
+
+**Cost.** None was seen.
+
+## Open: preparing slows answers, and the five minutes
+
+**Causes.**
 
 - O5a, F17. Preparing takes three quarters of the lent processor, out of the answers' budget (`volunteer/node.py`).
 - A registry counts its five minutes' wait for unready machines in memory, and so afresh at each restart (`registry/node.py`).
 
 **Test.** In `tests/bugs/outside/test_change_of_model.py`, answers keep 25% of their pace, and a registry that restarts after 200 s adopts the amendment at 500 s.
 
-**Open.** Suggested: save when the amendment was first seen; prepare on a few idle volunteers at a time.
+**Suggested.** Save when the amendment was first seen, and prepare on a few idle volunteers at a time.
 Preparing only from unspent budget was tried at 58be72e. It kept the pace, but took so long that the next amendment overtook it.
 
 **Tried again, and not kept.** Preparing took what answers left of its share, but at least 15% of what is lent, and its whole share after 150 s.
