@@ -152,6 +152,16 @@ async def test_the_longest_record_and_the_most_recalls_pass(
     assert len(last.entries) == meter.MAX_ENTRIES
 
 
+@pytest.fixture
+async def unshared(tmp_path: Path) -> AsyncIterator[LocalLedger]:
+    """For a test that raises the floor. To empty a ledger takes the floor back, as nothing real
+    does, and the leader's fold for one test could then close the next test's epoch unread."""
+    with LocalLedger(tmp_path) as ledger:
+        ledger.start(0, 1, 2)
+        await ledger.serving(0, 1, 2)
+        yield ledger
+
+
 @pytest.mark.parametrize(
     "value",
     [
@@ -163,19 +173,22 @@ async def test_the_longest_record_and_the_most_recalls_pass(
     ids=["empty", "junk", "no entries", "no room for another"],
 )
 async def test_a_spoilt_record_is_spent_and_stops_nothing_else(
-    ledger: LocalLedger, office: Store, value: bytes
+    unshared: LocalLedger, value: bytes
 ) -> None:
     """The office writes it here, as a replica could."""
-    await office.commit(Change({}, {RECORD: value, DRAW: b"junk", records.TOKENS + "x": value}))
-    async with Store(ledger.settings_of("gateway")) as gateway:
-        debits = [Debit(TokenId(0, bytes([n]) * 32), attempt(OURS, 2), 300, 48) for n in (0, 1)]
-        spoilt, other = await write_batch(gateway, debits)
-    assert (spoilt, type(other)) == (Refusal.SPENT, Meter)
-    assert "a record cannot be read" in (await take_audit(office)).violations()
-    assert records.decode_totals((await backup.copy_accounts(office))[records.TOTALS]).charged == 3
-    await Accounts(office).raise_floor(1)
-    await fold_retired_epoch(office)
-    assert (await take_audit(office)).folded.charged == 2
+    async with Store(unshared.settings) as office:
+        await office.commit(Change({}, {RECORD: value, DRAW: b"junk", records.TOKENS + "x": value}))
+        async with Store(unshared.settings_of("gateway")) as gateway:
+            debits = [Debit(TokenId(0, bytes([n]) * 32), attempt(OURS, 2), 300, 48) for n in (0, 1)]
+            spoilt, other = await write_batch(gateway, debits)
+        assert (spoilt, type(other)) == (Refusal.SPENT, Meter)
+        assert "a record cannot be read" in (await take_audit(office)).violations()
+        assert (
+            records.decode_totals((await backup.copy_accounts(office))[records.TOTALS]).charged == 3
+        )
+        await Accounts(office).raise_floor(1)
+        await fold_retired_epoch(office)
+        assert (await take_audit(office)).folded.charged == 2
 
 
 async def test_no_record_makes_an_honest_gateway_write_what_the_gate_refuses(
