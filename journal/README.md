@@ -119,21 +119,21 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 ### Wrong answers, and who can read
 
 - [S1](bug-s1-every-dealer.md): one group became every dealer. Fixed.
-- [F1, F1b](bug-f1-made-up-complaints.md): made-up complaints suspended every honest volunteer. Fixed, but for a gap.
+- [F1, F1b](bug-f1-made-up-complaints.md): made-up complaints suspended every honest volunteer. **Partly fixed.**
 - [C1](bug-c1-a-gateway-cut-an-answer.md): one gateway cut an answer, and the page called it finished. Fixed.
 - [C2](bug-c2-a-stream-cut-without-an-error.md): `idle()` cut an answer without an error. Fixed.
 - [F3, D10, S5](bug-f3-made-up-names.md): a group's made-up names counted as strangers. Fixed.
 - [C3, F3b](bug-c3-both-sides.md): a relay's group could seat its own volunteers. Fixed.
 - [N-owners-1](bug-n-owners-1-capped-side-by-side.md): two large groups were paired with each other. Fixed.
-- [F2](bug-f2-the-office-chose-the-registries.md): the office alone could own every registry at founding. Fixed, but for a gap.
+- [F2](bug-f2-the-office-chose-the-registries.md): the office alone could own every registry at founding. **Partly fixed.**
 - [N-founding-1](bug-n-founding-1-a-genesis-with-a-past.md): the office could give every launcher a root of its own. Fixed.
 - [N-founding-2](bug-n-founding-2-the-rules-ranges.md): only the proposer's and the office's commands checked the rules. Fixed.
 - [N-founding-3](bug-n-founding-3-the-federations-shape.md): only the proposer's and the office's commands checked who runs what. Fixed.
 - [N-founding-4](bug-n-founding-4-hosts-and-plain-http.md): only the office's commands kept relays on TLS and groups on separate machines. Fixed.
 - [N-founding-5](bug-n-founding-5-thinning-the-cover.md): the office alone could thin the cover. Fixed.
 - [N-founding-6](bug-n-founding-6-signing-a-rival.md): a group would sign a rival to the configuration in force. Fixed.
-- [N-trust-1](bug-n-trust-1-a-proposer-became-two-groups.md): the proposer of an amendment could become two groups. Fixed, but for a gap.
-- [N-trust-2](bug-n-trust-2-the-page-took-unsound-amendments.md): the page took amendments that Python refused. Fixed, but for a gap.
+- [N-trust-1](bug-n-trust-1-a-proposer-became-two-groups.md): the proposer of an amendment could become two groups. **Partly fixed.**
+- [N-trust-2](bug-n-trust-2-the-page-took-unsound-amendments.md): the page took amendments that Python refused. **Partly fixed.**
 - [S2](bug-s2-an-unapproved-application.md): an application that no group approved put one party on both sides. Fixed.
 - [C4](bug-c4-nginx-as-a-relay.md): one gateway learnt the asker's address through the nginx relay. Fixed.
 - [C9](bug-c9-the-page-at-a-mirror.md): a mirror alone could read the code and the question of whoever opened its page. Fixed.
@@ -159,8 +159,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Open.**
 - [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.**
-- [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. Fixed, but for a gap.
-- [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. Fixed, but for a gap.
+- [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. **Partly fixed.**
+- [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.**
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.**
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. **Partly fixed.**
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
@@ -173,7 +173,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
 - [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed, but for a gap.
 - [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.
-- [L15](bug-l15-the-floor-of-a-restore.md): a restore could make spent tokens good again. Fixed, but for a gap.
+- [L15](bug-l15-the-floor-of-a-restore.md): a restore could make spent tokens good again. **Partly fixed.**
 - [X2](bug-x2-a-retired-key-again.md): a wiped issuer and a liar could elect a retired key. Fixed.
 - [L13](bug-l13-a-doubled-grant.md): a grant that was reported as failed was doubled. Fixed.
 - [L16](bug-l16-a-false-402.md): one issuer's false 402 discarded a paid draw. Fixed.

@@ -22,3 +22,5 @@ Rosters, chains, votes, agendas and ballots are checked by their signatures, and
 **Cost.** A registry that loses its disk forgets the complaints of past epochs. The others remember them, which proved not to be enough ([N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md)).
 
 **An independent review** followed every route by which a notice reaches a registry, and found none that skips the check of standing.
+
+**Still open**, and expected to fail: both tests in `bugs/gateway/test_believed.py`, on a made-up recall and on made-up figures. That one registry's flood through the ledger could delay another's start is known only by reading.

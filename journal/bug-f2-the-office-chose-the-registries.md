@@ -19,3 +19,5 @@ What no program can check is that the names are the real groups: each must still
 A real founder then accepted as if it were a later group, with a notice, and wrote a launcher. All would have read out one fingerprint.
 Now every group that did not apply with `--later` refuses a genesis that does not hold it: `ops/test_review.py::test_no_founder_accepts_a_federation_of_look_alikes`.
 The same attack also worked through an amendment ([N-trust-1](bug-n-trust-1-a-proposer-became-two-groups.md)).
+
+**Still open**, and expected to fail: `bugs/federation/test_whose_keys.py::test_no_founder_accepts_the_offices_keys_under_another_founders_name`. It stands for a founder that makes no call.

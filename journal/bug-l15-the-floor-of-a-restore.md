@@ -17,3 +17,5 @@ For the same reason a noted floor that no rule could have reached is ignored.
 **What it rests on.** If the groups amend the floor to above the clock after the last backup, the office must have heard of that amendment, as it does at any command while a relay is up.
 
 **An independent review** read the fix, and found nothing beyond what it rests on.
+
+**Still open**, and expected to fail: `test_a_restore_voids_a_key_of_an_amendment_that_the_office_missed` in `bugs/ledger/test_gaps_on_paper.py`. It shows that the restored floor is below the amended one.

@@ -26,3 +26,5 @@ Other listings take five times as many pages.
 **What it rests on.** Millions of records under one key number far from the floor, or in one bucket, are still one long range. Only a cheating gateway writes those.
 
 **An independent review** followed the sums through a fold and an outage, on paper, and found that each token counts once.
+
+**Still open**, and expected to fail: `test_a_backup_reads_short_ranges_wherever_a_gateway_has_written` in `bugs/ledger/test_gaps_on_paper.py`. It shows the one long range, on paper. No backup has been run until it failed by this.

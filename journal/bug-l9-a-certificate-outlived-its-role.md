@@ -24,3 +24,5 @@ A gateway keeps its rights for 180 s after it has lost its role.
 A replica whose whole folder is rewound admits former members until a registry reaches it. The configuration does not name the ledger keys themselves, so the office could certify a second key for a member.
 
 **An independent review** followed amendments, rival amendments and restores through the gate, on paper, and found no honest member shut out.
+
+**Still open**, and expected to fail: three tests in `bugs/ledger/test_gaps_on_paper.py`, one for each part of what remains.

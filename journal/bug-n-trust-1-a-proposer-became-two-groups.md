@@ -11,3 +11,5 @@ Every signer is told which groups are added or changed, and to hear from each by
 **Tests.** `ops/test_review.py::test_a_proposer_cannot_put_its_own_keys...` and `test_no_group_signs_its_own_registry_away...`.
 
 **Cost.** One call to each changed group. A group with new keys signs from its new folder, so its old key does not count towards that amendment.
+
+**Still open**, and expected to fail: `bugs/federation/test_whose_keys.py::test_no_member_signs_for_the_proposers_keys_under_a_newcomers_name`. It stands for a signer that makes no call.

@@ -10,3 +10,5 @@ The page still takes a chain that is padded, since it passes none on, and does n
 **Tests.** The cases "all signed for ..." in `support/amending.py`, which both languages run.
 
 **Cost.** None.
+
+**Still open**, and expected to fail: both tests in `bugs/clients/test_page_chains.py`, which give the page and Python the same chain.
