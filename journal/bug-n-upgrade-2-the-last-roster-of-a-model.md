@@ -9,7 +9,7 @@ The record does not point at the other fixes of 0.3.0: the gateways still had ev
 **Fix, in both clients.** A committee is whole if its own roster and the newest allow it. If the last roster gives no new committee, the question draws from those that gave it one within the last deadline, less whatever the newest does not allow.
 Gateways keep an epoch for two deadlines. The count of three, the four groups and the rule for thin rosters are as before.
 
-**Tests.** `test_an_answer_outlives_a_last_roster_of_its_model_that_has_no_committee`, and a conversation in `vectors.json`. The whole schedule was not run again for it.
+**Tests.** `test_an_answer_outlives_a_last_roster_of_its_model_that_has_no_committee`, and a conversation in `vectors.json`. When the whole schedule ran again, at e15d0f4, four of the failed asks had lacked a committee: three second opinions, and one plain question for 3 s. Others were refused the few old pairs that were left.
 
 **What remains.** A question still needs a pair of one of its own epochs whose hosts are both up. New pairs cannot serve the old model.
 

@@ -6,6 +6,8 @@
 - A judge whose disk is full fails every hearing on a host.
 - A group that makes up 20 operators has 20 cases heard before an honest host's.
 
+The outside check met the second at e15d0f4. Three judges with full disks dropped the hearings on one signed liar, so after 20 s it was suspended with three honest machines, and never evicted.
+
 **Cause.** `Gateway._prosecute` neither waits for room nor tries again. A hearing spools the preprocessing to a file in the judge's folder. `DisputeQueue` rations by operator, a name that a group chooses freely.
 
 **Test.** All three are in `tests/bugs/disputes/test_dropped_cases.py`, each beside a control that passes.
