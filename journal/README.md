@@ -153,7 +153,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 
 - [L1](bug-l1-one-read-ended-the-ledger.md): one read ended the ledger for good. Fixed.
 - [L2](bug-l2-a-backup-of-nothing.md): during a restore, the daily backup overwrote the only backup with an empty one. Fixed.
-- [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. Fixed, but for a gap.
+- [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. **Partly fixed.**
 - [O2, K(h)](bug-o2-a-second-try-under-another-model.md): a second try after a change of model was charged again. Fixed.
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
@@ -166,12 +166,12 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
 - [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. **Partly fixed.**
 - [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
-- [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. Fixed, but for a gap.
+- [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. **Partly fixed.**
 - [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Open.**
-- [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. Fixed, but for a gap.
+- [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.**
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Open.**
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
-- [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed, but for a gap.
+- [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. **Partly fixed.**
 - [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.
 - [L15](bug-l15-the-floor-of-a-restore.md): a restore could make spent tokens good again. **Partly fixed.**
 - [X2](bug-x2-a-retired-key-again.md): a wiped issuer and a liar could elect a retired key. Fixed.
@@ -195,7 +195,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
 - [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. **Partly fixed.**
-- [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. Fixed, but for a gap.
+- [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. **Partly fixed.**
 - [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. **Partly fixed.**
 - [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker. **Partly fixed.**
 - [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
@@ -207,7 +207,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt. Fixed.
 - [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s start before acceptance. **Open.**
 - [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. **Partly fixed.**
-- [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. Fixed, but for a gap.
+- [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. **Partly fixed.**
 - [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hangs for 88 s, and gets no hint. **Open.**
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks fail with no hint. **Open.**
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock fails with no hint. **Open.**
@@ -233,8 +233,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
 - [N-ledger-4](bug-n-ledger-4-a-fold-that-crawled.md): after a large `token_key_floor`, nothing was folded again. Fixed.
-- [G2](bug-g2-spent-tokens.md): spent tokens closed a gateway, and forged its anonymity set. Fixed, but for a gap.
-- [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. Fixed, but for a gap.
+- [G2](bug-g2-spent-tokens.md): spent tokens closed a gateway, and forged its anonymity set. **Partly fixed.**
+- [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. **Partly fixed.**
 - [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shuts a registry's door. **Open.**
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. **Partly fixed.**
 - [F8](bug-f8-one-lying-registry.md): one registry stops the rosters, spoils every pair, or gets two of one version. **Open.**

@@ -6,6 +6,7 @@
 
 **Fix.** A follower tells each of its verdicts until a majority has taken it, and again whenever it links to a registry. A judge does so for all those on its disk when it starts.
 A gateway keeps a canary's verdict in memory alone, so that one is still lost if the gateway restarts before any registry is back. The next canary convicts the pair again.
+`tests/bugs/disputes/test_remainders_of_limits.py::test_a_gateway_keeps_a_canarys_verdict_until_a_registry_is_back` is expected to fail.
 
 **Tests.** In `bugs/disputes/test_limits_and_proofs.py`, the outage and a judge's restart. In `net/test_follower.py`, a registry that comes back.
 

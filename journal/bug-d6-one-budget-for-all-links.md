@@ -7,6 +7,7 @@
 **Fix.** A link rests only for the bytes that it brought, at its even share of the line. While the processor's budget is in debt, every link also rests for the time that its message took.
 
 **What remains.** The time spent in decrypting a flood is not charged to its link, and a flood that fills the real line stalls a host as any outage does. Both give only stalls, which are no quarrel.
+`tests/bugs/disputes/test_remainders_of_limits.py::test_the_time_that_a_flood_takes_is_charged_to_its_own_link` is expected to fail. It shows the uncharged time, at a made-up cost for each frame. No test fills a real line.
 
 **Tests.** `bugs/disputes/test_provoked.py`, and three in `volunteer/test_limits.py`.
 

@@ -11,5 +11,6 @@
 **Cost.** The anonymity set lags by one more batch. A gateway remembers up to 100,000 tokens.
 
 **What remains.** Each spent token still holds four seats for one batch, eight times at each start of each gateway and then once in ten minutes. By arithmetic, to hold four seats all the time takes 400 tokens.
+`tests/bugs/gateway/test_remainders.py::test_a_token_that_the_ledger_has_just_refused_holds_no_seats` is expected to fail.
 
 **An independent review** read the fix, and found no hole. It ran no new attack on it.

@@ -11,5 +11,6 @@
 **Cost.** A member that always gives one of those excuses is rested for only 10 s at a time.
 
 **What remains.** A token still rests one member twice for 10 s.
+`tests/bugs/gateway/test_remainders.py::test_one_token_cannot_have_an_honest_host_rested` is expected to fail. It brings about one such rest.
 
 **An independent review** found that the shorter rest let one member use up a token with such excuses, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)).

@@ -7,7 +7,7 @@
 **Fix.** A recall that goes unanswered for 9 s, or an attempt under another model, [writes the earlier debits off](../docs/protocol/federation.md#the-meter). They then count only towards a second limit, of twice the allowance. The pay stays.
 A client cannot bring the first about: a living gateway settles within three batches, and withdraws any later attempt that a standing recall names before that has output.
 
-The first design limited waste alone, to one allowance. We limit waste and sent output together, to two. The bound for a cheat is the same, but an honest client survives two gateways that each die with a whole answer.
+The first design limited waste alone, to one allowance. We limit waste and sent output together, to two. The bound for a cheat is the same, but an honest client that has fetched a little survives two gateways that each die with the rest.
 
 **Tests.** `tests/bugs/history/test_known_gateway.py`, `tests/bugs/gateway/test_tokens.py`, `tests/bugs/outside/test_lost_answers.py` and `tests/gateway/test_waste.py`. A second toy in `tests/ledger/test_meter.py` checks in every state that a retry is counted exactly if the limits cover it.
 The trials' checker now names a question that is told to pay again while its record covers the rest, and a write-off at a gateway that was well.
@@ -30,6 +30,7 @@ Three had framed a host with a false objection, two had met seven lies, and two 
 So 300 requests a second need 2,400 to 3,300 writes a second, as before. A write-off is part of a debit, and costs no write.
 
 **What remains.** An answer is still lost once committees have made twice the allowance, as with three gateways that each die with all of it unfetched. See also [N-meter-1](bug-n-meter-1-a-late-second-try.md).
+`tests/bugs/gateway/test_remainders.py::test_an_answer_outlives_gateways_that_each_die_with_the_rest_unfetched` is expected to fail. It also shows that two deaths are enough if nothing had been fetched: three answers of 300 pass the limit of 856.
 
 **An independent review** ran 3,000 more seeds (92400000 to 92402999) with the gate's and the quarrels' changes, the last 2,341 of them with the fix of N-credit-1. Two broke a rule: 92401917 by [X1](bug-x1-two-colluders.md), and 92400661 by [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md).
 In those 2,341, two questions that shared their token with no other were told that it bought no more. One met a gateway that spoilt tags, and the other is [N-credit-5](bug-n-credit-5-lossy-paths.md).

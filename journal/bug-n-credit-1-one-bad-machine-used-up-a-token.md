@@ -12,5 +12,6 @@ A token of any length was also spent by a member that always blamed the client's
 **Cost.** If all of a question's committees hold an avoided machine, the try fails at its deadline, and keeps its token. In a very small network, that can be an honest machine which lost its link three times during one answer.
 
 **What remains.** The count is one gateway's, and ends 120 s after the token's last attempt. So a machine that is never excluded can spoil three more attempts of each later try. One that sits in all three committees and has others blamed can spoil three of each.
+`tests/bugs/gateway/test_remainders.py::test_a_token_outlasts_one_bad_host_whatever_its_gateway_remembers` is expected to fail. There the gateway restarts, and a second wrong tag from the same host uses up a token of 16.
 
 **A second independent review** read the fix, and found no hole. It ran no new attack on it.

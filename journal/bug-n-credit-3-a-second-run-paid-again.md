@@ -13,5 +13,6 @@
 **Cost.** One more call to the member's other processes before each question, which waits 2 s for one that is stuck.
 
 **What remains.** A rerun without the seed is another question. A process that is killed hands nothing over. [N-meter-1](bug-n-meter-1-a-late-second-try.md) applies as to any second try.
+`tests/bugs/clients/test_handing_over.py::test_a_second_run_pays_nothing_whatever_became_of_the_first` is expected to fail. It has a process that was killed, and one that does not reply in time.
 
 **An independent review** read the fix, and found no hole. It ran no new attack on it.

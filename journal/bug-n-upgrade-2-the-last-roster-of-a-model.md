@@ -12,5 +12,6 @@ Gateways keep an epoch for two deadlines. The count of three, the four groups an
 **Tests.** `test_an_answer_outlives_a_last_roster_of_its_model_that_has_no_committee`, and a conversation in `vectors.json`. When the whole schedule ran again, at e15d0f4, four of the failed asks had lacked a committee: three second opinions, and one plain question for 3 s. Others were refused the few old pairs that were left.
 
 **What remains.** A question still needs a pair of one of its own epochs whose hosts are both up. New pairs cannot serve the old model.
+`tests/bugs/gateway/test_remainders.py::test_an_answer_outlives_every_pair_of_its_epoch` is expected to fail.
 
 **Cost.** None was seen.

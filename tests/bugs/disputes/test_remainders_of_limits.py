@@ -1,0 +1,80 @@
+"""What the fixes for lost verdicts and for floods leave open. No link is real."""
+
+import contextlib
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+from unittest import mock
+
+import pytest
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import Unavailable
+from blindpair.gateway.node import Gateway
+from blindpair.net import follower
+from blindpair.net.member import MemberSettings, make_member
+from blindpair.protocol.config import Role
+from blindpair.volunteer import switchboard
+from blindpair.volunteer.channels import Channel, Peer
+from tests.support.known_bugs import known_bug
+from tests.support.rehearsal import Rehearsal
+from tests.volunteer.test_limits import Machine
+
+
+@pytest.mark.parametrize(
+    "restarts", [False, pytest.param(True, marks=known_bug("D11", "no verdict is left to tell"))]
+)
+async def test_a_gateway_keeps_a_canarys_verdict_until_a_registry_is_back(
+    restarts: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each of a canary's judges has only its own signature, so nobody else can tell it."""
+    monkeypatch.setattr(follower, "REPORT_PAUSE_S", 0)
+    world = Rehearsal()
+    world.evict(next(iter(world.volunteers.values())))
+    [verdict] = world.directory.verdicts.values()
+    config, credential = tmp_path / "config", tmp_path / "credential"
+    config.write_bytes(encode(world.federation.config))
+    credential.write_bytes(encode(world.federation.credential("gate")))
+    settings = MemberSettings(
+        dir=str(tmp_path / "node"), config=str(config), credential=str(credential)
+    )
+
+    def start() -> Gateway:
+        store = mock.Mock()
+        store.name = bytes(32).hex()
+        return Gateway(make_member(settings, Role.GATEWAY), store, mock.Mock())
+
+    gateway = start()
+    await gateway._report(verdict)
+    if restarts:
+        gateway = start()
+    assert verdict in gateway._member.follower._untold.values(), "no verdict is left to tell"
+
+
+@pytest.mark.parametrize(
+    "stage", ["handling", pytest.param("decrypting", marks=known_bug("D6", "the partner rests"))]
+)
+async def test_the_time_that_a_flood_takes_is_charged_to_its_own_link(
+    stage: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A frame's cost is made up. The two cases differ only in the stage at which it falls."""
+    machine, channel = Machine(cores=0.25), Channel(Peer.GATEWAY, bytes(32))
+
+    async def receive(*_: object) -> bytes:
+        if machine.now_s > 5:
+            raise Unavailable("the flood is over")
+        machine.work(0.002 * (stage == "decrypting"))
+        return bytes(100)
+
+    async def sleep(time_s: float) -> None:
+        machine.rest(time_s)
+
+    link: Any = SimpleNamespace(receive=receive)
+    board = mock.Mock(_links={channel: link}, _throttle=machine.throttle)
+    board._hand_over = lambda *_: machine.work(0.002 * (stage == "handling"))
+    monkeypatch.setattr(switchboard, "time", SimpleNamespace(monotonic=lambda: machine.now_s))
+    monkeypatch.setattr(switchboard, "asyncio", SimpleNamespace(sleep=sleep))
+    with contextlib.suppress(Unavailable):
+        await switchboard.Switchboard._read(board, channel, link)
+    rest_s = machine.throttle.rest_after_reading(Peer.HOST_A, 100)
+    assert rest_s < 0.25, f"the partner rests {rest_s:.2f} s for the gateway's flood"
