@@ -11,7 +11,7 @@ from aetcd import rpc
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
 
-GATE_SERVICE = "blindpair.Gate"  # the one call that is not etcd's: see `membership.py`
+GATE_SERVICE = "blindpair.Gate"  # calls that are not etcd's: see membership.py and witness.py
 MAX_REQUEST_BYTES = 8 << 20
 MAX_REPLY_BYTES = 64 << 20
 CALL_TIMEOUT_S = 1.0
@@ -50,6 +50,7 @@ class Replica:
         self.keys = rpc.KVStub(self._channel)
         self.cluster = rpc.ClusterStub(self._channel)
         self.amend = self._channel.unary_unary(f"/{GATE_SERVICE}/Amend")
+        self.testify = self._channel.unary_unary(f"/{GATE_SERVICE}/Testify")
         self._maintenance = rpc.MaintenanceStub(self._channel)
 
     async def commit_nothing(self) -> int:

@@ -27,14 +27,14 @@ class FoldBlocked(Event):
 async def run(settings: Settings) -> None:
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(alone_in(Path(settings.folder)))
-        is_open = asyncio.Event()
-        membership = await stack.enter_async_context(guarding(settings, is_open.is_set))
         own = Replica(settings.listen.client, Credentials(settings.folder))
         stack.push_async_callback(own.close)
         peers = Peers(settings)
         stack.push_async_callback(peers.close)
-        supervisor = Supervisor(settings, peers, own, is_open)
-        await stack.enter_async_context(peers.publishing(supervisor.current_report, membership))
+        supervisor = Supervisor(settings, peers, own)
+        gate = guarding(settings, supervisor.standing, peers.witnesses)
+        membership = await stack.enter_async_context(gate)
+        await stack.enter_async_context(peers.publishing(lambda: supervisor.report, membership))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(supervisor.run())
             tasks.create_task(_fold_while_leading(settings, own))

@@ -1,17 +1,20 @@
-"""One damaged database under a sound log is never served after a restart, and never copied."""
+"""One damaged database under a sound log is never served, and never copied."""
 
 import asyncio
 import contextlib
 import re
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+import grpc
 import pytest
+from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.connection import Replica
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import write_off
-from blindpair.ledger.store import Change, Store, StoreSettings
+from blindpair.ledger.store import ABSENT, Change, Store, StoreSettings
 from tests.support.ledger import PATIENCE_S, SUPERVISED
 from tests.support.ledger_faults import EVERYONE, Rig, rigged
 
@@ -67,7 +70,6 @@ async def test_a_database_that_rots_while_it_leads_is_outvoted_and_not_copied(
         await save(rig)
         leader = await rig.ledger.leader()
         rot(rig, leader)
-        assert await read(rig, leader) != VALUE
         rig.ledger.kill(restarted := (leader + 1) % 3)
         rig.ledger.start(restarted)
         await logged(rig, leader, "atabase")
@@ -125,6 +127,14 @@ async def leave_one_behind(rig: Rig) -> tuple[int, int, int]:
     return lagging, leader, third
 
 
+async def heal_until_sent_a_database(rig: Rig, index: int) -> None:
+    before = rig.disk(index).database_file()
+    await rig.cut()
+    async with asyncio.timeout(PATIENCE_S):
+        while rig.disk(index).database_file() == before:  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+
+
 async def test_a_running_replica_that_is_sent_a_damaged_database_does_not_vouch_for_it(
     tmp_path: Path,
 ) -> None:
@@ -134,7 +144,13 @@ async def test_a_running_replica_that_is_sent_a_damaged_database_does_not_vouch_
         rot(rig, leader)
         await rig.cut()
         await logged(rig, lagging, "wait_for_operator")
-        assert await read(rig, sound) == VALUE
+        found = await asyncio.gather(*(read(rig, i) for i in EVERYONE), return_exceptions=True)
+        assert all(isinstance(each, Unavailable) for each in found)
+        rig.ledger.kill(leader)  # as the runbook says
+        write_off(rig.ledger.replicas[sound], leader)
+        write_off(rig.ledger.replicas[lagging], leader)
+        await rig.ledger.serving(sound, lagging)
+        assert await read(rig, sound) == await read(rig, lagging) == VALUE
 
 
 @pytest.mark.parametrize("disk", ["kept", "wiped", "rewound"])
@@ -144,10 +160,10 @@ async def test_a_replica_returns_beside_a_sound_copy(tmp_path: Path, disk: str) 
         await save(rig)
         for index in EVERYONE:
             rig.back_up(index)
-        lagging, leader, third = await leave_one_behind(rig)
+        lagging, _, third = await leave_one_behind(rig)
         rig.ledger.kill(third)
         await rig.cut()
-        await rig.ledger.serving(lagging, leader)
+        await logged(rig, lagging, "DatabaseReplaced")
         if disk != "kept":
             (rig.wipe if disk == "wiped" else rig.rewind)(third)
         rig.ledger.start(third)
@@ -185,25 +201,123 @@ async def test_sound_databases_match_when_history_ends_at_a_compacted_delete(
         assert not any("Database" in log.read_text() for log in logs)
 
 
-async def fall_out_of_step(rig: Rig, index: int) -> None:
-    """A write compares the old value, so it applies everywhere but where that has rotted."""
+def assert_only_one_gave_way(rig: Rig, index: int) -> None:
+    logs = [Path(each.folder, "log").read_text() for each in rig.ledger.replicas]
+    assert ["DatabaseDamaged" in log for log in logs] == [each == index for each in EVERYONE]
+
+
+async def fall_out_of_step(rig: Rig, index: int, away: int | None = None) -> None:
+    """A write compares the old value, so it applies everywhere but where that has rotted.
+
+    With one replica away, no vote can stop the damaged one.
+    """
     await save(rig)
-    async with only(rig, index) as rotten, only(rig, (index + 1) % 3) as sound:
-        entry = await sound.get("key")
+    (sound,) = sorted(set(EVERYONE) - {index, away})[:1]
+    async with only(rig, sound) as store:
+        entry = await store.get("key")
         assert entry
-        with contextlib.suppress(Unavailable):  # It may have noticed already.
-            while await rotten.revision() == await sound.revision():
-                await sound.put("other", b"")  # etcd may still have the sound value in memory.
+        if away is not None:
+            await rig.cut(away)
+            await rig.ledger.serving(index, sound)
+        await spoil(rig, index)
+        with contextlib.suppress(Unavailable):
+            await store.commit(Change({}, {"next": b""}, {"key": entry.stored}))
+
+
+async def spoil(rig: Rig, index: int) -> None:
+    """Until etcd itself has the damaged value: it may hold the sound one in memory for a time."""
+    with rig.disk(index).short_socket_path() as path:
+        async with grpc.aio.insecure_channel(f"unix:{path}") as etcd, asyncio.timeout(PATIENCE_S):
+            request = rpc.RangeRequest(key=b"key", serializable=True)
+            while VALUE in (await rpc.KVStub(etcd).Range(request)).kvs[0].value:
+                async with only(rig, index) as store:
+                    await store.put("other", b"")
                 await asyncio.sleep(0.3)
                 rot(rig, index)
-                assert await sound.commit(Change({}, {"next": b""}, {"key": entry.stored}))
 
 
 async def test_a_replica_that_makes_something_else_of_the_log_stops_at_once(tmp_path: Path) -> None:
-    """Until it does, it confirms writes that the others do not apply."""
+    """No client uses it. It learns of its damage as a witness."""
     async with rigged(tmp_path) as rig:
         await fall_out_of_step(rig, A)
         await logged(rig, A, "DatabaseDamaged")
         await assert_all_sound(rig)
-        logs = [Path(rig.ledger.replicas[index].folder, "log") for index in (B, C)]
-        assert not any("DatabaseDamaged" in log.read_text() for log in logs)
+        assert_only_one_gave_way(rig, A)
+
+
+async def test_no_kind_of_reply_rests_on_a_damaged_database(tmp_path: Path) -> None:
+    """Only the sound replicas have `next`, and the third is away, so nobody can be outvoted."""
+
+    async def attempt(call: Callable[[Store], Awaitable[object]], index: int) -> object:
+        async with only(rig, index) as store:
+            with contextlib.suppress(Unavailable):
+                return await call(store)
+        return "unavailable"
+
+    calls: list[Callable[[Store], Awaitable[object]]] = [
+        lambda store: store.get("key"),
+        lambda store: store.get("next"),
+        lambda store: store.list("ke"),
+        lambda store: store.list("ne"),
+        lambda store: store.commit(Change({"next": ABSENT}, {"if absent": b""})),
+        lambda store: store.commit(Change({"next": ABSENT}, {"other": None})),
+        lambda store: store.commit(Change({"next": ABSENT}, {})),
+    ]
+    async with rigged(tmp_path) as rig:
+        await fall_out_of_step(rig, A, away=C)
+        found = await asyncio.gather(*(attempt(call, i) for call in calls for i in (A, B)))
+        assert set(map(str, found)) == {"unavailable"}
+        assert await attempt(lambda store: store.put("unharmed", b""), A) is None
+        await rig.cut()
+        await rig.ledger.serving(C)
+        assert await read(rig, B) == VALUE
+        await logged(rig, A, "DatabaseDamaged")
+        await assert_all_sound(rig)
+        assert_only_one_gave_way(rig, A)
+        assert await attempt(calls[1], A)
+        assert await attempt(lambda store: store.get("if absent"), A) is None
+
+
+async def test_a_copy_is_no_witness_for_its_original(tmp_path: Path) -> None:
+    """The supervisor of the copy is kept from noticing, so the gate alone must refuse."""
+    patch = "from blindpair.ledger.replica import supervisor\nsupervisor._PROBE_EVERY_S = 600\n"
+    program = OFTEN_SNAPSHOTS.replace("asyncio.run(", patch + "asyncio.run(")
+    async with rigged(tmp_path, program) as rig:
+        await save(rig)
+        lagging, leader, sound = await leave_one_behind(rig)
+        await spoil(rig, leader)
+        rig.ledger.kill(sound)
+        await heal_until_sent_a_database(rig, lagging)
+        found = await asyncio.gather(read(rig, lagging), read(rig, leader), return_exceptions=True)
+        assert all(isinstance(each, Unavailable) for each in found)
+        rig.ledger.kill(lagging, leader)
+        log = rig.disk(lagging).log()
+        assert log
+        assert rig.disk(lagging).is_replaced(log)
+        assert not rig.disk(leader).is_replaced(rig.disk(leader).log())  # type: ignore[arg-type]
+
+
+async def test_a_database_that_rots_after_it_was_compared_is_not_copied(tmp_path: Path) -> None:
+    patch = """
+from blindpair.ledger.replica import supervisor
+join = supervisor.Supervisor._join
+async def join_when_told(self):
+    print("compared", file=sys.stderr, flush=True)
+    while not self._disk.root.with_name("go").exists():
+        await asyncio.sleep(0.1)
+    await join(self)
+supervisor.Supervisor._join = join_when_told
+"""
+    program = OFTEN_SNAPSHOTS.replace("asyncio.run(", patch + "asyncio.run(")
+    async with rigged(tmp_path, program) as rig:
+        await save(rig)
+        joiner, leader, _ = await leave_one_behind(rig)
+        rig.ledger.kill(joiner)
+        await rig.cut()
+        rig.ledger.start(joiner)
+        await logged(rig, joiner, "compared")
+        await spoil(rig, leader)
+        rig.disk(joiner).root.with_name("go").touch()
+        await logged(rig, joiner, "wait_for_operator")
+        said = rig.disk(joiner).root.with_name("log").read_text()
+        assert "Serving" not in said.partition("compared")[2]

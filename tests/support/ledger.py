@@ -49,10 +49,12 @@ settings = msgspec.json.decode(open(sys.argv[1]).read(), type=node.Settings)
 """
 SUPERVISED = _PROLOGUE + "asyncio.run(node.run(settings))"
 PLAIN_ETCD = f"""{_PROLOGUE}
-from blindpair.ledger.replica import etcd, gate
+from blindpair.ledger.replica import comparison, etcd, gate, supervisor
 etcd.Etcd(settings, etcd.Disk(settings.folder)).found()
 async def serve():
-    async with gate.guarding(settings):
+    standing = comparison.Standing(lambda: None)
+    standing.is_open = True
+    async with gate.guarding(settings, standing, supervisor.Peers(settings).witnesses):
         await asyncio.Future()
 asyncio.run(serve())
 """

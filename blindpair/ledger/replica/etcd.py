@@ -25,7 +25,7 @@ PEER_SOCKETS = ("peers:0", "peers:1")  # behind each of our peer addresses
 
 # These two are inside etcd's folder, so that they go wherever its data goes.
 _LEDGER_NOTE = "etcd/ledger"
-_DATABASE_NOTE = "etcd/pinned-database"
+_DATABASE_NOTE = "etcd/own-since"
 
 _TOOLS = Path(__file__).parents[3] / ".tools"  # where `make install` puts one
 # Earlier releases of 3.5 can corrupt data when killed, and 3.6 lays out its disk differently.
@@ -105,7 +105,7 @@ class Disk:
             os.close(descriptor)
 
     def log(self) -> Log | None:
-        if self._is_foreign() or self.has_replaced_database():
+        if self._is_foreign():
             return None
         segments = sorted(self.data.glob("member/wal/*.wal"))
         snapshots = list(self.data.glob("member/snap/*.snap"))
@@ -135,21 +135,23 @@ class Disk:
     def _ledger(self) -> str:
         return hashlib.sha256(self._authority.read_bytes()).hexdigest()
 
-    def pin_database(self, file: str) -> None:
-        """Until `unpin_database`, our data counts as lost if the database is any other file."""
-        self._write_note(_DATABASE_NOTE, file)
+    def pin_database(self, index: int) -> None:
+        """Until `unpin_database`, a database that we are sent after that entry is not our own."""
+        self._write_note(_DATABASE_NOTE, str(index))
 
     def unpin_database(self) -> None:
         if self._note(_DATABASE_NOTE):
             self._write_note(_DATABASE_NOTE, "")
 
-    def has_replaced_database(self) -> bool:
-        return self._note(_DATABASE_NOTE) not in ("", self.database_file())
+    def is_replaced(self, log: Log) -> bool:
+        note = self._note(_DATABASE_NOTE)
+        return note.isdecimal() and log.copied_at > int(note)
 
-    def database_file(self) -> str:
-        """It changes when we are so far behind that the leader sends us its own database. If that
-        is damaged, ours is no second opinion."""
-        return str(self._database.stat().st_ino) if self._database.exists() else "none"
+    def database_file(self) -> int | None:
+        """It changes when the leader sends us its database."""
+        with contextlib.suppress(FileNotFoundError):
+            return self._database.stat().st_ino
+        return None
 
     def set_aside(self) -> None:
         """The last data that we gave up stays for an operator to look at."""

@@ -7,7 +7,7 @@ watch, snapshot, lease or page of metrics to tell one role what another is doing
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -24,14 +24,17 @@ from blindpair.ledger.connection import (
     HASH_TIMEOUT_S,
     MAX_REQUEST_BYTES,
     REDIAL_OPTIONS,
+    Replica,
     call_once,
     empty_batch,
 )
 from blindpair.ledger.credentials import Credentials, Holder, holder_of, name_of
 from blindpair.ledger.membership import Membership, decode_proof
+from blindpair.ledger.replica.comparison import Standing
 from blindpair.ledger.replica.etcd import Disk, quota_bytes
 from blindpair.ledger.replica.peer_gate import guarding_peers
 from blindpair.ledger.replica.settings import Settings
+from blindpair.ledger.replica.witness import Witnesses, decode_question
 from blindpair.ledger.rights import Caller
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
@@ -81,11 +84,12 @@ _SERVICES = {
 
 @contextlib.asynccontextmanager
 async def guarding(
-    settings: Settings, is_open: Callable[[], bool] = lambda: True
+    settings: Settings, standing: Standing, others: Callable[[], Sequence[Replica]]
 ) -> AsyncIterator[Membership]:
     """Serve the replica's client and peer addresses. Calls fail while etcd is stopped.
 
-    So do those that read or write, until `is_open` says that its database is sound.
+    So do those that read or write, until its database is known to be sound, or for want of a
+    witness among the `others`.
     """
     credentials, membership = Credentials(settings.folder), Membership(Path(settings.folder))
     identity = credentials.key.read_bytes(), credentials.certificate.read_bytes()
@@ -93,10 +97,9 @@ async def guarding(
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)
     with Disk(settings.folder).short_socket_path() as path:
         async with grpc.aio.insecure_channel(f"unix:{path}", REDIAL_OPTIONS) as etcd:
-            gate, server = (
-                _Gate(etcd, membership, is_open),
-                grpc.aio.server(options=_SERVER_OPTIONS),
-            )
+            witnesses = Witnesses(etcd, others, standing.outvote)
+            gate = _Gate(etcd, membership, standing, witnesses)
+            server = grpc.aio.server(options=_SERVER_OPTIONS)
             server.add_generic_rpc_handlers(gate.handlers())
             server.add_secure_port(settings.listen.client, tls)
             await server.start()
@@ -105,11 +108,15 @@ async def guarding(
                     yield membership
             finally:
                 await server.stop(None)
+                witnesses.close()
 
 
 class _Gate:
-    def __init__(self, etcd: Any, membership: Membership, is_open: Callable[[], bool]) -> None:
-        self._etcd, self._membership, self._is_open = etcd, membership, is_open
+    def __init__(
+        self, etcd: Any, membership: Membership, standing: Standing, witnesses: Witnesses
+    ) -> None:
+        self._etcd, self._membership = etcd, membership
+        self._standing, self._witnesses = standing, witnesses
         self._fullness = 0.0
         self._quiet_until_s: dict[Holder, float] = {}
 
@@ -124,7 +131,10 @@ class _Gate:
             }
             for service, calls in _SERVICES.items()
         }
-        services[GATE_SERVICE] = {"Amend": grpc.unary_unary_rpc_method_handler(self._amend)}
+        services[GATE_SERVICE] = {
+            "Amend": grpc.unary_unary_rpc_method_handler(self._amend),
+            "Testify": grpc.unary_unary_rpc_method_handler(self._testify),
+        }
         return [grpc.method_handlers_generic_handler(*each) for each in services.items()]
 
     async def keep_current(self) -> None:
@@ -145,6 +155,21 @@ class _Gate:
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
         return encode(self._membership.versions)
 
+    async def _testify(self, request: bytes, context: Any) -> Any:
+        """Only a replica may ask: the answer would confirm a guess about any key."""
+        (certificate,) = context.auth_context()["x509_pem_cert"]
+        holder = holder_of(certificate)
+        try:
+            if holder.role != "ledger" or not self._membership.admits(holder):
+                raise PeerFault("only a replica may call a witness")
+            with self._while_sound(needs_data=True):
+                return await self._witnesses.testify(decode_question(request))
+        except PeerFault as fault:
+            self._note_refusal(holder, str(fault))
+            await context.abort(grpc.StatusCode.PERMISSION_DENIED)
+        except Unavailable:
+            await context.abort(grpc.StatusCode.UNAVAILABLE)
+
     async def _pass_on(self, upstream: Any, call: _Call, request: Any, context: Any) -> Any:
         # etcd is sent what we checked, encoded afresh: it might read the caller's bytes otherwise.
         request.DiscardUnknownFields()
@@ -157,12 +182,31 @@ class _Gate:
         except PeerFault as fault:
             self._note_refusal(holder, str(fault))
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
-        if not self._is_open() and _touches_data(request):
-            await context.abort(grpc.StatusCode.UNAVAILABLE)
         try:
-            return await call_once(upstream, request.SerializeToString(), call.timeout_s)
+            return await self._answer(upstream, request, call.timeout_s)
         except Unavailable:
             await context.abort(grpc.StatusCode.UNAVAILABLE)
+
+    async def _answer(self, upstream: Any, request: Any, timeout_s: float) -> bytes:
+        needs_data = _touches_data(request)
+
+        async def send(message: Any) -> bytes:
+            with self._while_sound(needs_data=needs_data):
+                return bytes(await call_once(upstream, message.SerializeToString(), timeout_s))
+
+        if not needs_data:
+            return await send(request)
+        if isinstance(request, rpc.RangeRequest):
+            return await self._witnesses.confirm_listing(request, send)
+        return await self._witnesses.confirm_batch(request, send)
+
+    @contextlib.contextmanager
+    def _while_sound(self, *, needs_data: bool) -> Iterator[None]:
+        if needs_data and not self._standing.is_open:
+            raise Unavailable("no other replica has matched our database")
+        yield
+        if self._standing.is_replaced:  # Last, since that can happen during the call.
+            raise Unavailable("our database is the leader's")
 
     def _note_refusal(self, holder: Holder, reason: str) -> None:
         if time.monotonic() >= self._quiet_until_s.get(holder, 0):

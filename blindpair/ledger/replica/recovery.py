@@ -12,6 +12,7 @@ a newer plan without it. journal/ledger-supervisor.md argues why the plan loses 
 
 A database can be damaged under a sound log. So a replica that starts from its own disk answers no
 client until another's database matches it, and none gives up its data while the other two differ.
+One that the leader sends a database to stops, and joins afresh, which has the other two compared.
 """
 
 import enum
@@ -44,7 +45,6 @@ class Report(Message):
     running: bool = False
     has_caught_up: bool = False  # so that its database can be compared
     is_arbiter: bool = False  # It runs to tell which of the other two databases is damaged.
-    is_copy: bool = False  # Its database is the leader's, and no third has vouched for that yet.
 
     @property
     def asking(self) -> bool:

@@ -18,7 +18,7 @@ from blindpair.ledger.connection import Replica, call_once
 from blindpair.ledger.credentials import REPLICA_NAME, Credentials
 from blindpair.ledger.membership import Membership
 from blindpair.ledger.replica import recovery
-from blindpair.ledger.replica.comparison import are_in_step, fingerprints
+from blindpair.ledger.replica.comparison import Standing, fingerprints
 from blindpair.ledger.replica.etcd import Disk, Etcd
 from blindpair.ledger.replica.peer_gate import caller_of
 from blindpair.ledger.replica.recovery import Past, Report, Reports, Step
@@ -60,6 +60,10 @@ class DatabaseDamaged(Event):
     """The other two agree against ours, so we copy theirs."""
 
 
+class DatabaseReplaced(Event):
+    """We fell so far behind that the leader sent us its own, so we join afresh."""
+
+
 class DiskFailed(Event):
     error_number: int
 
@@ -90,6 +94,9 @@ class Peers:
         }
         # The others commit only if both are there, so either will do to speak for them.
         self.sponsor = self.replicas[min(self.replicas)]
+
+    def witnesses(self) -> list[Replica]:
+        return list(self.replicas.values())
 
     async def close(self) -> None:
         for replica in self.replicas.values():
@@ -167,25 +174,20 @@ class Peers:
 
 
 class Supervisor:
-    """`is_open` tells the gate whether clients may use our etcd."""
+    """`standing` tells the gate whether clients may use our etcd."""
 
-    def __init__(
-        self, settings: Settings, peers: Peers, own: Replica, is_open: asyncio.Event
-    ) -> None:
-        self._settings, self._peers, self._own, self._is_open = settings, peers, own, is_open
+    def __init__(self, settings: Settings, peers: Peers, own: Replica) -> None:
+        self._settings, self._peers, self._own = settings, peers, own
         self._disk = Disk(settings.folder)
+        self.standing = Standing(self._disk.database_file)
         self._etcd = Etcd(settings, self._disk)
         self._will_not_start = False
         self._patience_s = _PLAN_PATIENCE_S
         self._comparison: _Comparison | None = None
-        self._database = ""  # the file that was last found to be sound
         self._checked_with: dict[int, bytes] = {}  # the others' tickets
         self._checked_at_s = 0.0
         self._logged: Step | None = None
         self.report: Report | None = None
-
-    def current_report(self) -> Report | None:
-        return self.report and replace(self.report, is_copy=self._is_copy())
 
     async def run(self) -> None:
         while True:
@@ -199,8 +201,8 @@ class Supervisor:
                 log(DiskFailed(error.errno or 0))
                 pause_s = _DISK_PAUSE_S
             finally:
-                self._is_open.clear()
                 self._etcd.stop()
+                self.standing.reset()
             await asyncio.sleep(pause_s)
 
     async def _draw_ticket(self) -> None:
@@ -208,9 +210,13 @@ class Supervisor:
         disk = self._disk
         is_ruined = self._will_not_start and not disk.has_whole_database()
         found = None if is_ruined else await asyncio.to_thread(disk.log)
+        past = disk.past
+        if found and disk.is_replaced(found):
+            # The other two had gone far beyond our log, and it has been a witness to nothing since.
+            found, past = None, Past.HANDED_OVER
         log(Stopped(*(found.reach if found else (0, 0))))
         will_not_start = self._will_not_start or not disk.has_room()
-        self.report = Report(os.urandom(32), found, disk.past, will_not_start, disk.written_off)
+        self.report = Report(os.urandom(32), found, past, will_not_start, disk.written_off)
 
     async def _use_ticket(self) -> None:
         starts: dict[Step, Callable[[], Awaitable[None]]] = {
@@ -287,23 +293,19 @@ class Supervisor:
 
     async def _join_or_arbitrate(self) -> None:
         """We would copy whichever of the others leads, so first we see that both are sound."""
-        reports = await self._reports()
-        others = _caught_up(self._settings.index, reports)
+        others = _caught_up(self._settings.index, await self._reports())
         if len(others) < len(self._peers.replicas):
             return
         if not (comparison := self._comparison_of(others)):
-            found = await fingerprints(self._peers.replicas)
-            expires_at_s = time.monotonic() + _COMPARISON_LIFETIME_S
-            comparison = _Comparison(others, len(set(found.values())) == 1, expires_at_s)
-            self._comparison = comparison
-            if comparison.are_equal and not _are_two_opinions(others, reports):
-                await self._arbitrate()  # If our disk cannot do that, we join at our next ticket.
-                return
-        if comparison.are_equal:
-            await self._join()
-        else:
+            comparison = await self._compare(others)
+        await (self._join() if comparison.are_equal else self._arbitrate())
+
+    async def _compare(self, others: dict[int, bytes]) -> _Comparison:
+        are_equal = len(set((await fingerprints(self._peers.replicas)).values())) == 1
+        if not are_equal:
             log(DatabasesDiffer(tuple(others)))
-            await self._arbitrate()
+        self._comparison = _Comparison(others, are_equal, time.monotonic() + _COMPARISON_LIFETIME_S)
+        return self._comparison
 
     def _comparison_of(self, tickets: dict[int, bytes]) -> _Comparison | None:
         """Hashing holds the others up, so a replica that keeps failing does not keep asking."""
@@ -322,7 +324,7 @@ class Supervisor:
         """
         assert self.report
         if (found := self.report.log) and found.member in found.voters:
-            self._disk.pin_database(self._disk.database_file())
+            self._pin_database(found.index)
             self._amend(is_arbiter=True)
             self._etcd.resume()
             await self._watch()
@@ -332,60 +334,70 @@ class Supervisor:
         added, port = await self._peers.replace_member(self._disk.peer_port)
         self._disk.set_aside()
         self._disk.peer_port = port
-        fresh_revision = await self._peers.sponsor.commit_nothing()
+        await self._peers.sponsor.commit_nothing()
+        fresh_index = (await self._peers.sponsor.status()).raftAppliedIndex
         self._etcd.enter([member.peerURLs[0] for member in added.members])
         deadline = time.monotonic() + _CATCH_UP_PATIENCE_S
+        is_checked = False
 
         async def seek_promotion() -> None:
+            """The one that we copied may have been damaged since it was compared."""
+            nonlocal is_checked
             if time.monotonic() > deadline:
                 self._etcd.stop()
-            elif (await self._own.status()).header.revision >= fresh_revision:
+            elif is_checked:
                 await self._peers.promote(added.member.ID)
+            elif (index := (await self._own.status()).raftAppliedIndex) >= fresh_index:
+                self._pin_database(index)
+                others = _caught_up(self._settings.index, await self._reports())
+                if not (is_checked := (await self._compare(others)).are_equal):
+                    self._etcd.stop()
 
         await self._watch(seek_promotion)
 
     async def _watch(self, seek_promotion: Callable[[], Awaitable[None]] | None = None) -> None:
         """Returns when etcd has exited or should be stopped."""
-        has_committed, last_commit = False, time.monotonic()
+        has_committed, last_commit, standing = False, time.monotonic(), self.standing
         self._checked_with, self._checked_at_s, look_at_s = {}, time.monotonic(), 0.0
-        while self._etcd.alive:
+        while self._etcd.alive and not standing.is_outvoted and not standing.is_replaced:
             if seek_promotion and not has_committed:
                 with contextlib.suppress(Unavailable):
                     await seek_promotion()
             if await _commits(self._own):
                 if not has_committed:
-                    self._note_first_commit(is_copy=seek_promotion is not None)
-                if not self._is_open.is_set() or time.monotonic() > look_at_s:
+                    await self._note_first_commit(is_checked=seek_promotion is not None)
+                if not standing.is_open or time.monotonic() > look_at_s:
                     with contextlib.suppress(Unavailable):
                         await self._check_database()
                     look_at_s = time.monotonic() + _LOOK_FOR_ARBITER_EVERY_S
                 has_committed, last_commit = True, time.monotonic()
             elif time.monotonic() > last_commit + _ELECTION_PATIENCE_S and await self._is_needed():
                 break
-            await asyncio.sleep(_PROBE_EVERY_S if self._is_open.is_set() else _POLL_S)
+            await asyncio.sleep(_PROBE_EVERY_S if standing.is_open else _POLL_S)
+        if standing.is_outvoted:
+            log(DatabaseDamaged())
+        elif standing.is_replaced:
+            log(DatabaseReplaced())
 
-    def _note_first_commit(self, *, is_copy: bool) -> None:
-        if self._disk.has_replaced_database():
-            raise Unavailable("we were too far behind to have an opinion of our own")
+    async def _note_first_commit(self, *, is_checked: bool) -> None:
+        if not self.standing.is_pinned:
+            self._pin_database((await self._own.status()).raftIndex)
         self._disk.past = Past.UNKNOWN
         self._disk.written_off = None  # An operator's consent is good for one recovery.
         self._will_not_start, self._patience_s = False, _PLAN_PATIENCE_S
         self._amend(has_caught_up=True)
-        if is_copy:  # of two databases that we have just compared
+        if is_checked:
             self._open()
 
+    def _pin_database(self, index: int) -> None:
+        self._disk.pin_database(index)
+        self.standing.pin()
+
     async def _check_database(self) -> None:
-        """Opens if another replica agrees with us, and stops etcd if two agree against us."""
+        """Opens if another replica agrees with us, and gives way if two agree against us."""
         me, reports = self._settings.index, await self._reports()
         others = _caught_up(me, reports)
-        if self._is_copy():
-            await self._check_copy(others)
-            return
-        can_be_outvoted = _are_two_opinions(others, reports)
-        if self._is_open.is_set() and can_be_outvoted and await self._is_out_of_step():
-            self._give_way()
-            return
-        is_in_doubt = not self._is_open.is_set() or any(reports[i].is_arbiter for i in others)
+        is_in_doubt = not self.standing.is_open or any(reports[i].is_arbiter for i in others)
         is_due = time.monotonic() > self._checked_at_s + _CHECK_EVERY_S
         if not others or not (is_due or (is_in_doubt and others != self._checked_with)):
             return
@@ -394,45 +406,14 @@ class Supervisor:
         ours, theirs = found.pop(me), list(found.values())
         if ours in theirs:
             self._open()
-        elif can_be_outvoted and len(set(theirs)) == 1:
-            self._give_way()
+        elif len(theirs) > len(set(theirs)):
+            self.standing.outvote()
         else:
             log(DatabasesDiffer((me, *others)))
 
-    def _is_copy(self) -> bool:
-        return self._is_open.is_set() and self._database != self._disk.database_file()
-
-    async def _is_out_of_step(self) -> bool:
-        """With both others. We would then confirm writes that they do not apply."""
-        for other in self._peers.replicas.values():
-            if await are_in_step(self._own, other):
-                return False
-        return True
-
-    def _give_way(self) -> None:
-        log(DatabaseDamaged())
-        self._is_open.clear()
-        self._etcd.stop()
-
-    async def _check_copy(self, others: dict[int, bytes]) -> None:
-        """We fell so far behind that the leader sent us its database. Were that damaged, it would
-        now have two votes against the only sound one."""
-        if len(others) < len(self._peers.replicas):
-            return
-        replicas = self._peers.replicas
-        is_level = await are_in_step(*replicas.values())
-        if is_level and len(set((await fingerprints(replicas)).values())) == 1:
-            self._database = self._disk.database_file()
-        else:
-            log(DatabasesDiffer(tuple(others)))
-            self._disk.pin_database(self._database)
-            self._etcd.stop()
-
     def _open(self) -> None:
-        if not self._is_open.is_set():
-            self._database = self._disk.database_file()
-            self._disk.unpin_database()
-            self._is_open.set()
+        if not self.standing.is_open:
+            self.standing.is_open = True
             log(Serving())
 
     async def _is_needed(self) -> bool:
@@ -454,10 +435,6 @@ class Supervisor:
 def _caught_up(me: int, reports: Reports) -> dict[int, bytes]:
     """The tickets of the other replicas whose databases can be compared."""
     return {i: each.ticket for i, each in reports.items() if i != me and each.has_caught_up}
-
-
-def _are_two_opinions(others: dict[int, bytes], reports: Reports) -> bool:
-    return sum(not reports[index].is_copy for index in others) > 1
 
 
 async def _commits(replica: Replica) -> bool:

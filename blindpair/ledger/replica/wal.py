@@ -37,6 +37,7 @@ class Log(Message):
     # As of the last entry that this member knows to be committed.
     voters: _Members
     learners: _Members
+    copied_at: int = 0  # the last index as of which a leader sent it a whole database
 
     @property
     def reach(self) -> tuple[int, int]:
@@ -71,6 +72,7 @@ class _Replay:
     last: tuple[int, int] = (0, 0)
     first_index: int = 1  # of the entries that follow one another up to the last
     committed: int = 0
+    copied_at: int = 0
     snapshots: set[tuple[int, int]] = field(default_factory=set)
     changes: list[tuple[int, int, int]] = field(default_factory=list)  # index, kind, member
 
@@ -81,6 +83,8 @@ class _Replay:
             self.committed = record.number(3)
         elif kind == _SNAPSHOT:
             self.snapshots.add((record.number(2), record.number(1)))
+            if record.number(1) > self.committed:  # Its own are of what it has applied.
+                self.copied_at = record.number(1)
         elif kind == _METADATA:
             self.member = record.number(1)
 
@@ -110,7 +114,8 @@ class _Replay:
         voters = frozenset(member for member, role in roles.items() if role == _ADD_VOTER)
         learners = frozenset(member for member, role in roles.items() if role == _ADD_LEARNER)
         reach = max(self.last, snapshot.reach)
-        return Log(self.member, *reach, voters, learners) if self.member and voters else None
+        found = Log(self.member, *reach, voters, learners, self.copied_at)
+        return found if self.member and voters else None
 
 
 def _records(segments: Iterable[bytes]) -> Iterator[tuple[int, bytes]]:

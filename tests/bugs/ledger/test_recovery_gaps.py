@@ -17,7 +17,7 @@ from blindpair.ledger.credentials import Authority, Credentials
 from blindpair.ledger.founding import start_afresh, write_off
 from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.recovery import Step
-from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.store import ABSENT, Change, Store, StoreSettings
 from tests.ledger import test_comparison
 from tests.ledger.test_recovery import disk, steps
 from tests.support.known_bugs import known_bug
@@ -128,41 +128,30 @@ async def test_one_flipped_bit_in_one_database_loses_no_charge(tmp_path: Path) -
                 assert await store.get("charge")
 
 
-@known_bug("L11", "a damaged value was served")
 async def test_a_database_that_rots_while_it_runs_is_not_answered_from(tmp_path: Path) -> None:
-    """It is found within an hour, or at any replica's restart."""
     async with rigged(tmp_path) as rig:
         await test_comparison.save(rig)
-        test_comparison.rot(rig, A)
+        await test_comparison.spoil(rig, A)
         with contextlib.suppress(Unavailable):
             value = await test_comparison.read(rig, A)
             assert value == test_comparison.VALUE, "a damaged value was served"
 
 
-@known_bug("N-ledger-1", "a confirmed write is on one replica", is_race=True)
 async def test_a_database_that_rots_while_it_runs_confirms_no_write_alone(tmp_path: Path) -> None:
-    """Its versions are no longer the others'. It is shut within seconds, but not at once."""
+    """Its keys are no longer the others'. With the third replica away, nothing stops it."""
     async with rigged(tmp_path) as rig:
-        await test_comparison.fall_out_of_step(rig, A)
+        await test_comparison.fall_out_of_step(rig, A, away=C)
+        is_confirmed = False
         async with test_comparison.only(rig, A) as store:
-            try:
-                await store.put("key", b"first")
-                entry = await store.get("key")
-                assert entry
-                assert await store.compare_and_set("key", entry.version, b"confirmed")
-            except Unavailable:
-                return
-        value = await test_comparison.read(rig, B)
-        assert value == b"confirmed", "a confirmed write is on one replica"
+            with contextlib.suppress(Unavailable):
+                is_confirmed = await store.commit(Change({"next": ABSENT}, {"key": b"confirmed"}))
+        await rig.cut()
+        await rig.ledger.serving(C)
+        assert await test_comparison.read(rig, B) == test_comparison.VALUE
+        assert not is_confirmed, "a confirmed write is on one replica"
 
 
-@pytest.mark.parametrize(
-    "restarted",
-    [
-        "the third",
-        pytest.param("all", marks=known_bug("L11", "the sound database was given up")),
-    ],
-)
+@pytest.mark.parametrize("restarted", ["the third", "all"])
 async def test_a_damaged_database_that_is_sent_while_the_third_is_away_is_not_copied_again(
     tmp_path: Path, restarted: str
 ) -> None:
@@ -171,8 +160,7 @@ async def test_a_damaged_database_that_is_sent_while_the_third_is_away_is_not_co
         lagging, leader, sound = await test_comparison.leave_one_behind(rig)
         test_comparison.rot(rig, leader)
         rig.ledger.send(signal.SIGSTOP, sound)
-        await rig.cut()
-        await rig.ledger.serving(lagging)
+        await test_comparison.heal_until_sent_a_database(rig, lagging)
         rig.ledger.kill(*(victims := EVERYONE if restarted == "all" else (sound,)))
         rig.ledger.start(*victims)
         logs = [Path(each.folder, "log") for each in rig.ledger.replicas]

@@ -1,0 +1,195 @@
+"""No reply leaves a replica until another replica's database says the same.
+
+etcd's log has checksums and its database has none. A damaged database gives wrong reads, and since
+a write compares what it replaces, it also applies writes that the others refuse, and the reverse.
+
+So the gate adds a receipt to each transaction that compares or writes: one more put, whichever way
+the comparison goes. The revision then counts entries of the log, and is the same on every replica
+whatever its database holds. All that a reply says is now a claim about some keys at some revision,
+which a second replica looks up in its own history. With one bad disk, one of the two is sound.
+"""
+
+import asyncio
+import contextlib
+import os
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
+from typing import Any, TypeVar
+
+from aetcd import rpc
+from google.protobuf.message import DecodeError
+
+from blindpair.base.codec import Decoder, Message, encode
+from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.base.hashing import digest
+from blindpair.ledger import shapes
+from blindpair.ledger.connection import CALL_TIMEOUT_S, Replica, call_once
+
+T = TypeVar("T")
+
+_RECEIPTS = b"\xff"  # No call may name a key that is not ASCII.
+_NONCE_BYTES = 8
+_READS_AT_ONCE = 2000  # etcd takes no longer transaction
+_FIRST_PAUSE_S = 0.001
+
+Send = Callable[[Any], Awaitable[bytes]]  # to our own etcd
+
+
+class Question(Message):
+    reads: bytes  # a transaction of reads, each at a revision of its own
+    claim: bytes | None  # the digest of what the asker has found, if it is about to rely on that
+
+
+decode_question: Decoder[Question] = Decoder(Question)
+
+
+class Witnesses:
+    """This replica as a witness, and the other two. Calls `outvoted` if both contradict it."""
+
+    def __init__(
+        self, etcd: Any, others: Callable[[], Sequence[Replica]], outvoted: Callable[[], None]
+    ) -> None:
+        self._history = rpc.KVStub(etcd).Txn
+        self._others, self._outvoted = others, outvoted
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._inquiry: asyncio.Task[None] | None = None
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+
+    async def confirm_batch(self, batch: Any, send: Send) -> bytes:
+        """The reply to a batch of a sound shape. `Unavailable` leaves its outcome unknown."""
+        receipts = _add_receipts(batch)
+        reply = rpc.TxnResponse.FromString(await send(batch))
+        await self._confirm(*_claims(batch, reply, receipts))
+        for index in receipts:
+            del reply.responses[index].response_txn.responses[-1]
+        return bytes(reply.SerializeToString())
+
+    async def confirm_listing(self, listing: Any, send: Send) -> bytes:
+        page = rpc.RangeResponse.FromString(reply := await send(listing))
+        if listing.revision <= 0:
+            listing.revision = page.header.revision
+        listing.serializable = True
+        await self._confirm([listing], [page])
+        return reply
+
+    async def testify(self, question: Question) -> bytes:
+        found = await self._look_up(question)
+        if question.claim not in (None, found):
+            self._doubt(question)
+        return found
+
+    async def _confirm(self, reads: Iterable[Any], pages: Iterable[Any]) -> None:
+        asked = rpc.TxnRequest(success=[rpc.RequestOp(request_range=each) for each in reads])
+        question = Question(asked.SerializeToString(), _digest(pages))
+        # The slower one is left to finish, since that is how it would learn of its own damage.
+        answers = [self._start(_ask(other, question)) for other in self._others()]
+        for answer in asyncio.as_completed(answers):
+            if (found := await answer) == question.claim:
+                return
+            if found is not None:
+                self._doubt(question)
+        raise Unavailable("no second replica confirms the reply")
+
+    def _doubt(self, question: Question) -> None:
+        if self._inquiry is None or self._inquiry.done():
+            self._inquiry = self._start(self._inquire(Question(question.reads, None)))
+
+    async def _inquire(self, question: Question) -> None:
+        """All three answer the same question, so no caller can have a sound one outvoted."""
+        with contextlib.suppress(Unavailable):
+            ours = await self._look_up(question)
+            theirs = await asyncio.gather(*(_ask(other, question) for other in self._others()))
+            if len(theirs) > 1 and len(set(theirs)) == 1 and theirs[0] not in (None, ours):
+                self._outvoted()
+
+    async def _look_up(self, question: Question) -> bytes:
+        reads, pages = _read_question(question), []
+        for start in range(0, len(reads), _READS_AT_ONCE):
+            reply = await self._when_applied(reads[start : start + _READS_AT_ONCE])
+            pages += [each.response_range for each in reply.responses]
+        return _digest(pages)
+
+    async def _when_applied(self, reads: Sequence[Any]) -> Any:
+        """etcd refuses a revision that it has not reached, and we may be a moment behind."""
+        request, pause_s = rpc.TxnRequest(success=reads), _FIRST_PAUSE_S
+        deadline = asyncio.get_running_loop().time() + CALL_TIMEOUT_S
+        while asyncio.get_running_loop().time() < deadline:
+            with contextlib.suppress(Unavailable):
+                return await call_once(self._history, request)
+            await asyncio.sleep(pause_s)
+            pause_s *= 1.5
+        raise Unavailable("this replica does not have that revision")
+
+    def _start(self, job: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        self._tasks.add(task := asyncio.create_task(job))
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+
+async def _ask(other: Replica, question: Question) -> bytes | None:
+    with contextlib.suppress(Unavailable):
+        return bytes(await call_once(other.testify, encode(question)))
+    return None
+
+
+def _read_question(question: Question) -> Sequence[Any]:
+    try:
+        asked = rpc.TxnRequest.FromString(question.reads)
+    except DecodeError:
+        raise PeerFault("a question is a transaction") from None
+    asked.DiscardUnknownFields()
+    for read in (each.request_range for each in asked.success):
+        shapes.check_listing(read)
+        if not read.serializable or read.revision <= 0:
+            raise PeerFault("a question only reads history")
+    return list(asked.success)
+
+
+def _add_receipts(batch: Any) -> set[int]:
+    """Returns the positions of the transactions that have one, as their last operation."""
+    nonce, marked = os.urandom(_NONCE_BYTES), set()
+    for index, part in enumerate(each.request_txn for each in batch.success):
+        if part.compare or not all(each.HasField("request_range") for each in part.success):
+            key = _RECEIPTS + b"%d" % len(marked)
+            part.success.add(request_put=rpc.PutRequest(key=key, value=nonce + b"held"))
+            part.failure.add(request_put=rpc.PutRequest(key=key, value=nonce + b"failed"))
+            marked.add(index)
+    return marked
+
+
+def _claims(batch: Any, reply: Any, receipts: set[int]) -> tuple[list[Any], list[Any]]:
+    """Reads of history, and the pages that they must give if the reply is true."""
+    after = reply.header.revision
+    before = after - 1 if receipts else after
+    reads, pages, written = [], [], set()
+    for index, (request, response) in enumerate(zip(batch.success, reply.responses, strict=True)):
+        part, outcome = request.request_txn, response.response_txn
+        operations = part.success if outcome.succeeded else part.failure
+        for operation, result in zip(operations, outcome.responses, strict=True):
+            if operation.HasField("request_range"):
+                key = operation.request_range.key
+                reads.append(_read(key, after if key in written else before))
+                pages.append(result.response_range)
+            else:
+                written.add(operation.request_put.key or operation.request_delete_range.key)
+        if index in receipts:
+            receipt = operations[-1].request_put
+            reads.append(_read(receipt.key, after))
+            pages.append(page := rpc.RangeResponse(count=1))
+            page.kvs.add(key=receipt.key, value=receipt.value, mod_revision=after)
+    return reads, pages
+
+
+def _read(key: bytes, revision: int) -> Any:
+    return rpc.RangeRequest(key=key, revision=revision, serializable=True)
+
+
+def _digest(pages: Iterable[Any]) -> bytes:
+    parts = []
+    for page in pages:
+        parts.append(b"%d %d %d" % (len(page.kvs), page.count, page.more))
+        for pair in page.kvs:
+            parts += (pair.key, pair.value, b"%d" % pair.mod_revision)
+    return digest("ledger history", *parts)
