@@ -21,7 +21,7 @@
 - One that starts from its own disk answers no client until another matches it.
 - None gives up its data to join two that differ. It starts from its own disk instead, as their arbiter. Its log may be old, but the other two have just committed without it, so each has every saved entry.
 - One that two others outvote stops, and copies theirs.
-- A database that the leader has sent is no second opinion, and a replica knows it by its new file. If the other two differ, it stays out, and operators decide.
+- A database that the leader has sent is no second opinion. If the other two differ, it stays out, and operators decide.
 - Running replicas compare every hour.
 
 Two replicas alone cannot tell which is right, so keeping a joiner's old data, as was first suggested, would only have left the repair to operators.
@@ -32,8 +32,26 @@ A checksum in each value would not show a key or a page that is missing.
 **Cost.** A replica applies no write while it hashes, so its clients move to another for that time. A recovery waits for the hashes: 26 s, with three million tokens on overloaded cores.
 If two differ while the third is empty or far behind, a ledger that has restarted stays shut until operators act, where it used to serve what might be wrong.
 
-**Still open.** A database that rots under a running etcd is answered from until the next comparison, and `test_a_database_that_rots_while_it_runs_is_not_answered_from` is an expected failure.
-It is no longer copied, unless the leader sends it to one replica while the third is away, and all then restart. To close that, every read would need the answers of two replicas.
+## Rot under a running etcd
+
+**How it showed.** After the fix above, such a database was still answered from until the next comparison, for up to an hour.
+And if the leader sent it to a replica that had fallen far behind, while the third was away, the two outvoted the only sound one.
+
+**An attempt that failed** let the copy serve, and only kept it from outvoting. It knew that it was a copy by its file, in memory, and forgot that when all three restarted.
+
+**Fix.** Every reply now needs [a second replica's word](bug-n-ledger-1-out-of-step.md), and a copy is no second replica.
+
+- One that is sent a database refuses every call from that moment, stops, and joins afresh. So there is one way to copy, and it compares the other two.
+- Its log shows that it was sent one, so a restart does not hide that. The other two had gone far beyond it, so its disk does not count as lost.
+- A joiner compares the other two again once it has its copy, and only then asks for a vote.
+
+**Tests.** `test_a_database_that_rots_while_it_runs_is_not_answered_from` and `test_a_damaged_database_that_is_sent_while_the_third_is_away_is_not_copied_again`, in `tests/bugs/ledger/test_recovery_gaps.py`.
+In `tests/ledger/test_comparison.py`, `test_a_copy_is_no_witness_for_its_original` and `test_a_database_that_rots_after_it_was_compared_is_not_copied`.
+
+**Cost.** A replica that has missed over 5,000 entries may copy the ledger twice, and needs both others for that. If one of them is away, the ledger waits for it or for a write-off, where it used to serve.
+Each join has the other two hash twice.
+
+**What is assumed.** One bad disk at a time. In a recovery, the helper may copy the furthest replica unchecked, but only if the third's disk is no better: empty, older still, full, or written off.
 
 ## The faults again
 
@@ -48,8 +66,5 @@ After the last change to the supervisor, no charge was lost or doubled, and no r
 
 **An independent review** found no schedule, on paper, in which an arbiter's old log loses a saved entry. It found that a database which rots while it runs also [confirms writes alone](bug-n-ledger-1-out-of-step.md).
 
-It also ran the copy that is made while the third replica is away. The third came back, found the other two equal, and gave up the only sound database.
-Now a replica reports that its database is a copy until a third has vouched for it. Such a copy outvotes nobody, and a replica that returns beside one first tries its own disk, as an arbiter.
-If all three restart before then, the copy is forgotten and the sound database is still given up, though it stays in `previous`.
-`test_a_damaged_database_that_is_sent_while_the_third_is_away_is_not_copied_again` has both cases, the second as an expected failure.
-After those changes, 12 rounds with one disk spoilt (4,180 charges) and 5 with full disks (2,826) lost and doubled none.
+It also ran the copy that is made while the third replica is away, which is told above.
+After the first attempt at that, 12 rounds with one disk spoilt (4,180 charges) and 5 with full disks (2,826) lost and doubled none.

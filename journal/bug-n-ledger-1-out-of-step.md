@@ -1,19 +1,33 @@
 # N-ledger-1: a replica whose database had rotted confirmed writes alone
 
-**Partly fixed.**
-
 **How it showed.** An independent review flipped one bit of a value under a running etcd. The next write to that key applied on the other two replicas only.
 From then on the damaged one gave other versions to new values, so a compare-and-set through it was confirmed, and applied nowhere else. The hourly comparison would then discard it.
 
-**Cause.** Since [L3](bug-l3-one-write-spoilt-the-ledger.md) a write compares the old value, so what a replica makes of the log depends on every byte of it. Before, only a damaged version could do that.
+**Cause.** A majority had the entry in its log, but one replica alone said what came of it. Since [L3](bug-l3-one-write-spoilt-the-ledger.md) a write compares the old value, so that depends on every byte of a database.
 
-**Fix.** Every 5 s a replica passes empty entries through itself and each of the others in turn. Among sound replicas the revisions never fall.
-One that is out of step with both stops, and copies them, unless one of them has only just been sent the other's database.
+**A first fix failed.** Every 5 s each replica compared its revision with the others'. What it confirmed before its next look was lost, and it could not look while another was away.
 
-**Test.** `test_a_replica_that_makes_something_else_of_the_log_stops_at_once`, in `tests/ledger/test_comparison.py`.
+**Fix.** No reply leaves a gate until a second replica's database says the same (`replica/witness.py`). With one bad disk, one of the two is sound.
 
-**Cost.** Three empty entries every 5 s for each replica.
+- The gate adds a *receipt* to each transaction that compares or writes: one more put, in both branches, which says which was taken.
+- So the revision counts entries of the log, whatever a database holds. Without that, a replica that had missed a write would have its stale read confirmed, by the other's history at its own lower revision.
+- The gate asks both others for the digest of what their history holds at that revision, for the receipts and for each key that was read. The first that matches will do.
+- After a mismatch, all three look the same keys up. One that both others contradict stops, and copies them. The look every 5 s is gone.
 
-**Still open.** What it confirms before its next look is lost, and it does not look while another replica is away. Under load, a difference of a few revisions can hide for several looks.
-`test_a_database_that_rots_while_it_runs_confirms_no_write_alone`, in `tests/bugs/ledger/test_recovery_gaps.py`, is an expected failure.
-To close that, every write would need the answers of two replicas. Without the comparison of values, L3 would be back, and needs no bad disk.
+The gates ask, and not their clients: a client may read only its own keys, and would have to be shown the receipts.
+
+**Tests.** `test_a_database_that_rots_while_it_runs_confirms_no_write_alone`, in `tests/bugs/ledger/test_recovery_gaps.py`, now keeps the third replica away, and so no longer depends on a race.
+`test_no_kind_of_reply_rests_on_a_damaged_database`, in `tests/ledger/test_comparison.py`, tries reads, listings, puts, deletes and bare comparisons.
+
+**Cost.** One run each of `blindpair bench ledger`'s load for 15 s, on loopback, on a machine that was busy with other work. The load's own process limited both rates.
+
+| | Before | After |
+|---|---|---|
+| Writes a second, flat out | 3,916 | 3,459 |
+| Processor time of all three replicas, for each write of that run | about 0.3 ms | about 0.6 ms |
+| Slowest batch, at 400 tokens a second | 1.1 s | 1.6 s |
+| One small write | 5.5 ms | 8.5 ms |
+
+- A call takes one more round trip between replicas.
+- While one replica is away, a batch that touches a damaged key fails on both others. And the ledger pauses while either of them hashes its database for the one that returns.
+- A comparison that fails now makes a revision. So any role that counts revisions can tell that two writers met, though not at which key.

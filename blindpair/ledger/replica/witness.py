@@ -149,7 +149,7 @@ def _read_question(question: Question) -> Sequence[Any]:
 
 def _add_receipts(batch: Any) -> set[int]:
     """Returns the positions of the transactions that have one, as their last operation."""
-    nonce, marked = os.urandom(_NONCE_BYTES), set()
+    nonce, marked = os.urandom(_NONCE_BYTES), set[int]()
     for index, part in enumerate(each.request_txn for each in batch.success):
         if part.compare or not all(each.HasField("request_range") for each in part.success):
             key = _RECEIPTS + b"%d" % len(marked)
