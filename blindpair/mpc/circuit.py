@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from blindpair.base.pauses import pause
 from blindpair.model.model import COOLING_STEPS, FRACTION_BITS, PIECE_BITS, LaterLayer, Layer, Model
 from blindpair.model.tokenizer import INPUT_TOKENS
 from blindpair.mpc.job import MAX_POSITIONS
@@ -97,7 +98,9 @@ class _Terms:
         columns = table.swapaxes(1, 2).reshape(-1, tops)
         is_negative = columns[np.arange(len(columns)), abs(columns).argmax(1)] < 0
         unsigned = np.where(is_negative[:, None], -columns, columns)
+        pause()
         distinct, numbers = _distinct_rows(unsigned)
+        pause()
         distinct = np.pad(distinct, ((0, -len(distinct) % 8), (0, 0)))  # to whole vectors
         self._columns = _words(distinct.T)
         within_input = (numbers.ravel() + len(distinct) * is_negative).reshape(inputs, outputs)

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from blindpair.base.pauses import pause
 from blindpair.mpc.kernel.plain import OPERATIONS
 from blindpair.mpc.kernel.script import AXES, Instruction, Operation, Region, Script, View, Words
 
@@ -325,6 +326,7 @@ class Recorder:
     def note(
         self, operation: Operation, *operands: Cells, parameters: tuple[int, ...] = ()
     ) -> None:
+        pause()
         self._noted.append(_Noted(self._stage, operation, operands, parameters))
 
     def script(self, openings: Sequence[slice] = ()) -> Script:
@@ -332,6 +334,7 @@ class Recorder:
         self._place_temporaries(noted)
         stages: list[list[Instruction]] = [[] for _ in range(self._stage + 1)]
         for stage, operation, operands, parameters in noted:
+            pause()
             stages[stage].append(Instruction(operation, tuple(map(_view, operands)), parameters))
         words = {region: self._words[region] for region in Region}
         return Script(tuple(map(tuple, stages)), tuple(openings), words)
@@ -345,6 +348,7 @@ class Recorder:
                     lives.setdefault(block, []).append(number)
         placed: list[_Block] = []
         for block, uses in lives.items():
+            pause()
             # Before its first write it holds what another temporary left there: some other secret.
             assert not block.size or noted[uses[0]].operands[0].block is block, "read, not written"
             if noted[uses[0]].stage != noted[uses[-1]].stage:

@@ -57,8 +57,8 @@ class Attendance:
         directory = self.directory
         if not (self.has_heard_all or (directory.rosters and self.knows(directory.newest))):
             return False
-        linked = (presence for presence in self._presences.values() if presence.linked)
-        return all(presence.config_version >= config.version for presence in linked)
+        staying = (each for each in self._presences.values() if each.linked and not each.draining)
+        return all(presence.config_version >= config.version for presence in staying)
 
     def adopt(self, config: Config) -> None:
         """Our votes are now for its epochs. The machines of a group that has left are forgotten."""

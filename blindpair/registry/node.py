@@ -38,6 +38,7 @@ from blindpair.registry.watcher import Watcher
 
 TICK_S = 0.25
 PREPARATION_S = 300.0  # for machines to fetch a new model and record its scripts
+_WAIT_FILE = "waiting.json"  # for which version, and since when
 
 SERVING = Gauge("blindpair_roster_serving", "Machines on the roster and not removed", ["role"])
 EPOCH = Gauge("blindpair_roster_epoch", "The newest roster's epoch")
@@ -156,9 +157,20 @@ class Node:
                 while next_hash is None:
                     config, chain = await self._latest(config.version)
                     next_hash = await self._prepare(config, config.version)
-                page_hash, due_s = next_hash, time.monotonic() + PREPARATION_S
+                page_hash, due_s = next_hash, time.monotonic() + await self._patience_s(config)
                 while time.monotonic() < due_s and not await self._may_move_to(config):  # noqa: ASYNC110
                     await asyncio.sleep(TICK_S)
+
+    async def _patience_s(self, config: Config) -> float:
+        """What is left of our wait for that amendment. A restart does not begin it afresh."""
+        path = self._folder.path / _WAIT_FILE
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            version, since_s = msgspec.json.decode(path.read_bytes(), type=tuple[int, float])
+            if version == config.version and since_s <= time.time():
+                return since_s + PREPARATION_S - time.time()
+        begun = msgspec.json.encode((config.version, time.time()))
+        await asyncio.to_thread(write_if_room, path, begun)
+        return PREPARATION_S
 
     async def _first_seat(self) -> tuple[Config, Chain]:
         """The configuration in force. Our file has the latest, for which nobody may be ready."""

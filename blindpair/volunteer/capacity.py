@@ -20,6 +20,7 @@ USUAL_ANSWER_TOKENS = 300
 _USUAL_JOB = Job(640, USUAL_ANSWER_TOKENS)
 
 _MOST_SPARE_SEATS = 24
+_SHARE_WHILE_PREPARING = 0.5  # of the seats, for newcomers
 
 # For a usual request on `tiny`. A full machine slows its requests, so these are the rates at which
 # they still end well within the deadline (journal/the-target-again.md).
@@ -127,6 +128,7 @@ class Advertiser:
         self._directory, self._nonces, self._requests = context.directory, nonces, requests
         self._most = capacity
         self.by_model: dict[bytes, Capacity] = {}  # where it is less than the most
+        self.preparations = 0  # of models, under way
         self._sent: dict[Channel, tuple[AdvertisedCapacity, float]] = {}
         self._closes_at_s = math.inf
         # No room is kept for these gateways. The spare seats cover what they are offered.
@@ -183,6 +185,8 @@ class Advertiser:
                 tokens[request.gateway] += request.terms.job.answer_length
 
         def offer(capacity: int, used: Counter[Channel]) -> int:
+            if self.preparations:
+                capacity = math.ceil(capacity * _SHARE_WHILE_PREPARING)
             # Rounded up, so that the last free seat is not stranded; negative while overdrawn.
             return max(0, used[gateway] + math.ceil((capacity - used.total()) / sharers))
 

@@ -126,6 +126,15 @@ class Volunteer:
         """For requests under a dearer model. It may not be more than the equipment's."""
         self._advertiser.by_model[model] = capacity
 
+    @contextlib.contextmanager
+    def preparing(self) -> Iterator[None]:
+        """Preparing a model comes after the answers under way, but before newcomers."""
+        self._advertiser.preparations += 1
+        try:
+            yield
+        finally:
+            self._advertiser.preparations -= 1
+
     def drain(self) -> None:
         self._advertiser.withdraw()
         self._tell_gateways(at_once=True)

@@ -6,12 +6,11 @@ import ctypes
 import gc
 import math
 import os
-import sys
 import threading
 import time
-from collections.abc import Callable
 
 from blindpair.base.errors import BadInput, ModelFault
+from blindpair.base.pauses import pausing
 from blindpair.model.model import Model
 from blindpair.mpc.replay import warm_up
 from blindpair.net.links import Link
@@ -20,13 +19,11 @@ from blindpair.protocol.config import Config, Role, model_to_run
 from blindpair.volunteer.capacity import Capacity, capacity_for, dearness
 from blindpair.volunteer.channels import TICK_S, Engine
 from blindpair.volunteer.core import Equipment
-from blindpair.volunteer.limits import Budget, Throttle
+from blindpair.volunteer.limits import Throttle
+from blindpair.volunteer.preparing import Pacer
 from blindpair.volunteer.switchboard import Switchboard
 
 _OBJECTS_PER_COLLECTION = 20_000  # a pass makes thousands, and reference counting frees them all
-_PREPARING_CORES = 0.4
-_PREPARING_SHARE = 0.75  # of what is lent, at most: with all of it, the throttle would stop frames
-_SLICE_S = 0.001  # the longest that preparing usually keeps the interpreter from the frames
 _TRIM_EVERY_S = 5.0
 _FAREWELL_S = 0.5  # for our last frame and tokens to be read before the links close
 _WARMING_UP = threading.Lock()  # after a restart, two configurations may be prepared for at once
@@ -106,19 +103,24 @@ class Node:
     async def _prepare(self, config: Config) -> None:
         """All volunteers prepare for an amendment at once, so each must go on serving meanwhile."""
         model = await self.member.files.model(config, self.member.links)
+        unwanted = threading.Event()
 
-        def get_ready() -> Capacity:
-            with _WARMING_UP:
-                warm_up(model)
-            return self._settings.capacity(model)
-
-        def is_ahead() -> bool:
+        def can_wait() -> bool:
             # One that has just restarted serves nothing yet, so it has no answers to spare.
             in_force = self.member.config.version
-            return config.version > in_force and self.member.follower.ready_version >= in_force
+            is_ahead = config.version > in_force and self.member.follower.ready_version >= in_force
+            return is_ahead or self.core.open_requests > 0
 
-        cores = min(_PREPARING_CORES, _PREPARING_SHARE * self._settings.cores)
-        capacity = await asyncio.to_thread(_paced, get_ready, cores, is_ahead)
+        def get_ready() -> Capacity:
+            with _WARMING_UP, pausing(Pacer(self._settings.cores, can_wait, unwanted.is_set).rest):
+                warm_up(model)
+                return self._settings.capacity(model)
+
+        try:
+            with self.core.preparing():
+                capacity = await asyncio.to_thread(get_ready)
+        finally:
+            unwanted.set()  # or the thread would hold up the next amendment, and our exit
         self.core.limit_to(model.digest, capacity)
         self._models[model.digest] = model
 
@@ -147,29 +149,6 @@ class Node:
                 while not self._switchboard.is_drained:  # noqa: ASYNC110 (the core has no events)
                     await asyncio.sleep(TICK_S)
         await asyncio.sleep(_FAREWELL_S)
-
-
-def _paced(work: Callable[[], Capacity], cores: float, can_wait: Callable[[], bool]) -> Capacity:
-    """Does `work` in this thread. While it can wait, it rests between its function calls."""
-    budget = Budget(cores, time.monotonic)  # so that waiting for the interpreter counts as rest
-    due_s, used_s = 0.0, time.thread_time()
-
-    def rest(*_: object) -> None:
-        nonlocal due_s, used_s
-        if time.monotonic() < due_s:
-            return
-        if not can_wait():
-            sys.setprofile(None)
-        before_s, used_s = used_s, time.thread_time()
-        budget.spend(used_s - before_s)
-        time.sleep(budget.debt_s())
-        due_s = time.monotonic() + _SLICE_S
-
-    sys.setprofile(rest)
-    try:
-        return work()
-    finally:
-        sys.setprofile(None)
 
 
 async def run(settings: Settings) -> None:

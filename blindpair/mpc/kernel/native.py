@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from blindpair.base.pauses import pause
 from blindpair.mpc.kernel.plain import Kernel, Run
 from blindpair.mpc.kernel.script import (
     AXES,
@@ -227,6 +228,7 @@ class _Encoded:
         self.packed_bytes = struct.pack(f"{len(Region)}Q", *self.row_bytes)
 
     def _encode(self, instruction: Instruction) -> _Instruction:
+        pause()
         sizes = _sizes(instruction)
         operands = [self._operand(operand) for operand in instruction.operands]
         if len(operands) < 3:  # the kernel's loops step through a third, even if they never read it

@@ -7,15 +7,16 @@ from unittest import mock
 import pytest
 
 from blindpair.base.codec import encode
+from blindpair.base.pauses import pause
 from blindpair.model import catalogue
 from blindpair.net.member import background
 from blindpair.protocol.config import Config
 from blindpair.registry import node as registry
 from blindpair.volunteer import node as volunteer
+from blindpair.volunteer import preparing
 from blindpair.volunteer.channels import Peer
 from tests.support.amending import amended
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 from tests.support.paper import now_s, on_paper
 
 PASS_S = 0.002
@@ -54,20 +55,23 @@ class BusyHost:
         self.now_s = max(self.now_s, until_s)
 
 
-@known_bug("O5", r"answers kept \d+% of their pace")
 async def test_preparing_a_model_leaves_answers_their_processor_time() -> None:
     """The volunteer lends a quarter of a core, and the model takes 5 s of the processor."""
     host, settings = BusyHost(), volunteer.Settings(dir="", config="", credential="", cores=0.25)
     node = object.__new__(volunteer.Node)
-    node._settings, node._models, node.core = settings, {}, mock.Mock()
+    node._settings, node._models, node.core = settings, {}, mock.MagicMock(open_requests=1)
     node.member = mock.Mock(config=mock.Mock(version=1), follower=mock.Mock(ready_version=1))
     node.member.files.model = mock.AsyncMock(return_value=catalogue.load("tiny"))
 
     def warm_up(_: object) -> None:
         for _ in range(round(5 / PASS_S)):
             host.prepare_a_little()
+            pause()
 
-    with mock.patch.multiple(volunteer, time=host, warm_up=warm_up, dearness=lambda _: 1):
+    with (
+        mock.patch.multiple(volunteer, time=host, warm_up=warm_up, dearness=lambda _: 1),
+        mock.patch.object(preparing, "time", host),
+    ):
         host.start(settings)
         host.sleep(20)
         usual, host.passes = host.passes / 20, 0
@@ -76,11 +80,7 @@ async def test_preparing_a_model_leaves_answers_their_processor_time() -> None:
     assert kept >= 0.8, f"answers kept {kept:.0%} of their pace"
 
 
-@pytest.mark.parametrize(
-    "lives_s",
-    [(400,), pytest.param((200, 400), marks=known_bug("O5", r"adopted 50\d s after it was known"))],
-    ids=["running", "restarted"],
-)
+@pytest.mark.parametrize("lives_s", [(400,), (200, 400)], ids=["running", "restarted"])
 def test_a_registry_adopts_an_amendment_within_five_minutes(
     tmp_path: Path, lives_s: tuple[int, ...]
 ) -> None:
