@@ -207,7 +207,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt. Fixed.
 - [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s start before acceptance. **Open.**
 - [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. **Partly fixed.**
-- [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. **Partly fixed.**
+- [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. **Fixed.**
 - [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hangs for 88 s, and gets no hint. **Open.**
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks fail with no hint. **Open.**
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock fails with no hint. **Open.**

@@ -42,20 +42,13 @@ class Shortlist:
     def __init__(self, roster: Roster, secret: bytes) -> None:
         self.secret = secret
         self.named = list[Choice]()
-        self._successor: Roster | None = None  # the newest roster, if that is of another model
         # A copy, since removals that a gateway gave to this question would mark the client's next.
         self.roster = copy.copy(roster)
 
     def follow(self, roster: Roster) -> None:
-        """Take what is new in the client's own roster.
-
-        A question keeps the model it began with. Rosters of another only tell it who has left.
-        """
-        if roster.config.rules.model_digest != self.roster.config.rules.model_digest:
-            if roster.epoch > self.roster.epoch:
-                self._successor = roster
-        elif roster.epoch > self.roster.epoch:
-            self.roster, self._successor = copy.copy(roster), None
+        """Take what is new in the client's own roster. Its pairs serve an earlier model too."""
+        if roster.epoch > self.roster.epoch:
+            self.roster = copy.copy(roster)
         elif roster.epoch == self.roster.epoch:
             self.roster.amend(roster.signed.certificate)
 
@@ -79,28 +72,8 @@ class Shortlist:
         return chosen or next(iter(usable), None)
 
     def _draw(self, counted: list[Choice], avoided: Set[str], now_s: float) -> Choice | None:
-        choices = (self._draw_from(each, counted, avoided, now_s) for each in self._sources(now_s))
-        return next(filter(None, choices), None)
-
-    def _sources(self, now_s: float) -> list[Roster]:
-        """The rosters to draw from, newest first.
-
-        A model's last roster is never replaced, and may be from the worst moment of an upgrade. So
-        those that gave this question a committee serve too, while gateways are sure to keep them.
-        """
-        if not self._successor:
-            return [self.roster]
-        since_s = now_s - self.roster.config.rules.deadline_s
-        used = (choice.roster for choice in self.named if choice.named_at_s > since_s)
-        by_epoch = {roster.epoch: roster for roster in (*used, self.roster)}
-        return [by_epoch[epoch] for epoch in sorted(by_epoch, reverse=True)]
-
-    def _draw_from(
-        self, source: Roster, counted: list[Choice], avoided: Set[str], now_s: float
-    ) -> Choice | None:
-        place = len(self.named)
+        place, roster = len(self.named), self.roster
         tried = {member for choice in counted for member in choice.committee.members}
-        roster = source.within(self._successor) if self._successor else source
         if all(tried.intersection(pair) for pair in roster.working_pairs()):
             # The network is so small that no pair is new. Take one that has at least not hosted.
             tried = {host for choice in counted for host in choice.committee.hosts}
@@ -109,9 +82,9 @@ class Shortlist:
             committee = draw_committee(roster, seed, tried, avoided)
         except Unavailable:
             return None
-        self.named.append(Choice(place, committee, source, now_s))
+        self.named.append(Choice(place, committee, roster, now_s))
         return self.named[-1]
 
     def _is_whole(self, choice: Choice) -> bool:
         members = choice.committee.members
-        return choice.roster.allows(members) and (self._successor or self.roster).allows(members)
+        return choice.roster.allows(members) and self.roster.allows(members)

@@ -266,12 +266,14 @@ class Core:
         return None
 
     def _verify(self, holder: bytes, submit: Submit) -> TokenId | Reason:
-        """An attempt keeps the model of its own epoch's configuration."""
-        if not (roster := self._directory.rosters.get(submit.question.manifest.terms.epoch)):
-            return self._why_unknown(submit.question.manifest.terms.epoch)
+        terms = submit.question.manifest.terms
+        if terms.epoch not in self._directory.rosters:
+            return self._why_unknown(terms.epoch)
+        if not (config := self._directory.config_of_model(terms.model, terms.epoch)):
+            return Reason.OLD_EPOCH  # We may have forgotten it, which is not the token's fault.
         try:
-            submit.question.check(holder, roster.config.rules.model_digest)
-            check_job(job := submit.question.manifest.terms.job)
+            submit.question.check(holder, config.rules.model_digest)
+            check_job(job := terms.job)
         except ClientFault:
             return Reason.MALFORMED
         if job.answer_length > ANSWER_LENGTHS[-1] or job.input_length < PAD_MULTIPLE:

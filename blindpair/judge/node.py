@@ -30,6 +30,7 @@ from blindpair.protocol import evidence, notices
 from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES
 from blindpair.protocol.config import Config, Role
+from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.evidence import Canary, Charge, HostCharge, Referral, Witness
 from blindpair.protocol.notices import Attestation, Conviction, Verdict
 from blindpair.protocol.roster import Machine
@@ -144,6 +145,13 @@ class Node:
     async def _model_of(self, config: Config) -> Model:
         return await self.member.files.model(config, self.member.links)
 
+    async def _model_for(self, manifest: Manifest) -> Model:
+        """Any that a volunteer would have run."""
+        terms = manifest.terms
+        if not (config := self._follower.directory.config_of_model(terms.model, terms.epoch)):
+            raise Unavailable("that model is of no recent epoch")
+        return await self._model_of(config)
+
     async def _attend(self, link: Link) -> None:
         bringer = await self._follower.identify(link.peer)
         opening = evidence.decode_opening(
@@ -187,7 +195,7 @@ class Node:
                 return None
             hearing = self._heard.hearing(case, min(self._follower.directory.rosters))
             with hearing, tempfile.TemporaryFile(dir=self.member.folder.path) as spool:
-                exhibits = Exhibits(await self._model_of(case.roster.config), case.charge, spool)
+                exhibits = Exhibits(await self._model_for(case.charge.manifest), case.charge, spool)
                 conviction = await self._hear(case, exhibits, accuser, witness)
                 if conviction is None:
                     return None
@@ -278,7 +286,7 @@ class Node:
             await link.send(encode(evidence.Proceed(0)))
             depositions = await link.receive(_DEPOSITIONS_S, evidence.MAX_DEPOSITIONS_BYTES)
             rule = partial(
-                self._rule_on_canary, await self._model_of(roster.config), canary, depositions
+                self._rule_on_canary, await self._model_for(canary.manifest), canary, depositions
             )
             culprits = await asyncio.get_running_loop().run_in_executor(self._replayer, rule)
             turn.was_upheld = bool(culprits)

@@ -49,8 +49,6 @@ def admit_canary(canary: Canary, roster: Roster, bringer: Machine, judge: bytes)
 def _check_manifest(manifest: Manifest, roster: Roster) -> None:
     terms = manifest.terms
     check_job(terms.job)
-    if terms.model != roster.config.rules.model_digest:
-        raise PeerFault("the manifest is not one that this federation judges")
     check_committee(roster, terms.committee)
 
 

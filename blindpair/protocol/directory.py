@@ -61,6 +61,15 @@ class Directory:
         configs = (self.config, *(roster.config for roster in self.rosters.values()))
         return max(config.rules.deadline_s for config in configs)
 
+    def config_of_model(self, model: bytes, epoch: int) -> Config | None:
+        """The one that names this model, if a committee of `epoch` may run it.
+
+        An answer keeps the model that it began with, and may outlive every pair of that model's
+        epochs. So later epochs run it too, for as long as one of its own is kept.
+        """
+        configs = (each.config for each in self.rosters.values() if each.epoch <= epoch)
+        return next((config for config in configs if config.rules.model_digest == model), None)
+
     def add_roster(self, signed: SignedRoster) -> None:
         if known := self.rosters.get(signed.certificate.version.epoch):
             known.amend(signed.certificate)

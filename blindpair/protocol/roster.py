@@ -3,7 +3,6 @@
 An epoch's `Listing` is large and never changes. Its `RosterVersion`s are small, and only remove.
 """
 
-import copy
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
@@ -189,17 +188,6 @@ class Roster:
         if certificate.version.number > self.version:
             check_certificate(self.config, certificate)
             self._adopt(SignedRoster(self.signed.listing, certificate, self.signed.chain))
-
-    def within(self, later: "Roster") -> "Roster":
-        """For drawing from: this epoch, less whatever a later one does not allow."""
-        lacking = (key for key in self._by_key if not later.is_serving(key))
-        narrowed = copy.copy(self)
-        narrowed.removals = dict.fromkeys(lacking, Removal.GONE) | self.removals
-        narrowed.separated = self.separated | later.separated
-        narrowed._whole_pairs = [pair for pair in self.pairs if narrowed.allows(pair)]
-        narrowed.dealers_by_group = narrowed._group_dealers()
-        narrowed.is_thin = self.is_thin or later.is_thin
-        return narrowed
 
     def machine(self, key: bytes) -> Machine | None:
         """The machine with this key, removed or not."""

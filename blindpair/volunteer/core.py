@@ -318,9 +318,9 @@ class Volunteer:
 
 
 def _is_lawful(directory: Directory, terms: Terms) -> bool:
-    """Whether that epoch has this model, and could draw this committee. None may be evicted."""
+    """Whether that epoch may run this model, and draw this committee. None may be evicted."""
     roster = directory.rosters.get(terms.epoch)
-    if roster is None or terms.model != roster.config.rules.model_digest:
+    if roster is None or not directory.config_of_model(terms.model, terms.epoch):
         return False
     try:
         check_committee(roster, terms.committee)

@@ -3,19 +3,25 @@
 import asyncio
 from collections.abc import AsyncIterator
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.judge.waiting import MEETING_S
+from blindpair.model import catalogue
 from blindpair.mpc.job import Side
 from blindpair.net.judges import keeping_alive
 from blindpair.net.links import Handler, Link
 from blindpair.protocol.assignment import AMPLE_JUDGES, HEARERS, View, panel
+from blindpair.protocol.config import with_model
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.evidence import CLOSED, KEEPALIVE, Witness
+from blindpair.protocol.roster import Roster
+from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.orders import Orders, Trick
+from tests.support.amending import amended, roster_under
 from tests.support.committee import LiveCommittee
 from tests.support.disks import full_disk
 from tests.support.waiting import eventually
@@ -48,6 +54,23 @@ async def test_two_judges_convict_the_cheater_alone(
         judge.enrolment.machine.key for judge in verdicts[view][committee.members[seat]].judges
     ]
     assert signers == panel(live.roster, committee, view)
+
+
+async def test_judges_convict_a_cheater_on_the_model_before_its_epochs(live: LiveCommittee) -> None:
+    federation = live.federation
+    rules = with_model(federation.config.rules, catalogue.load("small"))
+    later, chain = amended(federation.config, federation.groups.values(), rules=rules)
+    signed = roster_under(later, chain, live.roster.listing, federation.registries)
+    for node in (live.nodes | live.judges).values():
+        node.member.follower.directory.add_roster(signed)
+    live.roster = Roster(federation.config, signed)
+    committee = live.committee()
+    live.orders[committee.hosts[0]] = Orders(1, (Trick.OPENING,))
+    verdicts = live.judges[committee.judges[View.HOST_A]].member.follower.directory.verdicts
+    with mock.patch.object(volunteer.Node, "_prepare"):  # for `small`, which nobody asks
+        live.ask(length=20)
+        await eventually(lambda: verdicts)
+    assert set(verdicts) == {committee.hosts[0]}
 
 
 async def test_judges_whose_disks_are_full_still_convict(live: LiveCommittee) -> None:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.base.signing import Signer
+from blindpair.client.shortlist import Shortlist
 from blindpair.protocol.assignment import (
     FEWEST_JUDGES,
     Committee,
@@ -293,7 +294,10 @@ def test_an_earlier_epoch_gives_no_committee_from_the_survivors_of_a_flood() -> 
     lend(federation, LENDERS[:4], 20, address="x:1")
     survivors = list(federation.machines)
     lend(federation, LENDERS[4:8], 1, address="x:1")
-    earlier = federation.roster()
-    assert has_committee(earlier.within(federation.roster(2)))
+    shortlist = Shortlist(federation.roster(), bytes(32))
+    shortlist.follow(federation.roster(2))
+    assert shortlist.choose(0, set(), 0)
+    shortlist = Shortlist(federation.roster(), bytes(32))
     federation.machines = survivors
-    assert not has_committee(earlier.within(federation.roster(2)))
+    shortlist.follow(federation.roster(2))
+    assert not shortlist.choose(0, set(), 0)

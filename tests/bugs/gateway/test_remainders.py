@@ -67,10 +67,7 @@ def test_a_token_outlasts_one_bad_host_whatever_its_gateway_remembers(restarts: 
     assert person.is_answered, person.request.error
 
 
-@pytest.mark.parametrize(
-    "change",
-    ["a rule", pytest.param("the model", marks=known_bug("N-upgrade-2", "did not finish"))],
-)
+@pytest.mark.parametrize("change", ["a rule", "the model"])
 def test_an_answer_outlives_every_pair_of_its_epoch(change: str) -> None:
     """One host of each leaves at an amendment, and the rest are drawn into new pairs."""
     world = Rehearsal(volunteers=40, min_operators=4)

@@ -36,9 +36,9 @@ export class Attempt {
     holder: Signer,
     secrets: Secrets,
   ) {
-    const { roster, committee, members } = choice;
-    const asker = new Asker(roster.config.rules.alphabet, query, given, secrets.master);
-    const model = roster.config.rules.modelDigest;
+    const { roster, rules, committee, members } = choice;
+    const asker = new Asker(rules.alphabet, query, given, secrets.master);
+    const model = rules.modelDigest;
     const terms = { model, epoch: roster.epoch, job: asker.job, committee, nonces: offer.nonces };
     this.#asker = asker;
     this.#sealed = sealQuestion(terms, holder, secrets, asker.maskedInput);

@@ -89,7 +89,7 @@ export class Client {
 
   #questionFor(wish: Wish, shortlist: Shortlist): Question {
     const query = { ...wish, length: roundUp(wish.maxTokens) };
-    const { modelDigest } = shortlist.roster.config.rules;
+    const { modelDigest } = shortlist.rules;
     const question = this.#earlier(wish, modelDigest);
     if (!question) return new Question(query, opinionsOf(wish), shortlist, randomBytes);
     if (question.rules.modelDigest !== modelDigest) question.changeModel(shortlist, query);

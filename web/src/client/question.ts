@@ -31,7 +31,7 @@ export class Question {
   }
 
   get rules() {
-    return this.#occasion.shortlist.roster.config.rules;
+    return this.#occasion.shortlist.rules;
   }
 
   get creditsNeeded(): number {

@@ -179,7 +179,7 @@ export class Request {
   }
 
   get #rules() {
-    return this.#occasion.shortlist.roster.config.rules;
+    return this.#occasion.shortlist.rules;
   }
 
   #begin(nowS: number): void {

@@ -8,6 +8,7 @@
 
 import { type Bytes, concat, littleEndian } from "../base/bytes.ts";
 import { type Drawn, drawCommittee, MAX_COMMITTEES } from "../protocol/committees.ts";
+import type { Rules } from "../protocol/config.ts";
 import type { Roster } from "../protocol/roster.ts";
 
 /**
@@ -20,6 +21,7 @@ export const MEMORY_S = 600;
 export interface Choice extends Drawn {
   readonly place: number;
   readonly roster: Roster; // of the epoch in which it was drawn
+  readonly rules: Rules; // of the question's model, which that epoch may have replaced
   readonly namedAtS: number;
 }
 
@@ -31,25 +33,22 @@ export function avoids({ members }: Drawn, operators: ReadonlySet<string>): bool
 export class Shortlist {
   readonly #secret: Bytes;
   readonly #named: Choice[] = [];
-  #successor: Roster | null = null; // the newest roster, if that is of another model
   roster: Roster;
+  rules: Rules; // the latest that have the model which the question began with
 
   constructor(roster: Roster, secret: Bytes) {
     this.#secret = secret;
     // A copy, since removals that a gateway gave to this question would mark the client's next.
     this.roster = roster.copy();
+    this.rules = roster.config.rules;
   }
 
-  /**
-   * Take what is new in the client's own roster.
-   * A question keeps the model it began with. Rosters of another only tell it who has left.
-   */
+  /** Take what is new in the client's own roster. Its pairs serve an earlier model too. */
   follow(roster: Roster): void {
-    if (roster.config.rules.modelDigest !== this.roster.config.rules.modelDigest) {
-      if (roster.epoch > this.roster.epoch) this.#successor = roster;
-    } else if (roster.epoch > this.roster.epoch) {
+    if (roster.epoch > this.roster.epoch) {
+      const { rules } = roster.config;
       this.roster = roster.copy();
-      this.#successor = null;
+      if (rules.modelDigest === this.rules.modelDigest) this.rules = rules;
     } else if (roster.epoch === this.roster.epoch) this.roster.amend(roster.certificate);
   }
 
@@ -65,38 +64,9 @@ export class Shortlist {
   }
 
   #draw(counted: readonly Choice[], avoided: ReadonlySet<string>, nowS: number): Choice | null {
-    for (const source of this.#sources(nowS)) {
-      const choice = this.#drawFrom(source, counted, avoided, nowS);
-      if (choice) return choice;
-    }
-    return null;
-  }
-
-  /**
-   * The rosters to draw from, newest first.
-   *
-   * A model's last roster is never replaced, and may be from the worst moment of an upgrade. So those
-   * that gave this question a committee serve too, while gateways are sure to keep them.
-   */
-  #sources(nowS: number): Roster[] {
-    if (!this.#successor) return [this.roster];
-    const sinceS = nowS - this.roster.config.rules.deadlineS;
-    const used = this.#named
-      .filter(({ namedAtS }) => namedAtS > sinceS)
-      .map(({ roster }) => roster);
-    const byEpoch = new Map([...used, this.roster].map((roster) => [roster.epoch, roster]));
-    return [...byEpoch.values()].sort((a, b) => b.epoch - a.epoch);
-  }
-
-  #drawFrom(
-    source: Roster,
-    counted: readonly Choice[],
-    avoided: ReadonlySet<string>,
-    nowS: number,
-  ): Choice | null {
     const place = this.#named.length;
     let tried = new Set(counted.flatMap(({ members }) => members.map(({ key }) => key)));
-    const roster = this.#successor ? source.within(this.#successor) : source;
+    const { roster, rules } = this;
     if (roster.workingPairs().every((pair) => pair.some(({ key }) => tried.has(key)))) {
       // The network is so small that no pair is new. Take one that has at least not hosted.
       tried = new Set(counted.flatMap(({ committee }) => committee.hosts));
@@ -104,12 +74,12 @@ export class Shortlist {
     const seed = concat(this.#secret, littleEndian(place, 4));
     const drawn = drawCommittee(roster, seed, tried, avoided);
     if (!drawn) return null;
-    const choice = { ...drawn, place, roster: source, namedAtS: nowS };
+    const choice = { ...drawn, place, roster, rules, namedAtS: nowS };
     this.#named.push(choice);
     return choice;
   }
 
   #isWhole({ roster, members }: Choice): boolean {
-    return roster.allows(members) && (this.#successor ?? this.roster).allows(members);
+    return roster.allows(members) && this.roster.allows(members);
   }
 }

@@ -123,7 +123,7 @@ export class Roster {
   readonly listing: Listing;
   readonly pairs: readonly Pair<Machine>[];
   readonly seats: number;
-  isThin: boolean;
+  readonly isThin: boolean;
   readonly pairLottery: Lottery;
   readonly dealerLottery: Lottery;
   readonly judgesByGroup: ReadonlyMap<string, Machine>;
@@ -174,16 +174,6 @@ export class Roster {
   copy(): Roster {
     const signed = { listing: this.#encodedListing, certificate: this.#certificate, chain: null };
     return new Roster(this.config, signed);
-  }
-
-  /** For drawing from: this epoch, less whatever a later one does not allow. */
-  within(later: Roster): Roster {
-    const lacking = [...this.#byKey.keys()].filter((key) => !later.isServing(key));
-    const narrowed = this.copy();
-    narrowed.#removed = new Set([...this.#removed, ...lacking]);
-    narrowed.#separated = new Set([...this.#separated, ...later.#separated]);
-    narrowed.isThin ||= later.isThin;
-    return narrowed;
   }
 
   /** Move to a later version of this epoch. An earlier one changes nothing. */

@@ -1,0 +1,94 @@
+"""What a volunteer does before and after an amendment brings another model."""
+
+import asyncio
+import threading
+import time
+from unittest import mock
+
+import pytest
+
+from blindpair.base.pauses import pause, pausing
+from blindpair.model import catalogue
+from blindpair.model.model import parse
+from blindpair.mpc.replay import warm_up
+from blindpair.protocol.config import with_model
+from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, Outcome
+from blindpair.protocol.envelopes import Seat
+from blindpair.volunteer.node import Node, Settings
+from blindpair.volunteer.preparing import Unwanted
+from tests.support.amending import amended, roster_under
+from tests.support.rig import SEATS, Rig
+from tests.support.waiting import eventually
+
+
+def test_recording_pauses_often_and_survives_being_stopped() -> None:
+    model, calls = parse(catalogue.read("tiny")), 0
+
+    def stop_now_and_then() -> None:
+        nonlocal calls
+        if (calls := calls + 1) in (100, 3000, 10_000):
+            raise Unwanted
+
+    with pausing(stop_now_and_then):
+        for _ in range(3):
+            with pytest.raises(Unwanted):
+                warm_up(model)
+        warm_up(model)
+
+
+async def test_a_preparation_that_is_given_up_stops() -> None:
+    """Or it would hold up the next amendment's, and the exit of a volunteer that restarts."""
+    node = object.__new__(Node)
+    node._settings, node.core = Settings(dir="", config="", credential=""), mock.MagicMock()
+    node.member = mock.Mock(config=mock.Mock(version=1), follower=mock.Mock(ready_version=1))
+    node.member.files.model = mock.AsyncMock()
+    began, ended, over = threading.Event(), threading.Event(), threading.Event()
+
+    def endless(_: object) -> None:
+        began.set()
+        try:
+            while not over.is_set():
+                time.sleep(0.01)
+                pause()
+        finally:
+            ended.set()
+
+    with mock.patch("blindpair.volunteer.node.warm_up", endless):
+        preparing = asyncio.create_task(node._prepare(mock.Mock(version=2)))
+        try:
+            await eventually(began.is_set)
+            preparing.cancel()
+            await eventually(ended.is_set, 10)
+        finally:
+            over.set()
+
+
+def test_while_it_prepares_it_offers_half_its_seats_and_takes_every_retry() -> None:
+    rig = Rig()
+    host = rig.member(Seat.HOST_A)
+    with host.core.preparing():
+        rig.wait(ADVERTISE_EVERY_S)
+        assert rig.adverts[rig.gateways[0], host.key].hosting == SEATS // 2
+        for _ in range(2 * SEATS):
+            rig.release(rig.seal(length=300), Seat.HOST_A)
+        rig.wait(ADVERTISE_EVERY_S)
+        assert len(host.core.hosting()) == 2 * SEATS
+
+
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_a_later_epoch_runs_the_earlier_model_while_one_of_its_own_is_kept(
+    is_forgotten: bool,
+) -> None:
+    rig = Rig()
+    federation, earlier = rig.federation, rig.roster
+    rules = with_model(federation.config.rules, catalogue.load("small"))
+    later, chain = amended(federation.config, federation.groups.values(), rules=rules)
+    rig.directory.add_roster(roster_under(later, chain, earlier.listing, federation.registries))
+    rig.roster = rig.directory.newest
+    if is_forgotten:
+        del rig.directory.rosters[earlier.epoch]
+    rig.until((asking := rig.ask()).has_ended)
+    if is_forgotten:
+        assert asking.report(Seat.HOST_A) == (Outcome.DECLINED, None)
+    else:
+        assert asking.is_answered()
