@@ -78,6 +78,7 @@ class Link:
         self._slots, self._watcher = slots, watcher(slots)
         self._is_closing = False
 
+        self.read_bytes = 0  # so far, in whole frames or not
         self._held = bytearray()
         self._wanted_bytes = self._ahead_bytes = 0
         self._low_water_bytes = 1
@@ -214,6 +215,7 @@ class Link:
                 if not (record := self._connection.read(_RECORD_BYTES)):
                     raise ConnectionError
                 self._held += record
+                self.read_bytes += len(record)
                 self._may_be_amid_record = False
                 if len(self._held) >= max(self._wanted_bytes, self._ahead_bytes):
                     break

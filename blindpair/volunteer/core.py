@@ -165,6 +165,10 @@ class Volunteer:
             self._cut_for(error, channel)
         self._send_frames()
 
+    def note_life(self, channel: Channel) -> None:
+        """Part of a message has come, which counts for as much as a ping."""
+        self._watch.hear(channel, None)
+
     def owes_preprocessing(self, host: Channel) -> bool:
         return self._dealing.next_turn(host) is not None
 

@@ -113,8 +113,15 @@ class Switchboard:
             await self._converse(channel, link)
 
     async def _tick(self) -> None:
+        """A chunk can take seconds on a slow line, and no ping can overtake it."""
+        read_bytes: dict[Link, int] = {}
         while True:
             await asyncio.sleep(TICK_S)
+            feeds = {each: link for each, link in self._links.items() if each.peer is Peer.DEALER}
+            for dealer, link in feeds.items():
+                if link.read_bytes > read_bytes.get(link, 0):
+                    self.core.note_life(dealer)
+            read_bytes = {link: link.read_bytes for link in feeds.values()}
             self.core.tick()
 
     async def _follow(self) -> None:

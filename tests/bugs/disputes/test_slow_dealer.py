@@ -1,7 +1,7 @@
-"""A dealer on the guide's least line, 2 Mbit/s, can never deal for a host B.
+"""A dealer on the guide's least line, 2 Mbit/s, can deal for a host B.
 
-Its first chunk is one message of 789 kB, which takes 3.4 s. No ping can overtake it, and a host
-hangs up after 3 s without a whole message.
+Its first chunk is one message of 789 kB, which takes 3.4 s. No ping can overtake it, so its host
+must not hang up after 3 s without a whole message.
 """
 
 import asyncio
@@ -14,17 +14,14 @@ import pytest
 from blindpair.protocol.envelopes import Seat
 from blindpair.volunteer import node as volunteer
 from tests.support.committee import LiveCommittee
-from tests.support.known_bugs import known_bug
 from tests.support.waiting import eventually
 
 
-@pytest.mark.parametrize(
-    "upload_mbit_s", [pytest.param(2, marks=known_bug("D14", "SILENT.*DEALER_B")), 4]
-)
+@pytest.mark.parametrize("upload_mbit_s", [2, 4])
 def test_a_dealer_on_a_slow_line_starts_its_host(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, upload_mbit_s: int
 ) -> None:
-    """The faster is the control, and passes."""
+    """The faster is the control."""
     settings = partial(volunteer.Settings, upload_mbit_s=upload_mbit_s)
     monkeypatch.setattr(volunteer, "Settings", settings)
     connect = socket.socket.connect
