@@ -8,6 +8,7 @@ import math
 import os
 import threading
 import time
+from collections.abc import Iterator
 
 from blindpair.base.errors import BadInput, ModelFault
 from blindpair.base.pauses import pausing
@@ -112,7 +113,11 @@ class Node:
             return is_ahead or self.core.open_requests > 0
 
         def get_ready() -> Capacity:
-            with _WARMING_UP, pausing(Pacer(self._settings.cores, can_wait, unwanted.is_set).rest):
+            with (
+                _WARMING_UP,
+                _without_collecting(),
+                pausing(Pacer(self._settings.cores, can_wait, unwanted.is_set).rest),
+            ):
                 warm_up(model)
                 return self._settings.capacity(model)
 
@@ -149,6 +154,16 @@ class Node:
                 while not self._switchboard.is_drained:  # noqa: ASYNC110 (the core has no events)
                     await asyncio.sleep(TICK_S)
         await asyncio.sleep(_FAREWELL_S)
+
+
+@contextlib.contextmanager
+def _without_collecting() -> Iterator[None]:
+    """The collector would walk the growing scripts again and again: a fifth of all the work."""
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
 
 
 async def run(settings: Settings) -> None:
