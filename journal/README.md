@@ -206,7 +206,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 
 - [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt. Fixed.
 - [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s start before acceptance. **Open.**
-- [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. **Partly fixed.**
+- [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. **Fixed.**
 - [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. **Fixed.**
 - [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hangs for 88 s, and gets no hint. **Open.**
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks fail with no hint. **Open.**
@@ -255,7 +255,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [C15](bug-c15-a-replayed-chain.md): a replayed chain of amendments stopped a client. Fixed.
 - [G10](bug-g10-one-volunteers-flood.md): one volunteer can take 1.6 cores of a gateway. **Open.**
 - [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly fixed.**
-- [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. **Open.**
+- [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. **Fixed.**
 - [F16](bug-f16-steps-of-the-guides.md): steps of the guides failed, and a role could read its group's key. Fixed, but for a gap.
 - [L12](bug-l12-voting-before-catching-up.md): after a restart of all, a replica votes before it has caught up. **Open.**
 - [X6, K(g)](bug-x6-runs-that-never-ended.md): one trial and two upgrade runs never ended. **Open.**

@@ -4,6 +4,8 @@
 
 **Cause.** Its first chunk is one message of 789 kB, which takes 3.4 s. A host hangs up after 3 s without a whole message.
 
+**Fix.** At each tick, a host takes any bytes that have come from a dealer for a ping. A dealer gains nothing by trickling them: it could always send pings, and the limit on a late chunk is as it was.
+
 **Test.** `tests/bugs/disputes/test_slow_dealer.py`.
 
-**Open.** Not reached. Suggested: count arriving bytes as a sign of life.
+**Cost.** None was seen. Only `tiny` was tried on such a line: a larger model's chunks may take longer than a host waits for one.

@@ -2,7 +2,7 @@
 
 **Showed.** Two runs with a change of model during restarts failed 17 and 28 answers. With no other fault, a token took 0.36 s in place of 0.06. At 1a87b0b the outside check still failed 43 there.
 
-It has four causes, of which two are fixed.
+It had four causes.
 
 ## Fixed: answers could not get past lost machines (O5b, H4)
 
@@ -10,7 +10,7 @@ It has four causes, of which two are fixed.
 
 **Cause.** The shortlist ignored every roster of another model, so none of its three places was ever freed.
 
-**Fix, in both clients.** The newest such roster frees places like any other. New committees come from the old epoch, less whatever the new roster does not allow (`Roster.within`).
+**Fix, in both clients.** The newest such roster frees places like any other.
 
 **Tests.** `test_an_answer_under_the_old_model_gets_past_machines...`, `test_an_answer_outlives_three_volunteers_that_leave_at_an_amendment`, and a conversation in `vectors.json`.
 
@@ -30,16 +30,32 @@ An independent review read the fix, and found no hole. The outside check then fo
 
 **Cost.** None was seen.
 
-## Open: preparing slows answers, and the five minutes
+## Fixed: a restart began the five minutes afresh
+
+**Showed.** A registry that restarted after 200 s adopted the amendment at 500 s.
+
+**Fix.** It notes in its folder since when it has waited, and for which version. It waits for no machine that is draining.
+The time runs from when it has the amendment's files and has adopted any earlier one that it was waiting for. A registry that loses the note, or whose clock goes back past it, counts afresh.
+
+**Tests.** `test_a_registry_adopts_an_amendment_within_five_minutes[restarted]`, `test_no_amendment_waits_for_a_machine_that_is_leaving`.
+
+## Fixed: preparing starved the answers (O5a, F17)
 
 **Causes.**
 
-- O5a, F17. Preparing takes three quarters of the lent processor, out of the answers' budget (`volunteer/node.py`).
-- A registry counts its five minutes' wait for unready machines in memory, and so afresh at each restart (`registry/node.py`).
+- Preparing took three quarters of the lent processor, out of the answers' budget.
+- Most of its 8 s were our own doing. It was paced by a profiling hook, which ran at every call, and the collector walked the growing scripts again and again. Without both, `dictionary` takes 2.1 s.
+- Its thread could not be stopped. A volunteer that was restarting could not exit until it had finished, so few were in service.
 
-**Test.** In `tests/bugs/outside/test_change_of_model.py`, answers keep 25% of their pace, and a registry that restarts after 200 s adopts the amendment at 500 s.
+**Fix.** Recording calls `pause()` at points of its own (`base/pauses.py`). There `volunteer/preparing.py` rests, or stops if nobody waits for the result.
+Preparing takes what the answers leave, and at least 18% of what is lent. Meanwhile the volunteer offers newcomers three quarters of its seats, and retries all of them.
 
-**Suggested.** Save when the amendment was first seen, and prepare on a few idle volunteers at a time.
+**Tests.** `test_preparing_a_model_leaves_answers_their_processor_time`, where answers kept 25% of their pace and now keep over 80%, and `tests/volunteer/test_change_of_model.py`.
+
+**Cost.** A busy federation takes longer to change its model. Garbage that has cycles is not collected while a model is recorded.
+
+### Attempts that failed
+
 Preparing only from unspent budget was tried at 58be72e. It kept the pace, but took so long that the next amendment overtook it.
 
 **Tried again, and not kept.** Preparing took what answers left of its share, but at least 15% of what is lent, and its whole share after 150 s.
@@ -47,9 +63,8 @@ Ten real volunteers at `--cores 0.25` changed from `tiny` to `dictionary` under 
 
 | | Output tokens in 10 s, while preparing | Refused | Failed | Longest answers (p99) | In force after |
 |---|---|---|---|---|---|
-| As it is | 680 to 840 | 14 of 69 | 0 | 45 s | 49 s |
+| As it was | 680 to 840 | 14 of 69 | 0 | 45 s | 49 s |
 | The trial | 1,300 to 2,600 | 0 of 135 | 0 | 17 s | 126 s |
 
 That is within the five minutes. But the outside check allows an amendment 75 s, and its next one follows after 70 s, so there the model would again never change.
-No pacing can meet both: `dictionary` takes some 8 s of the processor, which is nearly half of what a quarter of a core gives in 70 s.
-By reading, the trial also needs a rule for a preparation that is overtaken: its thread cannot be stopped, and keeps the lock that the next amendment's waits for.
+No pacing could meet both while `dictionary` took 8 s, which is nearly half of what a quarter of a core gives in 70 s.

@@ -20,7 +20,7 @@ USUAL_ANSWER_TOKENS = 300
 _USUAL_JOB = Job(640, USUAL_ANSWER_TOKENS)
 
 _MOST_SPARE_SEATS = 24
-_SHARE_WHILE_PREPARING = 0.5  # of the seats, for newcomers
+_SHARE_WHILE_PREPARING = 0.75  # of the seats: less than the share of the processor that is left
 
 # For a usual request on `tiny`. A full machine slows its requests, so these are the rates at which
 # they still end well within the deadline (journal/the-target-again.md).

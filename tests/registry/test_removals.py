@@ -170,3 +170,14 @@ def test_a_registry_that_has_restarted_recalls_a_dead_judge_from_anothers_vote()
     for now_s in range(100):
         attendance.tick(now_s)
     assert attendance.vote().enrolments == enrolments
+
+
+def test_no_amendment_waits_for_a_machine_that_is_leaving() -> None:
+    court = Court()
+    federation, attendance = court.federation, Attendance(court.directory, 0)
+    later, _ = amended(federation.config, federation.groups.values())
+    attendance.has_heard_all = True
+    presence = attendance.join(court.volunteers[1].key, federation.enrolment(court.volunteers[1]))
+    assert not attendance.is_ready_for(later)
+    attendance.hear(presence, draining=True)
+    assert attendance.is_ready_for(later)

@@ -63,12 +63,12 @@ async def test_a_preparation_that_is_given_up_stops() -> None:
             over.set()
 
 
-def test_while_it_prepares_it_offers_half_its_seats_and_takes_every_retry() -> None:
+def test_while_it_prepares_it_offers_fewer_seats_and_takes_every_retry() -> None:
     rig = Rig()
     host = rig.member(Seat.HOST_A)
     with host.core.preparing():
         rig.wait(ADVERTISE_EVERY_S)
-        assert rig.adverts[rig.gateways[0], host.key].hosting == SEATS // 2
+        assert rig.adverts[rig.gateways[0], host.key].hosting == SEATS - 1
         for _ in range(2 * SEATS):
             rig.release(rig.seal(length=300), Seat.HOST_A)
         rig.wait(ADVERTISE_EVERY_S)
