@@ -159,11 +159,13 @@ class Node:
 @contextlib.contextmanager
 def _without_collecting() -> Iterator[None]:
     """The collector would walk the growing scripts again and again: a fifth of all the work."""
+    was_collecting = gc.isenabled()
     gc.disable()
     try:
         yield
     finally:
-        gc.enable()
+        if was_collecting:
+            gc.enable()
 
 
 async def run(settings: Settings) -> None:
