@@ -194,6 +194,7 @@ class Link(links.Link):
 
     def __init__(self, wires: Wires, process: Process, peer: bytes) -> None:
         self._wires, self._process, self.peer = wires, process, peer
+        self.read_bytes = 0  # frames arrive whole
         self.other: Link | None = None
         self.is_closed = False
         self._inbox: deque[bytes] = deque()
