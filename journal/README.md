@@ -137,14 +137,14 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [S2](bug-s2-an-unapproved-application.md): an application that no group approved put one party on both sides. Fixed.
 - [C4](bug-c4-nginx-as-a-relay.md): one gateway learnt the asker's address through the nginx relay. Fixed.
 - [C9](bug-c9-the-page-at-a-mirror.md): a mirror alone could read the code and the question of whoever opened its page. Fixed.
-- [D2, D15a](bug-d2-a-view-for-nothing.md): a host opened its partner's view for nothing. **Partly fixed.**
+- [D2, D15a](bug-d2-a-view-for-nothing.md): a host opened its partner's view for nothing.
 - [C5](bug-c5-one-relay-marks-an-asker.md): one relay marked an asker with an old epoch. Fixed.
 - [S3](bug-s3-only-the-padded-length.md): one gateway read the exact length of an answer, and of a prompt. Fixed.
 - [C10](bug-c10-undo.md): Undo and Redo brought back a cleared question. Fixed.
 - [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.**
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
 - [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.**
-- [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Open.**
+- [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions.
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.**
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40. Fixed.
 - [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial. Fixed.
@@ -188,16 +188,16 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 
 - [D1, E1](bug-d1-false-coins.md): two dealers made honest hosts accuse each other. Fixed.
 - [D9, O9](bug-d9-quarrels.md): cheaters that signed nothing went on working. **Partly fixed.**
-- [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Open.**
+- [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Partly fixed.**
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.**
 - [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. **Partly fixed.**
-- [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first. **Open.**
+- [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first.
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
 - [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. **Partly fixed.**
 - [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. **Partly fixed.**
 - [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. **Partly fixed.**
-- [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker. **Partly fixed.**
+- [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker.
 - [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
 - [D15b](bug-d15b-padded-round-hashes.md): padded round hashes are no proof. **Open.**
 - [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. **Open.**

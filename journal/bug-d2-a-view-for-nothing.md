@@ -17,12 +17,20 @@ A cheater can still expose two questions for each pair, and one more if one of o
 
 ## What an independent review found
 
-**D2 is still partly open.** A host keeps only as many ended attempts as it has seats, and a dealer keeps 1,024. So a cheater need only wait until its busy partner has forgotten, and no verdict can follow. It then answers for the view only by the quarrel.
+**D2 was still partly open.** A host keeps only as many ended attempts as it has seats, and a dealer keeps 1,024. So a cheater need only wait until its busy partner has forgotten, and no verdict can follow. It then answers for the view only by the quarrel.
 
 That quarrel was void if any member was out. A cheater could therefore pick an attempt whose dealer had since been suspended, read the answer with one judge's help, and lose nothing.
 One dealer that is out no longer voids a conflict. That is safe, since a conflict takes a host or both dealers.
 
-An accomplice can still void it by accusing the honest host, and is then suspended in the cheater's place. To suspend the remaining host regardless would let machines that are already out take their partners with them, beyond their group's limit.
-Both cases are in `test_a_host_whose_partner_has_forgotten_opens_no_view_for_free`, the second as an expected failure.
+An accomplice could still void it by accusing the honest host, or both dealers. To suspend the remaining host regardless would have let machines that are already out take all their partners with them.
 
 **A second independent review** read the mended rule of quarrels, and found no new hole. The stricter checker passed 200 fresh simulator seeds, with 30 suspensions, and a real trial with an unsigned liar. Its new tests fail on the old checker.
+
+## The rest of the fix
+
+A registry opened the view at once, and decided 20 s later whether the quarrel was void. It now decides first. It passes a conflict on only once it has bound itself to hold both hosts out, unless a verdict for that attempt comes.
+And being accused no longer uses up a machine's [say](bug-d9-quarrels.md#a-limited-say). So an accomplice that makes a conflict void also keeps the view shut.
+
+**Tests.** `test_a_host_whose_partner_has_forgotten_opens_no_view_for_free`, and `test_no_view_is_opened_by_a_conflict_that_may_be_void` in `registry/test_archive.py`.
+
+**Cost.** A conflict waits for the verdict on an earlier one that has both of its dealers, or one of its hosts with another partner. If none comes, it is not judged, though its lie was signed. That is part of what is left of D9.

@@ -29,9 +29,8 @@ On real processes, 6 of 24 volunteers cheated, half of them without signing. The
 
 One group stopped every federation of six lending groups, and none of eight or ten, in ten runs each.
 
-The last row is a gain, and so a new bug: [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md). The rule for groups brought another, [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md).
-
-**Still open.** A cheater whose victim is out already is only kept apart from it. A cheater also stays in while the ledger is down, since only a roster can put it out. Each case has an expected failure in `test_coming_back.py`.
+The last row was a gain, and so a new bug: [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md). The rule for groups brought another, [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md).
+A cheater also stayed in if its victim was out already, or while the ledger was down. [The last section](#a-limited-say) has the fix for those.
 
 ## What an independent review found
 
@@ -46,3 +45,18 @@ It found these, and each fix has a test that fails without it:
 - **The checker allowed too much:** any number of victims for one unsigned liar, and a suspension for stalls after a fault of any kind of node. It still takes `q` to be 4, and does not count a conflict's victims.
 
 Promise 5b had gained two conditions. They are now named as this bug.
+
+## A limited say
+
+A quarrel was void once any possible culprit was out. So whoever was out shielded those who cheated it, which also caused [D2](bug-d2-a-view-for-nothing.md) and [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md).
+Now a machine keeps [a say in two quarrels](../docs/protocol/disputes.md#without-proof), whether it is out or not. Its group pays for each, so a group takes no more with it than before.
+
+Registries also tell the gateways whom they hold, and a gateway acts on a majority's word. So a suspension needs no ledger.
+
+**Tests.** `bugs/disputes/test_coming_back.py`, `registry/test_suspension.py`, and `test_a_gateway_hears_of_a_suspension_without_the_ledger` with real registries.
+The checkers now count each liar's victims in each part, reckon the allowance as the registries do, and no longer excuse a ledger that is down.
+
+**Cost.** One machine can take five with it, where it was three.
+
+**Still open.** A cheater stays in, and is only kept apart from its victim, if other cheaters have just used up that victim's say. The victim's work ends within seconds of its first quarrel, so this is a short window, and each use of it costs an accomplice.
+No rule can close it. A host that ten dealers wrong at once sends what a host sends that slanders ten. A rule that puts out all ten lets each liar put out as many as it names. `test_two_cheaters_that_wrong_one_host_at_once_are_both_suspended` is the expected failure.

@@ -6,6 +6,10 @@
 Since [D2's fix](bug-d2-a-view-for-nothing.md), a registry passes on only each host's first conflict in an epoch (`registry/archive.py`), so no judge hears the second. The quarrel that stands in for a verdict is void once either host is out (`registry/suspension.py`).
 Registries do not log conflicts, so this is read from the code and the judges' logs, and reproduced on paper.
 
-**Test.** `test_a_liar_answers_for_its_pairs_second_conflict`, in `tests/bugs/disputes/test_second_conflict.py`, beside a control that passes.
+**Fix.** A verdict names its attempt, and accounts for that conflict alone. Any other conflict of the pair suspends the remaining host after 20 s. A convict has [one such say](bug-d9-quarrels.md#a-limited-say), so it cannot take every past partner. A host also goes on reporting its partner when it is evicted itself.
 
-**Open.** Found too late to try a fix. Both rules are new in 0.3.0: the first bounds how many views a cheater can open, and the second how many machines it can take with it. Undoing either would bring back a worse bug.
+**Not built.** Judging the second conflict. That opens the remaining host's view, and a convict pays nothing more for it, so with one judge's help it could read every question of its pair.
+
+**Tests.** `tests/bugs/disputes/test_second_conflict.py`, and `registry/test_suspension.py`.
+
+**Cost.** Nobody can tell this case from one cheater that lies twice before its eviction. So the honest partner of such a cheater is suspended for an hour. The second liar is suspended, and not evicted. A verdict is 34 bytes longer.

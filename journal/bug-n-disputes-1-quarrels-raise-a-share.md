@@ -4,6 +4,13 @@
 
 **Cause.** D9's fix, by which a quarrel suspends all its parties. A coalition that already has all the seats that the draw allows it replaces the machines that it spends, and its victims are not replaced.
 
-**Open.** We found no rule that prevents this and still excludes a cheater in 30 s. D9's fix was kept, so this is part of its cost.
+Worse, a cap is at least twice an even share, so it rose with each group that was suspended.
 
-**Test.** `bugs/disputes/test_coming_back.py::test_groups_gain_no_seats_by_trading_made_up_machines_for_honest_ones`, an expected failure.
+**Fix.** A group's cap in the draw falls by the share of its allowance that it has spent, so what it pays cannot be replaced. A suspended group still counts as one. Registries put those shares in their votes, and the draw takes what a majority say.
+[D9](bug-d9-quarrels.md#a-limited-say) has the figures.
+
+**Tests.** `bugs/disputes/test_coming_back.py::test_groups_gain_no_seats_by_trading_made_up_machines_for_honest_ones`, and `registry/test_suspension.py` for the votes.
+
+**Cost.** An honest group that is near its cap loses seats too, while machines of its own are out. A vote has one more field.
+
+**What it does not cover.** Colluders who are scattered through honest groups pay one machine for four or five. By that arithmetic they lose share only while they have less than about a sixth of all machines.

@@ -4,10 +4,11 @@
 
 **Cause.** A stall earns points towards suspension, and each complaint also counted against its maker.
 
-**Fix, in part.** Stalls no longer count against the machine that reports them, and never against a group. They are no [quarrel](bug-d9-quarrels.md).
+**A first fix** stopped stalls from counting against the machine that reports them, or against a group. A machine that stalled with three partners was still suspended for an hour.
 
-**Still open.** A machine that stalls with three partners is still suspended for an hour. Stalls must count for something, since a liar can fall silent instead of opening its commitment, and nobody can tell that from slowness.
+**Fix.** Stalls suspend nobody (`registry/stalls.py`). A machine that keeps stalling is taken for crashed, and sits out the rest of any epoch in which it does so again. It is in the next draw, and its operator may add machines.
+The checkers used to allow a suspension for stalls after any fault of any volunteer. They now allow none.
 
-**Test.** `bugs/disputes/test_coming_back.py::test_a_machine_that_is_only_slow_with_three_partners_is_not_suspended`, an expected failure. The rules of points are in `registry/test_suspension.py`.
+**Tests.** `bugs/disputes/test_coming_back.py::test_a_machine_that_is_only_slow_with_three_partners_is_not_suspended`. The rules of points are in `registry/test_suspension.py`.
 
-**Cost.** A false report of a stall now earns its maker no points.
+**Cost.** A liar can fall silent instead of opening its commitment, and nobody can tell that from slowness. It alters no answer that way, but can now spoil attempts in every epoch, as one that crashes can. A false report of a stall earns its maker no points.

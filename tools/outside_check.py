@@ -29,6 +29,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
+from statistics import median_low
 from typing import Any, NamedTuple
 
 from blindpair.model import catalogue
@@ -36,6 +37,8 @@ from blindpair.model.reference import answer
 
 DEADLINE_S = 90
 EXCLUSION_S = 30
+VERDICT_DUE_S = 20
+LEAST_ALLOWANCE = 4
 WORK_IN_HAND_S = 10
 REVOCATION_S = 5
 SPARE_TOKENS = 128
@@ -706,24 +709,64 @@ def punished_at(record: Record) -> dict[str, float]:
 
 
 def suspensions(record: Record) -> Iterator[str]:
-    """A suspension outlasts any record. Nobody can tell a lie that is not signed from a false
-    report of one, so each who tells such lies may take one machine that met them out with it.
-    """
+    """A suspension outlasts any record. One who never lied must have a place in a quarrel."""
     work, punished = list(_work_given(record)), punished_at(record)
     for machine, at in punished.items():
         if (lasted_s := _last_work_at(work, machine) - at) > EXCLUSION_S:
             yield f"exclusion: {machine[:8]} got work {lasted_s:.1f} s after it was struck off"
-    stalls = [line for line in record.of["stall"] if line["machine"] in punished]
-    for machine in sorted(honest_suspended(record), key=punished.__getitem__):
-        met = (
-            line["machine"]
-            for line in stalls
-            if machine in line.get("committee", ()) and line["at"] < punished[machine]
-        )
-        if liar := next(met, None):
-            stalls = [line for line in stalls if line["machine"] != liar]
-        else:
+    holders: dict[object, str] = {}
+
+    def seat(machine: str, tried: set[object]) -> bool:
+        for place in (each for each in _places_in_quarrels(record, machine) if each not in tried):
+            tried.add(place)
+            if place not in holders or seat(holders[place], tried):
+                holders[place] = machine
+                return True
+        return False
+
+    honest = sorted(honest_suspended(record), key=lambda key: (punished[key], key))
+    unseated = [machine for machine in honest if not seat(machine, set())]
+    for machine in unseated:
+        out = (key for key, at in punished.items() if at <= punished[machine])
+        if not _has_spent_its_allowance(record, machine, set(out).difference(unseated)):
             yield f"suspension: {machine[:8]} was suspended, and never lied"
+
+
+def _places_in_quarrels(record: Record, machine: str) -> Iterator[tuple[str, str]]:
+    """Nobody can tell an unsigned lie from a false report of one, so its teller may take one victim
+    out with it. A host's signed lie that no verdict accounts for may take the committee, once.
+    """
+    punished, evicted = punished_at(record), evicted_at(record)
+    for line in (*record.of["stall"], *record.of["lie"]):
+        liar, committee = line["machine"], line.get("committee", ())
+        if liar not in punished or machine not in committee or line["at"] >= punished[machine]:
+            continue
+        a, b, *dealers = committee
+        due_at = line["at"] + VERDICT_DUE_S
+        if line["is"] == "stall":
+            if machine == {a: b, b: a, dealers[0]: a, dealers[1]: b}[liar]:
+                yield liar, "accuser"
+        elif liar in (a, b) and due_at <= punished[machine]:
+            convicts = [host for host in (a, b) if evicted.get(host, math.inf) <= due_at]
+            lies = sum(each["machine"] == liar for each in record.of["lie"])
+            if machine in dealers and not convicts:
+                yield from ((liar, "dealer A"), (liar, "dealer B"))
+            elif machine not in dealers and (liar not in convicts or lies > 1):
+                yield liar, "host"
+
+
+def _has_spent_its_allowance(record: Record, machine: str, out: set[str]) -> bool:
+    """Its operator, or its group. `out` are those that are out on their own account."""
+    listed, groups = record.listed, record.groups
+    if machine not in listed:
+        return False
+    sizes = Counter(groups[key] for key, (_, role) in listed.items() if role == "volunteer")
+    allowance, spent = max(LEAST_ALLOWANCE, median_low(sizes.values())), Counter[str]()
+    for key in (each for each in out if groups.get(each) == groups[machine]):
+        parts = {part.split()[0] for _, part in _places_in_quarrels(record, key)}
+        spent[listed[key][0]] += max(1, len(parts))
+    by_group = sum(min(count, allowance - 1) for count in spent.values())
+    return spent[listed[machine][0]] >= allowance - 1 or by_group >= allowance
 
 
 def returns(record: Record) -> Iterator[str]:

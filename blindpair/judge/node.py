@@ -222,7 +222,8 @@ class Node:
         known = notices.siblings(case.roster[culprit], self._follower.directory.rosters.values())
         # A seconder spares only what both judges know, or the first could spare keys yet to come.
         spared = set(known).intersection(case.spared) if case.is_referred else known
-        return notices.convict(case.roster, culprit, evidence.charge_digest(case.charge), spared)
+        grounds = evidence.charge_digest(case.charge)
+        return notices.convict(case.roster, culprit, grounds, spared, case.charge.manifest.id())
 
     async def _conclude(
         self, case: Case, conviction: Conviction, exhibits: Exhibits, bringer: Link
@@ -245,7 +246,9 @@ class Node:
         def countersign(seconded: Conviction, theirs: Attestation) -> Verdict:
             """The seconder may know fewer of the machines that are not on the case's own roster."""
             known = set(conviction.spared).intersection(seconded.spared)
-            agreed = notices.convict(case.roster, conviction.key, conviction.evidence_digest, known)
+            agreed = notices.convict(
+                case.roster, conviction.key, conviction.evidence_digest, known, conviction.manifest
+            )
             verdict = Verdict(agreed, (self.member.attest(agreed), theirs))
             notices.check_notice(self.member.config, verdict)
             return verdict
@@ -291,7 +294,8 @@ class Node:
             culprits = await asyncio.get_running_loop().run_in_executor(self._replayer, rule)
             turn.was_upheld = bool(culprits)
         grounds = digest("canary's evidence", canary.manifest.id(), depositions)
-        convictions = [notices.convict(roster, culprit, grounds) for culprit in culprits]
+        manifest = canary.manifest.id()
+        convictions = [notices.convict(roster, each, grounds, (), manifest) for each in culprits]
         await link.send(encode([(each, self.member.attest(each)) for each in convictions]))
 
     def _rule_on_canary(self, model: Model, canary: Canary, encoded: bytes) -> list[bytes]:

@@ -1,7 +1,7 @@
 """Keeps a machine enrolled with every registry, and its directory up to date.
 
 No registry is trusted: all that they send is verified. Any one of them is enough, except for a
-conflict, which counts once a majority have each sent it.
+conflict or a suspension, which counts once a majority have each sent it.
 """
 
 import asyncio
@@ -258,6 +258,9 @@ class Follower:
                 # Around an amendment, an honest registry may know of other groups than we do.
                 with contextlib.suppress(PeerFault):
                     self._take_notice(notice, session.link.peer)
+            if update.suspended is not None:
+                self.directory.suspended[session.link.peer] = frozenset(update.suspended)
+                self._announce()
             # Its own alone, or it could bury another registry's under false ones.
             if own := tuple(e for e in update.endorsements if e.key == session.link.peer.hex()):
                 self.endorsements[session.link.peer] = own

@@ -45,6 +45,7 @@ class Directory:
         self.complaints: dict[tuple[int, bytes, bytes, bool], Complaint] = {}
         self.conflicts: dict[bytes, HeardConflict] = {}  # by manifest
         self.revocations: dict[str, Revocation] = {}  # by operator; none lapses
+        self.suspended: dict[bytes, frozenset[bytes]] = {}  # by registry, on its own word
         self._by_operator: dict[str, list[Verdict]] = defaultdict(list)
         self._accusations: Counter[tuple[bytes, bool]] = Counter()  # by accuser and kind
         self._breaches: Counter[tuple[bytes, bytes]] = Counter()  # by accuser and accused
@@ -141,7 +142,8 @@ class Directory:
         return self.verdicts.get(machine.key) if machine.role is Role.VOLUNTEER else None
 
     def is_serving(self, key: bytes) -> bool:
-        return self.newest.is_serving(key) and not self.verdict_on(self.newest[key])
+        is_listed = self.newest.is_serving(key)
+        return is_listed and not self.verdict_on(self.newest[key]) and not self._is_suspended(key)
 
     def is_evicted(self, key: bytes) -> bool:
         """Most machines hear of a verdict on another only through the roster."""
@@ -150,7 +152,8 @@ class Directory:
     def may_work(self, committee: Committee, epoch: int) -> bool:
         """Whether a committee drawn in `epoch`, perhaps a past one, may be given new work now.
 
-        Verdicts and complaints count at once, since the roster cannot change without the ledger.
+        Verdicts, complaints and suspensions count at once, since the roster cannot change without
+        the ledger.
         """
         members = committee.members
         is_allowed = epoch in self.rosters and self.newest.allows(members)
@@ -170,6 +173,11 @@ class Directory:
         return (
             -MAX_CLOCK_SKEW_S < now_s - complaint.accusation.at_s < self.config.rules.suspension_s
         )
+
+    def _is_suspended(self, key: bytes) -> bool:
+        """By as many registries as could sign that into a roster."""
+        words = (self.suspended.get(registry.key, ()) for registry in self.config.registries)
+        return bool(self.suspended) and sum(key in each for each in words) >= self.config.majority
 
     def _add_verdict(self, verdict: Verdict, now_s: float) -> bool:
         if self.verdicts.get(verdict.conviction.key) == verdict:

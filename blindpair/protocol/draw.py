@@ -1,8 +1,9 @@
 """The draw: who hosts with whom in an epoch, and who deals. It follows from public randomness."""
 
+import math
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from blindpair.base.hashing import digest
 from blindpair.protocol.assignment import MEMBERS, may_lend
@@ -12,6 +13,7 @@ from blindpair.protocol.roster import Machine
 Pair = tuple[Machine, Machine]
 Couples = Collection[frozenset[bytes]]
 Suit = Callable[[Machine, Machine], bool]
+Spent = Mapping[str, int]  # of each group's allowance of quarrels, in percent
 
 # A host has the work of two dealers, so hosts are spared dealing when the others can carry it.
 DEALERS_PER_HOST = 2
@@ -20,18 +22,23 @@ PAIRS_PER_RESERVE = 3
 
 
 def draw(
-    rules: Rules, machines: Sequence[Machine], randomness: bytes, former: Couples = ()
+    rules: Rules,
+    machines: Sequence[Machine],
+    randomness: bytes,
+    former: Couples = (),
+    spent: Spent | None = None,
 ) -> tuple[tuple[tuple[int, int], ...], tuple[int, ...]]:
     """Pairs and dealers, as positions in `machines`. `former` couples part, if they can."""
     judges = {machine.group for machine in machines if machine.role is Role.JUDGE}
     volunteers = [m for m in machines if m.role is Role.VOLUNTEER and may_lend(m.group, judges)]
     volunteers.sort(key=lambda machine: digest("draw", randomness, machine.key))
-    regions = _draw_hosts(rules, volunteers, randomness)
+    spent = spent or {}
+    regions = _draw_hosts(rules, spent, volunteers, randomness)
     pairs = _draw_pairs(regions, former) or _draw_pairs(regions, ())
     if len(pairs) > rules.max_pairs:
-        pairs = _reserve_last(rules, pairs, randomness)
+        pairs = _reserve_last(rules, spent, pairs, randomness)
     hosts = {host.key for pair in pairs[: rules.max_pairs] for host in pair}
-    dealers = _draw_dealers(rules, volunteers, hosts)
+    dealers = _draw_dealers(rules, spent, volunteers, hosts)
     position = {machine.key: at for at, machine in enumerate(machines)}
     return (
         tuple((position[a.key], position[b.key]) for a, b in pairs),
@@ -39,11 +46,13 @@ def draw(
     )
 
 
-def _draw_hosts(rules: Rules, shuffled: list[Machine], randomness: bytes) -> list[list[Machine]]:
+def _draw_hosts(
+    rules: Rules, spent: Spent, shuffled: list[Machine], randomness: bytes
+) -> list[list[Machine]]:
     """By region, each in the order in which they are to be paired."""
     reachable = [machine for machine in shuffled if machine.address]
     most_pairs = rules.max_pairs + rules.max_pairs // PAIRS_PER_RESERVE
-    hosts = _capped(rules, reachable, room=2 * most_pairs)[: 2 * most_pairs]
+    hosts = _capped(rules, spent, reachable, room=2 * most_pairs)[: 2 * most_pairs]
     # Large groups fill their caps early, and so lie side by side until they are shuffled again.
     hosts.sort(key=lambda host: digest("pairing", randomness, host.key))
     regions = _regions(rules, reachable)
@@ -60,47 +69,57 @@ def _draw_pairs(regions: list[list[Machine]], former: Couples) -> list[Pair]:
     return [pair for hosts in regions for pair in _pair_up(hosts, suit)]
 
 
-def _draw_dealers(rules: Rules, shuffled: list[Machine], hosts: Collection[bytes]) -> list[Machine]:
+def _draw_dealers(
+    rules: Rules, spent: Spent, shuffled: list[Machine], hosts: Collection[bytes]
+) -> list[Machine]:
     """The caps are first applied to all volunteers. One group may have all those that do not host.
 
     Hosts are spared only if the others are of enough groups to deal for any pair.
     """
-    everyone = _capped(rules, shuffled)
-    others = _capped(rules, [machine for machine in everyone if machine.key not in hosts])
+    everyone = _capped(rules, spent, shuffled)
+    others = _capped(rules, spent, [machine for machine in everyone if machine.key not in hosts])
     is_enough = len(others) >= DEALERS_PER_HOST * len(hosts)
     return others if is_enough and len({each.group for each in others}) >= MEMBERS else everyone
 
 
-def _reserve_last(rules: Rules, pairs: list[Pair], randomness: bytes) -> list[Pair]:
+def _reserve_last(rules: Rules, spent: Spent, pairs: list[Pair], randomness: bytes) -> list[Pair]:
     """Shuffled, or the reserve would be one region's. The caps hold for those at work as well."""
     shuffled = sorted(pairs, key=lambda pair: digest("reserve", randomness, pair[0].key))
     hosts = [host for pair in shuffled for host in pair]
-    within_caps = {host.key for host in _capped(rules, hosts, room=2 * rules.max_pairs)}
+    within_caps = {host.key for host in _capped(rules, spent, hosts, room=2 * rules.max_pairs)}
     return sorted(shuffled, key=lambda pair: any(host.key not in within_caps for host in pair))
 
 
-def _capped(rules: Rules, shuffled: list[Machine], room: int = sys.maxsize) -> list[Machine]:
+def _capped(
+    rules: Rules, spent: Spent, shuffled: list[Machine], room: int = sys.maxsize
+) -> list[Machine]:
     """Less the surplus of any operator that would hold too much of the first `room`.
 
-    A group is capped as well, since it can invite itself under any number of names.
+    A group is capped as well, since it can invite itself under any number of names. Quarrels must
+    not raise its share, though it replaces its machines and its victims do not. So its cap falls
+    with its allowance, and a group that is suspended still counts as one.
     """
-    operator_cap = _cap(rules, Counter(machine.operator for machine in shuffled).values(), room)
-    group_cap = _cap(rules, Counter(machine.group for machine in shuffled).values(), room)
+    operators = Counter(machine.operator for machine in shuffled)
+    groups = Counter(machine.group for machine in shuffled)
+    operator_cap = _cap(rules, operators.values(), room, len(operators))
+    full_cap = _cap(rules, groups.values(), room, len(groups.keys() | spent.keys()))
+    caps = {name: math.ceil(full_cap * (100 - spent.get(name, 0)) / 100) for name in groups}
     of_operator: Counter[str] = Counter()
     of_group: Counter[str] = Counter()
     kept = []
     for machine in shuffled:
-        if of_operator[machine.operator] < operator_cap and of_group[machine.group] < group_cap:
-            of_operator[machine.operator] += 1
-            of_group[machine.group] += 1
+        operator, group = machine.operator, machine.group
+        if of_operator[operator] < operator_cap and of_group[group] < caps[group]:
+            of_operator[operator] += 1
+            of_group[group] += 1
             kept.append(machine)
     return kept
 
 
-def _cap(rules: Rules, sizes: Collection[int], room: int) -> int:
+def _cap(rules: Rules, sizes: Collection[int], room: int, owners: int) -> int:
     # Among few, nobody can be under the cap, so allow twice an even share, up to a half.
-    share = max(rules.operator_share, 2 / max(MEMBERS, len(sizes)))
-    cap = max(sizes, default=0)
+    share = max(rules.operator_share, 2 / max(MEMBERS, owners))
+    cap = max(1, int(share * min(room, sum(sizes))))
     while cap > 1 and cap > share * (total := min(room, sum(min(size, cap) for size in sizes))):
         cap = max(1, int(share * total))
     return cap

@@ -18,6 +18,7 @@ from blindpair.protocol.roster import Certificate, SignedRoster
 MAX_REQUEST_BYTES = 2**17
 MAX_FILE_BYTES = 2**26
 MAX_NOTICES_PER_REPLY = 64
+MAX_SUSPENDED = 2**16  # more than two rosters can list
 KEEPALIVE_S = 5.0  # updates come at least this often, if only empty ones
 LINK_SILENCE_S = 15.0
 
@@ -79,6 +80,8 @@ class Update(Message, tag="update"):
     # Only to a mirror. They replace all that this registry sent before.
     endorsements: Annotated[tuple[Endorsement, ...], msgspec.Meta(max_length=MAX_EPOCHS)] = ()
     chain: Chain | None = None  # the latest amendment, so that the machine can prepare for it
+    # Only to a gateway: whom this registry holds out. They replace all that it sent before.
+    suspended: Annotated[tuple[Bytes32, ...], msgspec.Meta(max_length=MAX_SUSPENDED)] | None = None
 
 
 Request = Join | Download | Newest | Upholding | Excluding | Heartbeat | Fetch | Report

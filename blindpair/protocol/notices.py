@@ -43,6 +43,9 @@ class Conviction(Message, tag="conviction"):
     operator: Name
     spared: Spared
     evidence_digest: Bytes32
+    manifest: Bytes32 = bytes(
+        32
+    )  # of the attempt: a verdict accounts for that one's conflict alone
 
     def bars(self, machine: Machine) -> bool:
         is_new = machine.operator == self.operator and machine.key not in self.spared
@@ -114,12 +117,16 @@ def revoke(group: Signer, operator: str) -> Revocation:
 
 
 def convict(
-    roster: Roster, key: bytes, evidence_digest: bytes, also_spared: Iterable[bytes] = ()
+    roster: Roster,
+    key: bytes,
+    evidence_digest: bytes,
+    also_spared: Iterable[bytes] = (),
+    manifest: bytes = bytes(32),
 ) -> Conviction:
     """The operator keeps the machines that it has in `roster`, and gets no new ones."""
     listed = set(siblings(roster[key], [roster]))
     spared = (*sorted(listed), *sorted(set(also_spared) - listed - {key}))
-    return Conviction(key, roster[key].operator, spared[:MAX_SPARED], evidence_digest)
+    return Conviction(key, roster[key].operator, spared[:MAX_SPARED], evidence_digest, manifest)
 
 
 def siblings(culprit: Machine, rosters: Iterable[Roster]) -> tuple[bytes, ...]:

@@ -1,6 +1,6 @@
 """Who is in the network: enrolment, liveness and the signed roster.
 
-its own view               attendance.py, suspension.py, and watcher.py for the page's mirrors
+its own view               attendance.py, suspension.py, stalls.py, and watcher.py for the mirrors
 agreeing with the others   agreement.py, on the `agenda` and the `votes`; seat.py does its I/O
 serving the machines       server.py
 what it keeps              archive.py for notices and past rosters; amendments.py for the chain;

@@ -193,27 +193,30 @@ class Archive:
             return False
         if notice.accuser.enrolment.machine.operator != roster[accusation.accuser].operator:
             return False  # Several groups can enrol one key, and it must count for one of them.
-        is_seated = accusation.accused in ((partner,) if accusation.is_partner else roster.dealers)
+        if accusation.accused not in ((partner,) if accusation.is_partner else roster.dealers):
+            return False
+        are_strangers = roster[accusation.accused].group != roster[accusation.accuser].group
         are_serving = all(map(self._directory.is_serving, accusation.couple))
-        return is_seated and (accusation.is_deliberate or are_serving)
+        return are_strangers and (accusation.is_deliberate or are_serving)
 
     def _take_conflict(self, notice: ConflictNotice, reporter: bytes) -> None:
         """Each starts a quarrel. Passing one on opens an honest host's view, so only a host's
-        first is passed on. A cheater thus exposes its own first, and at worst its partner's."""
+        first is passed on, and only once the hosts must answer for it. A cheater thus exposes its
+        own first, and at worst its partner's. A host repeats its first until it is passed on."""
         terms, directory = notice.manifest.terms, self._directory
         roster, committee = directory.rosters.get(terms.epoch), terms.committee
         if roster is None or reporter not in committee.members:
             return
         check_notice(directory.config, notice)
         check_committee(roster, committee)
-        if any(map(directory.is_evicted, committee.hosts)):
-            return
-        self._suspensions.note_conflict([roster[key] for key in committee.members])
+        members = [roster[key] for key in committee.members]
+        is_answerable = self._suspensions.note_conflict(members, notice.name)
+        may_open = is_answerable and not any(map(directory.is_evicted, committee.hosts))
         firsts = self._first_conflicts.items()
         self._first_conflicts = {by: name for by, name in firsts if by[0] in directory.rosters}
         if reporter in committee.hosts:
             first = self._first_conflicts.setdefault((terms.epoch, reporter), notice.name)
-            if first == notice.name and directory.add_notice(notice, time.time()):
+            if may_open and first == notice.name and directory.add_notice(notice, time.time()):
                 self._announce()
 
 

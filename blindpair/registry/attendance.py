@@ -12,7 +12,8 @@ from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, Directory
 from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, check_enrolment
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
 from blindpair.registry.agenda import Changes, Removals
-from blindpair.registry.suspension import Cause, Suspensions, separated
+from blindpair.registry.stalls import resting, separated
+from blindpair.registry.suspension import Cause, Suspensions
 from blindpair.registry.votes import Vote, by_position
 
 # Clients and volunteers find out for themselves that a service is down, and one that was removed
@@ -47,6 +48,7 @@ class Attendance:
         self._config, self._rules = directory.config, directory.config.rules
         self._presences: dict[bytes, Presence] = {}
         self.suspensions = Suspensions(directory)
+        self.suspended: tuple[bytes, ...] = ()  # of those, whom a gateway may still be offered
         self._needed: set[bytes] = set()
         self.lying_mirrors: set[str] = set()  # their operators, by this registry's own watcher
         self._ticked_s, self._clock_s, self._last_arrival_s = now_s, 0.0, 0.0
@@ -83,7 +85,9 @@ class Attendance:
                 del self._presences[key]
         machines = (presence.enrolment.machine for presence in self._presences.values())
         volunteers = [machine for machine in machines if machine.role is Role.VOLUNTEER]
-        return self.suspensions.tick(self._clock_s, volunteers, self._is_present)
+        causes = self.suspensions.tick(self._clock_s, volunteers)
+        self.suspended = self._suspended_in_service() if self.suspensions.keys() else ()
+        return causes
 
     def join(self, peer: bytes, enrolment: Enrolment) -> Presence:
         machine = enrolment.machine
@@ -124,11 +128,14 @@ class Attendance:
             tuple(presence.enrolment.machine.key for presence in fit if presence.reachable),
             directory.newest.pairs if directory.rosters else (),
             tuple(sorted((min(couple), max(couple)) for couple in separated(directory))),
+            tuple(sorted(self.suspensions.spent.items())),
         )
 
     def changes(self, listing: Listing) -> Changes:
         couples = by_position(listing, separated(self.directory, listing.epoch))
-        return Changes(self.removals(listing.machines), couples)
+        slow = resting(self.directory, listing.epoch, self._is_present, self.suspensions.keys())
+        gone = {at: Removal.GONE for at, each in enumerate(listing.machines) if each.key in slow}
+        return Changes(gone | self.removals(listing.machines), couples)
 
     def removals(self, machines: tuple[Machine, ...]) -> Removals:
         removals = enumerate(map(self._removal, machines))
@@ -150,6 +157,12 @@ class Attendance:
         if any(not roster.serving(role) for role in {m.role for m in newcomers} - {Role.MIRROR}):
             return True
         return _has_lost_judges(roster) or self._is_upheaval(roster, newcomers)
+
+    def _suspended_in_service(self) -> tuple[bytes, ...]:
+        """In the last two epochs, since a gateway may not have the newest yet."""
+        rosters = list(self.directory.rosters.values())[-2:]
+        serving = (machine for roster in rosters for machine in roster.serving(Role.VOLUNTEER))
+        return tuple(sorted({each.key for each in serving if self.suspensions.holds(each)}))
 
     def _is_upheaval(self, roster: Roster, newcomers: list[Machine]) -> bool:
         """Pairs count as well as machines, since a lost or accused host idles its partner too."""

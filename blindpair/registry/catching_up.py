@@ -15,7 +15,7 @@ from typing import Annotated
 import msgspec
 from msgspec.structs import replace
 
-from blindpair.base.codec import Decoder, Message, encode
+from blindpair.base.codec import Bytes32, Decoder, Message, encode
 from blindpair.base.errors import BlindpairError
 from blindpair.base.signing import Signer
 from blindpair.net.links import Links
@@ -23,7 +23,7 @@ from blindpair.protocol import heartbeat
 from blindpair.protocol.assignment import MEMBERS
 from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.roster import Machine
-from blindpair.registry.suspension import Suspension, Suspensions
+from blindpair.registry.suspension import Part, Suspension, Suspensions
 from blindpair.registry.watcher import Watcher
 
 # After this we vote with what we have, or broken links between registries would stop the rosters.
@@ -32,15 +32,17 @@ _ASKING_S = 3.0
 _AGAIN_S = 0.5
 _MOST_TOLD = 2**13  # of each kind, or a liar's answers would keep every heartbeat waiting
 _BOUNDED = msgspec.Meta(max_length=_MOST_TOLD)
+_ALL_MEMBERS = msgspec.Meta(min_length=MEMBERS, max_length=MEMBERS)
 
-_Members = Annotated[tuple[Machine, ...], msgspec.Meta(max_length=MEMBERS)]
+# Its members, and its manifest.
+_Conflict = tuple[Annotated[tuple[Machine, ...], _ALL_MEMBERS], Bytes32]
 
 
 class Exclusions(Message):
     """One registry's answer."""
 
     suspensions: Annotated[tuple[Suspension, ...], _BOUNDED] = ()  # by a clock that reads zero now
-    conflicts: Annotated[tuple[_Members, ...], _BOUNDED] = ()  # those that await a verdict
+    conflicts: Annotated[tuple[_Conflict, ...], _BOUNDED] = ()  # those that await a verdict
     mirrors: Annotated[tuple[str, ...], _BOUNDED] = ()  # their operators
 
 
@@ -56,7 +58,7 @@ class CatchingUp:
         record = self._suspensions.record()
         return Exclusions(
             _shifted(record.suspensions[:_MOST_TOLD], -self._suspensions.now_s),
-            tuple(conflict.members for conflict in record.conflicts[:_MOST_TOLD]),
+            tuple((each.members, each.case.manifest) for each in record.conflicts[:_MOST_TOLD]),
             tuple(self._watcher.liars),
         )
 
@@ -93,8 +95,8 @@ class CatchingUp:
         """A mirror that we took `before` may have been forgiven since."""
         for suspension in exclusions.suspensions:
             self._suspensions.adopt(suspension)
-        for members in exclusions.conflicts:
-            self._suspensions.note_conflict(members)
+        for members, manifest in exclusions.conflicts:
+            self._suspensions.note_conflict(members, manifest)
         for operator in set(exclusions.mirrors) - set(before.mirrors):
             self._watcher.adopt(operator)
 
@@ -108,20 +110,24 @@ def agreed(config: Config, answers: Collection[Exclusions]) -> Exclusions:
     words: dict[object, list[Suspension]] = defaultdict(list)
     for answer in answers:
         named = {
-            (each.machine.key, each.machine.operator, each.cause, each.hosts): each
+            (each.machine.key, each.machine.operator, each.cause, each.case): each
             for each in answer.suspensions
             if math.isfinite(each.until_s)
         }
         for name, suspension in named.items():
             words[name].append(suspension)
-    held = (sorted(each, key=lambda word: word.until_s) for each in words.values())
     conflicts = Counter(each for answer in answers for each in dict.fromkeys(answer.conflicts))
     mirrors = Counter(each for answer in answers for each in set(answer.mirrors))
     return Exclusions(
-        tuple(each[-enough] for each in held if len(each) >= enough),
-        tuple(members for members, count in conflicts.items() if count >= enough),
+        tuple(_as_told_by(enough, each) for each in words.values() if len(each) >= enough),
+        tuple(conflict for conflict, count in conflicts.items() if count >= enough),
         tuple(operator for operator, count in mirrors.items() if count >= max(2, config.majority)),
     )
+
+
+def _as_told_by(enough: int, words: list[Suspension]) -> Suspension:
+    parts = (part for part in Part if sum(part in word.parts for word in words) >= enough)
+    return replace(sorted(words, key=lambda word: word.until_s)[-enough], parts=tuple(parts))
 
 
 def _shifted(suspensions: tuple[Suspension, ...], by_s: float) -> tuple[Suspension, ...]:

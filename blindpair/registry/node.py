@@ -131,8 +131,11 @@ class Node:
     def _tick(self) -> None:
         self._directory.forget(time.time())
         self._attendance.lying_mirrors = self._watcher.liars
+        suspended = self._attendance.suspended
         for key, cause in self._attendance.tick(time.monotonic()).items():
             log(Suspended(key, cause))
+        if self._attendance.suspended != suspended:
+            self._news.announce()
 
     async def _keep_seat(self) -> None:
         page_hash = None

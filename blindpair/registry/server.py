@@ -16,7 +16,6 @@ from blindpair.net.member import background
 from blindpair.protocol import heartbeat, launching
 from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.config import Role
-from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Notice, Revocation
 from blindpair.protocol.roster import Machine
 from blindpair.registry.attendance import Attendance, Presence
@@ -53,8 +52,10 @@ class News:
 class Feed:
     """What one machine has been told on one link."""
 
-    def __init__(self, directory: Directory, machine: Machine, signer: Signer) -> None:
-        self._directory, self._machine, self._signer = directory, machine, signer
+    def __init__(self, attendance: Attendance, machine: Machine, signer: Signer) -> None:
+        self._attendance, self._directory = attendance, attendance.directory
+        self._machine, self._signer = machine, signer
+        self._suspended: tuple[bytes, ...] | None = None
         self._versions: dict[int, int] = {}
         self._told: set[bytes] = set()
         self._chain: Chain | None = None
@@ -70,11 +71,18 @@ class Feed:
         notices = self._take_notices()
         chain = None if self._chain is self._directory.chain else self._directory.chain
         self._chain = self._directory.chain
-        if not (certificates or notices or chain):
+        suspended = self._take_suspended()
+        if not (certificates or notices or chain) and suspended is None:
             return None
         is_mirror = self._machine.role is Role.MIRROR
         endorsements = self._endorsements() if is_mirror else ()
-        return heartbeat.Update(certificates, notices, endorsements, chain)
+        return heartbeat.Update(certificates, notices, endorsements, chain, suspended)
+
+    def _take_suspended(self) -> tuple[bytes, ...] | None:
+        if self._machine.role is not Role.GATEWAY or self._suspended == self._attendance.suspended:
+            return None
+        self._suspended = self._attendance.suspended
+        return self._suspended[: heartbeat.MAX_SUSPENDED]
 
     def _endorsements(self) -> tuple[launching.Endorsement, ...]:
         """Each configuration's page is endorsed until the last roster under it expires.
@@ -207,7 +215,7 @@ class Server:
 
     async def _tell(self, link: Link, presence: Presence) -> None:
         machine, clock = presence.enrolment.machine, asyncio.get_running_loop()
-        feed = Feed(self._directory, machine, self._signer)
+        feed = Feed(self._attendance, machine, self._signer)
         due_s = clock.time() + heartbeat.KEEPALIVE_S
         while True:
             changed, new_epoch, update = self._news.changed, self._news.new_epoch, feed.take()

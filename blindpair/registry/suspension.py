@@ -3,69 +3,75 @@
 "B sent garbage" and "A lies that B did" look alike to everyone else. So a *quarrel* suspends all
 its parties, of whom at least one has cheated. It is either of these:
 
-    a complaint of deliberate misconduct             its maker and the accused
-    a conflict, if no host is convicted in time      the committee
+    a complaint of deliberate misconduct         its maker or the accused has cheated
+    a conflict that no verdict accounts for      one of the hosts has, or both dealers
 
-A quarrel is void if whoever cheated may be out already, so a cheater takes others with it only
-once. A conflict takes one host or both dealers, so one dealer that is out does not void it.
-A group makes up machines for nothing, so one that has too many out loses all of them.
+A machine that is out must not go on taking others with it. Nor may it shield whoever cheats it. So
+each has a limited say: two quarrels, in different parts. A quarrel is void only if whoever cheated
+may have had its say. A conflict is weighed as it comes, since it opens a view unless it is void.
 
-A stall may be bad luck, and is no quarrel. To suspend for stalls takes several groups' word.
+A group makes up machines for nothing, so it has an allowance of quarrels and evictions. It loses
+seats in the draw as it spends that, and all its machines once nothing is left.
 """
 
 import enum
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence, Set
+from collections.abc import Sequence, Set
 from statistics import median_low
-from typing import Annotated, NamedTuple
+from typing import Annotated
 
 import msgspec
 from msgspec.structs import replace
 
-from blindpair.base.codec import Message
-from blindpair.protocol.config import Role
+from blindpair.base.codec import Bytes32, Message
+from blindpair.protocol.config import Role, group_of
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.notices import Complaint
 from blindpair.protocol.roster import Machine
 
 VERDICT_DUE_S = 20.0  # time for a second judge, and still for the roster to change within 30 s
-FEWEST_TO_SUSPEND_A_GROUP = 4
-
-POINTS_TO_SUSPEND = 6
-PARTNER_POINTS = 2
-"""Three partners suspend a host, since only the registries' draw can make a machine a partner.
-
-It takes six hosts to suspend a dealer, since a dishonest client can seat any dealer beside them.
-"""
-
-DEALERS_PER_ACCUSER = 2
-"""A host's stalls count against this many dealers, and part it from as many in an epoch.
-
-Otherwise six colluders could suspend one after another, and one could choose who deals for it.
-"""
-
-INCIDENTS_TO_SUSPEND = 3
-_INCIDENT_S = 5  # one frozen moment stalls a dealer with many hosts, and that is not yet a habit
+QUARRELS_PER_MACHINE = 2
+LEAST_ALLOWANCE = 4
 
 
 class Cause(enum.Enum):
     QUARREL = "quarrel"
-    GROUP = "group"  # too many of its group's machines are out
-    STALLS = "stalls"  # not held against its group
+    OPERATOR = "operator"  # its operator has spent all but the last of the group's allowance
+    GROUP = "group"  # its group has spent its allowance
     VERDICT = "verdict"  # no suspension, but it counts against its group for as long
+
+
+class Part(enum.Enum):
+    """What a machine was in a quarrel."""
+
+    ACCUSER = "accuser"
+    ACCUSED = "accused"
+    HOST = "host"
+    DEALER = "dealer"
+
+
+_PARTS_IN_A_CONFLICT = (Part.HOST, Part.HOST, Part.DEALER, Part.DEALER)
+
+
+class Case(Message):
+    """A verdict accounts for a conflict if it is on one of its hosts, and for that very attempt."""
+
+    manifest: Bytes32
+    hosts: tuple[Bytes32, Bytes32]
 
 
 class Suspension(Message):
     machine: Machine
     cause: Cause
     until_s: float
-    # Those of its conflict: a verdict on either frees it.
-    hosts: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=2)] = ()
+    parts: Annotated[tuple[Part, ...], msgspec.Meta(max_length=len(Part))] = ()
+    case: Case | None = None  # if a verdict in that would free it
 
 
 class OpenConflict(Message):
+    case: Case
     members: tuple[Machine, ...]  # hosts first
     due_s: float
+    parties: tuple[Machine, ...] = ()  # who will answer for it; nobody while it may be void
 
 
 class Record(Message):
@@ -81,45 +87,55 @@ class Suspensions:
 
     def __init__(self, directory: Directory) -> None:
         self.directory, self.now_s = directory, 0.0
+        self.spent: dict[str, int] = {}  # of each group's allowance, in percent
         self._held: dict[bytes, Suspension] = {}
-        self._conflicts: dict[frozenset[bytes], OpenConflict] = {}  # by members, oldest first
+        self._conflicts: dict[bytes, OpenConflict] = {}  # by manifest, oldest first
         self._taken: set[bytes] = set()  # complaints, so that one that was void stays so
-        self._groups: set[str] = set()  # those that are out as a whole
+        self._operators: set[str] = set()  # those that are out as a whole
+        # What the open conflicts will use up, unless verdicts come.
+        self._pledged: dict[bytes, set[Part]] = defaultdict(set)
+        self._pledged_pairs: set[tuple[Machine, ...]] = set()
 
     def holds(self, machine: Machine) -> bool:
-        return machine.key in self._held or machine.group in self._groups
+        return machine.key in self._held or self._fall_of(machine) is not None
+
+    def keys(self) -> Set[bytes]:
+        """Those that are held on their own account."""
+        return self._held.keys()
 
     def operators(self) -> Counter[str]:
         """How many each has suspended. A verdict has its own bar, which a pardon can lift."""
         held = self._held.values()
         return Counter(each.machine.operator for each in held if each.cause is not Cause.VERDICT)
 
-    def note_conflict(self, members: Sequence[Machine]) -> None:
-        conflict = OpenConflict(tuple(members), self.now_s + VERDICT_DUE_S)
-        self._conflicts.setdefault(frozenset(member.key for member in members), conflict)
+    def note_conflict(self, members: Sequence[Machine], manifest: bytes) -> bool:
+        """Whether both hosts will be out unless a verdict accounts for it.
 
-    def tick(
-        self, now_s: float, volunteers: Sequence[Machine], is_present: Callable[[bytes], bool]
-    ) -> dict[bytes, Cause]:
+        If not, that may change before it is due, as verdicts come for earlier ones.
+        """
+        if manifest not in self._conflicts:
+            case = Case(manifest, (members[0].key, members[1].key))
+            if self._is_decided(case):
+                return False
+            self._weigh(OpenConflict(case, tuple(members), self.now_s + VERDICT_DUE_S))
+        return bool(self._conflicts[manifest].parties)
+
+    def tick(self, now_s: float, volunteers: Sequence[Machine]) -> dict[bytes, Cause]:
         """`volunteers` are those that have joined. Returns those that are newly suspended."""
-        self.now_s, groups = now_s, self._groups
+        self.now_s = now_s
+        has_any = bool(self._held)
+        were_out = {each.key for each in volunteers if has_any and self.holds(each)}
         self._release()
-        before = set(self._held)
+        were_out |= self._held.keys()
         self._count_verdicts()
         self._weigh_groups(volunteers)
-        for parties, hosts in self._new_quarrels():
-            suspects = [parties[:1], parties[1:2], *([parties[2:]] if hosts else [])]
-            if not any(all(map(self._is_out, culprits)) for culprits in suspects):
-                for party in (each for each in parties if not self._is_out(each)):
-                    self._hold(party, Cause.QUARREL, hosts)
-                self._weigh_groups(volunteers)
-        for key in sorted(stallers(self.directory, is_present, self._held.keys())):
-            if machine := self.directory.machine(key):
-                self._hold(machine, Cause.STALLS)
-        fallen = self._groups - groups
-        causes = {each.key: Cause.GROUP for each in volunteers if each.group in fallen}
-        causes |= {key: each.cause for key, each in self._held.items() if key not in before}
-        return {key: cause for key, cause in causes.items() if cause is not Cause.VERDICT}
+        if self.directory.rosters:  # Otherwise we have just started, and know nobody.
+            self._settle_conflicts(volunteers)
+            self._settle_complaints(volunteers)
+        causes = {m.key: fall for m in volunteers if self._held and (fall := self._fall_of(m))}
+        causes |= {key: each.cause for key, each in self._held.items()}
+        news = causes.keys() - were_out
+        return {key: why for key, why in causes.items() if key in news and why is not Cause.VERDICT}
 
     def record(self) -> Record:
         held, conflicts = self._held.values(), self._conflicts.values()
@@ -132,142 +148,140 @@ class Suspensions:
             left_s = min(each.until_s - now_s, longest_s)
             self._held[each.machine.key] = replace(each, until_s=left_s)
         for conflict in record.conflicts:
-            self.note_conflict(conflict.members)
+            self._open(replace(conflict, due_s=self.now_s + VERDICT_DUE_S))
         self._taken = set(record.taken)
 
     def adopt(self, suspension: Suspension) -> None:
         """One that other registries hold. It never shortens ours."""
-        ours = self._held.get(key := suspension.machine.key)
-        if suspension.until_s > (ours.until_s if ours else self.now_s):
-            self._held[key] = replace(ours or suspension, until_s=suspension.until_s)
+        ours = self._held.get(key := suspension.machine.key, suspension)
+        if (until_s := max(ours.until_s, suspension.until_s)) > self.now_s:
+            parts = tuple(dict.fromkeys((*ours.parts, *suspension.parts)))
+            self._held[key] = replace(ours, until_s=until_s, parts=parts)
+
+    def _settle_complaints(self, volunteers: Sequence[Machine]) -> None:
+        complaints = (c for c in self.directory.complaints.values() if c.accusation.is_deliberate)
+        deliberate = {complaint.name: complaint.accusation for complaint in complaints}
+        self._taken &= deliberate.keys()
+        for name, accusation in deliberate.items():
+            if name in self._taken:
+                continue
+            accuser, accused = map(self.directory.machine, (accusation.accuser, accusation.accused))
+            if accuser and accused and self._is_out(accused):
+                self._confirm(accused)
+            elif accuser and accused and self._has_say(accuser, Part.ACCUSER):
+                if not self._has_say(accuser, Part.ACCUSER, self._pledged[accuser.key]):
+                    continue  # until the verdicts are in
+                self._hold(accuser, Part.ACCUSER)
+                self._hold(accused, Part.ACCUSED)
+                self._weigh_groups(volunteers)
+            self._taken.add(name)
+
+    def _settle_conflicts(self, volunteers: Sequence[Machine]) -> None:
+        unsettled = [each for each in self._conflicts.values() if not self._is_decided(each.case)]
+        self._conflicts.clear()
+        self._pledged.clear()
+        self._pledged_pairs.clear()
+        for conflict in (each for each in unsettled if each.parties):
+            if conflict.due_s > self.now_s:
+                self._open(conflict)
+            else:
+                self._suspend_for(conflict)
+                self._weigh_groups(volunteers)
+        for conflict in (each for each in unsettled if not each.parties):
+            if conflict.due_s > self.now_s:
+                self._weigh(conflict)
+
+    def _weigh(self, conflict: OpenConflict) -> None:
+        hosts, dealers = conflict.members[:2], conflict.members[2:]
+        parties: tuple[Machine, ...] = ()
+        if all(self._has_say(each, Part.HOST, self._pledged[each.key]) for each in hosts) and any(
+            self._has_say(each, Part.DEALER, self._pledged[each.key]) for each in dealers
+        ):
+            parties = conflict.members
+        elif hosts in self._pledged_pairs or all(map(self._is_out, hosts)):
+            parties = hosts  # which takes nobody new
+        self._open(replace(conflict, parties=parties))
+
+    def _open(self, conflict: OpenConflict) -> None:
+        self._conflicts[conflict.case.manifest] = conflict
+        self._pledged_pairs.add(conflict.parties[:2])
+        for party, part in zip(conflict.parties, _PARTS_IN_A_CONFLICT, strict=False):
+            self._pledged[party.key].add(part)
+
+    def _suspend_for(self, conflict: OpenConflict) -> None:
+        """A convict may have lied again, or its partner may have. Their dealers are spared."""
+        hosts = conflict.parties[:2]
+        has_convict = any(host.key in self.directory.verdicts for host in hosts)
+        parties = hosts if has_convict else conflict.parties
+        for party, part in zip(parties, _PARTS_IN_A_CONFLICT, strict=False):
+            self._hold(party, part, conflict.case)
+
+    def _is_decided(self, case: Case) -> bool:
+        verdicts = map(self.directory.verdicts.get, case.hosts)
+        return any(each and each.conviction.manifest == case.manifest for each in verdicts)
+
+    def _has_say(self, machine: Machine, part: Part, pledged: Set[Part] = frozenset()) -> bool:
+        """Whether it may yet take others with it in that part."""
+        held = self._held.get(machine.key)
+        played = {*pledged, *(held.parts if held else ())}
+        is_left = part not in played and len(played) < QUARRELS_PER_MACHINE
+        return is_left and self._fall_of(machine) is None
 
     def _is_out(self, machine: Machine) -> bool:
         return self.holds(machine) or self.directory.verdict_on(machine) is not None
 
-    def _hold(self, machine: Machine, cause: Cause, hosts: tuple[bytes, ...] = ()) -> None:
+    def _fall_of(self, machine: Machine) -> Cause | None:
+        if self.spent.get(machine.group, 0) >= 100:
+            return Cause.GROUP
+        return Cause.OPERATOR if machine.operator in self._operators else None
+
+    def _hold(self, machine: Machine, part: Part, case: Case | None = None) -> None:
         until_s = self.now_s + self.directory.config.rules.suspension_s
-        self._held[machine.key] = Suspension(machine, cause, until_s, hosts)
+        new = Suspension(machine, Cause.QUARREL, until_s, case=case)
+        held = self._held.get(machine.key, new)
+        parts = tuple(dict.fromkeys((*held.parts, part)))
+        self._held[machine.key] = replace(held, parts=parts)
+        if held.case != case:
+            self._confirm(machine)
+
+    def _confirm(self, machine: Machine) -> None:
+        """It has more than one quarrel to answer for, so no one verdict frees it."""
+        if held := self._held.get(machine.key):
+            self._held[machine.key] = replace(held, case=None)
 
     def _release(self) -> None:
-        verdicts = self.directory.verdicts.keys()
         self._held = {
             key: each
             for key, each in self._held.items()
-            if each.until_s > self.now_s and verdicts.isdisjoint(each.hosts)
+            if each.until_s > self.now_s and not (each.case and self._is_decided(each.case))
         }
 
     def _count_verdicts(self) -> None:
         """A convict that is still on a roster was convicted lately."""
+        until_s = self.now_s + self.directory.config.rules.suspension_s
         for key in self.directory.verdicts:
-            is_counted = key in self._held and self._held[key].cause is Cause.VERDICT
+            held = self._held.get(key)
+            is_counted = held and held.cause is Cause.VERDICT
             if not is_counted and (machine := self.directory.machine(key)):
-                self._hold(machine, Cause.VERDICT)
+                parts = held.parts if held else ()
+                self._held[key] = Suspension(machine, Cause.VERDICT, until_s, parts)
 
     def _weigh_groups(self, volunteers: Sequence[Machine]) -> None:
-        """A group may have as many out as a middling group has machines, which it cannot alter."""
-        held = [each.machine for each in self._held.values() if each.cause is not Cause.STALLS]
-        out, self._groups = Counter(machine.group for machine in held), set()
-        if max(out.values(), default=0) >= FEWEST_TO_SUSPEND_A_GROUP:
-            # Just after our start few have joined, and every group would seem small.
-            listed = self.directory.newest.listed(Role.VOLUNTEER) if self.directory.rosters else ()
-            sizes = Counter({m.key: m.group for m in (*listed, *volunteers, *held)}.values())
-            most = max(FEWEST_TO_SUSPEND_A_GROUP, median_low(sizes.values()))
-            self._groups = {group for group, count in out.items() if count >= most}
+        """One operator cannot spend the whole allowance, so its group outlasts its betrayal."""
+        by_operator: Counter[str] = Counter()
+        for each in self._held.values():
+            by_operator[each.machine.operator] += max(1, len(each.parts))
+        allowance = self._allowance(volunteers) if by_operator else LEAST_ALLOWANCE
+        by_group: Counter[str] = Counter()
+        for operator, count in by_operator.items():
+            by_group[group_of(operator)] += min(count, allowance - 1)
+        self._operators = {name for name, count in by_operator.items() if count >= allowance - 1}
+        self.spent = {name: min(100, 100 * count // allowance) for name, count in by_group.items()}
 
-    def _new_quarrels(self) -> Iterator[tuple[Sequence[Machine], tuple[bytes, ...]]]:
-        """Each one's parties, and its hosts if it is a conflict."""
-        if not self.directory.rosters:
-            return  # We have just started, and know nobody.
-        complaints = (c for c in self.directory.complaints.values() if c.accusation.is_deliberate)
-        deliberate = {complaint.name: complaint.accusation for complaint in complaints}
-        for name, accusation in deliberate.items():
-            if name not in self._taken:
-                found = map(self.directory.machine, (accusation.accuser, accusation.accused))
-                if len(parties := [machine for machine in found if machine]) == 2:
-                    yield parties, ()
-        self._taken = set(deliberate)
-        for keys, conflict in list(self._conflicts.items()):
-            if conflict.due_s <= self.now_s:
-                del self._conflicts[keys]
-                yield conflict.members, tuple(host.key for host in conflict.members[:2])
-
-
-def separated(directory: Directory, epoch: int | None = None) -> set[frozenset[bytes]]:
-    """Couples that may not serve together. A stall parts them only in its own `epoch`."""
-    couples, stalls = set(), Counter[bytes]()  # of dealers, by accuser
-    for complaint in directory.complaints.values():
-        accusation = complaint.accusation
-        if accusation.is_deliberate or (accusation.epoch == epoch and accusation.is_partner):
-            couples.add(accusation.couple)
-        elif accusation.epoch == epoch and stalls[accusation.accuser] < DEALERS_PER_ACCUSER:
-            stalls[accusation.accuser] += 1
-            couples.add(accusation.couple)
-    return couples
-
-
-def stallers(
-    directory: Directory, is_present: Callable[[bytes], bool], already: Set[bytes] = frozenset()
-) -> set[bytes]:
-    """Who is to join those `already` out. Take the worst, discount its own complaints, repeat.
-
-    Forgiven from the start are a stall of a convict's, and one with a machine that is now gone.
-    """
-    complaints = [
-        complaint
-        for complaint in directory.complaints.values()
-        if not (accusation := complaint.accusation).is_deliberate
-        and accusation.accused not in directory.verdicts
-        and all(map(is_present, accusation.couple))
-    ]
-    complaints.sort(key=lambda each: each.accusation.at_s)
-    records: dict[bytes, list[_Mark]] = defaultdict(list)
-    for key, mark in _marks(complaints):
-        if key not in already and mark.accuser not in already:
-            records[key].append(mark)
-    out: set[bytes] = set()
-    while offenders := [key for key, marks in records.items() if _is_offender(marks)]:
-        worst = max(offenders, key=lambda key: (_points(records[key]), key))
-        out.add(worst)
-        del records[worst]
-        for key, marks in records.items():
-            records[key] = [mark for mark in marks if mark.accuser != worst]
-    return out
-
-
-class _Mark(NamedTuple):
-    """A stall, as it counts against the accused."""
-
-    accuser: bytes
-    group: str  # the accuser's: keys and operators' names cost nothing, so only groups are counted
-    points: int
-    at_s: int
-
-
-def _marks(complaints: list[Complaint]) -> Iterator[tuple[bytes, _Mark]]:
-    """None counts against its maker, or a starved host would suspend itself."""
-    dealers_accused: Counter[bytes] = Counter()
-    for complaint in complaints:
-        accusation, group = complaint.accusation, complaint.accuser.enrolment.machine.group
-        accuser, accused, at_s = accusation.accuser, accusation.accused, accusation.at_s
-        if accusation.is_partner:
-            yield accused, _Mark(accuser, group, PARTNER_POINTS, at_s)
-        elif dealers_accused[accuser] < DEALERS_PER_ACCUSER:
-            dealers_accused[accuser] += 1
-            yield accused, _Mark(accuser, group, 1, at_s)
-
-
-def _is_offender(marks: list[_Mark]) -> bool:
-    return _points(marks) >= POINTS_TO_SUSPEND and _incidents(marks) >= INCIDENTS_TO_SUSPEND
-
-
-def _points(marks: list[_Mark]) -> int:
-    """Each group counts once, by its weightiest complaint."""
-    return sum({mark.group: mark.points for mark in sorted(marks, key=lambda m: m.points)}.values())
-
-
-def _incidents(marks: list[_Mark]) -> int:
-    starts_s: list[int] = []
-    for at_s in sorted(mark.at_s for mark in marks):
-        if not starts_s or at_s - starts_s[-1] >= _INCIDENT_S:
-            starts_s.append(at_s)
-    return len(starts_s)
+    def _allowance(self, volunteers: Sequence[Machine]) -> int:
+        """As many as a middling group has machines, which no one group can alter."""
+        # Just after our start few have joined, and every group would seem small.
+        listed = self.directory.newest.listed(Role.VOLUNTEER) if self.directory.rosters else ()
+        held = (each.machine for each in self._held.values())
+        sizes = Counter({m.key: m.group for m in (*listed, *volunteers, *held)}.values())
+        return max(LEAST_ALLOWANCE, median_low(sizes.values()))

@@ -10,10 +10,10 @@ from itertools import accumulate
 
 from msgspec.structs import replace
 
-from blindpair.base.codec import Bytes32, Decoder, Message, encode
+from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
-from blindpair.protocol.config import Config, Role
+from blindpair.protocol.config import Config, Name, Role
 from blindpair.protocol.draw import draw
 from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, check_enrolment
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, Listing, Machine
@@ -27,6 +27,7 @@ class Vote(Message):
     reachable: tuple[Bytes32, ...]
     former_pairs: tuple[tuple[Bytes32, Bytes32], ...]
     separated: tuple[tuple[Bytes32, Bytes32], ...] = ()  # for longer than an epoch
+    spent: tuple[tuple[Name, Count], ...] = ()  # of each group's allowance of quarrels, in percent
 
 
 _decode_vote: Decoder[Vote] = Decoder(Vote)
@@ -55,7 +56,7 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
     assert publication, "the agenda was checked"
     machines = _machines(votes, needed=len(votes) - config.majority + 1)
     former = {frozenset(pair) for vote in votes for pair in vote.former_pairs}
-    pairs, dealers = draw(rules, machines, randomness, former)
+    pairs, dealers = draw(rules, machines, randomness, former, _spent(config, votes))
     expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
     return Listing(
         opening.epoch, opening.at_s, expires_at_s, randomness, publication, machines, pairs, dealers
@@ -73,6 +74,16 @@ def by_position(listing: Listing, couples: Iterable[frozenset[bytes]]) -> Couple
     positions = {machine.key: at for at, machine in enumerate(listing.machines)}
     found = (sorted(positions[key] for key in couple if key in positions) for couple in couples)
     return {(each[0], each[1]) for each in found if len(each) == 2}
+
+
+def _spent(config: Config, votes: Sequence[Vote]) -> dict[str, int]:
+    """For each group, the most that a majority would at least say."""
+    words: dict[str, list[int]] = defaultdict(list)
+    for vote in votes:
+        for group, percent in dict(vote.spent).items():
+            words[group].append(percent)
+    agreed = (group for group in words if len(words[group]) >= config.majority)
+    return {group: sorted(words[group])[-config.majority] for group in agreed}
 
 
 def _machines(votes: Sequence[Vote], needed: int) -> tuple[Machine, ...]:

@@ -80,7 +80,9 @@ class EvidenceSender:
         directory, until_s = follower.directory, time.monotonic() + MEMORY_S
 
         def is_due() -> bool:
-            is_settled = any(map(directory.is_evicted, terms.committee.hosts))
+            # Our own eviction says nothing of whether our partner has lied too.
+            others = (host for host in terms.committee.hosts if host != self._member.signer.public)
+            is_settled = any(map(directory.is_evicted, others))
             return not is_settled and time.monotonic() < until_s
 
         async with self._conflicts_turn:

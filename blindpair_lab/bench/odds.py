@@ -30,7 +30,7 @@ from blindpair.protocol.roster import (
     listing_digest,
     sign_version,
 )
-from blindpair.registry.suspension import DEALERS_PER_ACCUSER, POINTS_TO_SUSPEND
+from blindpair.registry.stalls import DEALERS_PER_ACCUSER, POINTS_TO_REST
 from blindpair_lab.local.plan import GROUP_NAMES
 
 MACHINES, OPERATORS = 2500, 900
@@ -65,7 +65,7 @@ class Coalition:
     giant: Callable[[int], str] | None = None  # the operator of each of a further 23%
     judges: int = 0  # of the federation's
     floods: bool = False  # honest judges, so that a substitute hears the case, or nobody does
-    slanders: bool = False  # to have as many honest machines suspended as it can
+    slanders: bool = False  # to have as many honest machines rested as it can
     leaves: bool = False  # a member that cannot read quits the roster, which buys another committee
     small_share: float = 0.0  # of the machines, which have a quarter of the usual capacity
     groups: int = 0  # whole ones, with their judges, and a further 23% each under made-up names
@@ -224,7 +224,7 @@ def draw_roster(coalition: Coalition, random: Random) -> Roster:
 
     giants, size = _giants(coalition), coalition.size
     honest = size.lenders[coalition.groups :]
-    slandered = coalition.share * size.machines * DEALERS_PER_ACCUSER // POINTS_TO_SUSPEND
+    slandered = coalition.share * size.machines * DEALERS_PER_ACCUSER // POINTS_TO_REST
     count = size.machines - len(giants) - (int(slandered) if coalition.slanders else 0)
     small = set(random.sample(range(count), int(coalition.small_share * count)))
     machines = [machine(operator, Role.VOLUNTEER, _USUAL_CAPACITY) for operator in giants]

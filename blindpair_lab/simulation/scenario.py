@@ -204,7 +204,7 @@ class Scenario:
             stopped_at_s,
             suspended_at_s,
             suspended_for=cause,
-            group=volunteer.name,
+            operator=volunteer.name,
             signs_its_lies=volunteer.orders.signs_its_lies,
             only_drops=volunteer.orders.only_drops,
         )

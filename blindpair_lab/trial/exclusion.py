@@ -1,14 +1,17 @@
 """Judges the promise that a cheater gets no new work 30 s after it is detected.
 
 Nodes do not say when they detect a lie, so the time runs from the lie itself, which is stricter.
-The two conditions below are the promise's own, as docs/PROMISES.md states them. In the cases of
-the known bug D9, only separation is required. The last part says which suspensions a machine may
+The two conditions below are the promise's own, as docs/PROMISES.md states them. In what is left
+of the known bug D9, only separation is required. The last part says which suspensions a machine may
 suffer that has not cheated.
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Iterator
 from itertools import permutations
+from statistics import median_low
+from typing import NamedTuple
 
 from blindpair_lab.trial.history import Attempt, Blow, Conduct, Corruption, History
 from blindpair_lab.trial.violations import Findings, Kind
@@ -16,7 +19,8 @@ from blindpair_lab.trial.violations import Findings, Kind
 EXCLUSION_S = 30.0
 CHECKED_WITHIN_S = 3.0  # of a lie, unless something ends its attempt first
 VERDICT_DUE_S = 20.0
-FEWEST_TO_SUSPEND_A_GROUP = 4
+QUARRELS_PER_MACHINE = 2
+LEAST_ALLOWANCE = 4
 _HARMLESS = ("cheat", "join", "leave", "starve")
 
 
@@ -50,23 +54,31 @@ def _until_evicted_s(history: History, volunteer: Conduct, lies: list[Corruption
     heard = [lie for lie in lies if not _lacks_two_judges(history.blows, lie)] or convicting
     if not heard:
         return None
-    ends = (volunteer.evicted_at, volunteer.stopped_at, history.ended_at)
+    ends = [volunteer.evicted_at, volunteer.stopped_at, history.ended_at]
+    if _has_partner_lied(history, volunteer, heard[0]):
+        ends.append(volunteer.suspended_at)
     worked_at = (attempt.at for attempt in history.attempts_with(volunteer))
     out_at = max([min(at for at in ends if at is not None), *worked_at])
     return _counted_s(history, heard[0].at, out_at)
 
 
+def _has_partner_lied(history: History, liar: Conduct, lie: Corruption) -> bool:
+    """Judges hear only a pair's first conflict, and none once a host is evicted."""
+    hosts = set(_committee(history, liar, lie)[:2])
+    partners = (each for each in history.volunteers if each.keys & (hosts - liar.keys))
+    lies = (other for each in partners if each.signs_its_lies for other in each.corruptions)
+    return bool(hosts & liar.keys) and any(each.at <= lie.at + CHECKED_WITHIN_S for each in lies)
+
+
 def _until_suspended_s(history: History, liar: Conduct, lies: list[Corruption]) -> float:
-    """Until it is both out and given no more work. That takes a new roster, and so the ledger."""
-    heard = [lie for lie in lies if not _was_victim_out(history, liar, lie)]
+    """Until it is both out and given no more work."""
+    heard = [lie for lie in lies if not _had_victim_no_say(history, liar, lie)]
     if not heard:
         return 0.0
     ends = (liar.suspended_at, liar.evicted_at, liar.stopped_at, history.ended_at)
     worked_at = (attempt.at for attempt in history.attempts_with(liar))
     out_at = max([min(at for at in ends if at is not None), *worked_at])
-    blows = (blow for blow in history.blows if blow.fault.role in ("ledger", "ledger-leader"))
-    outages = [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in blows]
-    return _counted_s(history, heard[0].at, out_at, [*outages, *history.ledger_outages])
+    return _counted_s(history, heard[0].at, out_at)
 
 
 def _until_separated_s(history: History, liar: Conduct, lie: Corruption) -> float:
@@ -89,8 +101,8 @@ def _committee(history: History, liar: Conduct, lie: Corruption) -> list[str]:
     return next((each.committee for each in lied_in), [])
 
 
-def _was_victim_out(history: History, liar: Conduct, lie: Corruption) -> bool:
-    """Through something else. A machine that is out has no voice, or it could take many along."""
+def _had_victim_no_say(history: History, liar: Conduct, lie: Corruption) -> bool:
+    """It had used that up against others. Or it was evicted, which ends its attempts."""
     others, until_at = _couple(history, liar, lie) - liar.keys, lie.at + CHECKED_WITHIN_S
     for victim in (each for each in history.volunteers if each.keys & others):
         if victim.evicted_at is not None and victim.evicted_at <= until_at:
@@ -98,8 +110,11 @@ def _was_victim_out(history: History, liar: Conduct, lie: Corruption) -> bool:
         if victim.suspended_at is not None and victim.suspended_for != "quarrel":
             return victim.suspended_at <= until_at
         if victim.suspended_at is not None:
-            quarrels = _quarrels(history, victim)
-            return any(at <= until_at and cheater is not liar for at, cheater in quarrels)
+            quarrels = (each for each in _quarrels(history, victim) if each.at <= until_at)
+            parts = {
+                each.part for each in quarrels if (each.liar, each.part) != (liar.name, "accuser")
+            }
+            return "accuser" in parts or len(parts) >= QUARRELS_PER_MACHINE
     return False
 
 
@@ -172,12 +187,10 @@ def _is_down(blow: Blow, lie: Corruption) -> bool:
     return _is_near(blow, lie) or (blow.fault.do == "kill" and blow.at < lie.at)
 
 
-def _counted_s(
-    history: History, from_at: float, until_at: float, outages: Iterable[tuple[float, float]] = ()
-) -> float:
+def _counted_s(history: History, from_at: float, until_at: float) -> float:
     """The time between these, less that in which the roster could not change."""
     counted_s = 0.0
-    for down_at, up_at in sorted([*history.roster_outages, *outages]):
+    for down_at, up_at in sorted(history.roster_outages):
         counted_s += max(0.0, min(down_at, until_at) - from_at)
         from_at = max(from_at, up_at)
     return counted_s + max(0.0, until_at - from_at)
@@ -186,50 +199,90 @@ def _counted_s(
 # Suspensions. Each must have the cause that the registries gave for it.
 
 
+class _Quarrel(NamedTuple):
+    """As it concerns one of its parties."""
+
+    at: float  # the earliest that it can have suspended anyone
+    liar: str
+    part: str
+    places: int  # how many machines that liar can take with it in that part
+
+
 def _may_be_suspended(history: History, volunteer: Conduct) -> bool:
+    """Nothing else suspends: not slowness, nor a fault of any node."""
     if (at := volunteer.suspended_at) is None:
         return True
     if volunteer.suspended_for == "quarrel":
-        return bool(_liars_beside(history, volunteer)) and not _is_one_too_many(history, volunteer)
-    if volunteer.suspended_for == "group":
-        kin = (each for each in history.volunteers if each.group == volunteer.group)
-        out = (each.evicted_at is not None or each.suspended_for == "quarrel" for each in kin)
-        return sum(out) >= FEWEST_TO_SUSPEND_A_GROUP
-    faults = (blow for blow in history.blows if blow.fault.do not in ("cheat", "join", "leave"))
-    stalling = (blow for blow in faults if blow.fault.machine_role in ("volunteer", "node"))
-    return bool(volunteer.corruptions) or any(blow.at <= at for blow in stalling)
+        return bool(_grounds(history, volunteer)) and not _is_one_too_many(history, volunteer)
+    present = (each for each in history.volunteers if (each.stopped_at or math.inf) > at)
+    sizes = Counter(each.group for each in present).values()
+    allowance, spent = max(LEAST_ALLOWANCE, median_low(sizes or [0])), Counter[str]()
+    for each in history.volunteers:
+        spent[each.operator] += _spent_by(history, each, at) if each.group == volunteer.group else 0
+    if volunteer.suspended_for == "operator":
+        return spent[volunteer.operator] >= allowance - 1
+    by_group = sum(min(count, allowance - 1) for count in spent.values())
+    return volunteer.suspended_for == "group" and by_group >= allowance
 
 
-def _liars_beside(history: History, party: Conduct) -> list[Conduct]:
-    """Those whose lies can have brought about its suspension for a quarrel."""
+def _spent_by(history: History, volunteer: Conduct, until_at: float) -> int:
+    """Of its group's allowance: one for each part that it had in a quarrel, or for its eviction."""
+    until_at += CHECKED_WITHIN_S  # registries log the one and the other in any order
+    is_evicted = volunteer.evicted_at is not None and volunteer.evicted_at <= until_at
+    is_held = volunteer.suspended_for == "quarrel" and (volunteer.suspended_at or 0) <= until_at
+    parts = {each.part for each in _quarrels(history, volunteer) if each.at <= until_at}
+    return max(1, len(parts)) if is_evicted or is_held else 0
+
+
+def _grounds(history: History, party: Conduct) -> list[_Quarrel]:
+    """The quarrels that can have brought about its suspension."""
     if party.suspended_at is None or party.suspended_for != "quarrel":
         return []
-    quarrels = _quarrels(history, party)
-    return list({liar.name: liar for at, liar in quarrels if at <= party.suspended_at}.values())
+    return [each for each in _quarrels(history, party) if each.at <= party.suspended_at]
 
 
 def _is_one_too_many(history: History, party: Conduct) -> bool:
-    """Each registry takes one complaint against a key, so only one victim can have a majority.
+    """Whether the liars' places are too few for all who were suspended, with it among those.
 
-    One that restarts may have forgotten which it took.
+    Each registry gives a liar so many, so no more can have a majority. One that restarts may have
+    forgotten whom it took.
     """
-    liar, *others = _liars_beside(history, party)
-    if others or liar is party or liar.signs_its_lies:
-        return False
     if any(blow.fault.role == "registry" for blow in history.blows):
         return False
-    bystanders = (each for each in history.volunteers if each is not liar)
-    return sum(_liars_beside(history, each) == [liar] for each in bystanders) > len(liar.keys)
+    wishes = {
+        each.name: [(it.liar, it.part, place) for it in grounds for place in range(it.places)]
+        for each in history.volunteers
+        if (grounds := _grounds(history, each)) and all(it.liar != each.name for it in grounds)
+    }
+    holders: dict[object, str] = {}
+
+    def seat(name: str, tried: set[object]) -> bool:
+        for place in (each for each in wishes[name] if each not in tried):
+            tried.add(place)
+            if place not in holders or seat(holders[place], tried):
+                holders[place] = name
+                return True
+        return False
+
+    for name in wishes.keys() - {party.name}:
+        seat(name, set())
+    return party.name in wishes and not seat(party.name, set())
 
 
-def _quarrels(history: History, party: Conduct) -> Iterator[tuple[float, Conduct]]:
-    """The earliest time of each that it was a party to, and the machine whose lie began it."""
+def _quarrels(history: History, party: Conduct) -> Iterator[_Quarrel]:
     for liar in (each for each in history.volunteers if not each.only_drops):
         for lie in liar.corruptions:
-            committee = _committee(history, liar, lie)
+            committee, keys = _committee(history, liar, lie), len(liar.keys)
             if not liar.signs_its_lies and party.keys & _couple(history, liar, lie):
-                yield lie.at, liar
-            elif party.keys.intersection(committee) and liar.keys.intersection(committee[:2]):
-                due_at = lie.at + VERDICT_DUE_S
-                if liar.evicted_at is None or liar.evicted_at > due_at:
-                    yield due_at, liar
+                yield _Quarrel(lie.at, liar.name, "accused" if party is liar else "accuser", keys)
+            if not (party.keys.intersection(committee) and liar.keys.intersection(committee[:2])):
+                continue
+            due_at = lie.at + VERDICT_DUE_S
+            hosts = (each for each in history.volunteers if each.keys.intersection(committee[:2]))
+            convicts = [each for each in hosts if (each.evicted_at or math.inf) <= due_at]
+            if not party.keys.intersection(committee[:2]):
+                if not convicts:
+                    yield _Quarrel(due_at, liar.name, "dealer", 2 * keys)
+            # A verdict accounts for one lie.
+            elif liar not in convicts or sum(each.at <= due_at for each in liar.corruptions) > 1:
+                yield _Quarrel(due_at, liar.name, "host", keys)

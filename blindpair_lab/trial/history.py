@@ -156,7 +156,11 @@ class Conduct:
     signs_its_lies: bool = True
     only_drops: bool = False  # then its corruptions are attempts that it gave up, and fail no check
     suspended_for: str = ""  # as the registries logged it
-    group: str = ""
+    operator: str = ""
+
+    @property
+    def group(self) -> str:
+        return self.operator.partition("/")[0]
 
 
 @dataclass(frozen=True)

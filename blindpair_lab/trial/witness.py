@@ -135,7 +135,7 @@ class Witness:
             notes.orders.signs_its_lies,
             notes.orders.only_drops,
             cause,
-            group=node.site.operator.partition("/")[0],
+            operator=node.site.operator,
         )
 
     def cover_tokens(self) -> frozenset[str]:

@@ -415,6 +415,7 @@ def test_a_liar_that_signs_nothing_must_get_no_work_with_anyone(
 UNSIGNED = replace(
     CHEATER, evicted_at=None, signs_its_lies=False, suspended_at=6.0, suspended_for="quarrel"
 )
+TWICE = replace(CHEATER, corruptions=[Corruption(5.0, "m0"), Corruption(5.5, "m2")])
 
 
 @pytest.mark.parametrize(
@@ -427,6 +428,9 @@ UNSIGNED = replace(
         (UNSIGNED, "b", 6.0, "stalls", False),
         (UNSIGNED, "b", 6.0, "group", False),
         (CHEATER, "b", 26.0, "quarrel", False),
+        (TWICE, "b", 26.0, "quarrel", True),
+        (TWICE, "b", 24.0, "quarrel", False),
+        (TWICE, "c", 26.0, "quarrel", False),
         (replace(CHEATER, evicted_at=30.0), "c", 26.0, "quarrel", True),
         (replace(CHEATER, evicted_at=30.0), "c", 24.0, "quarrel", False),
         (replace(CHEATER, evicted_at=30.0), "a", 26.0, "quarrel", False),
@@ -441,16 +445,71 @@ def test_an_honest_machine_may_be_suspended_only_as_a_party_to_a_quarrel(
     assert kinds == ([] if is_allowed else [Kind.HONEST_SUSPENDED])
 
 
-@pytest.mark.parametrize(
-    ("role", "is_allowed"), [("host", True), ("node", True), ("judge", False), ("gateway", False)]
-)
-def test_only_a_fault_among_the_volunteers_excuses_a_suspension_for_stalls(
-    role: Target, is_allowed: bool
-) -> None:
+@pytest.mark.parametrize("role", ["host", "node", "judge", "gateway"])
+def test_no_fault_excuses_a_suspension_for_stalls(role: Target) -> None:
     honest = replace(HONEST, suspended_at=20.0, suspended_for="stalls")
     blows = [Blow(1.0, Fault("starve", role, for_s=30), ["other"])]
     kinds = [each.kind for each in check(replace(clean(), volunteers=[honest], blows=blows))]
-    assert kinds == ([] if is_allowed else [Kind.HONEST_SUSPENDED])
+    assert kinds == [Kind.HONEST_SUSPENDED]
+
+
+@pytest.mark.parametrize(
+    ("cause", "evicted", "usual_size", "is_allowed"),
+    [
+        ("group", "ijkl", 1, True),
+        ("group", "ijk", 1, False),
+        ("group", "ijkl", 5, False),
+        ("group", "iiii", 1, False),
+        ("operator", "hhh", 1, True),
+        ("operator", "hhi", 1, False),
+    ],
+)
+def test_a_group_or_an_operator_may_fall_only_once_it_has_spent_the_allowance(
+    cause: str, evicted: str, usual_size: int, is_allowed: bool
+) -> None:
+    """Each letter is the operator of one evicted machine."""
+    honest = replace(HONEST, suspended_at=20.0, suspended_for=cause, operator="g/h")
+    kin = [
+        Conduct(f"kin{at}", frozenset(), [Corruption(1, "")], 2.0, operator=f"g/{name}")
+        for at, name in enumerate(evicted)
+    ]
+    others = [Conduct("", frozenset(), [], None, operator=name) for name in "pq" * usual_size]
+    history = replace(clean(), volunteers=[honest, *kin, *others])
+    assert (check(history) == []) == is_allowed
+
+
+def test_a_conflict_may_take_only_two_dealers() -> None:
+    liar = replace(TWICE, evicted_at=30.0)
+    dealers = [
+        Conduct(key, frozenset(key), [], None, suspended_at=26.0, suspended_for="quarrel")
+        for key in "cde"
+    ]
+    history = replace(clean(), cover_attempts=[Attempt(5.2, "m2", [*"xbce"])])
+    assert check(replace(history, volunteers=[liar, *dealers[:2]])) == []
+    assert check(replace(history, volunteers=[liar, *dealers]))
+
+
+@pytest.mark.parametrize("has_accused", [False, True])
+def test_a_liar_may_stay_in_only_if_its_victim_has_had_its_say(has_accused: bool) -> None:
+    """Its victim b is out already, for another's lie or for its own."""
+    liar = replace(CHEATER, evicted_at=None, signs_its_lies=False)
+    other = replace(UNSIGNED, name="other", keys=frozenset("e"), corruptions=[], suspended_at=3.0)
+    victim = replace(other, name="victim", keys=frozenset("b"))
+    lies = [Corruption(2.0, "m2")]
+    both = [replace(other, corruptions=lies), victim]
+    both = both if has_accused else [other, replace(victim, corruptions=lies)]
+    history = replace(
+        clean(), volunteers=[liar, *both], cover_attempts=[Attempt(1, "m2", [*"ebcd"])]
+    )
+    assert (check(history) == []) == has_accused
+
+
+def test_a_ledger_that_is_down_excuses_no_work_for_a_liar() -> None:
+    later = [Attempt(50, "m3", [*"xced"])]
+    history = replace(
+        clean(), volunteers=[UNSIGNED], cover_attempts=later, ledger_outages=[(5, 49)]
+    )
+    assert Kind.LATE_EXCLUSION in {each.kind for each in check(history)}
 
 
 def test_a_liar_may_take_only_one_victim_with_it() -> None:

@@ -29,7 +29,7 @@ from blindpair.protocol.notices import (
 )
 from blindpair.protocol.roster import Machine
 from blindpair.registry.archive import PREFIX, Archive
-from blindpair.registry.suspension import Suspensions
+from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
 from tests.support.asking import Asking
 from tests.support.federation import Federation
 from tests.support.known_bugs import known_bug
@@ -56,7 +56,8 @@ class Town:
 
     def start(self, ledger: Ledger) -> tuple[Archive, Directory]:
         directory = Directory(self.federation.config)
-        archive = Archive(self.folder, cast(Store, ledger), Suspensions(directory), lambda: None)
+        self.suspensions = Suspensions(directory)
+        archive = Archive(self.folder, cast(Store, ledger), self.suspensions, lambda: None)
         directory.add_roster(self.roster.signed)
         return archive, directory
 
@@ -66,13 +67,14 @@ class Town:
             await archive.is_read.wait()
         return directory
 
-    def complaint(self, by: Machine, of: Machine) -> Complaint:
-        accusation = Accusation(1, int(time.time()), by.key, of.key, True, False)
+    def complaint(self, by: Machine, of: Machine, *, is_partner: bool = True) -> Complaint:
+        accusation = Accusation(1, int(time.time()), by.key, of.key, is_partner, False)
         signer, enrolment = self.federation.signers[by.key], self.federation.enrolment(by)
         return Complaint(accusation, attest(signer, enrolment, accusation))
 
-    def verdict(self) -> Verdict:
-        conviction, federation = convict(self.roster, self.host.key, bytes(32)), self.federation
+    def verdict(self, manifest: bytes = bytes(32)) -> Verdict:
+        conviction = convict(self.roster, self.host.key, bytes(32), manifest=manifest)
+        federation = self.federation
         first, second = (
             attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
             for judge in federation.machines[:2]
@@ -95,6 +97,40 @@ async def test_a_complaint_in_the_ledger_needs_standing_like_any_other(tmp_path:
     false = [town.complaint(by, town.partner) for by in (made_up, renamed, stranger)]
     true = town.complaint(town.host, town.partner)
     assert list((await town.read(Ledger(*false, true))).complaints.values()) == [true]
+
+
+async def test_a_host_cannot_accuse_a_dealer_of_its_own_group(tmp_path: Path) -> None:
+    """They never serve together. Each such complaint would cost the group two machines."""
+    town = Town(tmp_path)
+    neighbour = town.federation.add(Role.VOLUNTEER, f"{town.host.group}/neighbour")
+    for _ in range(4):  # so that the group's cap leaves room for it
+        town.federation.add(Role.VOLUNTEER, "lender9/other")
+    town.roster = town.federation.roster()
+    stranger = town.roster[town.roster.partner(town.host.key) or b""]
+    assert {neighbour.key, stranger.key} <= set(town.roster.dealers)
+    made = [town.complaint(town.host, each, is_partner=False) for each in (neighbour, stranger)]
+    assert list((await town.read(Ledger(*made))).complaints.values()) == made[1:]
+
+
+@pytest.mark.parametrize("is_judged", [False, True])
+async def test_no_view_is_opened_by_a_conflict_that_may_be_void(
+    tmp_path: Path, is_judged: bool
+) -> None:
+    """An accomplice has a conflict beside the same dealers, who may thus have caused both."""
+    town = Town(tmp_path)
+    archive, directory = town.start(Ledger())
+    conflict = town.conflict()
+    members = [town.roster[key] for key in conflict.manifest.terms.committee.members]
+    town.host, partner, *_ = (m for m in town.roster.listed(Role.VOLUNTEER) if m not in members)
+    town.suspensions.note_conflict([town.host, partner, *members[2:]], bytes(32))
+    await archive.take(conflict, members[0].key)
+    assert not directory.conflicts
+    if is_judged:
+        await archive.take(town.verdict(), b"")
+    town.suspensions.tick(1, members)
+    await archive.take(conflict, members[0].key)
+    town.suspensions.tick(VERDICT_DUE_S, members)
+    assert bool(directory.conflicts) == town.suspensions.holds(members[0]) == is_judged
 
 
 async def test_a_complaint_outlasts_a_restart_on_our_own_disk(tmp_path: Path) -> None:
@@ -124,7 +160,7 @@ async def test_a_wiped_registry_regains_a_suspension_of_an_earlier_epoch(tmp_pat
     directory.add_roster(town.federation.roster(epoch=2).signed)
     async with background(wiped.keep_notices()):
         await wiped.is_read.wait()
-    suspensions.tick(1, town.roster.listed(Role.VOLUNTEER), lambda _: True)
+    suspensions.tick(1, town.roster.listed(Role.VOLUNTEER))
     assert suspensions.holds(town.partner), "the cheater is not held"
 
 

@@ -17,7 +17,7 @@ from blindpair.net.member import background
 from blindpair.protocol.directory import Directory
 from blindpair.registry import catching_up
 from blindpair.registry.catching_up import CatchingUp, Exclusions, agreed
-from blindpair.registry.suspension import Cause, Suspension, Suspensions
+from blindpair.registry.suspension import Cause, Part, Suspension, Suspensions
 from blindpair.registry.watcher import Watcher
 from tests.registry.test_registries import World, key
 from tests.support.federation import Federation
@@ -77,9 +77,9 @@ async def test_a_wiped_registry_regains_a_mirrors_eviction(world: World, tmp_pat
 def test_one_registrys_word_neither_makes_nor_lifts_nor_lengthens_a_suspension() -> None:
     federation = Federation(NOBODY_THERE).populate(8)
     config, (cheater, honest, *rest) = federation.config, federation.machines[-6:]
-    true = Exclusions((Suspension(cheater, Cause.QUARREL, 100),), (tuple(rest),))
+    true = Exclusions((Suspension(cheater, Cause.QUARREL, 100),), ((tuple(rest), bytes(32)),))
     framed = Suspension(honest, Cause.QUARREL, 100)
-    lie = Exclusions((framed, framed), ((honest,), (honest,)), ("gate", "gate"))
+    lie = Exclusions((framed, framed), (((honest,) * 4, bytes(32)),) * 2, ("gate", "gate"))
     assert agreed(config, [lie, true]) == Exclusions()
     assert agreed(config, [lie, true, true]) == true
     caught = Exclusions(mirrors=("front", "front"))
@@ -88,6 +88,8 @@ def test_one_registrys_word_neither_makes_nor_lifts_nor_lengthens_a_suspension()
     for until_s in (0, 1e9, math.nan):
         skewed = Exclusions((replace(true.suspensions[0], until_s=until_s),))
         assert agreed(config, [true, skewed, true]) == true
+    silenced = Exclusions((replace(true.suspensions[0], parts=tuple(Part)),))
+    assert agreed(config, [silenced, true]).suspensions == true.suspensions
     assert agreed(Federation(NOBODY_THERE[:2]).config, [lie]) == Exclusions()
 
     suspensions = Suspensions(Directory(config))
@@ -104,9 +106,9 @@ def test_no_answer_is_long_enough_to_keep_a_registry_from_its_heartbeats(tmp_pat
     suspension = Suspension(machine, Cause.QUARREL, 100)
     for lie in (
         Exclusions((suspension,) * many),
-        Exclusions((replace(suspension, hosts=(b"",) * many),)),
-        Exclusions(conflicts=((),) * many),
-        Exclusions(conflicts=((machine,) * many,)),
+        Exclusions((replace(suspension, parts=(Part.HOST,) * many),)),
+        Exclusions(conflicts=(((machine,) * 4, bytes(32)),) * many),
+        Exclusions(conflicts=(((machine,) * many, bytes(32)),)),
         Exclusions(mirrors=("ab",) * many),
     ):
         with pytest.raises(PeerFault):
@@ -116,7 +118,7 @@ def test_no_answer_is_long_enough_to_keep_a_registry_from_its_heartbeats(tmp_pat
     suspensions = Suspensions(directory)
     suspensions.adopt(suspension)
     for number in range(many):  # Nor can a cheater's conflicts spoil an honest answer.
-        suspensions.note_conflict([replace(machine, key=number.to_bytes(32))])
+        suspensions.note_conflict(federation.machines[-4:], number.to_bytes(32))
     honest = CatchingUp(Signer.generate(), suspensions, Watcher(tmp_path, directory))
     assert decode(encode(honest.answer())).suspensions == (suspension,)
 

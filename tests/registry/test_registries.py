@@ -252,6 +252,19 @@ async def test_a_false_accuser_is_removed_within_an_epoch_that_goes_on(world: Wo
     assert not world.roster.machine(key(reborn))
 
 
+async def test_a_gateway_hears_of_a_suspension_without_the_ledger(
+    world: World, ledger: LocalLedger
+) -> None:
+    victim, liar, *others = world.volunteers
+    ledger.kill(0, 1)
+    await world.complain(victim, liar)
+    await world.until(lambda: not world.directory.is_serving(key(liar)), EXCLUSION_S)
+    assert world.roster.is_serving(key(liar))
+    assert all(world.directory.is_serving(key(each)) for each in others)
+    ledger.start(0, 1)
+    await ledger.leader()
+
+
 async def test_a_complaint_counts_only_from_a_host_and_of_the_partner_that_it_was_given(
     world: World,
 ) -> None:

@@ -1,6 +1,7 @@
 """What hosts' complaints can do to a cheater, and what colluders' cannot do to anyone else."""
 
 import itertools
+import os
 from random import Random
 
 import pytest
@@ -12,14 +13,9 @@ from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Accusation, Complaint, Verdict, attest, convict
 from blindpair.protocol.roster import Roster
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.suspension import (
-    DEALERS_PER_ACCUSER,
-    VERDICT_DUE_S,
-    Cause,
-    Suspensions,
-    separated,
-    stallers,
-)
+from blindpair.registry.stalls import DEALERS_PER_ACCUSER, separated, stallers
+from blindpair.registry.suspension import VERDICT_DUE_S, Cause, Suspensions
+from blindpair.registry.votes import Vote, _spent
 from tests.support.federation import JUDGES, Federation
 
 
@@ -53,12 +49,12 @@ class Town:
             assert self.directory.add_notice(complaint, self._at_s)
         return self
 
-    def suspended(self, dead: int = -1) -> set[int]:
+    def stallers(self, dead: int = -1) -> set[int]:
         found = stallers(self.directory, lambda key: self.keys.index(key) != dead)
         return set(map(self.keys.index, found))
 
-    def evict(self, number: int) -> None:
-        conviction = convict(self.directory.newest, self.keys[number], bytes(32))
+    def evict(self, number: int, manifest: bytes = bytes(32)) -> None:
+        conviction = convict(self.directory.newest, self.keys[number], bytes(32), (), manifest)
         federation = self.federation
         first, second = (
             attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
@@ -71,12 +67,15 @@ class Town:
 
     def out(self, now_s: float = 0) -> set[int]:
         """All whom a registry holds out at that time, short of eviction."""
-        self.suspensions.tick(now_s, self.volunteers, lambda _: True)
+        self.suspensions.tick(now_s, self.volunteers)
         held = (m for m in self.volunteers if self.suspensions.holds(m))
         return {self.keys.index(m.key) for m in held if m.key not in self.directory.verdicts}
 
-    def conflict(self, *members: int) -> None:
-        self.suspensions.note_conflict([self.volunteers[number] for number in members])
+    def conflict(self, *members: int) -> bytes:
+        """Returns its manifest."""
+        manifest = os.urandom(32)
+        self.suspensions.note_conflict([self.volunteers[number] for number in members], manifest)
+        return manifest
 
     def roster(self, epoch: int = 1) -> Roster:
         """The first epoch's pairs, with the separations that a registry would sign."""
@@ -116,24 +115,24 @@ def test_a_couple_is_separated_in_every_seat_and_after_a_stall_only_for_the_epoc
     assert town.roster(epoch=2).allows((a, b)) != is_deliberate
 
 
-def test_three_partners_suspend_a_host_though_it_accuses_them_back() -> None:
+def test_three_partners_rest_a_host_though_it_accuses_them_back() -> None:
     town = Town().hear(*against(1, 2, 3), (1, 2), (1, 3), is_partner=True)
-    assert town.suspended() == set()
-    assert town.hear((4, 1), (1, 4), is_partner=True).suspended() == {1}
+    assert town.stallers() == set()
+    assert town.hear((4, 1), (1, 4), is_partner=True).stallers() == {1}
 
 
-def test_six_hosts_suspend_a_dealer() -> None:
+def test_six_hosts_rest_a_dealer() -> None:
     town = Town().hear(*against(1, 2, 3, 4, 5, 6), is_partner=False)
-    assert town.suspended() == set()
-    assert town.hear((7, 1), is_partner=False).suspended() == {1}
+    assert town.stallers() == set()
+    assert town.hear((7, 1), is_partner=False).stallers() == {1}
 
 
 def test_one_operator_counts_once() -> None:
-    assert Town().hear(*against(1, 0, 40, 41), is_partner=True).suspended() == set()
+    assert Town().hear(*against(1, 0, 40, 41), is_partner=True).stallers() == set()
 
 
-def test_a_starved_host_that_blames_everyone_suspends_nobody() -> None:
-    assert Town().hear(*((1, n) for n in range(2, 20)), is_partner=False).suspended() == set()
+def test_a_starved_host_that_blames_everyone_rests_nobody() -> None:
+    assert Town().hear(*((1, n) for n in range(2, 20)), is_partner=False).stallers() == set()
 
 
 def test_a_hosts_stalls_part_it_from_only_two_dealers_an_epoch() -> None:
@@ -146,23 +145,23 @@ def test_stalls_do_not_use_up_a_hosts_voice_against_cheaters() -> None:
     assert town.accuse((1, 66)).out() == {1, 66}
 
 
-def test_one_freeze_suspends_nobody_and_a_death_is_held_against_no_partner() -> None:
-    assert Town().hear(*against(1, 2, 3, 4), is_partner=True, gap_s=1).suspended() == set()
+def test_one_freeze_rests_nobody_and_a_death_is_held_against_no_partner() -> None:
+    assert Town().hear(*against(1, 2, 3, 4), is_partner=True, gap_s=1).stallers() == set()
     stalled = Town().hear(*against(1, 2, 3, 4), is_partner=True, is_deliberate=False)
-    assert stalled.suspended() == {1}
-    assert stalled.suspended(dead=4) == set()
+    assert stalled.stallers() == {1}
+    assert stalled.stallers(dead=4) == set()
 
 
 def test_a_cheater_stays_suspended_when_its_victim_leaves_or_is_evicted() -> None:
     town = Town().accuse((4, 1))
     assert town.out() == {1, 4}
     town.evict(4)
-    town.suspensions.tick(1, town.volunteers, lambda key: key != town.keys[4])
+    town.suspensions.tick(1, town.volunteers)
     assert town.out(2) == {1}
 
 
 @pytest.mark.parametrize(("colluders", "most"), [(3, 0), (5, 0), (6, 2), (12, 4)])
-def test_colluders_who_seat_any_dealer_that_they_like_suspend_few_or_none(
+def test_colluders_who_seat_any_dealer_that_they_like_rest_few_or_none(
     colluders: int, most: int
 ) -> None:
     assert most <= colluders * DEALERS_PER_ACCUSER // 6
@@ -171,18 +170,7 @@ def test_colluders_who_seat_any_dealer_that_they_like_suspend_few_or_none(
         couples = list(itertools.product(ring, range(20, 20 + victims)))
         for order in (couples, Random(victims).sample(couples, len(couples))):
             town = Town().hear(*order, is_partner=False)
-            assert len(town.suspended().difference(ring)) <= most
-
-
-def test_a_suspension_lasts_though_a_stall_that_led_to_it_is_later_forgiven() -> None:
-    town = Town().hear(*against(1, 2, 3, 4), is_partner=True, is_deliberate=False)
-    attendance = Attendance(town.directory, 0)
-    for now_s in range(100):
-        for machine in town.volunteers[:4]:  # the last accuser is never heard from
-            attendance.join(machine.key, town.federation.enrolment(machine))
-        attendance.tick(now_s)
-    assert town.suspended(dead=4) == set()
-    assert list(filter(attendance.suspensions.holds, town.volunteers)) == [town.volunteers[1]]
+            assert len(town.stallers().difference(ring)) <= most
 
 
 def test_a_dealer_that_provokes_fifty_hosts_takes_one_with_it() -> None:
@@ -206,14 +194,70 @@ def test_a_complaint_that_is_backdated_suspends_its_maker_for_as_long() -> None:
     assert town.out(3599) == {1, 2}
 
 
-def test_a_conflict_without_a_verdict_suspends_its_committee_until_one_comes() -> None:
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_a_conflict_without_a_verdict_suspends_its_committee_until_one_comes(
+    is_repeated: bool,
+) -> None:
+    """Either host may have told the lie of a second conflict."""
     town = Town()
-    town.conflict(1, 2, 3, 4)
-    town.conflict(1, 2, 5, 6)
+    manifest = town.conflict(1, 2, 3, 4)
+    if is_repeated:
+        town.conflict(1, 2, 5, 6)
     assert town.out(VERDICT_DUE_S - 1) == set()
     assert town.out(VERDICT_DUE_S) == {1, 2, 3, 4}
-    town.evict(2)
-    assert town.out(VERDICT_DUE_S + 1) == set()
+    town.suspensions.note_conflict(town.volunteers[1:5], manifest)  # a late report of the same
+    assert town.out(2 * VERDICT_DUE_S) == {1, 2, 3, 4}
+    town.evict(2, manifest)
+    assert town.out(2 * VERDICT_DUE_S + 1) == ({1} if is_repeated else set())
+
+
+def test_only_a_verdict_on_a_host_accounts_for_a_conflict() -> None:
+    town = Town()
+    town.evict(3, town.conflict(1, 2, 3, 4))
+    assert town.out(VERDICT_DUE_S) == town.out(VERDICT_DUE_S + 1) == {1, 2, 4}
+
+
+def test_a_verdict_frees_no_dealer_that_has_been_accused_meanwhile() -> None:
+    town = Town()
+    manifest = town.conflict(1, 2, 3, 4)
+    assert town.out(VERDICT_DUE_S) == town.accuse((9, 3)).out(VERDICT_DUE_S) == {1, 2, 3, 4}
+    town.evict(1, manifest)
+    assert town.out(VERDICT_DUE_S + 1) == {3}
+
+
+def test_a_convict_takes_only_one_of_its_past_partners_with_it() -> None:
+    town = Town()
+    town.evict(1)
+    for partner in range(10, 20):
+        town.conflict(1, partner, 3, 4)
+    assert town.out(1) == set()
+    assert town.out(VERDICT_DUE_S) == town.out(2 * VERDICT_DUE_S) == {10}
+
+
+@pytest.mark.parametrize("wait_s", [0, VERDICT_DUE_S])
+def test_no_order_of_quarrels_lets_a_machine_take_more_than_five_with_it(wait_s: float) -> None:
+    """As a dealer it needs another, with whom it shares the two that it takes."""
+    for order in itertools.permutations(range(4)):
+        town, now_s, honest = Town(), 0.0, iter(range(3, 40))
+        for part in order * 2:
+            if part < 2:
+                town.accuse((1, next(honest)) if part else (next(honest), 1))
+            elif part == 2:
+                town.conflict(1, *itertools.islice(honest, 3))
+            elif 2 not in town.out(now_s):
+                town.conflict(*itertools.islice(honest, 2), 1, 2)
+            town.out(now_s := now_s + wait_s)
+        out = town.out(now_s + VERDICT_DUE_S)
+        assert len(out - {1, 2}) - (2 in out) <= 5
+
+
+def test_a_complaint_that_waits_for_a_verdict_counts_once_that_has_come() -> None:
+    town = Town()
+    manifest = town.conflict(1, 2, 3, 4)
+    town.conflict(5, 6, 1, 7)
+    assert town.accuse((1, 9)).out(1) == set()
+    town.evict(2, manifest)
+    assert town.out(2) == {1, 9}
 
 
 @pytest.mark.parametrize("is_evicted", [False, True])
@@ -245,14 +289,13 @@ def test_a_registry_that_restarts_suspends_no_group_before_its_machines_are_back
     assert len(out) == 8
     record, town.suspensions = town.suspensions.record(), Suspensions(town.directory)
     town.suspensions.restore(record, 0)
-    assert town.suspensions.tick(0, town.volunteers[161:162], lambda _: True) == {}
+    assert town.suspensions.tick(0, town.volunteers[161:162]) == {}
     assert not town.suspensions.holds(town.volunteers[161])
 
 
 def test_a_verdict_in_time_suspends_nobody() -> None:
     town = Town()
-    town.conflict(1, 2, 3, 4)
-    town.evict(1)
+    town.evict(1, town.conflict(1, 2, 3, 4))
     assert town.out(VERDICT_DUE_S) == set()
 
 
@@ -269,16 +312,33 @@ def test_a_group_that_makes_up_machines_loses_them_all_after_four(evicted: int) 
     assert out == {*range(1, 5 - evicted), 0, 40, 41, *range(42 + evicted, 54)}
 
 
-def test_stalls_are_not_held_against_a_group() -> None:
+def test_stalls_suspend_nobody_and_are_not_held_against_a_group() -> None:
     town = Town(200)  # forty groups of five
     slow = range(1, 200, 40)
     for at, number in enumerate(slow):
         town.hear(*against(number, *range(2 + 3 * at, 5 + 3 * at)), is_partner=True)
-    causes = town.suspensions.tick(0, town.volunteers, lambda _: True)
-    assert causes == {town.keys[number]: Cause.STALLS for number in slow}
-    newcomer = town.federation.add(Role.VOLUNTEER, town.volunteers[1].group + "/new")
-    town.out(1)
-    assert not town.suspensions.holds(newcomer)
+    assert town.stallers() == set(slow)
+    assert (town.out(), town.suspensions.spent) == (set(), {})
+
+
+def test_a_group_pays_for_each_quarrel_and_once_it_has_fallen_it_has_no_say() -> None:
+    town = Town(200)
+    town.accuse((10, 1), (1, 11), (12, 41), (41, 13)).out()
+    assert town.suspensions.spent[town.volunteers[1].group] == 80
+    causes = town.accuse((81, 14), (121, 15)).suspensions.tick(0, town.volunteers)
+    assert {town.keys.index(key): cause for key, cause in causes.items()} == {
+        14: Cause.QUARREL,
+        81: Cause.QUARREL,
+        121: Cause.GROUP,
+        161: Cause.GROUP,
+    }
+
+
+def test_one_registrys_vote_neither_shrinks_a_groups_seats_nor_restores_them() -> None:
+    config = Federation().config
+    true, silent = Vote((), (), (), (), (("a", 50),)), Vote((), (), ())
+    lie = Vote((), (), (), (), (("a", 100), ("b", 100), ("b", 100)))
+    assert _spent(config, [true, true, lie]) == _spent(config, [true, silent, true]) == {"a": 50}
 
 
 def wants_new_epoch(town: Town, epoch: int = 1) -> bool:

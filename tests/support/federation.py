@@ -84,9 +84,9 @@ class Federation:
     def enrolment(self, machine: Machine) -> Enrolment:
         return enrol(self.credential(machine.operator), self.signers[machine.key], machine)
 
-    def listing(self, epoch: int = 1) -> Listing:
+    def listing(self, epoch: int = 1, spent: Mapping[str, int] | None = None) -> Listing:
         now_s, randomness = int(time.time()), epoch.to_bytes(32)
-        pairs, dealers = draw(self.config.rules, self.machines, randomness)
+        pairs, dealers = draw(self.config.rules, self.machines, randomness, (), spent)
         machines = tuple(self.machines)
         return Listing(
             epoch, now_s, now_s + 900, randomness, self.publication, machines, pairs, dealers

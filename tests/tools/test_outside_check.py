@@ -150,6 +150,20 @@ def suspending(*machines: str) -> dict[str, Any]:
     return {"later": PARTED | {"separated": [], "struck": struck}}
 
 
+JUDGED_IN_TIME = {"lie": {"at": 91, "committee": COMMITTEE}}
+LIED_AGAIN = {"is": "lie", "at": 92, "machine": "a", "committee": COMMITTEE}
+
+
+def four_evicted(*operators: str) -> dict[str, Any]:
+    """Two of each operator's. Their neighbour d is suspended, and most groups are small."""
+    kin = {f"k{at}": [operators[at % 2], "volunteer"] for at in range(4)}
+    lies = {key: {"is": "lie", "at": 100, "machine": key} for key in kin}
+    later = suspending("d")["later"]
+    later = later | {"struck": later["struck"] | dict.fromkeys(kin, "evicted")}
+    everyone = listing(**kin, d=["thorn/3", "volunteer"], x=["gorse/1", "volunteer"])
+    return {"listing": everyone["listing"] | {"epoch": 1}, "later": later, **lies}
+
+
 def wasted(count: int) -> list[Entry]:
     entries = (entry(number + 1, COMMITTEE, 16) for number in range(count))
     return [each._replace(status=SETTLED, waste=16) for each in entries]
@@ -231,6 +245,10 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("d was suspended, and never lied", suspending("d") | {"stall": QUARREL}),
     ("e was suspended, and never lied", suspending("c", "e") | {"stall": QUARREL}),
     ("was suspended, and never lied", suspending("b", "c", "d") | {"stall": QUARREL}),
+    ("d was suspended, and never lied", suspending("c", "d") | {"stall": QUARREL}),
+    ("b was suspended, and never lied", suspending("b") | JUDGED_IN_TIME),
+    ("c was suspended, and never lied", suspending("c") | JUDGED_IN_TIME | {"again": LIED_AGAIN}),
+    ("d was suspended, and never lied", suspending("d") | four_evicted("thorn/1", "thorn/1")),
     ("went back from [1, 1] to [1, 0]", {"roster again": {"version": [1, 0]}}),
     ("undid part", {"later": PARTED | {"struck": {"a": "evicted"}}}),
     ("undid part", {"later": PARTED | {"listing": "y"}}),
@@ -407,7 +425,11 @@ def test_so_do_an_epoch_and_a_mirrors_eviction_that_come_only_just_in_time() -> 
 
 
 def test_so_do_a_liars_one_victim_a_lying_relays_old_roster_and_a_death_of_a_full_disk() -> None:
-    assert judged(suspending("c", "d") | {"stall": QUARREL, "work": C_AGAIN}) == []
+    assert judged(suspending("b", "d") | {"stall": QUARREL | {"machine": "d"}}) == []
+    assert judged(suspending("c") | {"stall": QUARREL, "work": C_AGAIN}) == []
+    assert judged(suspending("b", "c", "d") | {"lie": {"committee": COMMITTEE}}) == []
+    assert judged(suspending("b") | JUDGED_IN_TIME | {"again": LIED_AGAIN}) == []
+    assert judged(suspending("d") | four_evicted("thorn/1", "thorn/2")) == []
     assert judged(MADE_UP | listing(x=["rogue/1", "volunteer"], d=["rogue/2", "volunteer"])) == []
     assert judged({"stall": STALL, "parted": PARTED, "work": C_AGAIN}) == []
     lied = {"is": "falsehood", "at": 111, "role": "relay", "machine": "r"}

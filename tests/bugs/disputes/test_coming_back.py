@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.signing import Signer
-from blindpair.protocol.assignment import View, draw_committee, panel
+from blindpair.protocol.assignment import MEMBERS, View, draw_committee, panel
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import enrol
@@ -21,8 +21,9 @@ from blindpair.protocol.notices import (
     convict,
     siblings,
 )
-from blindpair.protocol.roster import Machine
+from blindpair.protocol.roster import Machine, Removal, Roster
 from blindpair.registry.attendance import Attendance
+from blindpair.registry.server import Feed
 from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.committee import LiveCommittee
@@ -176,7 +177,6 @@ def test_a_host_that_sends_an_invalid_message_is_out_within_30_s() -> None:
     assert cheater.key in town.suspended()
 
 
-@known_bug("N-disputes-1", "share of the dealers rose")
 def test_groups_gain_no_seats_by_trading_made_up_machines_for_honest_ones() -> None:
     """Four groups have all the seats that the draw allows them. Each spends three machines."""
     federation = Federation().populate(0)
@@ -186,21 +186,22 @@ def test_groups_gain_no_seats_by_trading_made_up_machines_for_honest_ones() -> N
         for n in range(80)
     ]
 
-    def share() -> float:
-        dealers = federation.roster().dealers
+    def share(spent: dict[str, int] | None = None) -> float:
+        dealers = Roster(federation.config, federation.sign(federation.listing(1, spent))).dealers
         return sum(machine.key in dealers for machine in theirs) / len(dealers)
 
     before, directory = share(), Directory(federation.config)
     directory.add_roster(federation.roster().signed)
     suspensions, victims = Suspensions(directory), sorted(honest, key=lambda each: each.group)
     for at, machine in enumerate(theirs[:12]):
-        suspensions.note_conflict([machine, *victims[at:36:12]])
-    suspensions.tick(VERDICT_DUE_S, [*honest, *theirs], lambda _: True)
+        suspensions.note_conflict([machine, *victims[at:36:12]], at.to_bytes(32))
+    suspensions.tick(VERDICT_DUE_S, [*honest, *theirs])
     federation.machines = [each for each in federation.machines if not suspensions.holds(each)]
-    assert share() <= before, f"their share of the dealers rose from {before:.0%} to {share():.0%}"
+    assert len(set(honest) - set(federation.machines)) == 36
+    after = share(suspensions.spent)
+    assert after <= before, f"their share of the dealers rose from {before:.0%} to {after:.0%}"
 
 
-@known_bug("D9", "its victim was out already")
 def test_a_cheater_is_suspended_though_an_accomplice_has_accused_its_victim() -> None:
     town = Town()
     victim, accomplice, cheater = town.volunteers[1:4]
@@ -209,16 +210,33 @@ def test_a_cheater_is_suspended_though_an_accomplice_has_accused_its_victim() ->
     assert cheater.key in town.suspended(), "its victim was out already, so the quarrel is void"
 
 
-@known_bug("D9", "only the roster can put it out")
+@known_bug("D9", "its victim had had its say")
+def test_two_cheaters_that_wrong_one_host_at_once_are_both_suspended() -> None:
+    """To the registries this is a host that slanders two dealers."""
+    town = Town()
+    victim, *cheaters = town.volunteers[1:4]
+    for cheater in cheaters:
+        town.complain(victim, cheater, is_partner=False)
+    assert cheaters[1].key in town.suspended(), "its victim had had its say"
+
+
 def test_a_gateway_gives_an_unsigned_liar_no_work_while_the_ledger_is_down() -> None:
     town = Town()
     committee = draw_committee(roster := town.directory.newest, bytes(32))
     victim = next(each for each in town.volunteers if each.key not in committee.members)
     town.complain(victim, roster[committee.dealers[0]], is_partner=False)
-    assert not town.directory.may_work(committee, 1), "only the roster can put it out"
+    (registry := Attendance(town.directory, 0)).tick(1)
+    gateway = Directory(town.federation.config)
+    gateway.add_roster(roster.signed)
+    feed = Feed(registry, town.federation.add(Role.GATEWAY, "gate"), town.federation.registries[0])
+    update = feed.take()
+    assert update
+    for each in town.federation.registries[:2]:
+        assert gateway.may_work(committee, 1), "one registry's word is not enough"
+        gateway.suspended[each.public] = frozenset(update.suspended or ())
+    assert not gateway.may_work(committee, 1), "only the roster can put it out"
 
 
-@known_bug("N-disputes-2", "had its whole group suspended")
 def test_one_volunteer_cannot_have_the_group_that_invited_it_suspended() -> None:
     """It has the usual three machines, and has changed the key of one since the last epoch."""
     town = Town()
@@ -234,9 +252,32 @@ def test_one_volunteer_cannot_have_the_group_that_invited_it_suspended() -> None
     assert not attendance.suspensions.holds(neighbour), "it had its whole group suspended"
 
 
-@known_bug("X7", "suspended for being slow")
+@known_bug("N-disputes-2", "too few groups are left")
+def test_one_group_cannot_stop_a_federation_of_six() -> None:
+    town = Town()
+    town.federation.machines[-31:] = []
+    groups = [
+        [town.federation.add(Role.VOLUNTEER, f"{name}/m{n}", address="x:1") for n in range(4)]
+        for name in LENDERS[:6]
+    ]
+    town.directory.add_roster(town.federation.roster(2).signed)
+    suspensions, volunteers = Suspensions(town.directory), [m for each in groups for m in each]
+    for at, members in enumerate(zip(*groups[:4], strict=True)):
+        suspensions.note_conflict(members, at.to_bytes(32))
+    suspensions.tick(VERDICT_DUE_S, volunteers)
+    left = {each.group for each in volunteers if not suspensions.holds(each)}
+    assert len(left) >= MEMBERS, "too few groups are left for a committee"
+
+
 def test_a_machine_that_is_only_slow_with_three_partners_is_not_suspended() -> None:
     town = Town()
     for partner in town.volunteers[2:5]:
         town.complain(partner, town.volunteers[1], is_partner=True, is_deliberate=False)
     assert not town.suspended(), "it is suspended for being slow"
+    attendance, slow = Attendance(town.directory, 0), town.volunteers[1]
+    town.join(attendance, slow)
+    attendance.tick(1)
+    listing = town.directory.newest.listing
+    assert attendance.changes(listing).removals == {listing.machines.index(slow): Removal.GONE}
+    assert town.fit(attendance, slow.operator) == [slow]
+    assert not attendance.changes(town.federation.listing(2)).removals

@@ -22,7 +22,6 @@ from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
 from blindpair.volunteer.channels import Channel, Engine
 from blindpair.volunteer.disputes import MEMORY_S
 from tests.support.asking import MODEL, Asking
-from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 
 
@@ -105,26 +104,26 @@ def test_a_host_that_keeps_its_dealer_waiting_opens_no_view_for_free() -> None:
 
 
 @pytest.mark.parametrize(
-    "accused",
-    [Seat.DEALER_A, pytest.param(Seat.HOST_A, marks=known_bug("D2", "neither charged nor susp"))],
+    "accused", [[Seat.DEALER_A], [Seat.HOST_A], [Seat.DEALER_A, Seat.DEALER_B]]
 )
-def test_a_host_whose_partner_has_forgotten_opens_no_view_for_free(accused: Seat) -> None:
-    """A busy host forgets long before the dealers do. An accomplice has accused one member."""
+def test_a_host_whose_partner_has_forgotten_opens_no_view_for_free(accused: list[Seat]) -> None:
+    """A busy host forgets long before the dealers do. Accomplices have accused other members."""
     rig = Rig()
     cheat, honest, federation = Cheat(rig), rig.member(Seat.HOST_A), rig.federation
     asking = rig.ask(length=16)
     rig.until(lambda: asking.text() == asking.expected)
     honest.core._disputes._seats = 0  # as if it had since ended as many attempts as it has seats
     rig.wait(1)
-    accomplice = rig.roster[rig.roster.pairs[2][0]]
-    claim = Accusation(1, int(rig.now_s), accomplice.key, rig.member(accused).key, False, True)
-    word = attest(federation.signers[accomplice.key], federation.enrolment(accomplice), claim)
-    assert rig.directory.add_notice(Complaint(claim, word), rig.now_s)
+    for key, seat in zip(rig.roster.pairs[2], accused, strict=False):
+        claim = Accusation(1, int(rig.now_s), key, rig.member(seat).key, False, True)
+        word = attest(federation.signers[key], federation.enrolment(rig.roster[key]), claim)
+        assert rig.directory.add_notice(Complaint(claim, word), rig.now_s)
 
     rig.pass_on(cheat.notice(asking))
     members = [rig.roster[key] for key in rig.committee().members]
-    (suspensions := Suspensions(rig.directory)).note_conflict(members)
-    suspensions.tick(VERDICT_DUE_S, members, lambda _: True)
+    (suspensions := Suspensions(rig.directory)).tick(0, members)
+    suspensions.note_conflict(members, asking.id)
+    suspensions.tick(VERDICT_DUE_S, members)
     is_punished = honest.submissions or suspensions.holds(members[Seat.HOST_B])
     assert cheat.read(rig, asking) == asking.expected
     assert is_punished, "it read the answer, and is neither charged nor suspended"

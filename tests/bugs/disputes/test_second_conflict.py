@@ -10,13 +10,9 @@ from blindpair.protocol.directory import Directory
 from blindpair.registry.archive import Archive
 from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
 from tests.registry.test_archive import Ledger, Town
-from tests.support.known_bugs import known_bug
 
 
-@pytest.mark.parametrize(
-    "is_partner_evicted",
-    [False, pytest.param(True, marks=known_bug("N-check-6", "neither judged nor suspended"))],
-)
+@pytest.mark.parametrize("is_partner_evicted", [False, True])
 async def test_a_liar_answers_for_its_pairs_second_conflict(
     tmp_path: Path, is_partner_evicted: bool
 ) -> None:
@@ -34,7 +30,25 @@ async def test_a_liar_answers_for_its_pairs_second_conflict(
             await archive.take(conflict, reporter)
     assert first.name in directory.conflicts
     if is_partner_evicted:
-        await archive.take(town.verdict(), b"")
-    suspensions.tick(VERDICT_DUE_S, [town.host, liar], lambda _: True)
+        await archive.take(town.verdict(first.name), b"")
+    suspensions.tick(VERDICT_DUE_S, [town.host, liar])
     is_answerable = second.name in directory.conflicts or suspensions.holds(liar)
     assert is_answerable, "the second liar is neither judged nor suspended"
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_a_liar_answers_for_a_lie_beside_a_partner_that_is_evicted_for_another(
+    tmp_path: Path, is_late: bool
+) -> None:
+    """No view is opened once a host is evicted, since it would pay nothing more for that."""
+    town = Town(tmp_path)
+    archive, directory = town.start(Ledger())
+    conflict = town.conflict()
+    members = [town.roster[key] for key in conflict.manifest.terms.committee.members]
+    town.host, liar = members[:2]
+    if not is_late:
+        await archive.take(conflict, town.host.key)
+    await archive.take(town.verdict(), b"")
+    await archive.take(conflict, town.host.key)
+    assert town.suspensions.tick(VERDICT_DUE_S, members).keys() == {liar.key}
+    assert bool(directory.conflicts) != is_late

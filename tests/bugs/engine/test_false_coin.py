@@ -13,7 +13,7 @@ from blindpair.mpc.schedule import engine_for
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.config import Role
 from blindpair.registry.attendance import Attendance
-from blindpair.registry.suspension import separated
+from blindpair.registry.stalls import separated
 from blindpair.volunteer.channels import Engine
 from tests.support.asking import MODEL
 from tests.support.rig import Rig

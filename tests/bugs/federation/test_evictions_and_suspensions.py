@@ -9,7 +9,7 @@ from blindpair.base.signing import Signer
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Accusation, Complaint, Verdict, attest, convict
-from blindpair.registry.suspension import stallers
+from blindpair.registry.stalls import stallers
 from tests.support.amending import amended, roster_under
 from tests.support.federation import Federation
 
