@@ -6,7 +6,7 @@
 
 Worse, a cap is at least twice an even share, so it rose with each group that was suspended.
 
-**Fix.** A group's cap in the draw falls by the share of its allowance that it has spent, so what it pays cannot be replaced. A suspended group still counts as one. Registries put those shares in their votes, and the draw takes what a majority say.
+**Fix.** A group's cap in the draw falls by the share of its allowance that it has spent, so what it pays cannot be replaced. A suspended group still counts as one. Registries put those shares in their votes, and the draw takes the median.
 [D9](bug-d9-quarrels.md#a-limited-say) has the figures.
 
 **Tests.** `bugs/disputes/test_coming_back.py::test_groups_gain_no_seats_by_trading_made_up_machines_for_honest_ones`, and `registry/test_suspension.py` for the votes.

@@ -7,6 +7,7 @@ thus add a dead machine, which is removed at once, but cannot thin the roster to
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import accumulate
+from statistics import median_low
 
 from msgspec.structs import replace
 
@@ -56,7 +57,7 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
     assert publication, "the agenda was checked"
     machines = _machines(votes, needed=len(votes) - config.majority + 1)
     former = {frozenset(pair) for vote in votes for pair in vote.former_pairs}
-    pairs, dealers = draw(rules, machines, randomness, former, _spent(config, votes))
+    pairs, dealers = draw(rules, machines, randomness, former, _spent(votes))
     expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
     return Listing(
         opening.epoch, opening.at_s, expires_at_s, randomness, publication, machines, pairs, dealers
@@ -76,14 +77,12 @@ def by_position(listing: Listing, couples: Iterable[frozenset[bytes]]) -> Couple
     return {(each[0], each[1]) for each in found if len(each) == 2}
 
 
-def _spent(config: Config, votes: Sequence[Vote]) -> dict[str, int]:
-    """For each group, the most that a majority would at least say."""
-    words: dict[str, list[int]] = defaultdict(list)
-    for vote in votes:
-        for group, percent in dict(vote.spent).items():
-            words[group].append(percent)
-    agreed = (group for group in words if len(words[group]) >= config.majority)
-    return {group: sorted(words[group])[-config.majority] for group in agreed}
+def _spent(votes: Sequence[Vote]) -> dict[str, int]:
+    """The median, which one liar can move neither way, whichever majority opened the epoch."""
+    words = [dict(vote.spent) for vote in votes]
+    groups = {group for each in words for group in each}
+    medians = {group: median_low(each.get(group, 0) for each in words) for group in groups}
+    return {group: percent for group, percent in medians.items() if percent}
 
 
 def _machines(votes: Sequence[Vote], needed: int) -> tuple[Machine, ...]:

@@ -335,10 +335,9 @@ def test_a_group_pays_for_each_quarrel_and_once_it_has_fallen_it_has_no_say() ->
 
 
 def test_one_registrys_vote_neither_shrinks_a_groups_seats_nor_restores_them() -> None:
-    config = Federation().config
     true, silent = Vote((), (), (), (), (("a", 50),)), Vote((), (), ())
     lie = Vote((), (), (), (), (("a", 100), ("b", 100), ("b", 100)))
-    assert _spent(config, [true, true, lie]) == _spent(config, [true, silent, true]) == {"a": 50}
+    assert _spent([true, true, lie]) == _spent([true, silent, true]) == {"a": 50}
 
 
 def wants_new_epoch(town: Town, epoch: int = 1) -> bool:
