@@ -212,16 +212,23 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks fail with no hint. **Open.**
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock fails with no hint. **Open.**
 - [O8](bug-o8-half-a-second-opinion.md): a second opinion is admitted and charged by halves. **Open.**
+- [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s started before acceptance. Fixed.
+- [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. **Partly fixed.**
+- [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. **Partly fixed.**
+- [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hung for 88 s, and got no hint. **Partly fixed.**
+- [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks failed with no hint. Fixed.
+- [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock failed with no hint. Fixed.
+- [O8](bug-o8-half-a-second-opinion.md): a second opinion was admitted and charged by halves. Fixed.
 - [H7, K(f)](bug-h7-long-answers-on-a-guess.md): long answers are accepted on a guess, charged, and fail with no fault. **Open.**
 - [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md): an answer was moved to slower pairs, and missed its deadline. **Open.**
-- [G4](bug-g4-a-gateway-that-cannot-serve.md): clients never leave a gateway that has lost its volunteers or registries. **Open.**
+- [G4](bug-g4-a-gateway-that-cannot-serve.md): clients never left a gateway that had lost its volunteers or registries. Fixed.
 - [H5](bug-h5-a-pause-passed-for-the-pace.md): an idle gateway refused for 30 s after one pause. Fixed.
 - [G5](bug-g5-one-straggler.md): one straggler closed a gateway to everyone. Fixed.
-- [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway takes no load. **Open.**
+- [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway took no load. Fixed.
 - [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Open.**
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
 - [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. **Open.**
-- [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lies outside the deadline. **Open.**
+- [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lay outside the deadline. Fixed.
 
 ### Crashes, hangs, and one party stopping the service
 

@@ -1,4 +1,4 @@
-# N-check-4: just after a restore, asks fail with no hint
+# N-check-4: just after a restore, asks failed with no hint
 
 **Showed.** In the outside check, at 1a87b0b, 30 asks around a restore were neither accepted nor refused. For about 8 s nearly all ended with "the token has expired" or "the federation has published no token key", and so did their second tries.
 
@@ -7,4 +7,6 @@ One that has the new roster gets `Unavailable` from `Keyring.current` (`protocol
 
 **Tests.** `test_an_ask_whose_gateway_heard_of_a_restore_first_is_told_when_to_come_back` and `test_an_ask_before_the_first_token_key_after_a_restore_is_told_so_too`, in `tests/bugs/outside/test_failures_without_a_hint.py`.
 
-**Open.** Found too late to try a fix. Suggested: refuse both with a hint. The page's client has not been tried.
+**Fix.** Both are now refusals with a hint, in both clients. The token goes back to the wallet, which drops it once its own roster has retired the key. So a gateway that is behind, or lies, no longer destroys it.
+
+**Cost.** None. Two tests that had expected `BadToken` for an unknown key now expect the refusal.

@@ -1,4 +1,4 @@
-# N-check-5: an ask from a device with a fast clock fails with no hint
+# N-check-5: an ask from a device with a fast clock failed with no hint
 
 **Showed.** In the outside check, at 1a87b0b, 7 asks ended at once with "the roster has expired; check this machine's clock", while their client's clock was an hour fast. They cost nothing. The code was the same at 58be72e.
 
@@ -6,4 +6,6 @@
 
 **Test.** `test_an_ask_from_a_device_whose_clock_is_an_hour_fast_is_told_so_too`, in `tests/bugs/outside/test_failures_without_a_hint.py`.
 
-**Open.** Found too late to try a fix. Suggested: refuse with a hint, and keep the advice about the clock.
+**Fix.** Whatever is unavailable before an ask sends anything is now a refusal with a hint, in the same words (`client/client.py`). The page already told its reader to check the clock and try again.
+
+**Cost.** `serve` answers 429 there in place of 503, and `ask` exits with 75.

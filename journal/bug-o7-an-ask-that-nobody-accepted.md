@@ -1,10 +1,17 @@
-# O7: an ask that nobody accepted hangs for 88 s, and gets no hint
+# O7: an ask that nobody accepted hung for 88 s, and got no hint
 
 **Showed.** 17 asks in the outside check. One was refused 68 times, and its asker was told of none.
 At e15d0f4 there were 18. One had been charged without hearing of it, so its second try did not count as a retry, and hung for 88 s too.
 
-**Cause.** If the gateway changes while a submission is undecided, the request counts as charged, and a charged request swallows every refusal (`client/request.py`).
+**Cause.** If the gateway changed while a submission was undecided, the request counted as charged, and swallowed every refusal. Yet it asked as a newcomer, with less and less time (`client/request.py`).
 
-**Test.** `test_a_request_that_nobody_accepted_is_told_when_to_come_back`, in `tests/bugs/outside/test_lost_answers.py`.
+**Fix.** Such a request is now *in doubt*. It asks with its whole deadline, and if there is no room it submits as a retry, which admits no token. If it had been charged, it is served.
+Otherwise the ledger says so, by the new reason 31, and it asks as a newcomer until 25 s. With no word from any gateway it ends at 45 s. It ends as `Unconfirmed`, with a hint, and the next try has the same token.
 
-**Open.** Not reached. Suggested: let a gateway say from the ledger whether the token is charged. Then refuse with the hint, or treat the ask as a retry.
+**Tests.** `test_a_request_that_nobody_accepted_is_told_when_to_come_back`, and the first five in `tests/gateway/test_acceptance.py`.
+
+**Cost.** A new reason. An ask that was charged without hearing so, and reaches no gateway, ends after 45 s in place of 88.
+
+**What remains.** That ending is not a free refusal, and `test_an_ask_whose_decision_was_lost_is_refused_for_free` is expected to fail.
+The first gateway may only be frozen, or a relay may hold a copy of the submission, so the token can be charged after the ledger has said that it was not.
+To call it free needs a write that bars the earlier submission, and so a record for a token that has paid nothing. That was not built.

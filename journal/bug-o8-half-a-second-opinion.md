@@ -1,9 +1,13 @@
-# O8: a second opinion is admitted and charged by halves
+# O8: a second opinion was admitted and charged by halves
 
 **Showed.** In the outside check 28 second opinions failed with no hint, and 12 of them paid for nothing.
 
-**Cause.** The two requests are admitted separately. One busy reply ends one, and so the question, though the other is charged (`client/question.py`).
+**Cause.** The two requests were admitted separately. One busy reply ended one, and so the question, though the other was charged (`client/question.py`).
 
-**Test.** `test_a_second_opinion_is_answered_or_refused_as_a_whole`, in `tests/bugs/outside/test_admission_and_deadline.py`.
+**Fix.** In both clients, neither half is sealed until both have an offer, and neither is refused while the other may be charged. Once one is accepted, the other names it, and the gateway admits that one as it would a retry.
+Only a newcomer that passed admission by itself may bring another in, and only one. The ask counts as accepted, and its deadline starts, when both halves are.
 
-**Open.** Not reached. Suggested: get both offers before either submission, and once one half is accepted, retry the other until the deadline.
+**Tests.** `test_a_second_opinion_is_answered_or_refused_as_a_whole`, and three in `tests/gateway/test_acceptance.py`.
+
+**Cost.** A new field in an ask and a submission. It tells a gateway which two tokens are one question, which their alternate polls already showed. A gateway can pass its limit by one attempt for each that it has admitted.
+If the gateway is lost between the two acceptances, the second half is a newcomer at the next. After 45 s without room the ask ends with a hint, and a second try keeps the first half's output and token.

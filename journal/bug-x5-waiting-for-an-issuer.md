@@ -1,9 +1,12 @@
-# X5: waiting for an issuer lies outside the deadline
+# X5: waiting for an issuer lay outside the deadline
 
 **Showed.** In the outside check, six asks took up to 100 s to end.
 
-**Cause.** `Client.ask` takes its credit tokens first, and only then starts the deadline.
+**Cause.** `Client.ask` took its credit tokens first, for up to 40 s, and only then started its clock.
 
-**Test.** `test_the_wait_for_an_issuer_counts_towards_the_deadline`, in `tests/bugs/outside/test_admission_and_deadline.py`: after a draw of 12 s, the ask ends at 100 s.
+**Fix.** The wait for acceptance is counted from the call, and the deadline from acceptance ([O4](bug-o4-the-deadline-starts-too-soon.md)). A draw that takes over 20 s is a refusal with a hint, and is finished by the next try.
+The random wait after a draw, which hides the asker from the issuer and is announced, is not counted. The page draws before it asks, with the same limit.
 
-**Open.** Not reached. Suggested: refuse with a hint when a draw is slow, and let it finish for the next try. Merely to start the deadline sooner would worsen [O4](bug-o4-the-deadline-starts-too-soon.md).
+**Test.** `test_the_wait_for_an_issuer_counts_towards_the_deadline`. It had required an end within 90 s of the call, which O4 rules out. It now requires acceptance or a refusal within 26 s of the call, and the whole deadline after acceptance.
+
+**Cost.** If three issuers in a row are silent, the fourth is not reached in that try.

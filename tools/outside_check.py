@@ -36,6 +36,7 @@ from blindpair.model import catalogue
 from blindpair.model.reference import answer
 
 DEADLINE_S = 90
+ACCEPTANCE_S = 47  # 45 s, which a client looks at once a poll, and that poll may be late
 EXCLUSION_S = 30
 VERDICT_DUE_S = 20
 LEAST_ALLOWANCE = 4
@@ -223,8 +224,9 @@ def endings(record: Record) -> Iterator[str]:
             yield f"ending: {ask.name} is {ask.outcome}"
         elif accepted and (took_s := ask.end["at"] - accepted["at"]) > DEADLINE_S:
             yield f"ending: {ask.name} ended {took_s:.1f} s after it was accepted"
-        if ask.end and (took_s := ask.end["at"] - ask.sent["at"]) > DEADLINE_S:
-            yield f"waiting: {ask.name} ended {took_s:.1f} s after it was sent"
+        decided = accepted or ask.end
+        if decided and (took_s := decided["at"] - ask.sent["at"]) > ACCEPTANCE_S:
+            yield f"waiting: {ask.name} was neither accepted nor ended for {took_s:.1f} s"
         if ask.outcome == "refused" and (accepted or ask.every("piece")):
             yield f"refusal: {ask.name} was accepted first"
         if ask.outcome == "refused" and not ask.end["retry_after_s"] > 0:

@@ -5,8 +5,8 @@
             async for piece in client.ask("May my landlord ...", seed=1, max_tokens=300):
                 show(piece.text)
 
-Leaving a client's block waits until its polls end, up to two minutes after the last question,
-or seven if it was idling before. Stopping sooner would tell the relay when the answer ended.
+Leaving a client's block waits until its polls end, up to three minutes after the last question,
+or eight if it was idling before. Stopping sooner would tell the relay when the answer ended.
 """
 
 import asyncio
@@ -15,11 +15,11 @@ import itertools
 import os
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from pathlib import Path
 from typing import Self
 
-from blindpair.base.errors import PeerFault, Refused
+from blindpair.base.errors import PeerFault, Refused, Unavailable
 from blindpair.client import unfinished
 from blindpair.client.attempt import Query
 from blindpair.client.events import AnonymitySet, Event, Piece
@@ -39,6 +39,7 @@ Listener = Callable[[Event], None]
 ANONYMITY_PATIENCE_S = 300.0
 _UNANSWERED_MAX = 1024
 _TOO_FEW_RETRY_S = 600
+_RETRY_S = 10
 _STANDING_SESSION_S = 3600.0
 
 
@@ -127,7 +128,9 @@ class Client:
 
         `expected` is for canaries alone: it opens the question to the judges if the answer differs.
         """
-        await self.mirror.require_fresh()
+        asked_at_s = time.monotonic()
+        with _as_refusal():
+            await self.mirror.require_fresh()
         model = model_card(self.mirror.config.rules)
         query = Query(model, prompt, seed, max_tokens, expected, temperature)
         shortlist = await self.wallet.offered.shortlist(query, self.mirror.roster)
@@ -135,7 +138,9 @@ class Client:
         await self._take_over(query, shortlist, opinions)
         question = self._question_for(query, shortlist, opinions)
         try:
-            question.begin(await self._take_credits(question.credits_needed), time.monotonic())
+            with _as_refusal():
+                taken = await self._take_credits(question.credits_needed)
+            question.begin(taken, max(asked_at_s, self.wallet.held_back_until_s))
             async with contextlib.aclosing(self._follow(question, on_progress)) as pieces:
                 async for piece in pieces:
                     yield piece
@@ -236,6 +241,15 @@ class Client:
         if not any(poller.is_free for poller in self._pollers):
             self._pollers.append(Poller(self.mirror, self._caller, self._gateway, is_early))
         return next(poller for poller in self._pollers if poller.is_free)
+
+
+@contextlib.contextmanager
+def _as_refusal() -> Iterator[None]:
+    """What an ask lacks before anything is sent costs nothing, and may come at any time."""
+    try:
+        yield
+    except Unavailable as error:
+        raise Refused(str(error), _RETRY_S) from None
 
 
 @contextlib.asynccontextmanager

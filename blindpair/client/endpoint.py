@@ -18,7 +18,7 @@ from aiohttp import web
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.client.client import Client, connect
 from blindpair.client.completions import BadParameter, Completion, Json, UnknownModel
-from blindpair.client.events import TooLong
+from blindpair.client.events import TooLong, Unconfirmed
 from blindpair.client.settings import Settings
 from blindpair.client.wallet import OutOfCredit
 from blindpair.net.links import listen_on
@@ -192,9 +192,9 @@ def _failure(error: BlindpairError) -> web.Response:
     name = error.name if isinstance(error, BadParameter) else None
     message = error.reason if isinstance(error, TooLong) else str(error)
     response = web.json_response(_error(status, code, message, name), status=status)
-    if isinstance(error, Refused) and status is HTTPStatus.TOO_MANY_REQUESTS:
+    if isinstance(error, Refused | Unconfirmed) and not isinstance(error, TooLong):
         response.headers["Retry-After"] = str(max(1, math.ceil(error.retry_after_s)))
-    elif status is HTTPStatus.BAD_GATEWAY:
+    if status is HTTPStatus.BAD_GATEWAY:
         response.headers["X-Should-Retry"] = "false"  # It may have been charged for.
     return response
 

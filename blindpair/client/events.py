@@ -18,7 +18,7 @@ class Piece(Message):
 
 
 class Accepted(Message):
-    """From now on the ask ends in an answer or in `Failed`."""
+    """The deadline starts, and the ask ends in an answer or in `Failed`. One for each opinion."""
 
 
 class Attempting(Message):
@@ -32,7 +32,7 @@ class Attempting(Message):
 
 
 class Reconnecting(Message):
-    """The gateway fell silent or lost the ledger, and the request moves to another."""
+    """The gateway fell silent or cannot serve, and the request moves to another."""
 
 
 class AnonymitySet(Message):
@@ -57,7 +57,15 @@ class Disagreed(Failed):
 
 
 class BadToken(Failed):
-    """The gateway says that the token is forged, expired or spent."""
+    """The gateway says that the token is forged or spent."""
+
+
+class Unconfirmed(Failed):
+    """It was not accepted. Unlike a refusal it may have been charged, so ask the same again."""
+
+    def __init__(self, reason: str, retry_after_s: float) -> None:
+        super().__init__(f"{reason}; ask the same again in {retry_after_s:.0f} s")
+        self.retry_after_s = retry_after_s
 
 
 class TooLong(Refused):
@@ -75,7 +83,6 @@ _COMPLAINTS = {
     Reason.UNAVAILABLE: "none of this question's committees is free",
     Reason.MALFORMED: "the gateway could not read the request",
     Reason.TOKEN_FORGED: "the token is forged",
-    Reason.TOKEN_EXPIRED: "the token has expired",
     Reason.TOKEN_SPENT: "the token has been spent",
 }
 

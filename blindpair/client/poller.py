@@ -143,7 +143,7 @@ class Poller:
 
     def _hear(self, route: Route, status: GatewayStatus) -> None:
         self._statuses[route.gateway.key] = status
-        if not status.lacks_ledger:
+        if status.can_serve(self._mirror.roster.epoch):
             self._session.answered(route)
         if route.gateway.key == self.gateway:
             self._gateway_epoch, self._heard_at_s = status.epoch, time.time()

@@ -8,7 +8,7 @@ from itertools import takewhile
 
 from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client.attempt import Query
-from blindpair.client.events import Disagreed, Failed, Piece
+from blindpair.client.events import Disagreed, Piece, Unconfirmed
 from blindpair.client.request import Progress, Request, State
 from blindpair.client.shortlist import Shortlist
 from blindpair.model.tokenizer import Speller
@@ -38,11 +38,8 @@ class Question:
 
     def restore(self, progresses: Sequence[Progress]) -> None:
         """Take a new question to where another process left it."""
-        claims: dict[str, Request] = {}
         for each in progresses:
-            request = Request(self.query, each.credit, self.shortlist, 0, self._entropy, claims)
-            request.restore(each)
-            self.requests.append(request)
+            self._add_request(each.credit, 0).restore(each)
 
     def change_model(self, query: Query, shortlist: Shortlist) -> None:
         """Another model gives another answer, so only the credit tokens stay."""
@@ -55,10 +52,8 @@ class Question:
         fresh = iter(taken)
         for request in self.requests:
             request.resume(next(fresh) if request.needs_credit else request.credit, now_s)
-        claims: dict[str, Request] = {}
         for credit in fresh:
-            request = Request(self.query, credit, self.shortlist, now_s, self._entropy, claims)
-            self.requests.append(request)
+            self._add_request(credit, now_s)
 
     def next_piece(self) -> Piece | None:
         """What all opinions have added. Raises once there will be no more.
@@ -93,15 +88,22 @@ class Question:
         self._is_given_up = is_abandoned or self.is_answered or self._has_disagreed()
         return unspent
 
+    def _add_request(self, credit: Credit, now_s: float) -> Request:
+        request = Request(self.query, credit, self.shortlist, now_s, self._entropy)
+        for first in self.requests:
+            first.other, request.other = request, first
+        self.requests.append(request)
+        return request
+
     def _has_disagreed(self) -> bool:
         outputs = [request.output for request in self.requests]
         return len(_common_start(outputs)) < min(map(len, outputs), default=0)
 
     def _error(self) -> BlindpairError | None:
         error = next((request.error for request in self.requests if request.error), None)
-        is_free = all(request.state in (State.UNSPENT, State.REFUSED) for request in self.requests)
-        if isinstance(error, Refused) and not is_free:
-            return Failed("one of the two opinions could not be had; the other may be charged")
+        if isinstance(error, Refused) and not all(request.is_free for request in self.requests):
+            reason = "one of the two opinions could not be had, and the other may be charged"
+            return Unconfirmed(reason, error.retry_after_s)
         return error
 
 

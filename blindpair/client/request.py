@@ -3,7 +3,7 @@
 The client owns the request: the prompt, the answer so far and the deadline. Whatever is lost, a
 host or a gateway, it asks again for the rest. The gateway is trusted with nothing. Whatever it
 says, `output` grows only by what both hosts of a shortlisted committee authenticated, and the
-request ends before its deadline.
+request ends in time: it is accepted within `rules.acceptance_s`, and then has its whole deadline.
 
 Nothing here depends on where the padding begins, so no poll can show the answer's true length.
 """
@@ -15,7 +15,15 @@ from collections.abc import Callable
 from blindpair.base.codec import Count, Message
 from blindpair.base.errors import BlindpairError, PeerFault, Refused
 from blindpair.client.attempt import Attempt, Query
-from blindpair.client.events import Accepted, Attempting, Event, Failed, Reconnecting, error_for
+from blindpair.client.events import (
+    Accepted,
+    Attempting,
+    Event,
+    Failed,
+    Reconnecting,
+    Unconfirmed,
+    error_for,
+)
 from blindpair.client.shortlist import Choice, Shortlist
 from blindpair.protocol.envelopes import SECRET_BYTES
 from blindpair.protocol.polls import (
@@ -40,10 +48,12 @@ _RETRY_S = 10
 class State(enum.Enum):
     UNSPENT = enum.auto()  # no gateway can have charged the credit token
     SUBMITTED = enum.auto()  # one gateway has the token, and has yet to decide
-    CHARGED = enum.auto()  # an attempt was accepted, or may have been
+    IN_DOUBT = enum.auto()  # it went to a gateway that was lost before we heard the decision
+    CHARGED = enum.auto()  # an attempt was accepted
 
     FINISHED = enum.auto()
     REFUSED = enum.auto()  # the token is unspent
+    UNCONFIRMED = enum.auto()  # never accepted, but a lost gateway may have charged, or may yet
     FAILED = enum.auto()  # the token's balance can continue this answer
     SPENT = enum.auto()  # the answer is unfinished, and the token buys no more
 
@@ -71,9 +81,14 @@ _TRANSITIONS: dict[State, dict[_Change, State]] = {
     },
     State.SUBMITTED: {
         _Change.SUBMIT_REFUSED: State.UNSPENT,
-        _Change.NEW_GATEWAY: State.CHARGED,
+        _Change.NEW_GATEWAY: State.IN_DOUBT,
         _Change.ACCEPTED: State.CHARGED,
-        _Change.STOPPED: State.FAILED,
+        _Change.STOPPED: State.UNCONFIRMED,
+    },
+    State.IN_DOUBT: {
+        _Change.ACCEPTED: State.CHARGED,
+        _Change.BAD_TOKEN: State.SPENT,
+        _Change.STOPPED: State.UNCONFIRMED,
     },
     State.CHARGED: {
         _Change.ANSWERED: State.FINISHED,
@@ -82,10 +97,12 @@ _TRANSITIONS: dict[State, dict[_Change, State]] = {
     },
     State.FINISHED: {_Change.NEW_MODEL: State.FAILED},
     State.REFUSED: {_Change.RESUMED: State.UNSPENT},
+    State.UNCONFIRMED: {_Change.RESUMED: State.IN_DOUBT},
     State.FAILED: {_Change.RESUMED: State.CHARGED},
     State.SPENT: {_Change.RESUMED: State.UNSPENT},
 }
-_UNDER_WAY = (State.UNSPENT, State.SUBMITTED, State.CHARGED)
+_UNDER_WAY = (State.UNSPENT, State.SUBMITTED, State.IN_DOUBT, State.CHARGED)
+_PAID = (State.CHARGED, State.FINISHED, State.FAILED)
 
 
 class Progress(Message):
@@ -95,12 +112,15 @@ class Progress(Message):
     state: State
     output: str
     attempts: Count
-    is_admitted: bool
     operators: tuple[str, ...]  # who have served it, and so may not serve the other opinion
 
 
 class Request:
-    """The two requests of a second opinion share `claims`, so that no operator serves both."""
+    """The two requests of a second opinion are each the `other` of the other.
+
+    No operator serves both. Neither leaves until both have an offer, neither gives up alone once
+    one has left, and they count as accepted when both are.
+    """
 
     def __init__(
         self,
@@ -109,23 +129,23 @@ class Request:
         shortlist: Shortlist,
         now_s: float,
         entropy: Callable[[int], bytes],
-        claims: dict[str, "Request"] | None = None,
     ) -> None:
         self._query = query
         self._shortlist = shortlist
         self._rules = shortlist.roster.config.rules
         self._entropy = entropy
-        self._claims = {} if claims is None else claims
+        self.other: Request | None = None
+        self._operators: set[str] = set()  # of every committee that it was sealed for
         self.output = ""  # with the padding
         self._events: list[Event] = []
         self._gateway = b""  # the one polled last
         self._run = b""  # of the gateway that decided last
         self._attempts = 0
-        self._is_admitted = False  # the credit token, perhaps for an answer under another model
         self._accepted: Attempt | None = None  # the latest, which is the one to fetch
         self._submitted: Attempt | None = None  # awaits a gateway's decision
         self._place = 0  # on the shortlist, of the committee to ask for next
         self._asked: Choice | None = None
+        self._offer: Offer | None = None  # for that committee, while the other opinion has none
         self.turn = 0  # rises whenever earlier polls' decisions cease to matter
         self.state = State.UNSPENT
         self._begin(credit, now_s)
@@ -146,17 +166,19 @@ class Request:
     def needs_credit(self) -> bool:
         return self.state in (State.REFUSED, State.SPENT)
 
+    @property
+    def is_free(self) -> bool:
+        """Whether no gateway can have charged its token."""
+        return self.state in (State.UNSPENT, State.REFUSED)
+
     def progress(self) -> Progress:
-        operators = tuple(name for name, request in self._claims.items() if request is self)
-        return Progress(
-            self.credit, self.state, self.output, self._attempts, self._is_admitted, operators
-        )
+        operators = tuple(sorted(self._operators))
+        return Progress(self.credit, self.state, self.output, self._attempts, operators)
 
     def restore(self, progress: Progress) -> None:
         """For a request that has just been made, on that credit token. `resume` comes next."""
         self.state, self.output = progress.state, progress.output
-        self._attempts, self._is_admitted = progress.attempts, progress.is_admitted
-        self._claims.update(dict.fromkeys(progress.operators, self))
+        self._attempts, self._operators = progress.attempts, set(progress.operators)
 
     def take_events(self) -> list[Event]:
         events, self._events = self._events, []
@@ -174,35 +196,40 @@ class Request:
     def hear(self, turn: int, reply: Reply, now_s: float) -> None:
         """Output is welcome however late it comes, since it proves itself. A decision is not."""
         if reply.stream and not self.is_over:
-            self._take_stream(reply.stream)
+            self._take_stream(reply.stream, now_s)
         if reply.decision is None or turn != self.turn or self.is_over:
             return
         self.turn += 1
         if reply.run != self._run:
             self._run = reply.run
             self._change(_Change.NEW_GATEWAY)
+        self._offer = None
         if isinstance(reply.decision, Refusal):
             self._take_refusal(reply.decision, now_s)
         elif self._asked and not self._submitted:
-            self._seal(self._asked, reply.decision)
+            self._take_offer(self._asked, reply.decision)
 
     def check_time(self, now_s: float) -> None:
-        is_ignored = self.state is State.UNSPENT and now_s >= self._admit_by_s
-        if is_ignored or now_s >= self._finish_by_s:
-            self.stop(f"the answer did not finish within {self._rules.deadline_s:.0f} s")
+        if self.state is State.CHARGED:
+            if now_s >= self._finish_by_s:
+                self.stop(f"the answer did not finish within {self._rules.deadline_s:.0f} s")
+            return
+        # Whoever may have paid waits for longer.
+        is_unpaid = self.is_free or (self._was_found_uncharged and not self._submitted)
+        if now_s >= (self._admit_by_s if is_unpaid and not self._is_bound else self._accept_by_s):
+            self.stop("no gateway confirmed that it took the question")
 
     def stop(self, reason: str) -> None:
         lacks_committee = self._gateway and not self._asked
         lack = (
             "too few volunteers are online" if lacks_committee else "no gateway took the question"
         )
-        error = Refused(lack, _RETRY_S) if self.state is State.UNSPENT else Failed(reason)
+        error = Refused(lack, _RETRY_S) if self.is_free else self._failure(reason)
         self._change(_Change.STOPPED, error)
 
     def turn_away(self, refusal: Refused) -> None:
         """It cannot be sent. That is free only if no earlier try was charged."""
-        error = refusal if self.state is State.UNSPENT else Failed(refusal.reason)
-        self._change(_Change.STOPPED, error)
+        self._change(_Change.STOPPED, refusal if self.is_free else self._failure(refusal.reason))
 
     def start_afresh(self, query: Query, shortlist: Shortlist) -> None:
         """Between two tries, drop the answer so far. The token and the count of attempts stay."""
@@ -210,14 +237,13 @@ class Request:
         self._rules = shortlist.roster.config.rules
         self.output, self._place = "", 0
         self._accepted = self._submitted = self._asked = None
-        self._claims.clear()
+        self._operators = set()
         self._change(_Change.NEW_MODEL)
 
     def resume(self, credit: Credit, now_s: float) -> None:
         """Ask for the rest, with a new deadline. `credit` is our own, unless `needs_credit`."""
         if self.needs_credit:
             self._accepted = self._submitted = None
-            self._is_admitted = False
         self._change(_Change.RESUMED)
         self._begin(credit, now_s)
 
@@ -229,25 +255,43 @@ class Request:
         self.turn += 1
         self._holder = credit.holder
         self._admit_by_s = now_s + _ADMISSION_POLLS * period_s
-        self._finish_by_s = now_s + self._rules.deadline_s - _MARGIN_POLLS * period_s
+        self._accept_by_s = now_s + self._rules.acceptance_s
+        self._finish_by_s = now_s + self._span_s  # It is set again at acceptance.
         self._unavailable: set[int] = set()  # places on the shortlist
+        self._offer = None
+        # Both matter only while it is in doubt.
+        self._tries_as_retry = False
+        self._was_found_uncharged = False
+
+    @property
+    def _span_s(self) -> float:
+        return self._rules.deadline_s - _MARGIN_POLLS * self._rules.poll_period_s
+
+    @property
+    def _is_bound(self) -> bool:
+        """Whether the other opinion may be charged, so that a refusal would not be free."""
+        return self.other is not None and not self.other.is_free
 
     def _next_poll(self, now_s: float) -> Poll | None:
         have = len(self.output)
-        left_s = int(self._finish_by_s - now_s)
-        is_retry = self._is_admitted
+        is_paid = self.state is State.CHARGED
+        left_s = int(self._finish_by_s - now_s if is_paid else self._span_s)
+        is_retry = is_paid or self._tries_as_retry
+        first_half = None if is_retry or not self.other else self.other._accepted
+        beside = first_half.manifest if first_half else b""
         # It goes with a submit too, since an offer may have come with the very output at fault.
         objection = self._accepted.objection if self._accepted else None
         if attempt := self._submitted:
             run = self._run if self.state is State.SUBMITTED else b""
             token, question = self.credit.token, attempt.question
-            submit = Submit(token, self._attempts, question, left_s, is_retry, run)
+            submit = Submit(token, self._attempts, question, left_s, is_retry, run, beside)
             return Poll(attempt.fetch(have), submit, objection)
         # Beside a fetch this names the fallback, so that an offer comes with the news of a loss.
         ask = None
         if choice := self._choose(now_s):
-            roster, missing = choice.roster, self._query.length - have
-            ask = Ask(roster.epoch, roster.version, choice.committee, missing, left_s, is_retry)
+            epoch, version = choice.roster.epoch, choice.roster.version
+            missing = self._query.length - have
+            ask = Ask(epoch, version, choice.committee, missing, left_s, is_retry, beside)
         if attempt := self._accepted:
             return Poll(None if attempt.is_spoilt else attempt.fetch(have), ask, objection)
         # A roster without a committee is replaced as soon as volunteers return, so idle until then.
@@ -256,12 +300,15 @@ class Request:
     def _choose(self, now_s: float) -> Choice | None:
         choice = self._shortlist.choose(self._place, self._avoided(), now_s)
         if choice is not self._asked:
-            self._asked = choice
+            self._asked, self._offer = choice, None
             self.turn += 1
         return choice
 
     def _avoided(self) -> set[str]:
-        return {operator for operator, request in self._claims.items() if request is not self}
+        if not (other := self.other):
+            return set()
+        promised = other._asked.operators if other._asked and other._offer else set()
+        return other._operators | promised
 
     def _move_to(self, gateway: bytes, now_s: float) -> None:
         """The committee is not to blame, so it stays. Its nonces are good at any gateway."""
@@ -269,6 +316,7 @@ class Request:
         self._gateway = gateway
         self.turn += 1
         self._change(_Change.NEW_GATEWAY)
+        self._offer = None
         if is_first or self.is_over:
             return
         self._events.append(Reconnecting())
@@ -279,9 +327,20 @@ class Request:
             if self._choose(now_s) is latest.choice:
                 self._seal(latest.choice, latest.offer)
 
-    def _seal(self, choice: Choice, offer: Offer) -> None:
+    def _take_offer(self, choice: Choice, offer: Offer) -> None:
         if not self._avoided().isdisjoint(choice.operators):
             return  # the other opinion was quicker
+        other = self.other
+        if other and self.is_free and other.is_free:
+            if not (other._asked and other._offer) or other.is_over:
+                self._offer = offer
+                return
+            other._seal(other._asked, other._offer)
+        self._seal(choice, offer)
+
+    def _seal(self, choice: Choice, offer: Offer) -> None:
+        self._offer = None
+        self.turn += 1
         master = self._entropy(SECRET_BYTES)
         try:
             attempt = Attempt(self._query, self.output, choice, offer, self._holder, master)
@@ -291,7 +350,7 @@ class Request:
         self._submitted = attempt
         self.has_left = True
         self._attempts += 1
-        self._claims.update(dict.fromkeys(choice.operators, self))
+        self._operators |= choice.operators
         self._events.append(
             Attempting(
                 self._attempts, choice.committee, attempt.manifest, self._gateway, len(self.output)
@@ -299,19 +358,22 @@ class Request:
         )
         self._change(_Change.SEALED)
 
-    def _take_stream(self, stream: Stream) -> None:
+    def _take_stream(self, stream: Stream, now_s: float) -> None:
         if self._submitted and stream.manifest == self._submitted.manifest:
-            self._accept(self._submitted)
+            self._accept(self._submitted, now_s)
         if self._accepted and stream.manifest == self._accepted.manifest:
             self.output += self._accepted.read(stream, len(self.output))
         if self.is_whole:
             self._change(_Change.ANSWERED)
 
-    def _accept(self, attempt: Attempt) -> None:
-        if self._accepted is None:
-            self._events.append(Accepted())
+    def _accept(self, attempt: Attempt, now_s: float) -> None:
+        is_new = self.state is not State.CHARGED
+        halves = [self, self.other] if is_new and self.other else [self]
+        for each in halves if is_new else ():
+            each._finish_by_s = now_s + self._span_s
+        if self._accepted is None and (not self.other or self.other.state in _PAID):
+            self._events += [Accepted()] * len(halves)
         self._accepted = attempt
-        self._is_admitted = True
         self._submitted = None
         self._place = attempt.choice.place + 1
         self.turn += 1
@@ -322,20 +384,24 @@ class Request:
         choice = self._submitted.choice if self._submitted else self._asked
         self._submitted = None
         self._change(_Change.SUBMIT_REFUSED)
-        if choice is None or refusal.reason is Reason.STALE:
+        if refusal.reason is Reason.UNCHARGED:
+            self._tries_as_retry, self._was_found_uncharged = False, True
+        if choice is None or refusal.reason in (Reason.STALE, Reason.UNCHARGED):
             return
         has_newer_epoch = choice.roster.epoch < self._shortlist.roster.epoch
         is_outdated = refusal.reason is Reason.OLD_EPOCH and has_newer_epoch
         if refusal.reason >= Reason.MALFORMED and not is_token_shown:
-            self._change(_Change.NO_ROOM, Refused("the gateway would not make an offer", _RETRY_S))
+            self._find_no_room(Refused("the gateway would not make an offer", _RETRY_S))
+        elif refusal.reason is Reason.TOKEN_EXPIRED and self.is_free:
+            # One of us has yet to hear of a key. The wallet drops the token if our roster does.
+            self._find_no_room(Refused("the gateway has other token keys", _RETRY_S))
         elif refusal.reason >= Reason.MALFORMED:
-            is_charged = self.state is State.CHARGED
-            error = Failed("the credit token buys no more") if is_charged else error_for(refusal)
-            self._change(_Change.BAD_TOKEN, error)
+            spent = self._failure("the credit token buys no more")
+            self._change(_Change.BAD_TOKEN, error_for(refusal) if self.is_free else spent)
         elif refusal.reason is Reason.UNAVAILABLE or is_outdated:
             self._step_down(choice, refusal, now_s)
         else:
-            self._change(_Change.NO_ROOM, error_for(refusal))
+            self._find_no_room(error_for(refusal))
 
     def _step_down(self, choice: Choice, refusal: Refusal, now_s: float) -> None:
         if refusal.removals:
@@ -346,7 +412,17 @@ class Request:
         self._place = choice.place + 1
         following = self._choose(now_s)
         if following and following.place in self._unavailable:
-            self._change(_Change.NO_ROOM, error_for(refusal))
+            self._find_no_room(error_for(refusal))
+
+    def _find_no_room(self, error: BlindpairError) -> None:
+        if self.state is State.IN_DOUBT:
+            # If it was charged it has a retry's precedence, and if not the ledger will say so.
+            self._tries_as_retry = not self._was_found_uncharged
+        if not self._is_bound:
+            self._change(_Change.NO_ROOM, error)
+
+    def _failure(self, reason: str) -> Failed:
+        return Failed(reason) if self.state is State.CHARGED else Unconfirmed(reason, _RETRY_S)
 
     def _change(self, change: _Change, error: BlindpairError | None = None) -> None:
         """`error` is kept if this change ends the request without its answer."""

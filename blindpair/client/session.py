@@ -5,7 +5,7 @@ Nothing here knows what the polls hold, so a client that is asking moves just as
 Leaving a gateway costs an attempt and the output that is waiting there. So a client that misses its
 gateway keeps polling it, and sends idle *probes* to another by the same relay. It moves only if the
 probes are answered while its own polls are not. That one rule covers a dead gateway, a gateway
-without the ledger, a bad relay, and the client's own link going down for a while.
+that cannot serve, a bad relay, and the client's own link going down for a while.
 
 An *early* session begins before its question is written, so it hides among all who are online. It
 starts at the first gateway, whose anonymity set tells it once what kind of day this is. On a quiet
@@ -54,6 +54,7 @@ class Session:
         self._rules = roster.config.rules
         self._linger_s = 0.0
         self._is_early, self._slow_relays = is_early, set[bytes]()
+        self._is_quiet_day = False
         self.is_placed = not is_early  # Until it is, it may yet move, and so carries no request.
         self._random = random
         # Since our gateway was last heard from:
@@ -74,8 +75,9 @@ class Session:
 
     def prolong(self, now_s: float) -> None:
         """Go on until after the answer to a question asked now, however long that might take."""
-        latest_s = now_s + self._rules.deadline_s + self._rules.poll_period_s
-        boundary_s = next_multiple(latest_s, self._rules.poll_boundary_s)
+        rules = self._rules
+        latest_s = now_s + rules.acceptance_s + rules.deadline_s + rules.poll_period_s
+        boundary_s = next_multiple(latest_s, rules.poll_boundary_s)
         self.ends_at_s = max(self.ends_at_s, boundary_s + self._linger_s)
 
     def place(self, roster: Roster, anonymity_set: int) -> None:
@@ -87,6 +89,7 @@ class Session:
         if anonymity_set >= BUSY_DAY_BATCH:
             self._settle(Route(self.route.relay, self._pick_gateway(roster)))
         else:
+            self._is_quiet_day = True
             self._linger_s = self._random.uniform(0, _LINGER_DEADLINES * self._rules.deadline_s)
             self.ends_at_s += self._linger_s
 
@@ -122,7 +125,7 @@ class Session:
         return [self.route, probe] if probe else []
 
     def answered(self, route: Route) -> None:
-        """A gateway replied, and did not say that it lacks the ledger."""
+        """A gateway replied, and by its status it can serve."""
         if route.gateway.key == self.route.gateway.key:
             self._settle(route)
         elif self._tried:  # or else it is a late probe, and we have settled since
@@ -166,12 +169,17 @@ class Session:
     def _pick_gateway(self, roster: Roster, present: Machine | None = None) -> Machine:
         """The most promising that has not been tried, or else any, but `present` last of all.
 
-        Ties go by chance, so that a lost machine's clients spread out.
+        The clients of a lost open gateway go together to the one that will open in its place, so
+        that loads and batches keep their size. On a quiet day there is only company to think of.
+        Other ties go by chance.
         """
         others = [m for m in roster.listed(Role.GATEWAY) if not present or m.key != present.key]
         untried = [machine for machine in others if machine.key not in self._tried]
         if untried:
             places = places_in_line(roster)
+            is_for_load = self.is_placed and not self._is_quiet_day
+            if is_for_load and present and places.get(present.key) == 0:
+                untried = [each for each in untried if places.get(each.key) == 1] or untried
             self._random.shuffle(untried)
             return min(untried, key=lambda m: (not roster.is_serving(m.key), places.get(m.key, 0)))
         if others:

@@ -7,8 +7,10 @@ a crash the same draw is sent again, to any issuer, and the ledger charges for i
 import asyncio
 import contextlib
 import fcntl
+import math
 import os
 import random
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
@@ -32,6 +34,7 @@ WAIT_AFTER_DRAW_MAX_S = 60.0
 _RESTOCK_WITHIN_S = 600.0
 _ISSUER_TIMEOUT_S = 8.0
 _ISSUERS_TRIED_MAX = 5
+_DRAW_WITHIN_S = 20.0  # for a question that waits, and must still be refused or sent in time
 _CODE_MAX_LENGTH = 200
 _LOCK_WAIT_S = 60.0
 _LOCK_POLL_S = 0.01
@@ -117,6 +120,7 @@ class Wallet:
         self._caller = caller
         self._batch = batch
         self._on_wait = on_wait
+        self.held_back_until_s = -math.inf  # monotonic; such a wait is no part of an ask's time
         self._purse = Purse(path)
         self.offered = Offered(path and path.with_suffix(".offered"))
 
@@ -139,11 +143,16 @@ class Wallet:
         """The oldest token, which no other caller gets. Draws only if there is none."""
         # A round repeats only if others took all that it had just bought.
         while not (credit := await self._pop(_keyring(roster))):
-            await self.draw_up_to(roster, 1)
+            try:
+                async with asyncio.timeout(_DRAW_WITHIN_S):
+                    await self.draw_up_to(roster, 1)
+            except TimeoutError:  # The draw stays pending, for the next try.
+                raise Refused("no issuer gave us tokens in time", _ISSUER_TIMEOUT_S) from None
             if self._on_wait:
                 wait_s = random.SystemRandom().uniform(0, WAIT_AFTER_DRAW_MAX_S)
                 self._on_wait(wait_s)
                 await asyncio.sleep(wait_s)
+                self.held_back_until_s = time.monotonic()
         return credit
 
     async def restock(self, mirror: Mirror) -> None:

@@ -175,6 +175,8 @@ class Attempt:
         self.members = members
         self.seats = dict(zip(terms.committee.members, Seat, strict=True))
         self.is_retry = submit.is_retry
+        # A newcomer that was admitted on its own may bring one more, as its second opinion.
+        self.may_bring_another = not (submit.is_retry or submit.beside)
         self.queued_at_s = now_s
         self.gathered_at_s = math.inf  # its first boundary, which does not date its client's poll
         self.deadline_s = now_s + submit.left_s

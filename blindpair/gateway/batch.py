@@ -50,7 +50,7 @@ class Queue:
     def __init__(self, random: Random, rules: Rules) -> None:
         self._random = random
         self.rules = rules
-        self._gathered_at_s = 0.0
+        self.gathered_at_s = 0.0
         self._arrivals: list[tuple[Attempt, bool]] = []
         self._ready: list[Attempt] = []
         self._held_back: list[Attempt] = []
@@ -73,13 +73,13 @@ class Queue:
         """
         poll_s, batch_s = self.rules.poll_period_s, self.rules.batch_s
         reached_at_s = lost_at_s + 2 * poll_s + _POLL_JITTER_S
-        batches = math.ceil((reached_at_s - self._gathered_at_s) / batch_s)
-        return self._gathered_at_s + (batches - 1) * batch_s - poll_s
+        batches = math.ceil((reached_at_s - self.gathered_at_s) / batch_s)
+        return self.gathered_at_s + (batches - 1) * batch_s - poll_s
 
     def gather(self, now_s: float) -> None:
         """On every boundary. Chance orders those of one batch, so that their arrival does not."""
-        was_frozen = now_s - self._gathered_at_s > self.rules.batch_s + _OWN_PAUSE_S
-        self._gathered_at_s = now_s
+        was_frozen = now_s - self.gathered_at_s > self.rules.batch_s + _OWN_PAUSE_S
+        self.gathered_at_s = now_s
         self._random.shuffle(self._arrivals)
         for attempt, is_restart in self._arrivals:
             attempt.gathered_at_s = now_s

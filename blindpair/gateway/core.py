@@ -57,6 +57,7 @@ _REASONS = {
     meter.Refusal.SPENT: Reason.TOKEN_SPENT,
     meter.Refusal.SHORT: Reason.STALE,
     meter.Refusal.SUPERSEDED: Reason.STALE,
+    meter.Refusal.UNCHARGED: Reason.UNCHARGED,
     meter.Refusal.EXPIRED: Reason.TOKEN_EXPIRED,
 }
 _FOR_CHEATING = (Removal.SUSPENDED, Removal.EVICTED)
@@ -182,6 +183,10 @@ class Core:
 
     def _vet(self, holder: bytes, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         """The committee's members, if it may have this attempt."""
+        # The first half of a second opinion is paid for, and is of no use without the other.
+        first_half = self.attempts.get(ask.beside)
+        if first_half and first_half.ordinal and first_half.may_bring_another:
+            ask = replace(ask, is_retry=True)
         refusal = self._refusal_for_any_committee(ask)
         members = refusal or self._committee_for(holder, ask, now_s)
         if isinstance(members, Refusal) and not ask.is_retry:
@@ -211,8 +216,9 @@ class Core:
         return None
 
     def _why_unknown(self, epoch: int) -> Reason:
+        """We may hear of a later one at any moment. If we do not, the client's session moves."""
         is_past = self._directory.rosters and epoch < self._directory.newest.epoch
-        return Reason.OLD_EPOCH if is_past else Reason.BUSY
+        return Reason.OLD_EPOCH if is_past else Reason.STALE
 
     def _committee_for(self, holder: bytes, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         roster, committee = self._directory.rosters[ask.epoch], ask.committee
@@ -263,6 +269,8 @@ class Core:
             return members
         nonce = self._mark + self._random.randbytes(meter.NONCE_BYTES)
         self._enqueue(Attempt(submit, token, nonce, members, now_s))
+        if (first_half := self.attempts.get(submit.beside)) and first_half.ordinal:
+            first_half.may_bring_another = False
         return None
 
     def _verify(self, holder: bytes, submit: Submit) -> TokenId | Reason:
@@ -294,8 +302,8 @@ class Core:
         if latest and submit.number <= latest.name.number:
             return self._refusal(Reason.STALE)
         terms = submit.question.manifest.terms
-        length = terms.job.answer_length
-        ask = Ask(terms.epoch, 0, terms.committee, length, submit.left_s, submit.is_retry)
+        length, left_s = terms.job.answer_length, submit.left_s
+        ask = Ask(terms.epoch, 0, terms.committee, length, left_s, submit.is_retry, submit.beside)
         members = self._vet(submit.question.manifest.holder, ask, now_s)
         if isinstance(members, Refusal) or all(map(Volunteer.honours, members, terms.nonces)):
             return members
@@ -422,8 +430,9 @@ class Core:
         seats = sum(min(a.heartbeat.hosting, b.heartbeat.hosting) for a, b in pairs)
         is_busy = 2 * len(self.in_flight) >= min(self.admission.limit, seats)
         epoch = max(self._directory.rosters, default=0)
+        lacks_pairs = not epoch or 2 * health.count_heard(pairs, now_s) < len(listed)
         self.status = GatewayStatus(
-            self.queue.usual_size, is_busy, self.accounts.lacks_ledger, epoch
+            self.queue.usual_size, is_busy, self.accounts.lacks_ledger, epoch, lacks_pairs
         )
 
     def _write_batch(self) -> None:
@@ -444,10 +453,22 @@ class Core:
             elif refusal:
                 self._effects += self._withdraw(attempt, Ending.REPLACED)
             elif attempt.state is State.COUNTING:
-                attempt.state = State.RUNNING
-                self.queue.count_start()
-                for member, seat in attempt.seats.items():
-                    self._effects.append(Send(member, Run(attempt.question.part(seat))))
+                self._start(attempt, now_s)
+
+    def _start(self, attempt: Attempt, now_s: float) -> None:
+        if not attempt.is_retry:
+            if now_s - attempt.gathered_at_s > self._rules.acceptance_s:
+                self._fail(attempt, Ending.LATE, now_s)  # Its client has gone, and keeps the token.
+                return
+            # Its deadline starts now, and it is kept for as much longer as the ledger took.
+            attempt.deadline_s += now_s - attempt.queued_at_s
+            if attempt.gathered_at_s < self.queue.gathered_at_s:
+                attempt.gathered_at_s = self.queue.gathered_at_s
+                self.attempts.move_to_end(attempt.manifest)
+        attempt.state = State.RUNNING
+        self.queue.count_start()
+        for member, seat in attempt.seats.items():
+            self._effects.append(Send(member, Run(attempt.question.part(seat))))
 
     def recall(self, recalls: Iterable[tuple[bytes, int]]) -> None:
         """These tokens' clients have made later attempts, which need what ours never sent."""

@@ -13,6 +13,7 @@ from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, NONCE_LIFE_S, Adverti
 from blindpair.protocol.envelopes import Seat
 
 _SILENT_AFTER_S = 3 * ADVERTISE_EVERY_S
+_CUT_OFF_AFTER_S = 6 * ADVERTISE_EVERY_S  # by then the roster has removed one that nobody hears
 _MOST_SPARE_SEATS = 24  # that a volunteer keeps for retries, beyond those that it advertises
 
 # A circuit opens at so many points in a row, and for twice as long at each further failure.
@@ -149,6 +150,11 @@ class Health:
         """Those of the listed pairs whose hosts are both linked to us."""
         known = self.volunteers
         return [(known[a], known[b]) for a, b in listed if a in known and b in known]
+
+
+def count_heard(pairs: Iterable[Pair], now_s: float) -> int:
+    """A link that is cut, and not closed, takes half a minute to drop."""
+    return sum(now_s - min(a.heard_at_s, b.heard_at_s) < _CUT_OFF_AFTER_S for a, b in pairs)
 
 
 def _circuit_names(committee: Committee, epoch: int) -> list[_Name]:

@@ -161,14 +161,17 @@ class Refusal(enum.Enum):
     SPENT = enum.auto()  # closed, or without the output tokens or the attempts for a new attempt
     SHORT = enum.auto()  # the limits may yet cover it, once earlier attempts are settled
     SUPERSEDED = enum.auto()  # a later attempt has taken its place
+    UNCHARGED = enum.auto()  # it is a retry, and the token has no record
     EXPIRED = enum.auto()  # the token's key has been retired
 
 
 def apply(meter: Meter | None, write: Write) -> Meter | Refusal:
     """The record after `write`, given the record before it, or None for an unused token."""
     if meter is None:
-        if isinstance(write, Settle) or write.is_retry:
+        if isinstance(write, Settle):
             return Refusal.SUPERSEDED
+        if write.is_retry:
+            return Refusal.UNCHARGED
         meter = Meter(write.length, (Entry(write.attempt),), model=write.model)
     if isinstance(write, Settle):
         return meter if meter.is_closed else _settle(meter, write)

@@ -50,6 +50,8 @@ IDENTITY_SIDE = frozenset({Role.RELAY, Role.ISSUER, Role.MIRROR, Role.COVER})
 CONTENT_SIDE = frozenset(Role) - IDENTITY_SIDE
 LISTED_ROLES = tuple(role for role in Role if role is not Role.COVER)
 
+_ACCEPTANCE_POLLS = 45
+
 
 class Rules(Message):
     """What every machine and client must agree on. The defaults suit a real federation."""
@@ -93,6 +95,11 @@ class Rules(Message):
     token_key_s: float = 30 * 86400.0  # a key is drawn under for so long, and spent for twice it
     token_key_floor: Count = 0  # raising it voids the token keys below that number at once
     token_key_after_s: Count = 0  # Unix time; a key from before gets a successor, and stays good
+
+    @property
+    def acceptance_s(self) -> float:
+        """How long an ask may wait to be accepted. Its `deadline_s` starts only then."""
+        return _ACCEPTANCE_POLLS * self.poll_period_s
 
     @property
     def min_host_groups(self) -> int:

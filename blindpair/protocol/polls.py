@@ -36,6 +36,8 @@ RUN_BYTES = 8
 _REST_OF_REPLY_BYTES = 1400  # a full stream, a refusal, and the wrapping of both
 _REMOVAL_CODES = (None, *Removal)
 
+_OptionalId = Annotated[bytes, msgspec.Meta(max_length=32)]
+
 
 class Fetch(Message):
     """Send this attempt's output from `index` on. Indices count from the attempt's start."""
@@ -54,8 +56,9 @@ class Ask(Message, tag="ask"):
     roster_version: Count
     committee: Committee
     answer_length: Count
-    left_s: Count  # until the client's deadline
-    is_retry: bool  # some gateway has accepted an attempt on this token
+    left_s: Count  # until the client's deadline, or all of it until the request is accepted
+    is_retry: bool  # some gateway has accepted an attempt on this token, or may have
+    beside: _OptionalId = b""  # the accepted attempt to which this is the second opinion
 
 
 class Submit(Message, tag="submit"):
@@ -69,6 +72,7 @@ class Submit(Message, tag="submit"):
     # The offer's, while a refusal would be free. A gateway forgets its refusals when it restarts,
     # and a relay could then have a copy of this charged.
     run: Annotated[bytes, msgspec.Meta(max_length=RUN_BYTES)] = b""
+    beside: _OptionalId = b""
 
 
 class Poll(Message):
@@ -165,6 +169,7 @@ class Reason(enum.IntEnum):
 
     # Ask again, for the same committee.
     STALE = 30
+    UNCHARGED = 31  # but as a newcomer: the ledger has no record of this token
 
     # The token buys nothing more here.
     MALFORMED = 40
@@ -199,7 +204,7 @@ BATCHES_COUNTED = 10
 """The anonymity set is counted over this many batches, and its size changes only between counts."""
 
 _FIELD = b"status"
-_VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?(?:;e([0-9]{1,10}))?")
+_VALUE = re.compile(rb"([0-9]{1,6})(;busy)?(;no-ledger)?(;no-pairs)?(?:;e([0-9]{1,10}))?")
 
 
 @dataclass(frozen=True)
@@ -207,7 +212,7 @@ class GatewayStatus:
     """Most of the gateway's recent batches held at least `size` questions, cover included.
 
     `is_busy` says that half of its seats are taken, and the rest are for real askers.
-    Idle clients are told `lacks_ledger` too, so that to change gateway does not mark an asker.
+    Idle clients are told what it lacks too, so that to change gateway does not mark an asker.
     `epoch` is the newest that the gateway knows. The relay can neither change nor hide it.
     """
 
@@ -215,11 +220,17 @@ class GatewayStatus:
     is_busy: bool = False
     lacks_ledger: bool = False
     epoch: int = 0
+    lacks_pairs: bool = False  # It hears fewer than half of those that its roster has at work.
+
+    def can_serve(self, epoch: int) -> bool:
+        """For a client whose roster is of that epoch. One behind it has lost the registries."""
+        return not (self.lacks_ledger or self.lacks_pairs or 0 < self.epoch < epoch)
 
     def fields(self) -> Fields:
         busy = b";busy" if self.is_busy else b""
         ledger = b";no-ledger" if self.lacks_ledger else b""
-        return ((_FIELD, b"%d%s%s;e%d" % (self.size, busy, ledger, self.epoch)),)
+        pairs = b";no-pairs" if self.lacks_pairs else b""
+        return ((_FIELD, b"%d%s%s%s;e%d" % (self.size, busy, ledger, pairs, self.epoch)),)
 
     @classmethod
     def read(cls, fields: Fields) -> "GatewayStatus":
@@ -227,7 +238,9 @@ class GatewayStatus:
         found = _VALUE.fullmatch(dict(fields).get(_FIELD, b""))
         if not found:
             return cls()
-        return cls(int(found[1]), bool(found[2]), bool(found[3]), int(found[4] or 0))
+        return cls(
+            int(found[1]), bool(found[2]), bool(found[3]), int(found[5] or 0), bool(found[4])
+        )
 
 
 def coarse_size(count: int) -> int:

@@ -80,7 +80,8 @@ def _visit(first: _First) -> Visit:
     """Polls are all alike, so only two have a time worth noting. The last follows from them."""
     first_s, ready_s = first.passage.first_poll_at_s, first.passage.ready_at_s
     period_s = _RULES.poll_period_s
-    ends_at_s = next_multiple(first_s + _RULES.deadline_s + period_s, _RULES.poll_boundary_s)
+    latest_s = first_s + _RULES.acceptance_s + _RULES.deadline_s + period_s
+    ends_at_s = next_multiple(latest_s, _RULES.poll_boundary_s)
     last_s = ends_at_s - (ends_at_s - ready_s) % period_s
     polls = [Packet(at_s, _RULES.poll_request_bytes) for at_s in (first_s, ready_s, last_s)]
     return Visit(first.stint.gateway, polls, [Packet(last_s, _RULES.poll_response_bytes)])

@@ -21,6 +21,7 @@ from blindpair.client.attempt import Query
 from blindpair.client.events import Accepted, Attempting, Disagreed, Event, Failed
 from blindpair.client.offered import Offered
 from blindpair.client.question import Question
+from blindpair.client.request import State
 from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.model import catalogue
 from blindpair.protocol import lengths
@@ -49,7 +50,7 @@ Sealed = tuple[bytes, bytes]
 Gateway = Callable[[Poll], Reply]
 
 ANSWER = "".join(Random(1).choices("abcdefghijklmnopqrstuvwxyz ", k=300))
-DEADLINE_S = 90
+ACCEPTANCE_S, DEADLINE_S = 45, 90
 
 
 @pytest.fixture(scope="module")
@@ -85,11 +86,18 @@ class Person:
             self.question = Question(self.query, self._opinions, self.shortlist, os.urandom)
         taken = [self._credit() for _ in range(self.question.credits_needed)]
         self.question.begin(taken, began_at_s := self.now_s)
-        self.text = ""
+        self.text, acceptances = "", self.events.count(Accepted())
+        is_continued = all(request.state is State.CHARGED for request in self.question.requests)
+        self.accepted_at_s = began_at_s if is_continued else None
         try:
             while not all(request.is_over for request in self.question.requests):
                 self._poll(gateway or self.honest.say)
-                assert self.now_s - began_at_s < DEADLINE_S
+                if self.accepted_at_s is None:
+                    assert self.now_s - began_at_s <= ACCEPTANCE_S
+                    if self.events.count(Accepted()) > acceptances:
+                        self.accepted_at_s = self.now_s
+                else:
+                    assert self.now_s - self.accepted_at_s < DEADLINE_S
                 while not self.question.is_answered and (piece := self.question.next_piece()):
                     assert piece.index == len(self.text)
                     self.text += piece.text

@@ -30,7 +30,8 @@ def test_clients_that_began_apart_stop_together_and_after_any_answer(roster: Ros
     ends = [Session(roster, Random(), start_s).ends_at_s for start_s in starts]
     assert all(end_s % rules.poll_boundary_s == 0 for end_s in ends)
     assert all(
-        end_s > start_s + rules.deadline_s for start_s, end_s in zip(starts, ends, strict=True)
+        end_s > start_s + rules.acceptance_s + rules.deadline_s
+        for start_s, end_s in zip(starts, ends, strict=True)
     )
 
 
@@ -227,3 +228,13 @@ def test_an_early_session_leaves_each_slow_relay_once_and_keeps_its_gateway(rost
     count = len(roster.serving(Role.RELAY))
     assert len(set(routes[:count])) == count > 1
     assert len(set(routes[count - 1 :])) == len({route.gateway for route in routes}) == 1
+
+
+@pytest.mark.parametrize(("crowd", "stands_by"), [(BUSY_DAY_BATCH, True), (0, False)])
+def test_only_on_a_busy_day_do_a_lost_gateways_clients_go_to_the_standby(
+    crowd: int, stands_by: bool
+) -> None:
+    roster = Rehearsal(gateways=4, seats_per_gateway=8).roster
+    for session in early_sessions(roster, crowd):
+        found = play(session, roster, 3, unless("error", session.route.gateway))[-1]
+        assert (found.gateway == in_order(roster)[-1]) == stands_by

@@ -229,14 +229,18 @@ def stolen() -> Credit:
 
 
 @pytest.mark.parametrize(
-    ("make", "complaint"),
-    [(forged, "forged"), (stolen, "forged"), (lambda: mint(IssuerKey.generate()), "expired")],
+    ("make", "kind", "complaint"),
+    [
+        (forged, BadToken, "forged"),
+        (stolen, BadToken, "forged"),
+        (lambda: mint(IssuerKey.generate()), Refused, "other token keys"),
+    ],
 )
-def test_a_bad_token_takes_nothing(make: Callable[[], Credit], complaint: str) -> None:
+def test_a_bad_token_takes_nothing(make: Callable[[], Credit], kind: type, complaint: str) -> None:
     world = Rehearsal()
     person = world.ask(credit=make())
     world.run(2)
-    assert isinstance(person.request.error, BadToken)
+    assert isinstance(person.request.error, kind)
     assert complaint in str(person.request.error)
     assert not world.core.attempts
     assert not world.core._refusals

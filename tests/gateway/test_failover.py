@@ -143,7 +143,7 @@ def test_an_ask_whose_pairs_are_all_gone_goes_on_in_the_next_epoch(hears_of_it: 
         world.roster = newer
     world.finish()
     assert person.is_answered == hears_of_it
-    assert person.took_s < world.rules.deadline_s
+    assert person.is_punctual(world.rules)
     assert world.close() == ([person.attempts[-1].committee.members] if hears_of_it else [])
 
 

@@ -180,7 +180,7 @@ def test_a_failed_answer_is_continued_on_the_same_token() -> None:
         world.kill(volunteer)
     world.finish()
     assert isinstance(person.request.error, Failed)
-    assert person.took_s < world.rules.deadline_s
+    assert person.is_punctual(world.rules)
     assert not world.close()
     for volunteer in world.volunteers.values():
         volunteer.is_awake = True

@@ -151,9 +151,12 @@ async def test_one_token_at_two_gateways_at_once_buys_one_answer(
 async def test_forged_and_unknown_tokens_are_named(outsider: Outsider) -> None:
     real, foreign = await outsider.wallet.take(outsider.mirror.roster), mint(IssuerKey.generate())
     forged = replace(real, token=replace(real.token, signature=foreign.token.signature))
-    for credit, complaint in ((forged, "forged"), (foreign, "expired")):
+    for credit, kind, complaint in (
+        (forged, BadToken, "forged"),
+        (foreign, Refused, "other token"),
+    ):
         error = (await outsider.converse(outsider.gateways[0], credit)).error
-        assert isinstance(error, BadToken)
+        assert isinstance(error, kind)
         assert complaint in str(error)
 
 

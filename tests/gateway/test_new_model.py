@@ -44,7 +44,8 @@ def test_it_is_answered_on_its_first_token(then: str, cut: str, tokens: int) -> 
     world.run_until(lambda: world.core_of(person).attempts if cut == "unheard of" else person.text)
     person.is_cut_off = True
     world.run_until(lambda: person.request.is_over)
-    assert (person.request.state, question.stop()) == (State.FAILED, [])
+    state = State.UNCONFIRMED if cut == "unheard of" else State.FAILED
+    assert (person.request.state, question.stop()) == (state, [])
 
     change_the_model(world)
     if then == "it restarts":

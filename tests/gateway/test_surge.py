@@ -144,7 +144,7 @@ def starve(left: float, rate: int = 4) -> list[Person]:
             world.ask()
         world.run(1)
     world.finish()
-    assert all(person.took_s < 90 for person in world.people)
+    assert all(person.is_punctual(world.rules) for person in world.people)
     return [person for person in world.people if not person.is_refused]
 
 

@@ -18,7 +18,7 @@ from typing import Any
 from blindpair.base.errors import ClientFault
 from blindpair.base.signing import Signer
 from blindpair.client.attempt import Query
-from blindpair.client.events import Attempting, Event
+from blindpair.client.events import Accepted, Attempting, Event
 from blindpair.client.request import Request, State
 from blindpair.client.session import Route, Session
 from blindpair.client.shortlist import Choice, Shortlist
@@ -30,7 +30,7 @@ from blindpair.ledger import records
 from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import polls
 from blindpair.protocol.assignment import Committee, draw_committee
-from blindpair.protocol.config import Role
+from blindpair.protocol.config import Role, Rules
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Cancel, FromGateway, FromVolunteer, Run
 from blindpair.protocol.notices import Verdict, attest, convict
@@ -56,6 +56,7 @@ class Person:
     session: Session
     expected: str
     asked_at_s: float
+    accepted_at_s: float | None = None
     ended_at_s: float | None = None
     is_present: bool = True
     is_cut_off: bool = False
@@ -89,6 +90,13 @@ class Person:
     def took_s(self) -> float:
         assert self.ended_at_s is not None
         return self.ended_at_s - self.asked_at_s
+
+    def is_punctual(self, rules: Rules) -> bool:
+        """It was accepted, or ended, in the time for that. If accepted, it met its deadline."""
+        assert self.ended_at_s is not None
+        decided_at_s = self.accepted_at_s or self.ended_at_s
+        is_decided = decided_at_s - self.asked_at_s <= rules.acceptance_s + rules.poll_period_s
+        return is_decided and self.ended_at_s - decided_at_s < rules.deadline_s
 
 
 class Rehearsal:
@@ -272,6 +280,8 @@ class Rehearsal:
         if probe:
             self._reaches(person, probe)
         person.events += request.take_events()
+        if person.accepted_at_s is None and Accepted() in person.events:
+            person.accepted_at_s = self.now_s
         assert person.expected.startswith(request.text)
         if person.ended_at_s is None and (request.is_over or request.is_whole):
             person.ended_at_s = self.now_s
@@ -280,7 +290,7 @@ class Rehearsal:
         core = self.cores[route.gateway.key]
         if person.is_cut_off or core in self.unreachable or {route.relay.key, core} & self.down:
             return False
-        if not core.status.lacks_ledger:
+        if core.status.can_serve(self.roster.epoch):
             person.session.answered(route)
         return True
 

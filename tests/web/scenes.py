@@ -234,7 +234,7 @@ def _restart(scene: Scene) -> None:
 
 
 def _silence(scene: Scene) -> None:
-    while not scene.question.requests[0].is_over:
+    while not scene.question.requests[scene.opinion].is_over:
         scene.now_s += 11
         scene.turn()
 
@@ -261,11 +261,41 @@ def _second_opinion(text: str) -> Play:
     return play
 
 
-def _half_an_opinion(scene: Scene) -> None:
+def _both_offers(scene: Scene) -> None:
     scene.ask(opinions=2)
-    scene.begin()
+    for scene.opinion in (0, 0, 1):
+        scene.decide(OFFER)
+
+
+def _one_offer(scene: Scene) -> None:
+    scene.ask(opinions=2)
+    scene.decide(OFFER)
     scene.opinion = 1
     scene.decide(Refusal(Reason.BUSY, 5))
+
+
+def _refuse_both(scene: Scene) -> None:
+    for scene.opinion in (0, 1):
+        scene.decide(Refusal(Reason.BUSY, 5))
+
+
+def _admit_the_second_late(scene: Scene) -> None:
+    scene.opinion = 0
+    scene.stream(0, 4)
+    scene.opinion = 1
+    scene.decide(Refusal(Reason.BUSY, 5))
+    scene.now_s += 30
+    scene.begin()
+    scene.opinion = 0
+
+
+def _half_an_opinion(scene: Scene) -> None:
+    _both_offers(scene)
+    scene.opinion = 0
+    scene.stream(0, 4)
+    scene.opinion = 1
+    scene.decide(Refusal(Reason.BUSY, 5))
+    _silence(scene)
     scene.ask(opinions=2)
     scene.finish()
     scene.opinion = 0
@@ -315,6 +345,15 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     yield "a new gateway for the padding", [_reach_padding, _move]
     yield "two opinions agree", [_second_opinion(PADDED)]
     yield "two opinions differ", [_second_opinion(PADDED.replace("C", "D"))]
+    yield "only one of two opinions has an offer", [_one_offer, again]
+    yield "both opinions are refused after they left", [_both_offers, _refuse_both, again]
+    yield "the second opinion is accepted late", [_both_offers, _admit_the_second_late, _silence]
+    uncharged = _refuses(Reason.UNCHARGED)
+    doubt = [offer, Scene.turn, _move, busy, offer]
+    yield (
+        "the ledger has no charge for it",
+        [*doubt, uncharged, busy, _silence, again, busy, finish],
+    )
     yield "one of two opinions is refused, and another try", [_half_an_opinion]
     wrong_tag = _LIES["alters the last byte of a tag"]
     yield (

@@ -361,7 +361,7 @@ def _replies(world: World) -> Iterator[Case]:
         crowd = polls.unpack_status(data)
         said = reply and encode(reply)
         status = {"anonymitySet": crowd.size, "lacksLedger": crowd.lacks_ledger}
-        return {"reply": said, **status, "epoch": crowd.epoch}
+        return {"reply": said, **status, "lacksPairs": crowd.lacks_pairs, "epoch": crowd.epoch}
 
     def carrying(content: object) -> bytes:
         return bhttp.encode_response(bhttp.Response(200, encode(content)))
@@ -372,6 +372,7 @@ def _replies(world: World) -> Iterator[Case]:
         "a stream": polls.pack_reply(rules, polls.Reply(stream, OFFER), GatewayStatus(8, True)),
         "a refusal": carrying(polls.Reply(None, polls.Refusal(polls.Reason.TOO_LONG, 4, 90))),
         "no ledger": polls.pack_reply(rules, None, GatewayStatus(3, False, True, 2**32 - 1)),
+        "no pairs": polls.pack_reply(rules, None, GatewayStatus(3, epoch=2, lacks_pairs=True)),
         "a crowd in words": bhttp.encode_response(
             bhttp.Response(200, b"", ((b"status", b"9 or so"),))
         ),

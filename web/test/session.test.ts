@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { item } from "../src/base/bytes.ts";
-import { type Route, Session } from "../src/client/session.ts";
+import { BUSY_DAY_BATCH, type Route, Session } from "../src/client/session.ts";
 import { inTurns } from "../src/client/turns.ts";
+import { acceptanceS } from "../src/protocol/config.ts";
+import { canServe } from "../src/protocol/polls.ts";
 import { config, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
@@ -15,7 +17,7 @@ test("polls end on the shared boundary, after any answer could", () => {
   for (const nowS of [1000.2, 1007, 1013.9]) {
     const session = new Session(roster, nowS);
     assert.equal(session.endsAtS % pollBoundaryS, 0);
-    assert(session.endsAtS > nowS + deadlineS);
+    assert(session.endsAtS > nowS + acceptanceS(config.rules) + deadlineS);
   }
 });
 
@@ -113,3 +115,30 @@ test("a session leaves a relay that the roster no longer lists", () => {
   later.listed = (role) => (role === "relay" ? [present] : roster.listed(role));
   assert.equal(session.depart(later, 0)[0].relay, present);
 });
+
+test("a gateway cannot serve without the ledger, its pairs or our epoch", () => {
+  const well = { reply: null, anonymitySet: 0, lacksLedger: false, lacksPairs: false, epoch: 7 };
+  const fates = [{}, { epoch: 8 }, { epoch: 6 }, { lacksLedger: true }, { lacksPairs: true }];
+  const verdicts = fates.map((fate) => canServe({ ...well, ...fate }, 7));
+  assert.deepEqual(verdicts, [true, true, false, false, false]);
+});
+
+for (const [anonymitySet, wanted] of [
+  [BUSY_DAY_BATCH, ["c"]],
+  [0, ["b"]],
+] as const) {
+  test(`only on a busy day do a lost gateway's clients go to the standby: ${anonymitySet}`, () => {
+    const wide = rosterOf();
+    const three = ["a", "b", "c"].map((key) => ({ ...item(roster.listed("gateway"), 0), key }));
+    wide.listed = wide.serving = (role) => (role === "gateway" ? three : roster.listed(role));
+    wide.isServing = () => true;
+    Object.defineProperty(wide, "seats", { value: 2 * config.rules.seatsPerGateway });
+    const probed = Array.from({ length: 30 }, () => {
+      const session = new Session(wide, 0);
+      session.place(wide, anonymitySet);
+      session.failed(session.depart(wide, 0)[0]);
+      return session.depart(wide, 1)[1]?.gateway.key;
+    });
+    assert.deepEqual([...new Set(probed)], wanted);
+  });
+}

@@ -25,7 +25,6 @@ from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
 
 
-@known_bug("G4", "did not finish within 90 s; the gateway said")
 def test_an_answer_goes_on_if_its_gateway_alone_has_lost_the_volunteers() -> None:
     """Its status says nothing of that, so no client ever leaves it for the well one."""
     world = Rehearsal(gateways=2)
@@ -38,7 +37,6 @@ def test_an_answer_goes_on_if_its_gateway_alone_has_lost_the_volunteers() -> Non
     assert person.is_answered, f"{person.request.error}; the gateway said {cut_off.status}"
 
 
-@known_bug("G4", "the network is busy")
 def test_clients_leave_a_gateway_that_alone_has_lost_the_registries() -> None:
     """It has not heard of the new epoch, so it calls itself busy to all, while the other idles."""
     world = Rehearsal(gateways=2)
@@ -113,7 +111,6 @@ def test_a_refusal_stays_free_however_many_others_follow(
     assert not world.ledger.meters, "the client was told that it was refused, and is charged"
 
 
-@known_bug("O4", "s from its acceptance, and got")
 def test_a_wait_for_the_ledger_does_not_use_up_the_time_of_an_accepted_answer() -> None:
     """The answer takes 50 s. It is accepted after 43 s, and given up 45 s later."""
     world = Rehearsal()
@@ -130,7 +127,6 @@ def test_a_wait_for_the_ledger_does_not_use_up_the_time_of_an_accepted_answer() 
     assert person.is_answered, f"it had {had_s} s from its acceptance, and got {len(person.text)}"
 
 
-@known_bug("K(e)", "the two open ones took")
 def test_the_clients_of_a_dead_gateway_go_to_the_one_that_stands_by() -> None:
     """Otherwise the open ones carry its load, for the minute that it stays on the roster."""
     roster = Rehearsal(gateways=4, seats_per_gateway=8).roster

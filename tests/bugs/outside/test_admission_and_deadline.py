@@ -7,19 +7,17 @@ import pytest
 
 from blindpair.base.errors import Refused
 from blindpair.client import client, poller
-from blindpair.client.events import Failed
+from blindpair.client.events import Accepted, Event, Failed
 from blindpair.client.session import Route
 from blindpair.client.wallet import Wallet
 from blindpair.protocol.polls import GatewayStatus, Poll, Reason, Refusal, Reply, SignedPoll, Submit
 from tests.client.test_question import ANSWER, DEADLINE_S, Person
 from tests.support import stand_ins
-from tests.support.known_bugs import known_bug
 from tests.support.paper import now_s, on_paper
 from tests.support.tokens import mint
 from tests.web.world import NOW_S, World
 
 
-@known_bug("O8", r"1 charged, and told: one of the two opinions could not be had")
 def test_a_second_opinion_is_answered_or_refused_as_a_whole() -> None:
     """The gateway has taken one half, and is busy for a single poll of the other."""
     person = Person(World(volunteers=40, operators=40), opinions=2)
@@ -34,12 +32,12 @@ def test_a_second_opinion_is_answered_or_refused_as_a_whole() -> None:
     assert error is None or is_free, f"{charged} charged, and told: {error}"
 
 
-@pytest.mark.parametrize(
-    "draw_s", [0, pytest.param(12, marks=known_bug("X5", r"ended \d+ s after it was asked"))]
-)
-def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int) -> None:
-    """The gateway begins the answer, and is never heard again. The first case is the control.
+@pytest.mark.parametrize("is_accepted", [True, False])
+@pytest.mark.parametrize("draw_s", [0, 12, 40])
+def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_accepted: bool) -> None:
+    """Within 25 s of the call it is accepted or refused, and only then do the 90 s start.
 
+    The gateway begins the answer and is never heard again, or is never heard at all.
     A silent issuer is waited for for 8 s, so 12 s is one that is down and one that is slow.
     """
     world = World()
@@ -55,21 +53,29 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int) -> None
         shell: poller.Poller, route: Route, poll: SignedPoll | None, at_s: float
     ) -> Reply | None:
         await shell._sleep_until(at_s)
-        if gateway.accepted:
+        if gateway.accepted or not is_accepted:
             return None
         shell._hear(route, GatewayStatus(0, False, False, world.roster.epoch))
         return gateway.say(poll.open(route.gateway.key)) if poll else None
 
+    heard_at_s: dict[Event, float] = {}
+
+    def hear(event: Event) -> None:
+        heard_at_s[event] = now_s()
+
     async def read_all(asker: client.Client) -> None:
-        async for piece in asker.ask("why", seed=1, max_tokens=300):
+        async for piece in asker.ask("why", seed=1, max_tokens=300, on_progress=hear):
             assert ANSWER.startswith(piece.text, piece.index)
 
     async def play() -> None:
         async with client.Client(mirror, wallet, mock.Mock()) as asker:
-            with pytest.raises(Failed, match="did not finish"):
+            with pytest.raises(Failed if is_accepted and draw_s < 40 else Refused) as raised:
                 await read_all(asker)
-            took_s = now_s()
-        assert took_s <= DEADLINE_S, f"it ended {took_s:.0f} s after it was asked"
+            ended_at_s = now_s()
+        decided_at_s = heard_at_s.get(Accepted(), ended_at_s)
+        assert decided_at_s <= 26, f"it was decided {decided_at_s:.0f} s after it was asked"
+        if isinstance(raised.value, Failed):
+            assert DEADLINE_S - 3 <= ended_at_s - decided_at_s <= DEADLINE_S
 
     with (
         mock.patch.object(wallet, "draw_up_to", draw),

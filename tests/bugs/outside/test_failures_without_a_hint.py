@@ -11,7 +11,6 @@ from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client import client, mirror
 from blindpair.client.wallet import Wallet
 from blindpair.protocol.roster import MIRROR_PATH, Publication, Roster
-from tests.support.known_bugs import known_bug
 from tests.support.paper import on_paper
 from tests.support.rehearsal import Rehearsal
 from tests.web.world import NOW_S, World
@@ -30,7 +29,6 @@ async def require_refusal(following: mirror.Mirror) -> None:
     assert isinstance(raised.value, Refused), f"no hint: {raised.value}"
 
 
-@known_bug("N-check-4", "no hint: the token has expired")
 def test_an_ask_whose_gateway_heard_of_a_restore_first_is_told_when_to_come_back() -> None:
     world = Rehearsal()
     world.directory.add_roster(restored_roster(world).signed)
@@ -41,7 +39,6 @@ def test_an_ask_whose_gateway_heard_of_a_restore_first_is_told_when_to_come_back
     assert isinstance(person.request.error, Refused), f"no hint: {person.request.error}"
 
 
-@known_bug("N-check-4", "no hint: the federation has published no token key")
 async def test_an_ask_before_the_first_token_key_after_a_restore_is_told_so_too() -> None:
     roster = restored_roster(Rehearsal())
     await require_refusal(
@@ -49,7 +46,6 @@ async def test_an_ask_before_the_first_token_key_after_a_restore_is_told_so_too(
     )
 
 
-@known_bug("N-check-5", "no hint: the roster has expired")
 def test_an_ask_from_a_device_whose_clock_is_an_hour_fast_is_told_so_too() -> None:
     """The relays serve the same roster throughout, so an hour on this clock is a step of it."""
     world = World()

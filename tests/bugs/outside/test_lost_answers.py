@@ -11,7 +11,6 @@ from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.draw import draw
 from blindpair.protocol.roster import Roster
 from tests.support.amending import amended, roster_under
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal, midway
 
 
@@ -70,7 +69,6 @@ def test_an_answer_outlives_a_last_roster_of_its_model_that_has_no_committee(
     assert len(counted) <= 3
 
 
-@known_bug("O4", r"given up [\d.]+ s after acceptance")
 def test_an_accepted_request_gets_its_90_seconds() -> None:
     """The client counts from sending, so the wait for admission is taken from the answer's time."""
     world = Rehearsal()
@@ -117,7 +115,6 @@ def test_an_answer_outlives_three_restarts_of_its_gateway() -> None:
     assert person.is_answered, person.request.error
 
 
-@known_bug("O7", "did not finish within 90 s")
 def test_a_request_that_nobody_accepted_is_told_when_to_come_back() -> None:
     """Its gateway died before deciding. The next is busy, and the client hides that for 88 s."""
     world = Rehearsal(gateways=2)

@@ -67,6 +67,7 @@ export class Client {
    */
   async ask(wish: Wish, listener: Listener): Promise<void> {
     tokenize(wish.prompt, wish.maxTokens); // bad input needs no network
+    const askedAtS = steadyNowS();
     const roster = await this.#mirror.requireFresh();
     if (temperatureOf(wish) !== 1 && !roster.config.rules.hasTemperature) {
       throw new BadInput("this model samples only at a temperature of 1");
@@ -76,7 +77,7 @@ export class Client {
       this.#shortlists.get(words) ?? new Shortlist(roster, randomBytes(SECRET_BYTES));
     this.#shortlists.set(words, shortlist);
     const question = this.#questionFor(wish, shortlist);
-    question.begin(await this.#wallet.take(roster, question.creditsNeeded), steadyNowS());
+    question.begin(await this.#wallet.take(roster, question.creditsNeeded), askedAtS);
     try {
       await this.#follow(question, listener);
       this.#shortlists.delete(words);

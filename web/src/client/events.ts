@@ -13,8 +13,18 @@ export class Failed extends BlindpairError {}
 /** The two committees of a second opinion gave different tokens. */
 export class Disagreed extends Failed {}
 
-/** The gateway says that the token is forged, expired or spent. */
+/** The gateway says that the token is forged or spent. */
 export class BadToken extends Failed {}
+
+/** It was not accepted. Unlike a refusal it may have been charged, so ask the same again. */
+export class Unconfirmed extends Failed {
+  readonly retryAfterS: number;
+
+  constructor(reason: string, retryAfterS: number) {
+    super(`${reason}; ask the same again in ${Math.round(retryAfterS)} s`);
+    this.retryAfterS = retryAfterS;
+  }
+}
 
 export class TooLong extends Refused {
   constructor(fits: number, retryAfterS: number) {
@@ -29,7 +39,6 @@ const COMPLAINTS: Partial<Record<Reason, string>> = {
   [Reason.UNAVAILABLE]: "none of this question's committees is free",
   [Reason.MALFORMED]: "the gateway could not read the request",
   [Reason.TOKEN_FORGED]: "the token is forged",
-  [Reason.TOKEN_EXPIRED]: "the token has expired",
   [Reason.TOKEN_SPENT]: "the token has been spent",
 };
 

@@ -3,6 +3,7 @@
 import { expected } from "../base/errors.ts";
 import { RELAY_PREFIX, REQUEST_TYPE, sealRequest } from "../protocol/ohttp.ts";
 import {
+  canServe,
   type Heard,
   packPoll,
   type Reply,
@@ -121,8 +122,9 @@ export class Poller {
   /** The session hears only of what an idle poll would also have met. */
   async #post(route: Route, poll: SignedPoll | null, atS: number): Promise<Reply | null> {
     try {
-      const { reply, anonymitySet, lacksLedger, epoch } = await this.#send(route, poll, atS);
-      if (!lacksLedger) this.#session.answered(route);
+      const heard = await this.#send(route, poll, atS);
+      const { reply, anonymitySet, epoch } = heard;
+      if (canServe(heard, this.#mirror.roster.epoch)) this.#session.answered(route);
       if (route.gateway.key === this.#session.route.gateway.key) {
         this.#heard = { epoch, atS: wallNowS() };
         this.#session.place(this.#mirror.roster, anonymitySet);

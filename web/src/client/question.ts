@@ -8,7 +8,7 @@ import { type Bytes, item } from "../base/bytes.ts";
 import { type BlindpairError, Refused } from "../base/errors.ts";
 import type { Query } from "../mpc/asker.ts";
 import type { Credit } from "../protocol/tokens.ts";
-import { Disagreed, Failed } from "./events.ts";
+import { Disagreed, Unconfirmed } from "./events.ts";
 import { type Occasion, Request } from "./request.ts";
 import type { Shortlist } from "./shortlist.ts";
 
@@ -26,7 +26,7 @@ export class Question {
     shortlist: Shortlist,
     entropy: (size: number) => Bytes,
   ) {
-    this.#occasion = { query, shortlist, entropy, claims: new Map() };
+    this.#occasion = { query, shortlist, entropy };
     this.#opinions = opinions;
   }
 
@@ -45,7 +45,7 @@ export class Question {
 
   /** Another model gives another answer, so only the credit tokens stay. */
   changeModel(shortlist: Shortlist, query = this.#occasion.query): void {
-    this.#occasion = { ...this.#occasion, query, shortlist, claims: new Map() };
+    this.#occasion = { ...this.#occasion, query, shortlist };
     for (const request of this.requests) request.startAfresh(this.#occasion);
   }
 
@@ -56,7 +56,9 @@ export class Question {
       request.resume(request.needsCredit ? item(taken, used++) : request.credit, nowS);
     }
     for (const credit of taken.slice(used)) {
-      this.requests.push(new Request(this.#occasion, credit, nowS));
+      const request = new Request(this.#occasion, credit, nowS);
+      for (const first of this.requests) [first.other, request.other] = [request, first];
+      this.requests.push(request);
     }
   }
 
@@ -102,9 +104,9 @@ export class Question {
 
   #error(): BlindpairError | null {
     const error = this.requests.find((request) => request.error)?.error ?? null;
-    const isFree = this.requests.every(({ state }) => state === "unspent" || state === "refused");
-    if (!(error instanceof Refused) || isFree) return error;
-    return new Failed("one of the two opinions could not be had; the other may be charged");
+    if (!(error instanceof Refused) || this.requests.every(({ isFree }) => isFree)) return error;
+    const reason = "one of the two opinions could not be had, and the other may be charged";
+    return new Unconfirmed(reason, error.retryAfterS);
   }
 }
 

@@ -4,22 +4,23 @@
  * The client owns the request: the prompt, the answer so far and the deadline. Whatever is lost, a
  * host or a gateway, it asks again for the rest. The gateway is trusted with nothing. Whatever it
  * says, `output` grows only by what both hosts of a shortlisted committee authenticated, and the
- * request ends before its deadline.
+ * request ends in time: it is accepted within `acceptanceS`, and then has its whole deadline.
  *
  * Nothing here depends on where the padding begins, so no poll can show the answer's true length.
  */
 
-import { type Bytes, equalBytes, type Id } from "../base/bytes.ts";
+import { type Bytes, equalBytes, fromHex, type Id } from "../base/bytes.ts";
 import { type BlindpairError, expected, Refused } from "../base/errors.ts";
 import { Signer } from "../base/signing.ts";
 import type { Query } from "../mpc/asker.ts";
+import { acceptanceS } from "../protocol/config.ts";
 import type { Offer, Poll, Refusal, Reply, SignedPoll, Stream } from "../protocol/polls.ts";
 import { certificateOf, Reason, signPoll } from "../protocol/polls.ts";
 import { SECRET_BYTES } from "../protocol/question.ts";
 import type { Roster } from "../protocol/roster.ts";
 import type { Credit } from "../protocol/tokens.ts";
 import { Attempt } from "./attempt.ts";
-import { type Event, errorFor, Failed } from "./events.ts";
+import { type Event, errorFor, Failed, Unconfirmed } from "./events.ts";
 import { avoids, type Choice, type Shortlist } from "./shortlist.ts";
 
 const MARGIN_POLLS = 2; // the time is looked at only once a poll, and that poll may be late
@@ -29,9 +30,11 @@ const RETRY_S = 10;
 type State =
   | "unspent" // no gateway can have charged the credit token
   | "submitted" // one gateway has the token, and has yet to decide
-  | "charged" // an attempt was accepted, or may have been
+  | "in_doubt" // it went to a gateway that was lost before we heard the decision
+  | "charged" // an attempt was accepted
   | "finished"
   | "refused" // the token is unspent
+  | "unconfirmed" // never accepted, but a lost gateway may have charged, or may yet
   | "failed" // the token's balance can continue this answer
   | "spent"; // the answer is unfinished, and the token buys no more
 
@@ -52,26 +55,32 @@ const TRANSITIONS: Record<State, Partial<Record<Change, State>>> = {
   unspent: { sealed: "submitted", noRoom: "refused", badToken: "spent", stopped: "refused" },
   submitted: {
     submitRefused: "unspent",
-    newGateway: "charged",
+    newGateway: "in_doubt",
     accepted: "charged",
-    stopped: "failed",
+    stopped: "unconfirmed",
   },
+  in_doubt: { accepted: "charged", badToken: "spent", stopped: "unconfirmed" },
   charged: { answered: "finished", badToken: "spent", stopped: "failed" },
   finished: { newModel: "failed" },
   refused: { resumed: "unspent" },
+  unconfirmed: { resumed: "in_doubt" },
   failed: { resumed: "charged" },
   spent: { resumed: "unspent" },
 };
-const UNDER_WAY: readonly State[] = ["unspent", "submitted", "charged"];
+const UNDER_WAY: readonly State[] = ["unspent", "submitted", "in_doubt", "charged"];
+const PAID: readonly State[] = ["charged", "finished", "failed"];
 
-/** The two requests of a second opinion share one of these: no operator in `claims` serves both. */
 export interface Occasion {
   readonly query: Query;
   readonly shortlist: Shortlist;
   readonly entropy: (size: number) => Bytes;
-  readonly claims: Map<string, Request>;
 }
 
+/**
+ * The two requests of a second opinion are each the `other` of the other. No operator serves both.
+ * Neither leaves until both have an offer, neither gives up alone once one has left, and they count
+ * as accepted when both are.
+ */
 export class Request {
   #occasion: Occasion;
   #holder: Signer;
@@ -80,14 +89,20 @@ export class Request {
   #gateway: Id = ""; // the one polled last
   #run: Bytes = new Uint8Array(); // of the gateway that decided last
   #attempts = 0;
-  #isAdmitted = false; // the credit token, perhaps for an answer under another model
+  other: Request | null = null;
+  readonly #operators = new Set<string>(); // of every committee that it was sealed for
   #accepted: Attempt | null = null; // the latest, which is the one to fetch
   #submitted: Attempt | null = null; // awaits a gateway's decision
   #place = 0; // on the shortlist, of the committee to ask for next
   #asked: Choice | null = null;
+  #offer: Offer | null = null; // for that committee, while the other opinion has none
   readonly #unavailable = new Set<number>(); // places on the shortlist
   #admitByS = 0;
+  #acceptByS = 0;
   #finishByS = 0;
+  // Both matter only while it is in doubt.
+  #triesAsRetry = false;
+  #wasFoundUncharged = false;
   turn = 0; // rises whenever earlier polls' decisions cease to matter
   state: State = "unspent";
   hasLeft = false; // for a committee, in this try
@@ -113,6 +128,11 @@ export class Request {
     return this.state === "refused" || this.state === "spent";
   }
 
+  /** Whether no gateway can have charged its token. */
+  get isFree(): boolean {
+    return this.state === "unspent" || this.state === "refused";
+  }
+
   takeEvents(): Event[] {
     return this.#events.splice(0);
   }
@@ -129,32 +149,38 @@ export class Request {
 
   /** Output is welcome however late it comes, since it proves itself. A decision is not. */
   hear(turn: number, { stream, decision, run }: Reply, nowS: number): void {
-    if (stream && !this.isOver) this.#takeStream(stream);
+    if (stream && !this.isOver) this.#takeStream(stream, nowS);
     if (!decision || turn !== this.turn || this.isOver) return;
     this.turn++;
     if (!equalBytes(run, this.#run)) this.#change("newGateway");
     this.#run = run;
+    this.#offer = null;
     if (decision.tag === "refusal") this.#takeRefusal(decision, nowS);
-    else if (this.#asked && !this.#submitted) this.#seal(this.#asked, decision);
+    else if (this.#asked && !this.#submitted) this.#takeOffer(this.#asked, decision);
   }
 
   checkTime(nowS: number): void {
-    const isIgnored = this.state === "unspent" && nowS >= this.#admitByS;
-    if (isIgnored || nowS >= this.#finishByS) {
-      this.stop(`the answer did not finish within ${this.#rules.deadlineS} s`);
+    if (this.state === "charged") {
+      const isLate = nowS >= this.#finishByS;
+      if (isLate) this.stop(`the answer did not finish within ${this.#rules.deadlineS} s`);
+      return;
+    }
+    // Whoever may have paid waits for longer.
+    const isUnpaid = this.isFree || (this.#wasFoundUncharged && !this.#submitted);
+    if (nowS >= (isUnpaid && !this.#isBound ? this.#admitByS : this.#acceptByS)) {
+      this.stop("no gateway confirmed that it took the question");
     }
   }
 
   stop(reason: string): void {
     const lacksCommittee = this.#gateway && !this.#asked;
     const lack = lacksCommittee ? "too few volunteers are online" : "no gateway took the question";
-    const error = this.state === "unspent" ? new Refused(lack, RETRY_S) : new Failed(reason);
-    this.#change("stopped", error);
+    this.#change("stopped", this.isFree ? new Refused(lack, RETRY_S) : this.#failure(reason));
   }
 
   /** It cannot be sent. That is free only if no earlier try was charged. */
   turnAway(refusal: Refused): void {
-    this.#change("stopped", this.state === "unspent" ? refusal : new Failed(refusal.reason));
+    this.#change("stopped", this.isFree ? refusal : this.#failure(refusal.reason));
   }
 
   /** Between two tries, drop the answer so far. The token and the count of attempts stay. */
@@ -162,16 +188,14 @@ export class Request {
     this.#occasion = occasion;
     this.output = "";
     this.#place = 0;
+    this.#operators.clear();
     this.#accepted = this.#submitted = this.#asked = null;
     this.#change("newModel");
   }
 
   /** Ask for the rest, with a new deadline. `credit` is our own, unless `needsCredit`. */
   resume(credit: Credit, nowS: number): void {
-    if (this.needsCredit) {
-      this.#accepted = this.#submitted = null;
-      this.#isAdmitted = false;
-    }
+    if (this.needsCredit) this.#accepted = this.#submitted = null;
     this.#change("resumed");
     this.credit = credit;
     this.#holder = new Signer(credit.holderSecret);
@@ -182,18 +206,31 @@ export class Request {
     return this.#occasion.shortlist.rules;
   }
 
+  get #spanS(): number {
+    return this.#rules.deadlineS - MARGIN_POLLS * this.#rules.pollPeriodS;
+  }
+
+  /** Whether the other opinion may be charged, so that a refusal would not be free. */
+  get #isBound(): boolean {
+    return this.other?.isFree === false;
+  }
+
   #begin(nowS: number): void {
-    const { pollPeriodS, deadlineS } = this.#rules;
-    this.error = null;
-    this.hasLeft = false;
+    this.error = this.#offer = null;
+    this.hasLeft = this.#triesAsRetry = this.#wasFoundUncharged = false;
     this.turn++;
-    this.#admitByS = nowS + ADMISSION_POLLS * pollPeriodS;
-    this.#finishByS = nowS + deadlineS - MARGIN_POLLS * pollPeriodS;
+    this.#admitByS = nowS + ADMISSION_POLLS * this.#rules.pollPeriodS;
+    this.#acceptByS = nowS + acceptanceS(this.#rules);
+    this.#finishByS = nowS + this.#spanS; // It is set again at acceptance.
     this.#unavailable.clear();
   }
 
   #urgency(nowS: number) {
-    return { leftS: Math.floor(this.#finishByS - nowS), isRetry: this.#isAdmitted };
+    const isPaid = this.state === "charged";
+    const isRetry = isPaid || this.#triesAsRetry;
+    const firstHalf = isRetry || !this.other ? null : this.other.#accepted;
+    const leftS = Math.floor(isPaid ? this.#finishByS - nowS : this.#spanS);
+    return { leftS, isRetry, beside: fromHex(firstHalf?.manifest ?? "") };
   }
 
   async #submit(attempt: Attempt, nowS: number): Promise<Poll | null> {
@@ -233,14 +270,19 @@ export class Request {
 
   #choose(nowS: number): Choice | null {
     const choice = this.#occasion.shortlist.choose(this.#place, this.#avoided(), nowS);
-    if (choice !== this.#asked) this.turn++;
+    if (choice !== this.#asked) {
+      this.turn++;
+      this.#offer = null;
+    }
     this.#asked = choice;
     return choice;
   }
 
   #avoided(): Set<string> {
-    const others = [...this.#occasion.claims].filter(([, request]) => request !== this);
-    return new Set(others.map(([operator]) => operator));
+    const { other } = this;
+    if (!other) return new Set();
+    const promised = other.#asked && other.#offer ? other.#asked.members : [];
+    return new Set([...other.#operators, ...promised.map(({ operator }) => operator)]);
   }
 
   /** The committee is not to blame, so it stays. Its nonces are good at any gateway. */
@@ -249,6 +291,7 @@ export class Request {
     this.#gateway = gateway;
     this.turn++;
     this.#change("newGateway");
+    this.#offer = null;
     if (isFirst || this.isOver) return;
     this.#events.push("reconnecting");
     const latest = this.#submitted ?? this.#accepted;
@@ -258,29 +301,47 @@ export class Request {
     if (this.#choose(nowS) === latest.choice) this.#seal(latest.choice, latest.offer);
   }
 
-  #seal(choice: Choice, offer: Offer): void {
-    const { query, entropy, claims } = this.#occasion;
+  #takeOffer(choice: Choice, offer: Offer): void {
     if (!avoids(choice, this.#avoided())) return; // the other opinion was quicker
+    const { other } = this;
+    if (other?.isFree && this.isFree) {
+      if (!other.#asked || !other.#offer || other.isOver) {
+        this.#offer = offer;
+        return;
+      }
+      other.#seal(other.#asked, other.#offer);
+    }
+    this.#seal(choice, offer);
+  }
+
+  #seal(choice: Choice, offer: Offer): void {
+    const { query, entropy } = this.#occasion;
+    this.#offer = null;
+    this.turn++;
     const secrets = { master: entropy(SECRET_BYTES), inputKey: entropy(SECRET_BYTES) };
     this.#submitted = new Attempt(query, this.output, choice, offer, this.#holder, secrets);
     this.hasLeft = true;
     this.#events.push(this.#attempts++ ? "retrying" : "attempting");
-    for (const { operator } of choice.members) claims.set(operator, this);
+    for (const { operator } of choice.members) this.#operators.add(operator);
     this.#change("sealed");
   }
 
-  #takeStream(stream: Stream): void {
-    if (stream.manifest === this.#submitted?.manifest) this.#accept(this.#submitted);
+  #takeStream(stream: Stream, nowS: number): void {
+    if (stream.manifest === this.#submitted?.manifest) this.#accept(this.#submitted, nowS);
     if (stream.manifest === this.#accepted?.manifest) {
       this.output += this.#accepted.read(stream, this.output.length);
     }
     if (this.isWhole) this.#change("answered");
   }
 
-  #accept(attempt: Attempt): void {
-    if (!this.#accepted) this.#events.push("accepted");
+  #accept(attempt: Attempt, nowS: number): void {
+    const isNew = this.state !== "charged";
+    const halves = isNew && this.other ? [this, this.other] : [this];
+    if (isNew) for (const each of halves) each.#finishByS = nowS + this.#spanS;
+    if (!this.#accepted && (!this.other || PAID.includes(this.other.state))) {
+      for (const _ of halves) this.#events.push("accepted");
+    }
     this.#accepted = attempt;
-    this.#isAdmitted = true;
     this.#submitted = null;
     this.#place = attempt.choice.place + 1;
     this.turn++;
@@ -296,18 +357,25 @@ export class Request {
     const isTokenShown = this.#submitted !== null;
     const choice = this.#submitted?.choice ?? this.#asked;
     this.#withdraw();
+    if (refusal.reason === Reason.UNCHARGED) {
+      this.#triesAsRetry = false;
+      this.#wasFoundUncharged = true;
+      return;
+    }
     if (!choice || refusal.reason === Reason.STALE) return;
     const hasNewerEpoch = choice.roster.epoch < this.#occasion.shortlist.roster.epoch;
     const isOutdated = refusal.reason === Reason.OLD_EPOCH && hasNewerEpoch;
     if (refusal.reason >= Reason.MALFORMED && !isTokenShown) {
-      this.#change("noRoom", new Refused("the gateway would not make an offer", RETRY_S));
+      this.#findNoRoom(new Refused("the gateway would not make an offer", RETRY_S));
+    } else if (refusal.reason === Reason.TOKEN_EXPIRED && this.isFree) {
+      // One of us has yet to hear of a key. The wallet drops the token if our roster does.
+      this.#findNoRoom(new Refused("the gateway has other token keys", RETRY_S));
     } else if (refusal.reason >= Reason.MALFORMED) {
-      const isCharged = this.state === "charged";
-      const error = isCharged ? new Failed("the credit token buys no more") : errorFor(refusal);
-      this.#change("badToken", error);
+      const spent = this.#failure("the credit token buys no more");
+      this.#change("badToken", this.isFree ? errorFor(refusal) : spent);
     } else if (refusal.reason === Reason.UNAVAILABLE || isOutdated) {
       this.#stepDown(choice, refusal, nowS);
-    } else this.#change("noRoom", errorFor(refusal));
+    } else this.#findNoRoom(errorFor(refusal));
   }
 
   #stepDown(choice: Choice, refusal: Refusal, nowS: number): void {
@@ -321,9 +389,17 @@ export class Request {
     else this.#unavailable.clear();
     this.#place = choice.place + 1;
     const following = this.#choose(nowS);
-    if (following && this.#unavailable.has(following.place)) {
-      this.#change("noRoom", errorFor(refusal));
-    }
+    if (following && this.#unavailable.has(following.place)) this.#findNoRoom(errorFor(refusal));
+  }
+
+  #findNoRoom(error: BlindpairError): void {
+    // If it was charged it has a retry's precedence, and if not the ledger will say so.
+    if (this.state === "in_doubt") this.#triesAsRetry = !this.#wasFoundUncharged;
+    if (!this.#isBound) this.#change("noRoom", error);
+  }
+
+  #failure(reason: string): Failed {
+    return this.state === "charged" ? new Failed(reason) : new Unconfirmed(reason, RETRY_S);
   }
 
   /** `error` is kept if this change ends the request without its answer. */

@@ -14,7 +14,7 @@
 
 import type { Id } from "../base/bytes.ts";
 import { Refused } from "../base/errors.ts";
-import type { Rules } from "../protocol/config.ts";
+import { acceptanceS, type Rules } from "../protocol/config.ts";
 import { inOrder, placesInLine } from "../protocol/gateways.ts";
 import { nextMultiple } from "../protocol/polls.ts";
 import type { Machine, Roster } from "../protocol/roster.ts";
@@ -37,6 +37,7 @@ export interface Route {
 export class Session {
   #rules: Rules;
   #lingerS = 0;
+  #isQuietDay = false;
   readonly #slowRelays = new Set<Id>();
   // Since our gateway was last heard from:
   #unanswered = 0;
@@ -62,7 +63,8 @@ export class Session {
 
   /** Go on until after the answer to a question asked now, however long that might take. */
   prolong(nowS: number): void {
-    const latestS = nowS + this.#rules.deadlineS + this.#rules.pollPeriodS;
+    const latestS =
+      nowS + acceptanceS(this.#rules) + this.#rules.deadlineS + this.#rules.pollPeriodS;
     const boundaryS = nextMultiple(latestS, this.#rules.pollBoundaryS);
     this.endsAtS = Math.max(this.endsAtS, boundaryS + this.#lingerS);
   }
@@ -74,6 +76,7 @@ export class Session {
     if (anonymitySet >= BUSY_DAY_BATCH) {
       this.#settle({ ...this.route, gateway: this.#pickGateway(roster) });
     } else {
+      this.#isQuietDay = true;
       this.#lingerS = uniform() * LINGER_DEADLINES * this.#rules.deadlineS;
       this.endsAtS += this.#lingerS;
     }
@@ -113,7 +116,7 @@ export class Session {
     return probe ? [this.route, probe] : [];
   }
 
-  /** A gateway replied, and did not say that it lacks the ledger. */
+  /** A gateway replied, and by its status it can serve. */
   answered(route: Route): void {
     if (route.gateway.key === this.route.gateway.key) this.#settle(route);
     // If nothing is being tried, it is a late probe, and we have settled since.
@@ -163,7 +166,10 @@ export class Session {
 
   /**
    * The most promising that has not been tried, or else any, but `present` last of all.
-   * Ties go by chance, so that a lost machine's clients spread out.
+   *
+   * The clients of a lost open gateway go together to the one that will open in its place, so that
+   * loads and batches keep their size. On a quiet day there is only company to think of. Other ties
+   * go by chance.
    */
   #pickGateway(roster: Roster, present?: Machine): Machine {
     const others = roster.listed("gateway").filter(({ key }) => key !== present?.key);
@@ -171,7 +177,10 @@ export class Session {
     const places = placesInLine(roster);
     const rank = ({ key }: Machine) =>
       roster.isServing(key) ? (places.get(key) ?? 0) : Number.MAX_SAFE_INTEGER;
-    const best = shuffled(untried, rank)[0] ?? shuffled(others)[0] ?? present;
+    const isForLoad = this.isPlaced && !this.#isQuietDay;
+    const isOpen = present && places.get(present.key) === 0;
+    const standby = isForLoad && isOpen ? untried.find((each) => rank(each) === 1) : undefined;
+    const best = standby ?? shuffled(untried, rank)[0] ?? shuffled(others)[0] ?? present;
     if (!best) throw new Refused("no gateway is online", RETRY_S);
     return best;
   }

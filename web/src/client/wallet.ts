@@ -16,6 +16,7 @@ import { inTurns } from "./turns.ts";
 
 const ISSUER_TIMEOUT_S = 8;
 const ISSUERS_TRIED_MAX = 5;
+const DRAW_WITHIN_S = 20; // for a question that waits, and must still be refused or sent in time
 
 /** The member's group cannot pay for another token. */
 export class OutOfCredit extends BlindpairError {}
@@ -36,7 +37,7 @@ export class Wallet {
   async topUp(roster: Roster, count: number): Promise<boolean> {
     const isShort = () => this.#unexpired(roster).credits.length < count;
     const wasShort = isShort();
-    while (isShort()) await this.#draw(roster);
+    while (isShort()) await inTime(this.#draw(roster));
     return wasShort;
   }
 
@@ -111,6 +112,15 @@ export class Wallet {
       maxBytes: draw.blanks.length * MODULUS_BYTES,
     });
   }
+}
+
+/** A draw that takes longer goes on, for the next try. */
+function inTime(drawing: Promise<void>): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const refuse = () => reject(new Refused("no issuer gave us tokens in time", ISSUER_TIMEOUT_S));
+    const timer = setTimeout(refuse, DRAW_WITHIN_S * 1000);
+    drawing.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
 }
 
 function mostTelling(failures: readonly BlindpairError[]): BlindpairError {

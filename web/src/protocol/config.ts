@@ -171,3 +171,10 @@ function follow(known: Config, encoded: Bytes) {
 export function isOnIdentitySide(role: Role): boolean {
   return role === "relay" || role === "issuer" || role === "mirror" || role === "cover";
 }
+
+const ACCEPTANCE_POLLS = 45;
+
+/** How long an ask may wait to be accepted. Its deadline starts only then. */
+export function acceptanceS(rules: Rules): number {
+  return ACCEPTANCE_POLLS * rules.pollPeriodS;
+}

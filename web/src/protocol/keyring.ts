@@ -1,9 +1,11 @@
 /** Which token keys count, by the word of a verified roster. */
 
 import type { Id } from "../base/bytes.ts";
-import { Unavailable } from "../base/errors.ts";
+import { Refused } from "../base/errors.ts";
 import type { Publication } from "./roster.ts";
 import { TokenKey } from "./tokens.ts";
+
+const RETRY_S = 10; // After a restore, the issuers elect another key within seconds.
 
 export class Keyring {
   readonly #keys: readonly TokenKey[];
@@ -13,7 +15,7 @@ export class Keyring {
   constructor(publication: Publication) {
     this.#keys = publication.tokenKeys.map((encoded) => new TokenKey(encoded));
     const current = this.#keys.at(-1);
-    if (!current) throw new Unavailable("the federation has published no token key");
+    if (!current) throw new Refused("the federation has published no token key", RETRY_S);
     this.current = current;
   }
 

@@ -29,6 +29,7 @@ export const Ask = message({
   answerLength: count,
   leftS: count,
   isRetry: flag,
+  beside: bytes(0, 32), // the accepted attempt to which this is the second opinion
 });
 
 /** An attempt. Its `number` is higher than that of any earlier one on this token. */
@@ -40,6 +41,7 @@ export const Submit = message({
   leftS: count,
   isRetry: flag,
   run: bytes(0, 8), // the offer's, while a refusal would be free
+  beside: bytes(0, 32),
 });
 
 /** Our signed word that this sealed token, as it came from that host, has a bad tag. */
@@ -85,6 +87,7 @@ export const Reason = {
   OLD_EPOCH: 12,
   UNAVAILABLE: 20,
   STALE: 30,
+  UNCHARGED: 31,
   MALFORMED: 40,
   TOKEN_FORGED: 41,
   TOKEN_EXPIRED: 42,
@@ -115,8 +118,15 @@ export interface Heard {
   readonly reply: Reply | null;
   readonly anonymitySet: number;
   readonly lacksLedger: boolean;
+  /** It hears fewer than half of those that its roster has at work. */
+  readonly lacksPairs: boolean;
   /** The newest that the gateway knows. The relay can neither change nor hide it. */
   readonly epoch: number;
+}
+
+/** For a client whose roster is of that epoch. A gateway behind it has lost the registries. */
+export function canServe(heard: Heard, epoch: number): boolean {
+  return !(heard.lacksLedger || heard.lacksPairs || (0 < heard.epoch && heard.epoch < epoch));
 }
 
 export function signPoll(holder: Signer, gateway: Id, poll: Poll): SignedPoll {
@@ -171,12 +181,13 @@ export function packPoll(rules: Rules, poll: SignedPoll | null): Bytes {
 export function unpackReply(plaintext: Bytes): Heard {
   const { status, headers, content } = decodeResponse(plaintext);
   if (status !== 200) throw new PeerFault("the response is not a reply to a poll");
-  const found = /^(\d{1,6})(;busy)?(;no-ledger)?(?:;e(\d{1,10}))?$/.exec(
+  const found = /^(\d{1,6})(;busy)?(;no-ledger)?(;no-pairs)?(?:;e(\d{1,10}))?$/.exec(
     headers.get("status") ?? "",
   );
   const reply = content.length ? wire.decode(Reply, content) : null;
-  const [anonymitySet, epoch] = [Number(found?.[1] ?? 0), Number(found?.[4] ?? 0)];
-  return { reply, anonymitySet, lacksLedger: Boolean(found?.[3]), epoch };
+  const [anonymitySet, epoch] = [Number(found?.[1] ?? 0), Number(found?.[5] ?? 0)];
+  const [lacksLedger, lacksPairs] = [Boolean(found?.[3]), Boolean(found?.[4])];
+  return { reply, anonymitySet, lacksLedger, lacksPairs, epoch };
 }
 
 /** The first moment after `nowS` on a clock that all share. */

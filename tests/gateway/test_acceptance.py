@@ -1,0 +1,211 @@
+"""Between asking and being accepted: lost decisions, second opinions, and unfit gateways."""
+
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.errors import Refused
+from blindpair.client.attempt import Query
+from blindpair.client.events import Accepted, Unconfirmed
+from blindpair.client.question import Question
+from blindpair.client.session import Session
+from blindpair.client.shortlist import Shortlist
+from blindpair.gateway.core import Core
+from blindpair.protocol.directory import Directory
+from blindpair.protocol.polls import Poll, Reason, Refusal
+from tests.gateway.test_new_model import begin
+from tests.support.known_bugs import known_bug
+from tests.support.rehearsal import Person, Rehearsal, midway
+
+
+def close_to_newcomers(core: Core) -> None:
+    decide = core._refusal_for_any_committee
+    core._refusal_for_any_committee = lambda ask, *more: (  # type: ignore[method-assign]
+        decide(ask, *more) if ask.is_retry else Refusal(Reason.BUSY, 5)
+    )
+
+
+def reopen(core: Core) -> None:
+    del core._refusal_for_any_committee
+
+
+def lose_the_decision(world: Rehearsal, is_charged: bool) -> tuple[Person, Core]:
+    """Returns the gateway that is left, which is busy."""
+    person = world.ask()
+    first = world.core_of(person)
+    world.run_until(lambda: first.in_flight)
+    person.is_cut_off = True
+    world.run_until(lambda: world.ledger.meters or not is_charged)
+    world.down.add(first)
+    person.is_cut_off = False
+    [other] = (core for core in world.cores.values() if core is not first)
+    close_to_newcomers(other)
+    return person, other
+
+
+def test_an_ask_that_was_charged_without_hearing_so_has_the_precedence_of_a_retry() -> None:
+    world = Rehearsal(gateways=2)
+    person, _ = lose_the_decision(world, is_charged=True)
+    world.finish()
+    assert person.is_answered, person.request.error
+    assert len(world.ledger.meters) == 1
+
+
+def test_so_has_its_second_try() -> None:
+    world = Rehearsal(gateways=2)
+    person, other = lose_the_decision(world, is_charged=True)
+    world.unreachable.add(other)
+    world.finish()
+    assert isinstance(person.request.error, Unconfirmed)
+    assert person.is_punctual(world.rules)
+    world.unreachable.clear()
+    person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+def test_one_that_was_not_charged_gains_nothing_and_keeps_its_token() -> None:
+    world = Rehearsal(gateways=2)
+    person, other = lose_the_decision(world, is_charged=False)
+    world.finish()
+    assert isinstance(person.request.error, Unconfirmed)
+    assert person.took_s <= 26
+    assert not world.ledger.meters
+    reopen(other)
+    person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@known_bug("O7", "not called free")
+def test_an_ask_whose_decision_was_lost_is_refused_for_free() -> None:
+    world = Rehearsal(gateways=2)
+    person, _ = lose_the_decision(world, is_charged=False)
+    world.finish()
+    assert person.is_refused, "it was not called free"
+
+
+def test_a_gateway_that_wakes_may_still_charge_so_that_was_not_called_free() -> None:
+    world = Rehearsal(gateways=2)
+    person, _ = lose_the_decision(world, is_charged=False)
+    world.finish()
+    world.down.clear()
+    world.finish()
+    assert not (world.ledger.meters and person.is_refused)
+
+
+def test_an_attempt_that_is_counted_after_its_client_has_left_uses_none_of_the_token() -> None:
+    world = Rehearsal()
+    person = world.ask()
+    world.run_until(lambda: world.core.in_flight)
+    world.ledger.is_up = False
+    world.run(60)
+    assert isinstance(person.request.error, Unconfirmed)
+    world.ledger.is_up = True
+    assert not world.close()
+    person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+def test_an_answer_that_is_accepted_late_is_remembered_and_polled_for_to_its_deadline() -> None:
+    world = Rehearsal()
+    world.set_pace(0.1)
+    person = world.ask()
+    world.run_until(lambda: world.core.in_flight)
+    world.ledger.is_up = False
+    world.run(40)
+    world.ledger.is_up = True
+    world.run_until(lambda: person.text)
+    person.is_cut_off = True
+    world.run(82)
+    person.is_cut_off = False
+    world.finish()
+    assert person.is_answered, person.request.error
+    assert len(person.attempts) == 1
+    idle = Session(world.roster, world.random, person.asked_at_s)
+    assert person.asked_at_s + person.took_s < person.session.ends_at_s == idle.ends_at_s
+
+
+def ask_twice(world: Rehearsal) -> tuple[Question, list[Person]]:
+    shortlist = Shortlist(world.roster, bytes(32))
+    question = Question(Query(world.model, "why", 1, 300), 2, shortlist, os.urandom)
+    return question, begin(world, question, 0)
+
+
+def test_the_first_opinion_brings_the_second_in_though_the_gateway_has_filled() -> None:
+    world = Rehearsal(volunteers=40)
+    _, (first, second) = ask_twice(world)
+    second.alter_poll = lambda poll: Poll() if poll.fetch and not world.ledger.meters else poll
+    world.run_until(lambda: world.core.in_flight)
+    close_to_newcomers(world.core)
+    world.run_until(lambda: world.ledger.meters)
+    assert Accepted() not in first.events
+    world.finish()
+    assert (first.is_answered, second.is_answered) == (True, True)
+    assert (first.events + second.events).count(Accepted()) == len(world.ledger.meters) == 2
+
+
+def test_one_admission_brings_in_one_more_and_that_one_none() -> None:
+    world = Rehearsal(volunteers=40)
+    first = midway(world)
+    close_to_newcomers(world.core)
+
+    def follow(leader: Person) -> Person:
+        person, beside = world.ask(), leader.attempts[-1].manifest
+        person.alter_poll = lambda poll: replace(poll, step=replace(poll.step, beside=beside))  # type: ignore[type-var]
+        world.run_until(lambda: person.request.is_over or person.text)
+        return person
+
+    second = follow(first)
+    assert [each.is_refused for each in (second, follow(first), follow(second))] == [0, 1, 1]
+
+
+def test_without_a_second_committee_the_first_is_never_asked() -> None:
+    world = Rehearsal(volunteers=6)
+    question, _ = ask_twice(world)
+    world.finish()
+    with pytest.raises(Refused):
+        question.next_piece()
+    assert not world.ledger.meters
+    assert len(question.stop()) == 2
+
+
+def test_an_answer_leaves_a_gateway_whose_links_are_cut_and_not_closed() -> None:
+    world = Rehearsal(gateways=2)
+    person = midway(world)
+    cut_off, tell = world.core_of(person), world.tell
+    world.tell = lambda core, *said: None if core is cut_off else tell(core, *said)  # type: ignore[method-assign]
+    world.run(15)
+    assert world.core_of(person) is not cut_off
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+def test_nobody_moves_if_the_volunteers_are_lost_to_every_gateway() -> None:
+    world = Rehearsal(gateways=2)
+    person = midway(world)
+    ours = world.core_of(person)
+    for volunteer in world.volunteers.values():
+        world.kill(volunteer)
+    for _ in range(30):
+        world.run(1)
+        assert world.core_of(person) is ours
+    assert ours.status.lacks_pairs
+
+
+def test_a_relay_that_is_first_with_a_roster_moves_nobody_and_has_nobody_refused() -> None:
+    world = Rehearsal(gateways=2)
+    late = Directory(world.federation.config)
+    late.add_roster(world.roster.signed)
+    ours = world.cores[world.ask(16).session.route.gateway.key] = Core(late, world.random)
+    world.finish()
+    world.roster = world.federation.roster(2)
+    world.directory.add_roster(world.roster.signed)
+    person = world.ask()
+    world.run(1.5)
+    late.add_roster(world.roster.signed)
+    world.finish()
+    assert person.is_answered, person.request.error
+    assert world.core_of(person) is ours
