@@ -133,7 +133,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-founding-5](bug-n-founding-5-thinning-the-cover.md): the office alone could thin the cover. Fixed.
 - [N-founding-6](bug-n-founding-6-signing-a-rival.md): a group would sign a rival to the configuration in force. Fixed.
 - [N-trust-1](bug-n-trust-1-a-proposer-became-two-groups.md): the proposer of an amendment could become two groups. **Partly fixed.**
-- [N-trust-2](bug-n-trust-2-the-page-took-unsound-amendments.md): the page took amendments that Python refused. **Partly fixed.**
+- [N-trust-2](bug-n-trust-2-the-page-took-unsound-amendments.md): the page took amendments that Python refused. Fixed.
 - [S2](bug-s2-an-unapproved-application.md): an application that no group approved put one party on both sides. Fixed.
 - [C4](bug-c4-nginx-as-a-relay.md): one gateway learnt the asker's address through the nginx relay. Fixed.
 - [C9](bug-c9-the-page-at-a-mirror.md): a mirror alone could read the code and the question of whoever opened its page. Fixed.

@@ -5,10 +5,8 @@
 **Cause.** The page decoded a signed configuration, and checked none of what `Config` demands. Its range of epochs was also wider by one.
 
 **Fix.** `openChain` makes the same checks. It took a majority of the groups, running changed code, to sign such an amendment.
-The page still takes a chain that is padded, since it passes none on, and does not compare a root's lists of keys with its configuration's.
+A first fix still took a padded chain, and a root whose lists of keys were not its configuration's. The page now writes both afresh, as Python does, and takes them only if they come out the same.
 
-**Tests.** The cases "all signed for ..." in `support/amending.py`, which both languages run.
+**Tests.** The cases "all signed for ..." in `support/amending.py`, which both languages run, and `bugs/clients/test_page_chains.py`, which gives the page and Python the same chain.
 
-**Cost.** None.
-
-**Still open**, and expected to fail: both tests in `bugs/clients/test_page_chains.py`, which give the page and Python the same chain.
+**Cost.** The page checks every signature of the chain twice when it opens, and again after each amendment. It had checked only the new ones.

@@ -5,7 +5,7 @@
 **Cause.** The two requests were admitted separately. One busy reply ended one, and so the question, though the other was charged (`client/question.py`).
 
 **Fix.** In both clients, neither half is sealed until both have an offer, and neither is refused while the other may be charged. Once one is accepted, the other names it, and the gateway admits that one as it would a retry.
-Only a newcomer that passed admission by itself may bring another in, and only one. The ask counts as accepted, and its deadline starts, when both halves are.
+Only a newcomer that passed admission by itself may bring another in, and only one, which may need no more than it did. The ask counts as accepted, and its deadline starts, when both halves are.
 
 **Tests.** `test_a_second_opinion_is_answered_or_refused_as_a_whole`, and three in `tests/gateway/test_acceptance.py`.
 

@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+import secrets
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
@@ -29,6 +30,7 @@ from blindpair.client.question import Question
 from blindpair.client.settings import WALLET_FILE, Settings
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.wallet import Wallet
+from blindpair.model.reference import SEED_BITS
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol.config import decode_config, model_card
@@ -104,6 +106,12 @@ class Client:
             self.idle()
             await asyncio.sleep(self.mirror.config.rules.poll_period_s)
 
+    async def seed_for(self, prompt: str) -> int:
+        """A new one, unless these words have a failed question that could go on with its credit."""
+        name = unfinished.seed_name(prompt)
+        known = self._hand_over(name) or b"".join((await self.wallet.offered.take_over(name))[:1])
+        return int(known) if known else secrets.randbits(SEED_BITS)
+
     async def ask(
         self,
         prompt: str,
@@ -177,6 +185,8 @@ class Client:
 
     def _hand_over(self, name: bytes) -> bytes:
         for question in self._unanswered:
+            if name == unfinished.seed_name(question.query.prompt):
+                return b"%d" % question.query.seed
             if name in unfinished.names_of(question):
                 self._unanswered.remove(question)
                 return unfinished.pack(question)
@@ -263,7 +273,9 @@ async def connect(
     config = decode_config(read_file(settings.config))
     async with Caller() as caller:
         wallet = Wallet(settings.code, caller, Path(settings.dir, WALLET_FILE), batch, on_wait)
-        async with follow(config, caller, settings.config) as mirror:
+        async with contextlib.AsyncExitStack() as stack:
+            with _as_refusal():
+                mirror = await stack.enter_async_context(follow(config, caller, settings.config))
             async with Client(mirror, wallet, caller) as client:
                 yield client
             if await wallet.is_low():

@@ -62,6 +62,9 @@ class _Server:
         options = msgspec.structs.asdict(wish)
         min_crowd, patience_s = options.pop("min_crowd"), options.pop("patience_s")
         try:
+            if wish.seed is None:
+                options["seed"] = await client.seed_for(wish.prompt)
+                self._say(Note(f"The answer is that of --seed {options['seed']}"))
             if min_crowd:
                 await client.wait_for_anonymity_set(min_crowd, self._tell, patience_s)
             async for piece in client.ask(**options, on_progress=self._tell):

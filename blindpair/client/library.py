@@ -6,7 +6,6 @@ of an answer, is quick and changes nothing on the wire.
 
 import contextlib
 import os
-import secrets
 import socket
 import subprocess
 import sys
@@ -20,7 +19,7 @@ from blindpair.base.codec import Message
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client import settings
 from blindpair.model import tokenizer
-from blindpair.model.reference import SEED_BITS, check_temperature
+from blindpair.model.reference import check_temperature
 from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 
 __all__ = ["BadInput", "BlindpairError", "Connection", "Refused", "connect"]
@@ -30,7 +29,7 @@ class Wish(Message):
     """A question, and the options of `Connection.ask`."""
 
     prompt: str
-    seed: int
+    seed: int | None
     max_tokens: int = USUAL_MAX_TOKENS
     temperature: float = 1
     second_opinion: bool = False  # Two separate committees answer, for two credits.
@@ -122,13 +121,13 @@ class Connection:
 
         Raises `BadInput` if it could never be asked, and `Refused`, with `retry_after_s`, if the
         network is busy. Both are free. After any other `BlindpairError` a credit may be spent,
-        and asking the same with the same seed continues on it.
+        and asking the same again continues on it, with the same seed.
         """
         return "".join(self.stream(prompt, seed=seed, **options))
 
     def stream(self, prompt: str, *, seed: int | None = None, **options: Any) -> Iterator[str]:
         """As `ask`, in pieces as they come. What is left of an earlier answer is thrown away."""
-        wish = Wish(prompt, secrets.randbits(SEED_BITS) if seed is None else seed, **options)
+        wish = Wish(prompt, seed, **options)
         tokenizer.encode(prompt, wish.max_tokens)
         check_temperature(wish.temperature, is_on_offer=True)  # JSON cannot carry what is no number
         self._send(wish)

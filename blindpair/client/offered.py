@@ -31,7 +31,7 @@ _LOOK_EVERY_S = 1.0
 class _Call(Message):
     name: Bytes32
     is_answered: bool = False
-    takes_over: bool = False  # Then the name is that of `unfinished.py`.
+    takes_over: bool = False  # Then the name is one of `unfinished.py`.
 
 
 class _Named(Message):
@@ -92,7 +92,7 @@ class Offered:
         await self._call_others(_Call(name, is_answered=True))
 
     async def take_over(self, name: bytes) -> list[bytes]:
-        """The unfinished questions of that name, which the other processes then no longer have."""
+        """The unfinished questions of that name, which the others then no longer have, or seeds."""
         return [each for each in await self._call_others(_Call(name, takes_over=True)) if each]
 
     @contextlib.asynccontextmanager

@@ -29,6 +29,11 @@ def names_of(question: Question) -> list[bytes]:
     return [_name(question.query, question.opinions, each) for each in temperatures]
 
 
+def seed_name(prompt: str) -> bytes:
+    """By this a run that was given no seed asks for that of a failed one."""
+    return digest("unfinished seed", prompt.encode())
+
+
 def _name(query: Query, opinions: int, temperature: float | None) -> bytes:
     options = repr((query.seed, query.max_tokens, temperature, opinions))
     return digest("unfinished", query.prompt.encode(), query.expected.encode(), options.encode())

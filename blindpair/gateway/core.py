@@ -184,8 +184,7 @@ class Core:
     def _vet(self, holder: bytes, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         """The committee's members, if it may have this attempt."""
         # The first half of a second opinion is paid for, and is of no use without the other.
-        first_half = self.attempts.get(ask.beside)
-        if first_half and first_half.ordinal and first_half.may_bring_another:
+        if (first_half := self.attempts.get(ask.beside)) and first_half.brings_in(ask):
             ask = replace(ask, is_retry=True)
         refusal = self._refusal_for_any_committee(ask)
         members = refusal or self._committee_for(holder, ask, now_s)

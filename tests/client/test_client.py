@@ -18,7 +18,7 @@ from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client.client import Client
 from blindpair.client.detach import stop_detached
-from blindpair.client.events import AnonymitySet, Attempting, Event, Failed, Reconnecting
+from blindpair.client.events import Accepted, AnonymitySet, Attempting, Event, Failed, Reconnecting
 from blindpair.client.mirror import Mirror
 from blindpair.client.settings import SETTINGS_FILE, WALLET_FILE, Settings
 from blindpair.client.wallet import Wallet
@@ -269,10 +269,14 @@ async def test_a_failure_comes_in_time_and_asking_again_continues_on_the_same_to
     front.set_rules(deadline_s=4.0)
     front.say = lambda poll: Reply() if poll.fetch and poll.fetch.index else front.honest.say(poll)
     async with await front.client(tokens=2) as client:
-        asked_at_s = time.time()
+        heard_at_s = dict[Event, float]()
+
+        def hear(event: Event) -> None:
+            heard_at_s[event] = time.time()
+
         with pytest.raises(Failed, match="did not finish"):
-            await answer(client, [])
-        assert time.time() - asked_at_s < 4.0
+            [each async for each in client.ask("why", seed=1, max_tokens=100, on_progress=hear)]
+        assert time.time() - heard_at_s[Accepted()] < 4.0
         front.say, front.honest.lost = front.honest.say, {*front.honest.accepted}
         assert await answer(client, []) == ANSWER
         client.hang_up()

@@ -29,7 +29,10 @@ from tests.support.tokens import mint
 front = pytest_asyncio.fixture(test_client.front.__wrapped__)  # type: ignore[attr-defined]
 
 
-async def test_a_second_run_of_ask_continues_on_its_credit(front: Front, tmp_path: Path) -> None:
+@pytest.mark.parametrize("gives_seed", [True, False])
+async def test_a_second_run_of_ask_continues_on_its_credit(
+    front: Front, tmp_path: Path, gives_seed: bool
+) -> None:
     signed_in(front, tmp_path)
     wallet = Wallet("code", front.caller, tmp_path / WALLET_FILE)
     for _ in range(3):
@@ -48,8 +51,9 @@ async def test_a_second_run_of_ask_continues_on_its_credit(front: Front, tmp_pat
         assert code == 1
         front.say, seed = front.honest.say, re.findall(r"--seed (\d+)", notes)[-1]
         for charges in (1, 2):  # It is handed over once, so a third run is a new question.
-            code, said, _ = await run("--seed", seed)
+            code, said, notes = await run(*(("--seed", seed) if gives_seed else ()))
             assert (code, said, front.honest.charges) == (0, ANSWER, charges)
+            assert (seed in notes) == (not gives_seed and charges == 1)
     finally:
         stop_detached(tmp_path)
 

@@ -147,17 +147,19 @@ def test_the_first_opinion_brings_the_second_in_though_the_gateway_has_filled() 
     assert (first.events + second.events).count(Accepted()) == len(world.ledger.meters) == 2
 
 
-def test_one_admission_brings_in_one_more_and_that_one_none() -> None:
+def test_one_admission_brings_in_one_more_like_it_and_that_one_none() -> None:
     world = Rehearsal(volunteers=40)
     first = midway(world)
     close_to_newcomers(world.core)
 
-    def follow(leader: Person) -> Person:
-        person, beside = world.ask(), leader.attempts[-1].manifest
-        person.alter_poll = lambda poll: replace(poll, step=replace(poll.step, beside=beside))  # type: ignore[type-var]
+    def follow(leader: Person, tokens: int = 300, left_s: int = 88) -> Person:
+        person, said = world.ask(tokens), {"beside": leader.attempts[-1].manifest, "left_s": left_s}
+        person.alter_poll = lambda poll: replace(poll, step=replace(poll.step, **said))  # type: ignore[type-var]
         world.run_until(lambda: person.request.is_over or person.text)
         return person
 
+    assert follow(first, tokens=350).is_refused
+    assert follow(first, left_s=60).is_refused
     second = follow(first)
     assert [each.is_refused for each in (second, follow(first), follow(second))] == [0, 1, 1]
 

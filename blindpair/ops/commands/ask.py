@@ -1,6 +1,5 @@
 """The asker's commands."""
 
-import secrets
 import sys
 from pathlib import Path
 from typing import Annotated
@@ -14,7 +13,7 @@ Folder = Annotated[Path, typer.Option("--dir", help="The folder that holds clien
 Temperature = Annotated[
     float, typer.Option(help="From 1 down to 0.53, in eight steps, if the model has them.")
 ]
-ON_THE_SAME_CREDIT = "To use what is left of its credit, ask the same within ten minutes, with"
+ON_THE_SAME_CREDIT = "To use what is left of its credit, ask the same within ten minutes."
 LOG_WARNING = (
     "Some programs keep their own log of your questions, or send it away. "
     "With llm, run `llm logs off`; with LangChain, leave tracing off."
@@ -40,11 +39,7 @@ def ask(
     """Stream an answer through the network."""
     from blindpair.client.library import connect
     from blindpair.model import tokenizer
-    from blindpair.model.reference import SEED_BITS
 
-    if seed is None:
-        seed = secrets.randbits(SEED_BITS)
-        typer.echo(f"The answer is that of --seed {seed}", err=True)
     is_typed = prompt == "-" and sys.stdin.isatty()
     if not is_typed:
         prompt = read_prompt(prompt)
@@ -68,7 +63,7 @@ def ask(
                 sys.stdout.flush()
         except BlindpairError as error:
             if not isinstance(error, Refused | BadInput):
-                typer.echo(f"\n{ON_THE_SAME_CREDIT} --seed {seed}", err=True)
+                typer.echo(f"\n{ON_THE_SAME_CREDIT}", err=True)
             raise
 
 

@@ -15,7 +15,6 @@ from blindpair.protocol.amendments import Chain, Quorum, Root, SignedRoot
 from blindpair.protocol.config import Config
 from tests.support.amending import amended
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 
 WEB = Path(__file__).parents[3] / "web"
 OPEN_CHAIN = """
@@ -41,7 +40,6 @@ def page_takes(known: Config, chain: Chain) -> bool:
     return ran.stdout == "taken"
 
 
-@known_bug("N-trust-2", "the page took a padded chain")
 def test_the_page_refuses_a_padded_chain() -> None:
     federation = Federation()
     _, chain = amended(federation.config, federation.groups.values())
@@ -51,7 +49,6 @@ def test_the_page_refuses_a_padded_chain() -> None:
     assert not page_takes(federation.config, padded), "the page took a padded chain"
 
 
-@known_bug("N-trust-2", "the page took a root with other keys")
 def test_the_page_refuses_a_root_whose_keys_are_not_its_configurations(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -69,3 +66,16 @@ def test_the_page_refuses_a_root_whose_keys_are_not_its_configurations(
     with pytest.raises(PeerFault, match="does not agree with its root"):
         amendments.open_chain(federation.config, forged)
     assert not page_takes(federation.config, forged), "the page took a root with other keys"
+
+
+@pytest.mark.parametrize("at", [0, 1])
+def test_nor_does_it_take_a_signature_that_does_not_count(at: int) -> None:
+    federation = Federation()
+    _, chain = amended(federation.config, federation.groups.values())
+    assert page_takes(federation.config, chain)
+    roots = amendments.roots_of(chain)
+    roots[at].signatures["ab" * 32] = "cd" * 64
+    padded = Chain(chain.config, msgspec.json.encode(roots))
+    with pytest.raises(PeerFault):
+        amendments.open_chain(federation.config, padded)
+    assert not page_takes(federation.config, padded)

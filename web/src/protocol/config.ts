@@ -18,7 +18,7 @@ import {
 import { Outdated, PeerFault } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
 import { Alphabet } from "../mpc/tokenizer.ts";
-import { latestRoot, type SignedRoot } from "./roots.ts";
+import { hashOf, holds, latestRoot, type Root, type SignedRoot } from "./roots.ts";
 
 export const PROTOCOLS: readonly number[] = [4];
 /** Each configuration has epoch numbers of its own, so a later epoch is never under an earlier one. */
@@ -106,14 +106,34 @@ export function openConfig(encoded: Bytes, root: Id): Config {
 
 /** The chain's configuration, if that is `known` or follows from it by signed amendments. */
 export function openChain(known: Config, chain: Of<typeof Chain>): Config {
-  const { root, hash } = follow(known, chain.roots);
+  const { root, hash, hashes } = follow(known, chain.roots);
   if (root.config !== toHex(digest("config", chain.config))) {
     throw new PeerFault("the groups signed another configuration");
   }
   if (!PROTOCOLS.includes(root.protocol)) throw new Outdated("this page is too old");
   const config = openConfig(chain.config, hash);
   if (!isSound(config)) throw new PeerFault("the groups signed a configuration that is unsound");
+  if ([...config.previous, hashOf(rootOf(config))].join() !== hashes.join()) {
+    throw new PeerFault("the configuration does not agree with its root");
+  }
   return config;
+}
+
+/** The text of its root, as Python's `root_of` writes it. */
+function rootOf(config: Config): string {
+  const quorum = (members: readonly { key: Id }[], beyondHalf: number) => ({
+    keys: members.map(({ key }) => key),
+    threshold: Math.floor((members.length + beyondHalf) / 2),
+  });
+  return JSON.stringify({
+    previous: config.previous.at(-1) ?? null,
+    config: toHex(config.digest),
+    groups: quorum(config.groups, 3),
+    registries: quorum(config.registries, 2),
+    expires_at_s: config.expiresAtS,
+    protocol: config.rules.protocolVersion,
+    release: config.release,
+  });
 }
 
 /** What Python's `Config` demands, so that no amendment counts for one client and not the other. */
@@ -159,13 +179,36 @@ export function groupOf({ operator }: { readonly operator: string }): string {
   return item(operator.split("/"), 0);
 }
 
+let lastSoundChain = ""; // Every roster carries it, and its signatures are slow to check.
+
 function follow(known: Config, encoded: Bytes) {
   try {
-    const roots: SignedRoot[] = JSON.parse(new TextDecoder().decode(encoded));
-    return latestRoot(known.root, roots.slice(known.previous.length));
+    const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(encoded);
+    const roots: SignedRoot[] = JSON.parse(text);
+    const hashes = roots.map((each) => hashOf(each.text));
+    if (text !== lastSoundChain) {
+      if (text !== JSON.stringify(roots.map(unpadded))) throw new Error("it is padded");
+      latestRoot(item(hashes, 0), roots);
+      lastSoundChain = text;
+    }
+    if (hashes[known.previous.length] !== known.root) throw new Error("it begins elsewhere");
+    return { ...latestRoot(item(hashes, hashes.length - 1), roots.slice(-1)), hashes };
   } catch {
     throw new PeerFault("the configuration does not follow from the one that we know");
   }
+}
+
+/** With only the signatures that count: those of its own groups, and of the root's before it. */
+function unpadded({ text, signatures }: SignedRoot, at: number, all: SignedRoot[]): SignedRoot {
+  const signers = at ? all.slice(at - 1, at + 1) : [];
+  const keys = signers.flatMap((each) => (JSON.parse(each.text) as Root).groups.keys);
+  const genuine = Object.entries(signatures).filter(
+    ([key, hex]) =>
+      keys.includes(key) &&
+      hex === hex.toLowerCase() &&
+      holds(key, hex, "launcher root", hashOf(text)),
+  );
+  return { text, signatures: Object.fromEntries(genuine) };
 }
 
 export function isOnIdentitySide(role: Role): boolean {

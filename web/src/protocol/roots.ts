@@ -13,7 +13,7 @@ interface Quorum {
   threshold: number;
 }
 
-interface Root {
+export interface Root {
   previous: Id | null;
   config: Id;
   groups: Quorum;
@@ -61,6 +61,6 @@ export function holds(
   }
 }
 
-function hashOf(text: string): Id {
+export function hashOf(text: string): Id {
   return toHex(sha256(utf8(text)));
 }
