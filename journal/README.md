@@ -242,16 +242,16 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-ledger-4](bug-n-ledger-4-a-fold-that-crawled.md): after a large `token_key_floor`, nothing was folded again. Fixed.
 - [G2](bug-g2-spent-tokens.md): spent tokens closed a gateway, and forged its anonymity set. **Partly fixed.**
 - [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. **Partly fixed.**
-- [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shuts a registry's door. **Open.**
-- [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. **Partly fixed.**
+- [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shut a registry's door. Fixed.
+- [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
 - [F8](bug-f8-one-lying-registry.md): one registry stops the rosters, spoils every pair, or gets two of one version. **Open.**
 - [F7](bug-f7-caps-on-a-group.md): one group could enrol any number of services, and overfill the roster. **Partly fixed.**
 - [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six can stop the service. **Open.**
-- [F5](bug-f5-one-invitation-many-links.md): one invitation holds any number of links. **Open.**
+- [F5](bug-f5-one-invitation-many-links.md): one invitation held any number of links. Fixed.
 - [L10](bug-l10-one-key-ended-the-issuers.md): one issuer ended or hung the others. Fixed.
 - [C6](bug-c6-one-relay-crashed-the-page.md): one relay crashed the page. Fixed.
 - [D7](bug-d7-one-frame.md): one frame freezes a host. **Open.**
-- [F15, C17](bug-f15-c17-loopback-urls.md): a gateway could make relays call their own loopback. **Partly fixed.**
+- [F15, C17](bug-f15-c17-loopback-urls.md): a gateway could make relays call their own loopback. Fixed.
 - [L7](bug-l7-replacing-a-replica.md): replacing a replica by amendment stops the ledger. **Open.**
 - [L8](bug-l8-one-replica-gone.md): with one replica gone, a restart stops the ledger, and two remedies failed. **Partly fixed.**
 - [L14](bug-l14-the-fold-stuck.md): records with many committees stopped the fold for ever. Fixed.

@@ -23,6 +23,11 @@ A TLS caller that never reads a 500 kB reply now costs 142 kB, and it cost 1,452
 - A caller could send 32 requests with long headers behind one whose reply it never read. That cost 5.7 MB for each connection, or 23 GB for one address. A caller with two requests waiting is now dropped.
 - The new accept loop spun on a whole core when no descriptor was free. It now pauses.
 
-**Still open.** With long headers a connection cost up to 0.7 MB afterwards, so one address can take some 3 GB. `test_one_address_cannot_take_a_small_servers_memory` is an expected failure.
-A lower limit for an address would shut out those behind a phone network's. The cure is one budget of bytes for each address, which aiohttp's parser does not report.
-Behind nginx, by reading, all callers share one address's 4,096 places, and nginx counts each IPv6 address by itself.
+**A second fix.** With long headers a connection still cost up to 0.7 MB, so one address could take some 3 GB. Behind nginx, four addresses that read slowly could take all of the relay's places for nginx's one address.
+
+- A request has at most 32 headers of 512 bytes.
+- All requests and replies under way share 128 MB. Beyond that, the oldest exchange of the address that holds most is cut off. No address has a lower limit of its own, which would shut out those behind a phone network's.
+- nginx takes a roster from the relay at once, and keeps it on disk for a slow reader. It allows a caller 128 such downloads, and counts an IPv6 /48 as one caller. No test covers the /48.
+
+The last three tests of `bugs/federation/test_http_ports.py` show it, and `interop/test_nginx.py::test_slow_readers_behind_nginx_hold_none_of_the_relays_connections`.
+The cost is that a request with a longer header, such as a cookie of 512 bytes, gets status 400. Neither client sends cookies.

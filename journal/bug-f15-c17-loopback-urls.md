@@ -6,10 +6,11 @@
 
 **Fix.** A URL must be well formed, with no query, and may be on loopback, in any spelling, only if all the registries are. Every enrolment is checked so, and every relay's and mirror's URL that a group signs for.
 
-A DNS name can still point at a relay's own network. With TLS the call then fails on the certificate. Under the rule `plain_http` nothing stops it.
+A DNS name can still point at a relay's own network. With TLS the call then fails on the certificate. Under the rule `plain_http` nothing stopped that, nor a private address.
+So a URL without TLS must now name an IP address. That may be private only if all the registries' are, and never link-local.
 
-**Tests.** `bugs/federation/test_one_group.py::test_a_service_cannot_point...` and `registry/test_caps.py::test_no_spelling_of_loopback...`.
+**Tests.** In `bugs/federation/test_one_group.py`, the two tests that a service cannot point others elsewhere, and `registry/test_caps.py::test_no_spelling_of_loopback...`.
 
-**Cost.** None.
+**Cost.** Under `plain_http`, a group without TLS can no longer go by a DNS name.
 
 **An independent review** read the parsing of URLs and addresses, and found none that passes as not loopback or that ends its reader.

@@ -12,17 +12,19 @@ import math
 import socket
 import ssl
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from http import HTTPStatus
+from typing import cast
 
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
-from blindpair.net.links import listen_on
+from blindpair.net.links import listen_on, source_of
 from blindpair.net.logs import log_bug
 
 # Open to every origin, because a page that a launcher runs has none. No cookie is ever honoured.
@@ -38,10 +40,11 @@ _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST",
     "Access-Control-Max-Age": "7200",
 }
-_HEADER_LINE_MAX_BYTES = 2048
-_HEADERS_MAX = 48
+_HEADER_LINE_MAX_BYTES = 512
+_HEADERS_MAX = 32
 _UNAVAILABLE_RETRY_S = 2.0
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
+_WRITING_BYTES = 128 * 1024  # what the transports keep of a reply that is written in pieces
 _ACCEPTS_PER_TURN = 100
 _ACCEPT_AGAIN_S = 0.1
 
@@ -99,6 +102,7 @@ class Limits:
 
     connections: int = 32_768
     per_source: int = 4096  # So many, since a phone network puts thousands behind one address.
+    held_bytes: int = 128 * 2**20  # of all requests and replies that are under way
     step_s: float = 15.0
     idle_s: float = 30.0
 
@@ -161,6 +165,32 @@ class _Connection:
     abort: Callable[[], None]
 
 
+class _Holdings:
+    """The memory that exchanges under way take, by their callers' addresses."""
+
+    def __init__(self) -> None:
+        self.total_bytes = 0
+        self._bytes: Counter[int] = Counter()
+        self._by_source: dict[int, Counter[web.RequestHandler]] = {}  # each one's oldest first
+
+    def add(self, source: int, handler: web.RequestHandler, size: int) -> None:
+        self._by_source.setdefault(source, Counter())[handler] += size
+        self._bytes[source] += size
+        self.total_bytes += size
+
+    def release(self, source: int, handler: web.RequestHandler) -> None:
+        if held := self._by_source.get(source):
+            size = held.pop(handler, 0)
+            self._bytes[source] -= size
+            self.total_bytes -= size
+            if not held:
+                del self._by_source[source], self._bytes[source]
+
+    def oldest_of_the_greediest(self) -> web.RequestHandler:
+        ((source, _),) = self._bytes.most_common(1)
+        return next(iter(self._by_source[source]))
+
+
 class _OneAtATime(web.RequestHandler):
     """Drops a caller whose requests pile up unanswered. No browser, relay or proxy of ours does so.
 
@@ -170,10 +200,16 @@ class _OneAtATime(web.RequestHandler):
 
     __slots__ = ()
 
+    @property
+    def requests_waiting(self) -> int:
+        return len(self._messages)
+
     def data_received(self, data: bytes) -> None:
         super().data_received(data)
-        if len(self._messages) > 1 and self.transport:
+        if self.requests_waiting > 1 and self.transport:
             self.transport.abort()
+        elif isinstance(self._manager, _Server):
+            self._manager.hold(self, len(data))
 
 
 class _Server(web.Server):
@@ -181,7 +217,8 @@ class _Server(web.Server):
     slow bodies and slow readers alike, and costs a request no timer.
 
     It accepts connections itself, so that they count before their handshake. When it is full, a
-    newcomer takes the place of the oldest connection of whoever has the most.
+    newcomer takes the place of the oldest connection of whoever has the most. The same goes for
+    memory, so no address needs a limit on that, which those who share it would feel.
     """
 
     def __init__(self, routes: Sequence[Route], limits: Limits, tls: ssl.SSLContext | None) -> None:
@@ -201,6 +238,7 @@ class _Server(web.Server):
         self._open: dict[web.RequestHandler, _Connection] = {}
         self._by_source: dict[int, dict[web.RequestHandler, None]] = {}  # each one's oldest first
         self._greediest = 0  # It may have been overtaken since the last sweep.
+        self._holdings = _Holdings()
         self._handshakes: set[asyncio.Task[None]] = set()
 
     def listen(self, listener: socket.socket) -> None:
@@ -211,7 +249,7 @@ class _Server(web.Server):
         try:
             for _ in range(_ACCEPTS_PER_TURN):
                 caller, (host, *_port) = listener.accept()
-                self._admit(caller, _source_of(host))
+                self._admit(caller, source_of(host))
         except (BlockingIOError, ConnectionAbortedError):
             return
         except OSError:  # No descriptor is free. The caller still waits, so we would spin.
@@ -232,6 +270,13 @@ class _Server(web.Server):
     ) -> None:
         super().connection_lost(handler, exc)
         self._forget(handler)
+
+    def hold(self, handler: web.RequestHandler, size: int) -> None:
+        """Counts memory against a caller until its request has been answered."""
+        if connection := self._open.get(handler):
+            self._holdings.add(connection.source, handler, size)
+        while self._holdings.total_bytes > self.limits.held_bytes:
+            self._cut_off(self._holdings.oldest_of_the_greediest())
 
     async def sweep(self) -> None:
         while True:
@@ -280,6 +325,7 @@ class _Server(web.Server):
 
     def _forget(self, handler: web.RequestHandler) -> None:
         if connection := self._open.pop(handler, None):
+            self._holdings.release(connection.source, handler)
             del self._by_source[connection.source][handler]
             if not self._by_source[connection.source]:
                 del self._by_source[connection.source]
@@ -289,14 +335,22 @@ class _Server(web.Server):
             connection.deadline_s = self._loop.time() + time_s
 
     async def _handle(self, request: web.BaseRequest) -> web.StreamResponse:
-        self._allow(request.protocol, self.limits.step_s)
+        handler = cast(_OneAtATime, request.protocol)
+        self._allow(handler, self.limits.step_s)
         reply = await self._reply(request)
-        self._allow(request.protocol, self.limits.idle_s)
+        self._allow(handler, self.limits.idle_s)
         headers = {**_HEADERS, **reply.headers, "Content-Type": reply.content_type}
         if len(reply.body) <= _PIECE_BYTES:
-            return web.Response(body=reply.body, status=reply.status, headers=headers)
-        response = web.StreamResponse(status=reply.status, headers=headers)
-        await _write_in_pieces(request, response, reply.body)
+            response: web.StreamResponse
+            response = web.Response(body=reply.body, status=reply.status, headers=headers)
+        else:
+            self.hold(handler, _WRITING_BYTES)
+            response = web.StreamResponse(status=reply.status, headers=headers)
+            await _write_in_pieces(request, response, reply.body)
+        # What a caller has sent beyond the request that we read is still with us.
+        is_settled = request.content.at_eof() and not handler.requests_waiting
+        if (connection := self._open.get(handler)) and is_settled:
+            self._holdings.release(connection.source, handler)
         return response
 
     async def _reply(self, request: web.BaseRequest) -> Reply:
@@ -315,12 +369,6 @@ class _Server(web.Server):
         authorization = request.headers.get("Authorization", "")
         accepts_gzip = "gzip" in request.headers.get("Accept-Encoding", "")
         return await answer(route, Request(path, body, authorization, accepts_gzip))
-
-
-def _source_of(host: str) -> int:
-    """One subscriber may have a whole /48 of IPv6 addresses."""
-    is_ipv4 = "." in host  # perhaps mapped into IPv6
-    return hash(host if is_ipv4 else socket.inet_pton(socket.AF_INET6, host.partition("%")[0])[:6])
 
 
 def _shut(caller: socket.socket) -> None:

@@ -71,6 +71,8 @@ class Link:
     each moves more: the link reads a frame ahead, and lets more be written before a sender waits.
     """
 
+    source = 0  # of a link that we accepted: the same for all of one caller's addresses
+
     def __init__(self, connection: ssl.SSLSocket, peer: bytes, slots: SlotScheduler | None) -> None:
         self.peer = peer
         self._connection, self._descriptor = connection, connection.fileno()
@@ -391,38 +393,39 @@ class _Door:
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._booked_until_s = 0.0
-        self._recent_hosts: deque[str] = deque(maxlen=HANDSHAKE_BURST)
+        self._recent_sources: deque[int] = deque(maxlen=HANDSHAKE_BURST)
 
     def answer(self, listener: socket.socket) -> None:
         with contextlib.suppress(OSError):  # nobody else is waiting, or no descriptor is free
             for _ in range(HANDSHAKE_BURST):
                 caller, (host, *_port) = listener.accept()
-                self._admit(caller, host)
+                self._admit(caller, source_of(host))
 
     async def dismiss_all(self) -> None:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    def _admit(self, caller: socket.socket, host: str) -> None:
+    def _admit(self, caller: socket.socket, source: int) -> None:
         """Room is kept for addresses that have not just called, so one cannot shut out all."""
-        burst = HANDSHAKE_BURST if host in self._recent_hosts else 2 * HANDSHAKE_BURST
+        burst = HANDSHAKE_BURST if source in self._recent_sources else 2 * HANDSHAKE_BURST
         backlog_s = max(0.0, self._booked_until_s - self._loop.time())
         if len(self._tasks) >= MAX_LINKS or backlog_s * HANDSHAKES_PER_S > burst:
             caller.close()
             return
-        self._recent_hosts.append(host)
+        self._recent_sources.append(source)
         self._booked_until_s = self._loop.time() + backlog_s + 1 / HANDSHAKES_PER_S
-        task = self._loop.create_task(self._serve(caller))
+        task = self._loop.create_task(self._serve(caller, source))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _serve(self, caller: socket.socket) -> None:
+    async def _serve(self, caller: socket.socket, source: int) -> None:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                 link = await _secure(caller, self._context, self._slots)
         except (OSError, PeerFault):
             return
+        link.source = source
         # The peer's fault, or the network's, costs only this link.
         try:
             with link, contextlib.suppress(BlindpairError):
@@ -459,6 +462,12 @@ async def _secure(
     except BaseException:
         when_allowed(slots, connection.close)
         raise
+
+
+def source_of(host: str) -> int:
+    """One subscriber may have a whole /48 of IPv6 addresses."""
+    is_ipv4 = "." in host  # perhaps mapped into IPv6
+    return hash(host if is_ipv4 else socket.inet_pton(socket.AF_INET6, host.partition("%")[0])[:6])
 
 
 def split_address(address: str) -> tuple[str, int]:

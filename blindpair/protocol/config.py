@@ -81,7 +81,7 @@ class Rules(Message):
     engine_version: int = ENGINE_VERSION
     min_operators: int = 4  # of hosts and dealers; with fewer, nobody is given a question
     min_groups: int = 4  # likewise. A group can make up operators, but it cannot make up groups.
-    plain_http: bool = False  # off loopback, where it shows members' codes to the network
+    plain_http: bool = False  # to IP addresses off loopback; it shows members' codes to the network
 
     aim_s: float = 60.0  # if usual pairs make it, a gateway moves answers off those that do not
     # A gateway opens for so many. With workers, one has carried 100 answers a second, of 50 s each.

@@ -92,31 +92,48 @@ def check_enrolment(config: Config, enrolment: Enrolment) -> None:
 
 def may_serve_at(config: Config, url: str) -> bool:
     """A relay posts to a gateway's URL and returns the reply, so that must not be the relay's own
-    machine. Only a rehearsal, whose registries are on loopback too, may use such an address."""
+    machine, or its private network. Only a federation whose registries are there too may use such
+    an address. A name can point anywhere, and only TLS shows that it led to the right server."""
     if not is_url(url):
         return False
-    if is_loopback(urlsplit(url).hostname or ""):
-        hosts = (each.address.rpartition(":")[0].strip("[]") for each in config.registries)
-        return all(not host or is_loopback(host) for host in hosts)
-    return is_confidential(config.rules, url)
+    host = urlsplit(url).hostname or ""
+    registries = [each.address.rpartition(":")[0].strip("[]") for each in config.registries]
+    if is_loopback(host):
+        return all(not each or is_loopback(each) for each in registries)
+    if url.startswith("https://"):
+        return True
+    address = _address(host)
+    if not is_confidential(config.rules, url) or address is None or address.is_link_local:
+        return False
+    return address.is_global or all(not each or _is_private(each) for each in registries)
 
 
 def is_confidential(rules: Rules, url: str) -> bool:
     """Whether what is sent there stays off the open network, as far as the rules ask."""
-    is_local = is_url(url) and is_loopback(urlsplit(url).hostname or "")
-    return rules.plain_http or url.startswith("https://") or is_local
+    host = (urlsplit(url).hostname or "") if is_url(url) else ""
+    may_be_plain = is_loopback(host) or (rules.plain_http and _address(host) is not None)
+    return url.startswith("https://") or may_be_plain
 
 
 def is_loopback(host: str) -> bool:
-    """In any spelling that a resolver takes, such as "127.1" or "0"."""
     if host.rstrip(".").rpartition(".")[2] == "localhost":
         return True
+    address = _address(host)
+    return address is not None and (address.is_loopback or address.is_unspecified)
+
+
+def _is_private(host: str) -> bool:
+    address = _address(host)
+    return is_loopback(host) or (address is not None and not address.is_global)
+
+
+def _address(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    """In any spelling that a resolver takes, such as "127.1" or "0". A name has none."""
     try:
         address = ipaddress.ip_address(host if ":" in host else _as_ipv4(host))
     except ValueError:
-        return False
-    address = getattr(address, "ipv4_mapped", None) or address
-    return address.is_loopback or address.is_unspecified
+        return None
+    return getattr(address, "ipv4_mapped", None) or address
 
 
 def _as_ipv4(host: str) -> int:

@@ -25,6 +25,7 @@ QUIET_S = 8.0  # twice the longest that a machine waits before it dials again
 # While a federation starts up, every newcomer is worth a new epoch.
 STARTUP_S = 60.0
 _EPOCHS_LOOKED_BACK = 6  # so that redrawing ends, even where every draw repeats a separated pair
+_OUSTED_REMEMBERED = 16
 UPHEAVAL_SHARE = 0.25
 # Every machine downloads each listing, so the larger it is, the longer it must stand.
 LISTED_PER_SECOND = 250
@@ -38,6 +39,7 @@ class Presence:
     draining: bool = False
     linked: bool = True
     config_version: int = 1  # the latest that it is ready for
+    ousted: tuple[bytes, ...] = ()  # the last few keys whose place it has taken
 
 
 class Attendance:
@@ -95,6 +97,7 @@ class Attendance:
             raise PeerFault("the enrolment is another machine's")
         check_enrolment(self.directory.latest, enrolment)
         self._require_invited(machine)
+        ousted = self._take_place(machine)
         self._make_room(enrolment)
         earlier = self._presences.get(peer)
         if earlier and earlier.enrolment == enrolment:
@@ -102,8 +105,17 @@ class Attendance:
         else:
             reachable = None if machine.role is Role.VOLUNTEER and machine.address else False
         self._last_arrival_s = self._clock_s
-        self._presences[peer] = Presence(enrolment, self._clock_s, reachable)
+        self._presences[peer] = Presence(enrolment, self._clock_s, reachable, ousted=ousted)
         return self._presences[peer]
+
+    def machine(self, key: bytes) -> Machine | None:
+        presence = self._presences.get(key)
+        return presence.enrolment.machine if presence else None
+
+    def require_current(self, presence: Presence) -> None:
+        """A link is served only while it counts against its invitation."""
+        if self._presences.get(presence.enrolment.machine.key) is not presence:
+            raise PeerFault("the machine must enrol again")
 
     def recall_judges(self, vote: Vote) -> None:
         """From any registry's vote, or after a restart we would forget a silent judge we need."""
@@ -262,6 +274,20 @@ class Attendance:
         if machine.operator in self.directory.revocations:
             raise PeerFault("its group has withdrawn the invitation")
 
+    def _take_place(self, machine: Machine) -> tuple[bytes, ...]:
+        """The newcomer wins. Two that both run would oust each other by turns, so the first stays
+        out, and is told why, for as long as the second is linked."""
+        ousted: tuple[bytes, ...] = ()
+        for key, presence in list(self._presences.items()):
+            if not _succeeds(machine, presence):
+                continue
+            if presence.linked and machine.key in presence.ousted:
+                raise PeerFault("another of the operator's machines has enrolled the same address")
+            ousted = (*presence.ousted, key)
+            if key != machine.key:
+                del self._presences[key]
+        return tuple(key for key in ousted if key != machine.key)[-_OUSTED_REMEMBERED:]
+
     def _make_room(self, enrolment: Enrolment) -> None:
         terms = enrolment.invitation.terms
         others = {
@@ -270,8 +296,6 @@ class Attendance:
             if presence.enrolment.machine.operator == terms.operator
             and key != enrolment.machine.key
         }
-        for key in [k for k, each in others.items() if _succeeds(enrolment.machine, each)]:
-            del self._presences[key], others[key]
         if (role := enrolment.machine.role) is not Role.VOLUNTEER:
             alike = [key for key, each in others.items() if each.enrolment.machine.role is role]
             if len(alike) >= MAX_SERVICES_PER_GROUP:
@@ -296,7 +320,9 @@ def _succeeds(machine: Machine, earlier: Presence) -> bool:
     """
     old = earlier.enrolment.machine
     is_same_place = (old.role, old.address, old.url) == (machine.role, machine.address, machine.url)
-    return is_same_place and bool(machine.address or machine.url)
+    return (
+        old.operator == machine.operator and is_same_place and bool(machine.address or machine.url)
+    )
 
 
 def _has_lost_judges(roster: Roster) -> bool:

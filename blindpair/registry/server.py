@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import math
 import random
-from collections.abc import Awaitable, Callable
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
 from functools import partial
 
 from blindpair.base.codec import encode
@@ -27,6 +29,9 @@ FIRST_REPROBE_S = 1.0
 LAST_REPROBE_S = 1200.0
 MAX_PROBES = 256
 MAX_DOWNLOADS = 16
+MAX_DOWNLOADS_PER_GROUP = 4
+MAX_QUEUED_PER_CALLER = 16
+MAX_QUEUED_S = 30.0  # at the door's pace, under half of the links can then be queued
 STRANGER_GAP_S = 0.5
 _CONFIGS_ENDORSED = 5
 # Volunteers need a new epoch at once, but removals can wait: they only show them their own state.
@@ -47,6 +52,28 @@ class News:
         if is_new_epoch:
             self.new_epoch.set()
             self.new_epoch = asyncio.Event()
+
+
+class Turns:
+    """A queue for each caller, so that one who asks much, or reads slowly, delays only itself."""
+
+    def __init__(self, at_once: int, most: float = math.inf) -> None:
+        self._at_once, self._most = at_once, most
+        self._queues: dict[Hashable, asyncio.Semaphore] = {}
+        self._lengths: Counter[Hashable] = Counter()
+
+    @contextlib.asynccontextmanager
+    async def of(self, caller: Hashable) -> AsyncIterator[None]:
+        if self._lengths[caller] >= self._most:
+            raise Unavailable("the caller has too many requests waiting")
+        self._lengths[caller] += 1
+        try:
+            async with self._queues.setdefault(caller, asyncio.Semaphore(self._at_once)):
+                yield
+        finally:
+            self._lengths[caller] -= 1
+            if not self._lengths[caller]:
+                del self._lengths[caller], self._queues[caller]
 
 
 class Feed:
@@ -140,6 +167,10 @@ class Server:
         self._links, self._directory, self._attendance = links, attendance.directory, attendance
         self._news, self._take_notice, self._exclusions = news, take, exclusions
         self._downloads, self._strangers_turn = asyncio.Semaphore(MAX_DOWNLOADS), asyncio.Lock()
+        self._callers, self._groups = (
+            Turns(1, MAX_QUEUED_PER_CALLER),
+            Turns(MAX_DOWNLOADS_PER_GROUP),
+        )
         self._probes = asyncio.Semaphore(MAX_PROBES)
         self._sessions: dict[bytes, Link] = {}
 
@@ -163,14 +194,27 @@ class Server:
             link.post(encode(heartbeat.Ruling(str(fault))))
 
     async def _send(self, link: Link, read: Callable[[], bytes | None]) -> None:
-        """What is public. Strangers, such as cover nodes, take turns apart from members."""
-        is_known = link.peer in self._sessions or self._is_registry(link.peer)
-        if not is_known:
-            async with self._strangers_turn:
-                await asyncio.sleep(STRANGER_GAP_S)
-        async with self._downloads if is_known else contextlib.nullcontext():
+        """What is public. Whoever is turned away, or waits too long, loses the link and retries."""
+        async with contextlib.AsyncExitStack() as turns:
+            try:
+                async with asyncio.timeout(MAX_QUEUED_S):
+                    await self._queue(link, turns)
+            except TimeoutError:
+                return
             content = await asyncio.to_thread(read)
             await link.send(content or b"")
+
+    async def _queue(self, link: Link, turns: contextlib.AsyncExitStack) -> None:
+        """Keys cost a stranger nothing, so strangers, such as cover nodes, queue by address."""
+        machine = self._attendance.machine(link.peer)
+        is_stranger = not (machine or self._is_registry(link.peer))
+        await turns.enter_async_context(self._callers.of(link.source if is_stranger else link.peer))
+        if machine:
+            await turns.enter_async_context(self._groups.of(machine.group))
+            await turns.enter_async_context(self._downloads)
+        elif is_stranger:
+            async with self._strangers_turn:
+                await asyncio.sleep(STRANGER_GAP_S)
 
     def _is_registry(self, key: bytes) -> bool:
         registries = (*self._directory.config.registries, *self._directory.latest.registries)
@@ -194,7 +238,9 @@ class Server:
         fetched: set[int] = set()
         rate_limit = RateLimit()
         while True:
-            match await _receive(link, rate_limit):
+            request = await _receive(link, rate_limit)
+            self._attendance.require_current(presence)
+            match request:
                 case heartbeat.Heartbeat(draining, config_version):
                     self._attendance.hear(presence, draining, config_version)
                 case heartbeat.Fetch(epoch) if epoch not in fetched:

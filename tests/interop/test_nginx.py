@@ -1,10 +1,15 @@
+import asyncio
+import contextlib
+import socket
 import ssl
 from pathlib import Path
 
 from blindpair.net.calls import Caller
+from blindpair.net.http import Limits, Reply, Request, Route, serve
 from blindpair.protocol import ohttp
+from blindpair.protocol.roster import MAX_ROSTER_BYTES, MIRROR_PATH
 from tests.support import relays
-from tests.support.peers import nginx
+from tests.support.peers import nginx, nginx_before
 from tests.support.web import PATIENCE_S, recorder
 
 GATEWAY = bytes(range(32))
@@ -38,3 +43,28 @@ async def test_nginx_relays_over_tls(tmp_path: Path) -> None:
         url = f"https://127.0.0.1:{tls_port}{ohttp.relay_path(GATEWAY)}"
         reply = await caller.post(url, ohttp.REQUEST_TYPE, b"x", timeout_s=PATIENCE_S, max_bytes=99)
     assert reply == b"sealed response"
+
+
+async def serve_roster(_: Request) -> Reply:
+    return Reply(bytes(MAX_ROSTER_BYTES), "application/octet-stream")
+
+
+async def test_slow_readers_behind_nginx_hold_none_of_the_relays_connections(
+    tmp_path: Path,
+) -> None:
+    """To the relay they are all one address. Its limit is lowered only to make the test quick."""
+    routes, limits = [Route("GET", MIRROR_PATH, serve_roster)], Limits(per_source=4)
+    async with (
+        serve("127.0.0.1", 0, routes, None, limits) as relay_port,
+        nginx_before(tmp_path / "relay", relay_port) as (port, _),
+    ):
+        with contextlib.ExitStack() as stack:
+            for _ in range(2 * limits.per_source):
+                reader = stack.enter_context(socket.socket())
+                reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+                reader.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 536)
+                reader.connect(("127.0.0.1", port))
+                reader.setblocking(False)
+                reader.send(b"GET /roster HTTP/1.1\r\nHost: x\r\n\r\n")
+                assert b" 200 " in await asyncio.get_running_loop().sock_recv(reader, 100)
+                await asyncio.sleep(0.5)

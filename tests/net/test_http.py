@@ -13,7 +13,8 @@ import pytest
 
 from blindpair.base.errors import Refused, Unavailable
 from blindpair.net.calls import Caller, Rejected
-from blindpair.net.http import Limits, Reply, Request, Route, _source_of, serve, server_tls
+from blindpair.net.http import Limits, Reply, Request, Route, serve, server_tls
+from blindpair.net.links import source_of
 from tests.support.web import PATIENCE_S, exchange, raw_post, raw_reply, recorder, self_signed
 
 TYPE = "test/bytes"
@@ -184,7 +185,7 @@ async def test_one_address_has_a_limit_of_its_own() -> None:
 
 
 async def test_a_caller_whose_requests_pile_up_is_dropped(port: int) -> None:
-    """Each may hold 96 kB of headers, and aiohttp would keep 32 for a caller that never reads."""
+    """Each may hold 16 kB of headers, and aiohttp would keep 32 for a caller that never reads."""
     request = b"GET /large HTTP/1.1\r\nHost: x\r\n\r\n"
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     with contextlib.closing(writer):
@@ -212,9 +213,9 @@ async def test_a_server_without_descriptors_waits_for_one_and_does_not_spin(port
 
 
 def test_the_ipv6_addresses_of_one_subscriber_count_as_one() -> None:
-    assert _source_of("2001:db8:1:2::3") == _source_of("2001:db8:1:ff::9")
+    assert source_of("2001:db8:1:2::3") == source_of("2001:db8:1:ff::9")
     others = ("2001:db8:1::", "2001:db8:2::", "::ffff:192.0.2.1", "::ffff:192.0.2.2", "fe80::1%lo")
-    assert len(set(map(_source_of, others))) == len(others)
+    assert len(set(map(source_of, others))) == len(others)
 
 
 async def test_tls_is_served_and_verified(tmp_path: Path) -> None:

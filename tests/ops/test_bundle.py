@@ -88,6 +88,10 @@ def test_the_office_refuses_registries_that_one_liar_could_fork(tmp_path: Path) 
 def test_the_office_refuses_plain_http_off_loopback_unless_told(tmp_path: Path) -> None:
     apart = applied(tmp_path)
     apart.apply("elms", "issuer", host="elms.example.org")
+    for rule in ("plain_http=0", "plain_http=1"):  # Without TLS, a name could lead anywhere.
+        with pytest.raises(BadInput, match="--tls"):
+            apart.found("--rule", rule)
+    apart.apply("elms", "issuer", host="192.0.2.1")
     with pytest.raises(BadInput, match="--tls"):
         apart.found("--rule", "plain_http=0")
     apart.found("--rule", "plain_http=1")

@@ -62,13 +62,18 @@ def test_a_group_that_would_overfill_the_roster_alone_loses_machines(
         "http://0:9090",
         "http://[::1]:9090",
         "http://[::ffff:127.0.0.1]",
+        "http://gate.test",
+        "http://10.0.0.1",
+        "http://169.254.169.254",
+        "http://[fd00::1]",
+        "http://[::ffff:192.168.0.1]",
         "https://gate.test/-/quit?",
         "https://gate.test@127.0.0.1",
     ],
 )
 def test_no_spelling_of_loopback_passes_in_a_real_federation(url: str) -> None:
     federation = Federation(["registry.test:7404"] * 3, plain_http=True)
-    fine, bad = (federation.add(Role.GATEWAY, "gate", url=u) for u in ("http://10.0.0.1:1", url))
+    fine, bad = (federation.add(Role.GATEWAY, "gate", url=u) for u in ("http://9.9.9.9:1", url))
     check_enrolment(federation.config, federation.enrolment(fine))
     with pytest.raises(PeerFault, match="URL"):
         check_enrolment(federation.config, federation.enrolment(bad))

@@ -7,6 +7,8 @@ import socket
 import tracemalloc
 from pathlib import Path
 
+import pytest
+
 from blindpair.base.errors import BlindpairError
 from blindpair.net import http
 from blindpair.net.calls import Caller
@@ -14,12 +16,15 @@ from blindpair.ops.roles import allow_many_files
 from blindpair.protocol.roster import MAX_ROSTER_BYTES
 from blindpair.relay.service import Relay
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
-from tests.support.web import PATIENCE_S, self_signed
+from tests.support.web import PATIENCE_S, raw_post, self_signed
 
 
 def resident_mb() -> int:
     return int(Path("/proc/self/statm").read_text().split()[1]) * 4096 // 10**6
+
+
+def descriptors() -> int:
+    return len(list(Path("/proc/self/fd").iterdir()))
 
 
 async def connect(stack: contextlib.ExitStack, port: int) -> socket.socket:
@@ -88,7 +93,6 @@ async def test_callers_that_never_begin_their_handshake_count_and_cost_little(
             assert last.recv(1) == b""  # It was turned away.
 
 
-@known_bug("F14", r"one address can take \d+ MB")
 async def test_one_address_cannot_take_a_small_servers_memory() -> None:
     """Each of its connections sends as many headers as it may, and never ends them."""
     allow_many_files()
@@ -106,3 +110,55 @@ async def test_one_address_cannot_take_a_small_servers_memory() -> None:
             held, _ = tracemalloc.get_traced_memory()
     most_mb = held * http.Limits().per_source // callers // 10**6
     assert most_mb < 200, f"one address can take {most_mb} MB"
+
+
+async def test_the_longest_headers_that_pass_cost_little() -> None:
+    allow_many_files()
+    line = b"x" * (http._HEADER_LINE_MAX_BYTES - 10)
+    headers = b"".join(b"A%d: %s\r\n" % (number, line) for number in range(http._HEADERS_MAX))
+    callers, loop = 500, asyncio.get_running_loop()
+    async with http.serve("127.0.0.1", 0, []) as port:
+        with contextlib.ExitStack() as stack:
+            tracemalloc.start()
+            stack.callback(tracemalloc.stop)
+            for _ in range(callers):
+                caller = await connect(stack, port)
+                await loop.sock_sendall(caller, b"GET / HTTP/1.1\r\n" + headers)
+            await asyncio.sleep(1)
+            held, _ = tracemalloc.get_traced_memory()
+    assert held * http.Limits().per_source // callers // 10**6 < 200
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        pytest.param(raw_post("/", "a/b", bytes(2**18))[:-1], id="bodies that never end"),
+        pytest.param(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n", id="replies that are never read"),
+    ],
+)
+async def test_whoever_holds_most_memory_loses_it_and_others_are_served(start: bytes) -> None:
+    """The budget is lowered from 128 MB only to make the test quick."""
+    reply, loop = http.Reply(bytes(2**23), "a/b"), asyncio.get_running_loop()
+
+    async def answer(_: http.Request) -> http.Reply:
+        return reply
+
+    routes = [http.Route("POST", "/", answer, "a/b", 2**18), http.Route("GET", "/", answer)]
+    async with http.serve("127.0.0.1", 0, routes, None, http.Limits(held_bytes=2**21)) as port:
+        reader, writer = await asyncio.open_connection(
+            "127.0.0.1", port, local_addr=("127.0.0.2", 0)
+        )
+        request = raw_post("/", "a/b", bytes(2**17))
+        with contextlib.ExitStack() as stack, contextlib.closing(writer):
+            writer.write(request[:-1])  # the oldest of all
+            await writer.drain()
+            before = descriptors()
+            for _ in range(100):
+                with contextlib.suppress(ConnectionError):
+                    await loop.sock_sendall(await connect(stack, port), start)
+            await asyncio.sleep(1)
+            under_way = descriptors() - before - 100
+            writer.write(request[-1:])
+            assert b" 200 " in await reader.readuntil(b"\r\n\r\n")
+            await reader.readexactly(len(reply.body))
+    assert under_way <= 17

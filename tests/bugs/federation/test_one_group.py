@@ -202,7 +202,6 @@ def test_one_of_six_judges_cannot_stop_the_service() -> None:
     assert has_committee(federation.roster(2)), "one judge has stopped the service"
 
 
-@known_bug("F15", "DID NOT RAISE")
 def test_under_plain_http_a_service_cannot_point_others_at_a_private_network() -> None:
     """Here the registries are public, so a private address can only be the caller's own."""
     federation = Federation(["registry.example.org:7404"] * 3, plain_http=True)

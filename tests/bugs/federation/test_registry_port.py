@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import hashlib
 import os
+import socket
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -10,19 +12,22 @@ import pytest
 from aetcd import rpc
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger.store import Store
 from blindpair.net import links
-from blindpair.net.links import Link, Links
+from blindpair.net.files import Files
+from blindpair.net.links import Link, Links, split_address
 from blindpair.net.member import background
 from blindpair.ops.roles import allow_many_files
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Registry, Role
+from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import enrol
 from blindpair.protocol.roster import Machine
-from blindpair.registry import archive
-from tests.support.known_bugs import known_bug
+from blindpair.registry import archive, server
+from blindpair.registry.attendance import Attendance
+from tests.support.federation import Federation
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import Registries
 
@@ -51,7 +56,6 @@ async def is_let_in(registry: Registry) -> bool:
     return False
 
 
-@known_bug("F4", "sockets are held 30 s after")
 async def test_a_stranger_that_asks_for_files_and_hangs_up_leaves_nothing_behind(
     registries: Registries, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -88,7 +92,6 @@ async def test_a_stranger_that_asks_for_files_and_hangs_up_leaves_nothing_behind
     )
 
 
-@known_bug("F5", r"assert \d+ <= 1\b")
 async def test_an_invitation_for_one_machine_holds_one_link(registries: Registries) -> None:
     """A new key at the same address replaces the presence, but the old link is served for ever."""
     federation, held = registries.federation, list[Link]()
@@ -120,6 +123,50 @@ async def test_an_invitation_for_one_machine_holds_one_link(registries: Registri
     for link in held:
         link.close()
     assert count <= 1
+
+
+async def test_a_stranger_that_asks_without_end_delays_no_other_address(
+    registries: Registries,
+) -> None:
+    registry, stranger = registries.federation.config.registries[0], Links(Signer.generate())
+    with contextlib.ExitStack() as stack:
+        for _ in range(60):
+            link = stack.enter_context(await stranger.dial(registry.address, registry.key))
+            link.post(encode(heartbeat.Download(bytes(32))))
+        plain = socket.create_connection(split_address(registry.address), 5, ("127.0.0.2", 0))
+        with await links._secure(plain, stranger._dialling, None) as other:
+            other.post(encode(heartbeat.Download(bytes(32))))
+            assert await other.receive(15) == b""  # Behind them all, it would take 30 s.
+
+
+async def test_a_member_that_never_reads_its_files_keeps_nobody_from_theirs(
+    registries: Registries, tmp_path: Path
+) -> None:
+    registry, content = registries.federation.config.registries[0], bytes(2**24)
+    Files(tmp_path / "registry-0").add(content)
+    request = encode(heartbeat.Download(hashlib.sha256(content).digest()))
+    lazy, other = (registries.join(Role.VOLUNTEER, f"gate/{name}") for name in ("lazy", "other"))
+    await registries.until(lambda: all(m.follower.registries_linked == 3 for m in (lazy, other)))
+    with contextlib.ExitStack() as stack:
+        for _ in range(2 * server.MAX_DOWNLOADS):
+            stack.enter_context(await lazy.links.dial(registry.address, registry.key)).post(request)
+        with await other.links.dial(registry.address, registry.key) as link:
+            link.post(request)
+            assert await link.receive(20, heartbeat.MAX_FILE_BYTES) == content
+
+
+def test_two_machines_at_one_address_do_not_oust_each_other_by_turns() -> None:
+    federation = Federation()
+    attendance = Attendance(Directory(federation.config), 0.0)
+    twins = [federation.add(Role.VOLUNTEER, "gate/twins", address="192.0.2.1:1") for _ in range(2)]
+    first, second = (attendance.join(each.key, federation.enrolment(each)) for each in twins)
+    with pytest.raises(PeerFault, match="enrol again"):
+        attendance.require_current(first)
+    with pytest.raises(PeerFault, match="same address"):
+        attendance.join(twins[0].key, first.enrolment)
+    attendance.require_current(second)
+    second.linked = False
+    attendance.require_current(attendance.join(twins[0].key, first.enrolment))
 
 
 async def test_a_key_that_is_not_text_stops_no_registry(
