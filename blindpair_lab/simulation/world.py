@@ -156,6 +156,7 @@ class World:
         seams.substitute("prometheus_client.REGISTRY", register=lambda _: None)
         seams.substitute(volunteer.Node, _trim_heap=lambda _: asyncio.sleep(0))
         seams.substitute(issuer_folder, IssuerKey=lambda _: token_key())
+        seams.substitute(sites, url_of=lambda site: f"https://{site.ports['http'].address}")
         seams.substitute("os", fsync=lambda _: None)
 
     def _site(self, role: str, name: str) -> Site:
@@ -176,7 +177,7 @@ class World:
             else:
                 groups.append(self._found_group(name, site))
         model = catalogue.load(MODEL)
-        rules = Rules(model.name, model.digest, epoch_s=self.schedule.epoch_s, plain_http=True)
+        rules = Rules(model.name, model.digest, epoch_s=self.schedule.epoch_s)
         config = Config("simulation", tuple(registries), tuple(groups), rules)
         (self._folder / "config").write_bytes(encode(config))
         return config
