@@ -171,7 +171,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.**
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Open.**
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
-- [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. **Partly fixed.**
+- [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed.
 - [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.
 - [L15](bug-l15-the-floor-of-a-restore.md): a restore could make spent tokens good again. **Partly fixed.**
 - [X2](bug-x2-a-retired-key-again.md): a wiped issuer and a liar could elect a retired key. Fixed.
@@ -194,13 +194,15 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first.
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
-- [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. **Partly fixed.**
+- [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. Fixed.
 - [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. **Partly fixed.**
 - [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. **Partly fixed.**
 - [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker.
+- [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. Fixed.
+- [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker. **Partly fixed.**
 - [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
-- [D15b](bug-d15b-padded-round-hashes.md): padded round hashes are no proof. **Open.**
-- [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. **Open.**
+- [D15b](bug-d15b-padded-round-hashes.md): padded round hashes are no proof. Fixed.
+- [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. Fixed.
 
 ### Accepted requests that fail, and refusals that are not made
 

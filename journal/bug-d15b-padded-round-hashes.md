@@ -1,9 +1,12 @@
-# D15b: padded round hashes are no proof
+# D15b: padded round hashes were no proof
 
-**Showed.** A host signs false round hashes in a message so long that they are left out of the proof. On `small` an honest first message is 300 kB, so no padding is needed.
+**Showed.** A host signed false round hashes in a message so long that they were left out of the proof. On `small` an honest first message is 200 kB or more, so no padding was needed.
 
-**Cause.** A proof is bounded in size, and what remains of the two hosts' messages does not conflict.
+**Cause.** A proof is bounded in size. Of a long transcript it kept one digest, and two hosts' digests differ anyway.
 
-**Test.** `test_false_round_hashes_are_proof_however_the_liar_pads_them`, in `tests/bugs/disputes/test_limits_and_proofs.py`.
+**Fix.** A host's signature covers that digest and a fingerprint of each token's round hashes. Every proof carries those in place of the transcript, and gateways, members and judges all compare the same fingerprints.
+A proof's part may have 40 KiB, which holds the longest message.
 
-**Open.** Not reached. Suggested: sign a fingerprint of 32 bytes for each token, keep those in the proof, and allow at most 512 tokens in a message.
+**Tests.** `test_false_round_hashes_are_proof_however_the_liar_pads_them`, in `tests/bugs/disputes/test_limits_and_proofs.py`. In `tests/judge/test_rulings.py`, such a proof convicts, and the longest fits every link.
+
+**Cost.** A format, and one more hash for each token at a host.

@@ -2,12 +2,14 @@
 
 **How it showed.** With a witness that lent 3 Mbit/s, a lie late in a usual answer was unconvicted after 200 s. A lie in a committee of the last epoch was ignored. On `small`, a usual transcript has 211 MB, and a judge takes 64 MiB.
 
-**Cause.** Exclusion waited for a verdict, and a judge gives up on exhibits after 30 s. Registries forgot an epoch by their clocks, while gateways still gave it work.
+**Cause.** The transcript was one message, and a judge gave up on exhibits after 30 s. Registries forgot an epoch by their clocks, while gateways still gave it work.
 
-**Fix.** A conflict without a verdict now [suspends its committee](bug-d9-quarrels.md) after 20 s. The fix for O6 made every node age epochs by the rosters' own dates, so that lie is now judged.
+**A first fix** only [suspended the committee](bug-d9-quarrels.md) of a conflict without a verdict, and left the liar unconvicted.
 
-**Tests.** `test_a_witness_on_a_slow_line_is_heard` and `test_a_lie_in_a_committee_of_the_last_epoch_is_judged`, in `bugs/disputes/test_escapes.py`.
+**Fix.** The transcript goes a step to a frame, each of the size that the schedule gives, and the judge [replays it as it comes](bug-x3-dropped-cases.md). A hearing breaks off after 30 s of silence, or ten minutes in all.
+The members sent as much within the request's own deadline, so their lines can do it again. They stop sending once the accused is evicted.
+The fix for O6 made every node age epochs by the rosters' own dates, so a lie in the last epoch is judged.
 
-**Cost.** The liar beside a slow witness is suspended with three honest machines, and not evicted.
+**Tests.** `bugs/engine/test_long_evidence.py`, and in `bugs/disputes/test_escapes.py`, `test_a_witness_on_a_slow_line_is_heard`, which now demands the eviction, and `test_a_lie_in_a_committee_of_the_last_epoch_is_judged`.
 
-**Still open.** On `small` a judge still takes no transcript of a usual answer (E2). Sending it step by step was suggested, and not tried. `bugs/engine/test_long_evidence.py` and `bugs/disputes/test_limits_and_proofs.py` have the expected failures.
+**Cost.** A format. Such a verdict can take longer than the 20 s after which the committee is suspended, so its three honest members are out until the verdict frees them.

@@ -1,15 +1,26 @@
-# X3: true evidence is crowded out, or dropped by a judge with a full disk
+# X3: true evidence was crowded out, or dropped by a judge with a full disk
 
-**Showed.** By reading, and now on paper.
+**Showed.** By reading, and then on paper.
 
-- Five false alarms by any client fill a judge's queue for a gateway, and eight fill the gateway's. A true canary is then dropped.
-- A judge whose disk is full fails every hearing on a host.
-- A group that makes up 20 operators has 20 cases heard before an honest host's.
+- Five false alarms by any client filled a judge's queue for a gateway, and eight filled the gateway's. A true canary was then dropped.
+- A judge whose disk was full failed every hearing on a host.
+- A group that made up 20 operators had 20 cases heard before an honest host's.
 
 The outside check met the second at e15d0f4. Three judges with full disks dropped the hearings on one signed liar, so after 20 s it was suspended with three honest machines, and never evicted.
 
-**Cause.** `Gateway._prosecute` neither waits for room nor tries again. A hearing spools the preprocessing to a file in the judge's folder. `DisputeQueue` rations by operator, a name that a group chooses freely.
+**Cause.** `Gateway._prosecute` neither waited for room nor tried again. A hearing spooled the preprocessing to a file, to pass it to a seconder. `DisputeQueue` rationed by operator, a name that a group chooses freely.
 
-**Test.** All three are in `tests/bugs/disputes/test_dropped_cases.py`, each beside a control that passes.
+**Fix.**
 
-**Open.** Not reached. Suggested: keep a canary and try again until its evidence expires; spool to memory when the disk is full; ration by group first.
+- A hearing uses no disk. A judge replays the exhibits as they arrive and keeps none, and the members show them to the seconder themselves. It reads its model once, as it prepares.
+- A canary waits for each of its judges separately, and is brought again until that judge has answered, for four minutes. A judge answers an unsound case too, and computes no more of a false alarm's answer than the hosts signed.
+- A group has at most three of a judge's 16 hearings, and one job at a time at its processor. Its failed charges count against all its names.
+
+**Not chosen.** Spooling to memory when the disk is full: one view of `small` has up to 1.2 GB.
+
+**Tests.** `tests/bugs/disputes/test_dropped_cases.py`, whose second runs real judges in a process that can open no file. In `tests/judge/`, a judge that names every colleague, and a group's failed charges.
+
+**Cost.** New messages between members and judges. The members upload a convicting view twice.
+
+**Limits.** False alarms that outrun the judges for four minutes on end still cost some canaries their hearing. Each takes an attempt, and costs a judge only a run of the plain model.
+Six groups that trickle their exhibits can fill a judge's hearings for ten minutes, and three operators can fill their own group's. Neither was tried.

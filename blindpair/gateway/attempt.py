@@ -6,10 +6,11 @@ import math
 from blindpair.base.codec import Decoder
 from blindpair.base.errors import PeerFault
 from blindpair.gateway.health import Volunteer
-from blindpair.gateway.messages import FINGERPRINT_BYTES, Delivery
+from blindpair.gateway.messages import Delivery
 from blindpair.ledger import meter
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Side
+from blindpair.mpc.transcript import FINGERPRINT_BYTES
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, hidden_tokens
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Ask, Refusal, Stream, Submit

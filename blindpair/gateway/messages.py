@@ -5,12 +5,9 @@ It numbers its own polls and links.
 """
 
 from blindpair.base.codec import Bytes32, Count, Message, encode
-from blindpair.base.hashing import fingerprints
 from blindpair.mpc.transcript import Transcript
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Tokens
 from blindpair.protocol.polls import GatewayStatus, Poll
-
-FINGERPRINT_BYTES = 32
 
 
 class Delivery(Message, tag="delivery"):
@@ -30,8 +27,10 @@ def verified(volunteer: bytes, message: FromVolunteer) -> Report:
     if not isinstance(message, Tokens):
         return message
     prints = None
-    if isinstance(message.transcript, Transcript) and message.is_from(volunteer):
-        prints = fingerprints("marks", message.round_hashes(), FINGERPRINT_BYTES)
+    if isinstance(message.transcript, Transcript) and (proof := message.as_proof()).is_from(
+        volunteer
+    ):
+        prints = proof.fingerprints()
     return Delivery(message.manifest, message.index, message.sealed, prints, encode(message))
 
 

@@ -7,6 +7,7 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator
 from typing import Annotated
+from weakref import WeakValueDictionary
 
 import msgspec
 from prometheus_client import REGISTRY
@@ -25,17 +26,18 @@ from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
 from blindpair.net.folder import Folder
-from blindpair.net.links import split_address
+from blindpair.net.links import Link, split_address
 from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, MemberSettings, background, belong, make_member
 from blindpair.net.metrics import until_next
 from blindpair.protocol import evidence, ohttp
 from blindpair.protocol.config import Role
 from blindpair.protocol.evidence import Canary, Finding, decode_findings
-from blindpair.protocol.notices import Attestation, Conviction, Verdict
+from blindpair.protocol.notices import Attestation, Conviction, Verdict, check_notice
 
 MAX_WORKERS = 32
-_CANARIES_AT_ONCE = 8
+_CANARIES_PER_JUDGE = 2  # at once: a judge hears one of ours at a time, and keeps a short line
+_ASK_AGAIN_S = 1.0
 _FINDINGS_BYTES = 2**18
 
 
@@ -97,7 +99,8 @@ class Gateway:
         # A link is named by its server and that server's number for it.
         self._links: dict[bytes, tuple[Post, int]] = {}
         self._volunteers: dict[tuple[Post, int], bytes] = {}
-        self._canary_room = asyncio.Semaphore(_CANARIES_AT_ONCE)
+        self._canary_room = WeakValueDictionary[bytes, asyncio.Semaphore]()  # by judge
+        member.publish_again()
 
     async def keep_ticking(self) -> None:
         while True:
@@ -180,30 +183,43 @@ class Gateway:
 
     async def _prosecute(self, case: Prosecute) -> None:
         """Report what two judges agree on, so that no one judge can hold a verdict up."""
-        if self._canary_room.locked():
-            return
         found: defaultdict[Conviction, list[Attestation]] = defaultdict(list)
 
         async def consult(judge: bytes, canary: Canary) -> None:
             for conviction, attestation in await self._findings(judge, canary, case):
                 found[conviction].append(attestation)
                 for other in found[conviction][:-1]:
-                    await self._report(Verdict(conviction, (other, attestation)))
+                    self._tasks.create_task(self._report(Verdict(conviction, (other, attestation))))
 
-        async with self._canary_room:
-            await asyncio.gather(*(consult(*each) for each in case.canaries.items()))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(evidence.KEPT_S + evidence.EVIDENCE_S):
+                await asyncio.gather(*(consult(*each) for each in case.canaries.items()))
 
     async def _findings(self, judge: bytes, canary: Canary, case: Prosecute) -> tuple[Finding, ...]:
-        with contextlib.suppress(BlindpairError):
-            machine = await self._member.follower.identify(judge)
-            with await self._member.links.dial(machine.address, judge) as link:
-                await link.call(canary, evidence.decode_proceed, evidence.EVIDENCE_S)
-                await link.send(encode(case.depositions))
-                return decode_findings(await link.receive(evidence.EVIDENCE_S, _FINDINGS_BYTES))
-        return ()
+        """Any client can raise a false alarm, so a case that finds no room waits for it."""
+        room = self._canary_room.setdefault(judge, asyncio.Semaphore(_CANARIES_PER_JUDGE))
+        while True:
+            async with room:
+                with contextlib.suppress(BlindpairError), await self._dial(judge) as link:
+                    await link.call(canary, evidence.decode_proceed, evidence.EVIDENCE_S)
+                    await link.send(encode(case.depositions))
+                    return decode_findings(await link.receive(evidence.KEPT_S, _FINDINGS_BYTES))
+                await asyncio.sleep(_ASK_AGAIN_S)
+
+    async def _dial(self, judge: bytes) -> Link:
+        machine = await self._member.follower.identify(judge)
+        return await self._member.links.dial(machine.address, judge)
 
     async def _report(self, verdict: Verdict) -> None:
+        """Its judges get it too, so that it outlasts our disk while no registry answers."""
+
+        async def hand_to(judge: Attestation) -> None:
+            key = judge.enrolment.machine.key
+            with contextlib.suppress(BlindpairError), await self._dial(key) as link:
+                await link.send(encode(verdict))
+
         if verdict.conviction.key in self._member.follower.directory.verdicts:
             return
         with contextlib.suppress(PeerFault):  # one of the two judges did not really sign
-            await self._member.follower.insist(verdict)
+            check_notice(self._member.config, verdict)
+            await asyncio.gather(self._member.publish(verdict), *map(hand_to, verdict.judges))

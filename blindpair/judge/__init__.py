@@ -2,6 +2,7 @@
 
 standing.py   which cases it hears
 waiting.py    in what order
+exhibits.py   how a view comes in, and is replayed
 rulings.py    who lied, if anyone
-node.py       the process: it gathers the exhibits, and has a colleague second each verdict
+node.py       the process: it holds the hearings, and has a colleague second each verdict
 """

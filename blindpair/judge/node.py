@@ -2,13 +2,13 @@
 
 import asyncio
 import contextlib
-import tempfile
 from asyncio.staggered import staggered_race
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass
 from functools import partial
-from typing import IO
+from typing import TypeVar
 from weakref import WeakValueDictionary
 
 from prometheus_client import Counter
@@ -16,30 +16,32 @@ from prometheus_client import Counter
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
 from blindpair.base.hashing import digest
-from blindpair.judge.rulings import rule_on_canary, rule_on_dealers, rule_on_host
+from blindpair.judge.exhibits import Exhibits
+from blindpair.judge.rulings import rule_on_canary
 from blindpair.judge.standing import Case, Heard, admit, admit_canary
 from blindpair.judge.waiting import DisputeQueue, Witnesses, limited_to
 from blindpair.model.model import Model
-from blindpair.mpc.replay import chunks_needed
+from blindpair.mpc.job import Side
 from blindpair.net.folder import write_if_room
-from blindpair.net.judges import JudgeCall, keeping_alive
+from blindpair.net.judges import MAX_MESSAGE_BYTES, JudgeCall, keeping_alive
 from blindpair.net.links import Link
 from blindpair.net.logs import Event, Key, log
-from blindpair.net.member import MemberSettings, background, belong, make_member
+from blindpair.net.member import MemberSettings, belong, make_member
 from blindpair.protocol import evidence, notices
-from blindpair.protocol.assignment import View, panel
-from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES
+from blindpair.protocol.assignment import View
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.envelopes import Manifest
-from blindpair.protocol.evidence import Canary, Charge, HostCharge, Referral, Witness
+from blindpair.protocol.evidence import Canary, Charge, DealerCharge, Referral, TagCharge, Witness
 from blindpair.protocol.notices import Attestation, Conviction, Verdict
 from blindpair.protocol.roster import Machine
+
+T = TypeVar("T")
 
 _OPENING_S = 10.0
 _DEPOSITIONS_S = 10.0
 _REFER_AGAIN_S = 1.0
-_SEED_BYTES = 64
-_GATHERING_S = 30.0  # the whole preprocessing of a usual answer, at 10 Mbit/s
+# Of one accuser and witness. They could show case after case to us and to no colleague.
+_MOST_UNSECONDED = 4
 
 _RULINGS = Counter("judge_rulings", "Views replayed, by whether they convicted.", ["guilty"])
 
@@ -69,51 +71,13 @@ class FalseAlarm(Event):
     """A canary was answered rightly after all."""
 
 
-class Exhibits:
-    """One view of a request, as it comes in over links, and as it is passed to a seconder.
+@dataclass(eq=False, repr=False)
+class _Finding:
+    """A conviction of ours that awaits a second signature."""
 
-    The preprocessing, which is large and is noise, waits in `spool`. The rest stays in memory.
-    """
-
-    def __init__(self, model: Model, charge: Charge, spool: IO[bytes]) -> None:
-        self._model, self._charge, self._spool = model, charge, spool
-        self._chunk_count = 0
-        if isinstance(charge, HostCharge):
-            self._chunk_count = chunks_needed(model, charge.manifest.terms.job, charge.signed)
-        self._transcript: evidence.ViewedMessages | None = None
-        self._seed = b""
-        self._chunk_sizes: list[int] = []
-
-    async def gather(self, accuser: Link, witness: Link) -> None:
-        """A dealer that brings a charge, or a judge that refers one, is its own witness."""
-        for link in {accuser, witness}:
-            await link.send(encode(evidence.Proceed(self._chunk_count)))
-        if isinstance(self._charge, HostCharge):
-            data = await accuser.receive(max_bytes=evidence.MAX_VIEWED_BYTES)
-            self._transcript = evidence.decode_viewed_messages(data)
-        self._seed = evidence.decode_seed(await witness.receive(max_bytes=_SEED_BYTES)).seed
-        for _ in range(self._chunk_count):
-            chunk = await witness.receive(max_bytes=MAX_CHUNK_BYTES)
-            self._chunk_sizes.append(self._spool.write(chunk))
-
-    def rule(self) -> bytes | None:
-        """The culprit's key. This takes up to some seconds, and touches no link."""
-        if not isinstance(self._charge, HostCharge):
-            return rule_on_dealers(self._model, self._charge, self._seed)
-        assert self._transcript
-        chunks = self._preprocessing()
-        return rule_on_host(self._model, self._charge, self._transcript, self._seed, chunks)
-
-    def frames(self) -> Iterator[bytes]:
-        """As `gather` reads them."""
-        if self._transcript:
-            yield encode(self._transcript)
-        yield encode(evidence.Seed(self._seed))
-        yield from self._preprocessing()
-
-    def _preprocessing(self) -> Iterator[bytes]:
-        self._spool.seek(0)
-        return map(self._spool.read, self._chunk_sizes)
+    case: Case
+    conviction: Conviction
+    parties: frozenset[bytes]
 
 
 class Node:
@@ -121,18 +85,16 @@ class Node:
         self._settings = settings
         self.member = make_member(settings, Role.JUDGE)
         self._follower = self.member.follower
-        self._verdicts = self.member.folder.path / "verdicts"
         self._heard, self._witnesses = Heard(), Witnesses()
-        # Separate queues, or two busy judges would each wait for the other to second a verdict.
-        self._charges, self._referrals = DisputeQueue(), DisputeQueue()
-        self._canaries = DisputeQueue()
-        self._referring = WeakValueDictionary[bytes, asyncio.Lock]()  # by manifest
-        self._replayer = ThreadPoolExecutor(max_workers=1)
+        self._charges, self._canaries = DisputeQueue(), DisputeQueue()
+        self._models: dict[Config, Model] = {}
+        self._findings: list[_Finding] = []
+        # Replays take turns chunk by chunk. Work that cannot be cut up has a thread of its own.
+        self._replayer, self._rerunner = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+        self._computing = WeakValueDictionary[str, asyncio.Lock]()  # by the bringer's group
 
     async def run(self) -> None:
-        for path in sorted(self._verdicts.glob("[0-9a-f]*")):
-            with contextlib.suppress(PeerFault):  # A damaged file must not hide the others.
-                self._follower.keep_reporting(evidence.decode_judgement(path.read_bytes())[0])
+        self.member.publish_again()
         try:
             async with (
                 self.member.links.serve(self._settings.listen, self._attend),
@@ -140,10 +102,14 @@ class Node:
             ):
                 await asyncio.Event().wait()
         finally:
-            self._replayer.shutdown(wait=False, cancel_futures=True)
+            for thread in (self._replayer, self._rerunner):
+                thread.shutdown(wait=False, cancel_futures=True)
 
     async def _model_of(self, config: Config) -> Model:
-        return await self.member.files.model(config, self.member.links)
+        """It is read once, as we prepare, so that no hearing depends on the disk."""
+        if config not in self._models:
+            self._models[config] = await self.member.files.model(config, self.member.links)
+        return self._models[config]
 
     async def _model_for(self, manifest: Manifest) -> Model:
         """Any that a volunteer would have run."""
@@ -159,60 +125,61 @@ class Node:
         )
         if isinstance(opening, Canary):
             await self._check_canary(opening, bringer, link)
+        elif isinstance(opening, Verdict):
+            await self._keep(opening, link)
+        elif isinstance(opening, Referral):
+            await self._second(opening, link)
         elif isinstance(opening, Witness):
             async with keeping_alive(link):
-                await self._witnesses.wait(opening.manifest, link)
+                await self._witnesses.wait(opening, link)
         else:
-            case = await self._admit(opening, link.peer)
+            roster = await self._follower.roster_of(opening.manifest.terms.epoch)
+            case = admit(opening, roster, link.peer, self.member.signer.public)
             async with keeping_alive(link):
                 await self._try(case, link)
 
-    async def _admit(self, opening: Charge | Referral, bringer: bytes) -> Case:
-        charge = opening.charge if isinstance(opening, Referral) else opening
-        roster = await self._follower.roster_of(charge.manifest.terms.epoch)
-        return admit(opening, roster, bringer, self.member.signer.public)
+    # A hearing
 
     async def _try(self, case: Case, accuser: Link) -> None:
         """The parties stay until the verdict is out, to go to a substitute if we die first."""
         async with self._witness_for(case, accuser) as witness:
-            if verdict := await self._take_turn(case, accuser, witness):
+            conviction = await self._take_turn(case, accuser, witness)
+            if conviction and (verdict := await self._conclude(case, conviction, accuser, witness)):
                 await self._publish(verdict, case.charge)
-            for party in {accuser, witness}:
-                with contextlib.suppress(Unavailable):
-                    party.post(evidence.CLOSED)
+            _tell((accuser, witness), evidence.CLOSED)
 
     def _witness_for(self, case: Case, accuser: Link) -> AbstractAsyncContextManager[Link]:
-        if case.is_referred or not isinstance(case.charge, HostCharge):
+        charge = case.charge
+        if isinstance(charge, DealerCharge):
             return contextlib.nullcontext(accuser)
-        manifest, side = case.charge.manifest, case.charge.signed.statement.side
-        return self._witnesses.call(manifest.id(), manifest.terms.committee.dealers[side.other])
+        side = Side(charge.view)
+        witness = Witness(charge.manifest.id(), side, isinstance(charge, TagCharge))
+        return self._witnesses.call(witness, charge.manifest.terms.committee.dealers[side.other])
 
-    async def _take_turn(self, case: Case, accuser: Link, witness: Link) -> Verdict | None:
-        queue = self._referrals if case.is_referred else self._charges
-        async with queue.take_turn(case.roster[case.bringer].operator) as turn:
-            if not case.is_referred and self._is_settled(case):
+    async def _take_turn(self, case: Case, accuser: Link, witness: Link) -> Conviction | None:
+        """A tag takes no turn, so no client can use up the turns of an honest host."""
+        if isinstance(case.charge, TagCharge):
+            return None if self._is_settled(case) else await self._hear(case, accuser, witness)
+        async with self._charges.take_turn(case.roster[case.bringer].operator) as turn:
+            if self._is_settled(case):
                 turn.was_upheld = True
                 return None
-            hearing = self._heard.hearing(case, min(self._follower.directory.rosters))
-            with hearing, tempfile.TemporaryFile(dir=self.member.folder.path) as spool:
-                exhibits = Exhibits(await self._model_for(case.charge.manifest), case.charge, spool)
-                conviction = await self._hear(case, exhibits, accuser, witness)
-                if conviction is None:
-                    return None
-                turn.was_upheld = True
-                return await self._conclude(case, conviction, exhibits, accuser)
+            with self._heard.hearing(case, min(self._follower.directory.rosters)):
+                conviction = await self._hear(case, accuser, witness)
+            turn.was_upheld = conviction is not None
+            return conviction
 
     def _is_settled(self, case: Case) -> bool:
         """A cheater that spoils a whole batch is tried once."""
         hosts, view = case.charge.manifest.terms.committee.hosts, case.charge.view
         return view is not View.DEALERS and hosts[view] in self._follower.directory.verdicts
 
-    async def _hear(
-        self, case: Case, exhibits: Exhibits, accuser: Link, witness: Link
-    ) -> Conviction | None:
-        async with limited_to(_GATHERING_S):
+    async def _hear(self, case: Case, accuser: Link, witness: Link) -> Conviction | None:
+        model = await self._model_for(case.charge.manifest)
+        exhibits = Exhibits(model, case.charge, partial(self._compute, case))
+        async with limited_to(evidence.HEARING_S):
             await exhibits.gather(accuser, witness)
-        culprit = await asyncio.get_running_loop().run_in_executor(self._replayer, exhibits.rule)
+        culprit = exhibits.rule()
         _RULINGS.labels(culprit is not None).inc()
         if culprit is None:
             log(Cleared(case.bringer))
@@ -220,66 +187,103 @@ class Node:
         log(Convicted(culprit, case.charge.view))
         # A machine that was away for a moment misses a whole epoch, so one roster is too few.
         known = notices.siblings(case.roster[culprit], self._follower.directory.rosters.values())
-        # A seconder spares only what both judges know, or the first could spare keys yet to come.
-        spared = set(known).intersection(case.spared) if case.is_referred else known
         grounds = evidence.charge_digest(case.charge)
-        return notices.convict(case.roster, culprit, grounds, spared, case.charge.manifest.id())
+        return notices.convict(case.roster, culprit, grounds, known, case.charge.manifest.id())
 
-    async def _conclude(
-        self, case: Case, conviction: Conviction, exhibits: Exhibits, bringer: Link
-    ) -> Verdict | None:
-        if case.is_referred:
-            ours = self.member.attest(conviction)
-            await bringer.send(encode((conviction, ours)))
-            first = evidence.decode_attestation(await bringer.receive(evidence.ABSENT_S))
-            verdict = Verdict(conviction, (first, ours))
-            notices.check_notice(self.member.config, verdict)
-            return verdict
-        return await self._keep_referring(case, conviction, exhibits)
+    async def _compute(self, case: Case, work: Callable[[], T]) -> T:
+        """Groups take turns, however many hearings each has."""
+        thread = self._rerunner if isinstance(case.charge, DealerCharge) else self._replayer
+        async with self._computing.setdefault(case.roster[case.bringer].group, asyncio.Lock()):
+            return await asyncio.get_running_loop().run_in_executor(thread, work)
 
-    async def _keep_referring(
-        self, case: Case, conviction: Conviction, exhibits: Exhibits
-    ) -> Verdict | None:
-        """None once the machine is convicted anyway, as when both dealers bring one charge."""
-        referral = Referral(case.charge, conviction.spared)
+    # The second signature
 
-        def countersign(seconded: Conviction, theirs: Attestation) -> Verdict:
-            """The seconder may know fewer of the machines that are not on the case's own roster."""
-            known = set(conviction.spared).intersection(seconded.spared)
-            agreed = notices.convict(
-                case.roster, conviction.key, conviction.evidence_digest, known, conviction.manifest
-            )
-            verdict = Verdict(agreed, (self.member.attest(agreed), theirs))
-            notices.check_notice(self.member.config, verdict)
-            return verdict
+    async def _conclude(self, case: Case, conviction: Conviction, *parties: Link) -> Verdict | None:
+        """None once the machine is convicted anyway, as when a colleague has come to us first."""
+        finding = _Finding(case, conviction, frozenset(party.peer for party in parties))
+        if sum(each.parties == finding.parties for each in self._findings) >= _MOST_UNSECONDED:
+            raise Unavailable("these parties have enough cases open")
+        self._findings.append(finding)
+        referring = asyncio.create_task(self._keep_referring(finding, parties))
+        settling = asyncio.create_task(
+            self._follower.until(lambda: conviction.key in self._follower.directory.verdicts)
+        )
+        try:
+            async with limited_to(evidence.HEARING_S):
+                await asyncio.wait([referring, settling], return_when=asyncio.FIRST_COMPLETED)
+            return referring.result() if referring.done() else None
+        finally:
+            self._findings.remove(finding)
+            referring.cancel()
+            settling.cancel()
 
-        async def ask(seconder: bytes) -> Verdict:
-            return await _refer(JudgeCall(self.member, seconder), referral, exhibits, countersign)
-
-        # One at a time, or the second would be turned away, and show the view to a spare too.
-        turn = self._referring.setdefault(case.charge.manifest.id(), asyncio.Lock())
-        async with limited_to(evidence.EVIDENCE_S), turn:
-            while conviction.key not in self._follower.directory.verdicts:
-                # A colleague that fails, lies or stalls is passed over, so it can shield nobody.
-                asks = [partial(ask, key) for key in self._seconders(case)]
-                verdict, _, errors = await staggered_race(asks, evidence.PATIENCE_S)
-                if isinstance(verdict, Verdict):
-                    return verdict
-                for bug in (each for each in errors if not isinstance(each, BlindpairError | None)):
-                    raise bug
+    async def _keep_referring(self, finding: _Finding, parties: tuple[Link, ...]) -> Verdict:
+        async def ask(colleague: bytes) -> Verdict:
+            while not (verdict := await self._refer(finding, colleague)):
+                _tell(parties, encode(evidence.ShowTo(colleague)))
                 await asyncio.sleep(_REFER_AGAIN_S)
-        return None
+            return verdict
+
+        while True:
+            # A colleague that fails, lies or stalls is passed over, so it can shield nobody.
+            asks = [partial(ask, key) for key in self._seconders(finding.case)]
+            verdict, _, errors = await staggered_race(asks, evidence.PATIENCE_S)
+            if isinstance(verdict, Verdict):
+                return verdict
+            for bug in (each for each in errors if not isinstance(each, BlindpairError | None)):
+                raise bug
+            await asyncio.sleep(_REFER_AGAIN_S)
 
     def _seconders(self, case: Case) -> list[bytes]:
-        directory, charge = self._follower.directory, case.charge
-        colleagues = panel(case.roster, charge.manifest.terms.committee, charge.view)
-        colleagues.remove(self.member.signer.public)
-        return sorted(colleagues, key=lambda key: not directory.is_serving(key))
+        colleagues = [key for key in case.panel if key != self.member.signer.public]
+        return sorted(colleagues, key=lambda key: not self._follower.directory.is_serving(key))
 
-    async def _publish(self, verdict: Verdict, charge: Charge) -> None:
-        """The view is not kept. The charge is, for the judge's own group to inspect."""
-        write_if_room(self._verdicts / verdict.conviction.key.hex(), encode((verdict, charge)))
-        await self._follower.insist(verdict)
+    async def _refer(self, finding: _Finding, colleague: bytes) -> Verdict | None:
+        """The colleague gets our signature in return for its own, so that either can publish."""
+        async with JudgeCall(self.member, colleague).dial() as link:
+            await link.send(encode(Referral(finding.case.charge, finding.conviction.spared)))
+            word = await link.receive(evidence.ABSENT_S, MAX_MESSAGE_BYTES)
+            if word == evidence.CLOSED:
+                return None
+            seconded, theirs = evidence.decode_seconding(word)
+            agreed = _narrowed(finding, seconded.spared)
+            ours = self.member.attest(agreed)
+            verdict = self._verdict(agreed, ours, theirs)
+            _tell([link], encode(ours))
+            return verdict
+
+    async def _second(self, referral: Referral, link: Link) -> None:
+        """We sign only what we have found for ourselves."""
+        finding = next((f for f in self._findings if f.case.charge == referral.charge), None)
+        if finding is None:
+            link.post(evidence.CLOSED)
+            return
+        admit(referral, finding.case.roster, link.peer, self.member.signer.public)
+        agreed = _narrowed(finding, referral.spared)
+        ours = self.member.attest(agreed)
+        await link.send(encode((agreed, ours)))
+        theirs = evidence.decode_attestation(await link.receive(evidence.ABSENT_S))
+        await self._publish(self._verdict(agreed, ours, theirs), referral.charge)
+
+    def _verdict(self, conviction: Conviction, ours: Attestation, theirs: Attestation) -> Verdict:
+        """In the order of their keys, so that both judges publish the very same."""
+        first, second = sorted((ours, theirs), key=lambda each: each.enrolment.machine.key)
+        notices.check_notice(self.member.config, verdict := Verdict(conviction, (first, second)))
+        return verdict
+
+    async def _publish(self, verdict: Verdict, charge: Charge | None) -> None:
+        await self.member.publish(verdict, charge)
+
+    # Canaries
+
+    async def _keep(self, verdict: Verdict, link: Link) -> None:
+        """A canary's verdict comes back to those who signed it, so that it outlasts its gateway."""
+        notices.check_notice(self.member.config, verdict)
+        if self.member.signer.public not in (each.enrolment.machine.key for each in verdict.judges):
+            raise PeerFault("the verdict is not ours")
+        link.close()
+        if verdict.conviction.key not in self._follower.directory.verdicts:
+            await self._publish(verdict, None)
 
     async def _check_canary(self, canary: Canary, gateway: Machine, link: Link) -> None:
         """Each of its judges does so alone, and the gateway puts their signatures together."""
@@ -291,7 +295,7 @@ class Node:
             rule = partial(
                 self._rule_on_canary, await self._model_for(canary.manifest), canary, depositions
             )
-            culprits = await asyncio.get_running_loop().run_in_executor(self._replayer, rule)
+            culprits = await asyncio.get_running_loop().run_in_executor(self._rerunner, rule)
             turn.was_upheld = bool(culprits)
         grounds = digest("canary's evidence", canary.manifest.id(), depositions)
         manifest = canary.manifest.id()
@@ -300,9 +304,12 @@ class Node:
 
     def _rule_on_canary(self, model: Model, canary: Canary, encoded: bytes) -> list[bytes]:
         """The case is kept as it came, with the question still sealed to this judge."""
-        secrets = evidence.open_canary(canary, self.member.sealing_secret)
-        depositions = evidence.decode_depositions(encoded)
-        culprits = rule_on_canary(model, canary.manifest, secrets, depositions)
+        culprits = []
+        # An unsound case gets its answer too, or the gateway would bring it again and again.
+        with contextlib.suppress(PeerFault):
+            secrets = evidence.open_canary(canary, self.member.sealing_secret)
+            depositions = evidence.decode_depositions(encoded)
+            culprits = rule_on_canary(model, canary.manifest, secrets, depositions)
         for culprit in culprits:
             log(Colluded(culprit))
             path = self.member.folder.path / "canaries" / culprit.hex()
@@ -312,25 +319,19 @@ class Node:
         return culprits
 
 
-async def _refer(
-    call: JudgeCall,
-    referral: Referral,
-    exhibits: Exhibits,
-    countersign: Callable[[Conviction, Attestation], Verdict],
-) -> Verdict:
-    """The seconder gets our signature in return for its own, so that either can publish."""
+def _narrowed(finding: _Finding, spared: tuple[bytes, ...]) -> Conviction:
+    """It spares only what both judges know, or one of them could spare keys yet to come."""
+    ours = finding.conviction
+    known = set(ours.spared).intersection(spared)
+    return notices.convict(
+        finding.case.roster, ours.key, ours.evidence_digest, known, ours.manifest
+    )
 
-    async def show() -> None:
-        for frame in exhibits.frames():
-            await link.send(frame)
 
-    async with call.dial() as link:
-        await link.send(encode(referral))
-        evidence.decode_proceed(await call.next_message(link))
-        async with background(show()):
-            verdict = countersign(*evidence.decode_seconding(await call.next_message(link)))
-        link.post(encode(verdict.judges[0]))
-        return verdict
+def _tell(parties: Iterable[Link], word: bytes) -> None:
+    for party in set(parties):
+        with contextlib.suppress(Unavailable):
+            party.post(word)
 
 
 async def run(settings: Settings) -> None:

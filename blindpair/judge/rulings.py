@@ -14,37 +14,50 @@ from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import SignedDigest, dealt_wrongly, due_digests
 from blindpair.mpc.job import Side
-from blindpair.mpc.replay import Due, Evidence, SignedOutput, deviated, rerun
-from blindpair.mpc.transcript import Transcript, first_astray
-from blindpair.protocol import envelopes, evidence
-from blindpair.protocol.dispatch import Tokens
+from blindpair.mpc.replay import Due, Replay, SignedOutput, rerun
+from blindpair.mpc.transcript import first_astray
+from blindpair.protocol import envelopes
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, reply_key, seal_tokens
-from blindpair.protocol.evidence import DealerCharge, Deposition, HostCharge, Secrets
+from blindpair.protocol.evidence import (
+    DealerCharge,
+    Deposition,
+    HostCharge,
+    Secrets,
+    TagCharge,
+    ViewedInput,
+)
 
 
-def rule_on_host(
-    model: Model,
-    charge: HostCharge,
-    transcript: evidence.ViewedMessages,
-    seed: bytes,
-    preprocessing: Iterable[bytes],
-) -> bytes | None:
-    """The accused's key if it is guilty. Raises `PeerFault` if this is not the view it had."""
-    manifest, side = charge.manifest, charge.signed.statement.side
-    if not manifest.commits_to_seed(side, seed):
+def view_of(charge: HostCharge | TagCharge, viewed: ViewedInput, seed: bytes) -> Assignment:
+    """What the accused began with. Raises `PeerFault` if that is not what the exhibits hold."""
+    manifest, terms = charge.manifest, charge.manifest.terms
+    if not manifest.commits_to_seed(Side(charge.view), seed):
         raise PeerFault("the seed is not the manifest's")
-    if not manifest.commits_to_input(transcript.input_key, transcript.masked_input):
+    if not manifest.commits_to_input(viewed.input_key, viewed.masked_input):
         raise PeerFault("the input is not the manifest's")
-    terms, accused = manifest.terms, manifest.terms.committee.hosts[side]
-    masked_input, input_key = transcript.masked_input, transcript.input_key
     dealers = terms.committee.dealers
-    view = Assignment(manifest.id(), terms.job, seed, masked_input, input_key, dealers)
-    try:
-        released = _released(charge.tokens, reply_key(view.manifest, seed, input_key))
-    except envelopes.TokensDiffer:
-        return accused  # it signed a tag that its own key does not give
-    shown = Evidence(charge.signed, transcript.received)
-    return accused if deviated(model, view, preprocessing, shown, accused, released) else None
+    return Assignment(
+        manifest.id(), terms.job, seed, viewed.masked_input, viewed.input_key, dealers
+    )
+
+
+def has_wrong_tag(charge: HostCharge | TagCharge, view: Assignment) -> bool:
+    """Whether the accused signed a tag that its own key does not give."""
+    key = reply_key(view.manifest, view.seed, view.blinder)
+    sealed = charge.tokens.by_index() if charge.tokens else {}
+    return not all(envelopes.is_authentic(key, *each) for each in sealed.items())
+
+
+def begin_replay(model: Model, charge: HostCharge, view: Assignment) -> Replay:
+    """For a charge with no wrong tag."""
+    released = {}
+    if tokens := charge.tokens:
+        key = reply_key(view.manifest, view.seed, view.blinder)
+        masked = envelopes.open_tokens((key, key), tokens.index, tokens.sealed, tokens.sealed)
+        for (index, (_, fingerprint)), token in zip(tokens.claims().items(), masked, strict=True):
+            released[index] = SignedOutput(token, fingerprint)
+    accused = charge.manifest.terms.committee.hosts[charge.view]
+    return Replay(model, view, charge.signed, accused, released)
 
 
 def rule_on_dealers(model: Model, charge: DealerCharge, master: bytes) -> bytes | None:
@@ -56,16 +69,6 @@ def rule_on_dealers(model: Model, charge: DealerCharge, master: bytes) -> bytes 
         if dealt_wrongly(model, terms.job, master, signed_digest, dealer):
             return dealer
     return None
-
-
-def _released(tokens: Tokens | None, key: envelopes.ReplyKey) -> dict[int, SignedOutput]:
-    if tokens is None:
-        return {}
-    masked = envelopes.open_tokens((key, key), tokens.index, tokens.sealed, tokens.sealed)
-    round_hashes = (
-        tokens.round_hashes() if isinstance(tokens.transcript, Transcript) else [None] * len(masked)
-    )
-    return dict(enumerate(map(SignedOutput, masked, round_hashes), tokens.index))
 
 
 def rule_on_canary(
@@ -81,7 +84,8 @@ def rule_on_canary(
     testimonies = [_Testimony(manifest, secrets, side, depositions[side]) for side in Side]
     # The plain model is far cheaper than a rerun, so that a false alarm costs little.
     prompt, draws = seeds.unmask_input(secrets.masked_input, secrets.master, terms.job)
-    answer = reference.continuation(model, prompt, draws)
+    deposed = max(testimony.count for testimony in testimonies)
+    answer = reference.continuation(model, prompt, draws[:deposed])
     masked = seeds.mask_output(model.alphabet, answer, secrets.master, terms.job)
     if all(testimony.agrees_with(masked) for testimony in testimonies):
         return []
@@ -116,6 +120,10 @@ class _Testimony:
             self._sealed += tokens.sealed
             self._round_hashes += tokens.round_hashes()
             self._signed_digests += tokens.whole_transcript().signed_digests
+
+    @property
+    def count(self) -> int:
+        return -(-len(self._sealed) // SEALED_TOKEN_BYTES)
 
     def agrees_with(self, masked_answer: bytes) -> bool:
         return seal_tokens(self._key, 0, masked_answer).startswith(self._sealed)

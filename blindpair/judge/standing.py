@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.mpc.job import check_job
-from blindpair.protocol.assignment import HEARERS, check_committee, panel
+from blindpair.protocol.assignment import check_committee, panel
 from blindpair.protocol.config import Role
 from blindpair.protocol.envelopes import Manifest
 from blindpair.protocol.evidence import Canary, Charge, Referral, check_consent
@@ -18,8 +18,10 @@ class Case:
     charge: Charge
     roster: Roster
     bringer: bytes
-    is_referred: bool
-    spared: tuple[bytes, ...] = ()  # by the judge who referred it
+
+    @property
+    def panel(self) -> list[bytes]:
+        return panel(self.roster, self.charge.manifest.terms.committee, self.charge.view)
 
 
 def admit(opening: Charge | Referral, roster: Roster, bringer: bytes, judge: bytes) -> Case:
@@ -27,16 +29,12 @@ def admit(opening: Charge | Referral, roster: Roster, bringer: bytes, judge: byt
     charge = opening.charge if isinstance(opening, Referral) else opening
     _check_manifest(charge.manifest, roster)
     judges = panel(roster, charge.manifest.terms.committee, charge.view)
-    if isinstance(opening, Referral):
-        may_hear = bringer in judges[:HEARERS] and judge in judges and judge != bringer
-    else:
-        may_hear = bringer in charge.accusers() and judge in judges[:HEARERS]
+    bringers = judges if isinstance(opening, Referral) else charge.accusers()
+    may_hear = bringer in bringers and judge in judges and judge != bringer
     if not may_hear:
         raise PeerFault("the manifest does not let this machine bring this charge here")
     charge.check()
-    if isinstance(opening, Referral):
-        return Case(charge, roster, bringer, True, opening.spared)
-    return Case(charge, roster, bringer, False)
+    return Case(charge, roster, bringer)
 
 
 def admit_canary(canary: Canary, roster: Roster, bringer: Machine, judge: bytes) -> None:
@@ -69,8 +67,6 @@ class Heard:
         self._epochs[name] = case.roster.epoch
         try:
             yield
-        except (
-            Unavailable
-        ):  # It broke off before any verdict or acquittal, so it may be held again.
+        except Unavailable:  # It broke off before any ruling, so it may be held again.
             self._epochs.pop(name, None)
             raise

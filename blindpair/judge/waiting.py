@@ -2,21 +2,22 @@
 
 import asyncio
 import contextlib
-from collections import deque
+from collections import Counter, deque
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
 from blindpair.base.errors import Unavailable
 from blindpair.net.links import Link
-from blindpair.protocol.evidence import EVIDENCE_S
+from blindpair.protocol.config import group_of
+from blindpair.protocol.evidence import EVIDENCE_S, Witness
 
-HEARINGS_AT_ONCE = 3
+HEARINGS_AT_ONCE = 16  # most of their time goes in waiting for exhibits
+HEARINGS_PER_GROUP = 3
 WAITING_PER_OPERATOR = 4
 MEETING_S = 5.0
 """An accuser and its witness set out within moments of each other."""
 
 _FAILURES_KEPT = 1024
-_WITNESSES_PER_DEALER = 16
 
 
 @dataclass(eq=False)
@@ -25,9 +26,14 @@ class Turn:
     has_come: asyncio.Event = field(default_factory=asyncio.Event)
     was_upheld: bool = False
 
+    @property
+    def group(self) -> str:
+        """It can make up any number of operators."""
+        return group_of(self.operator)
+
 
 class DisputeQueue:
-    """Judging costs far more than accusing, so it is rationed by operator.
+    """Judging costs far more than accusing, so it is rationed by group, and within it by operator.
 
     Nobody is ever barred, since a lying client or partner can make an honest host's charge fail.
     But those whose charges have lately come to nothing wait behind those whose charges have not.
@@ -67,9 +73,15 @@ class DisputeQueue:
 
     def _call_next(self) -> None:
         """One is enough, since one case has come or one hearing has ended."""
-        free = [turn for turn in self._waiting if turn.operator not in self._hearing]
+        busy = Counter(map(group_of, self._hearing))
+        free = [
+            turn
+            for turn in self._waiting
+            if turn.operator not in self._hearing and busy[turn.group] < HEARINGS_PER_GROUP
+        ]
         if free and len(self._hearing) < HEARINGS_AT_ONCE:
-            turn = min(free, key=lambda each: self._failures.count(each.operator))
+            of_group, of_operator = Counter(map(group_of, self._failures)), Counter(self._failures)
+            turn = min(free, key=lambda each: (of_group[each.group], of_operator[each.operator]))
             self._waiting.remove(turn)
             self._hearing[turn.operator] = turn
             turn.has_come.set()
@@ -84,14 +96,16 @@ class _Seat:
 
 class Witnesses:
     def __init__(self) -> None:
-        self._seats: dict[tuple[bytes, bytes], _Seat] = {}
+        self._seats: dict[tuple[Witness, bytes], _Seat] = {}
         self._arrival = asyncio.Condition()
 
-    async def wait(self, manifest: bytes, link: Link) -> None:
-        """Keep the witness's link open until a hearing is done with it."""
-        name = (manifest, link.peer)
-        of_this_dealer = sum(dealer == link.peer for _, dealer in self._seats)
-        if name in self._seats or of_this_dealer >= _WITNESSES_PER_DEALER:
+    async def wait(self, witness: Witness, link: Link) -> None:
+        """Keep the witness's link open until a hearing is done with it.
+
+        A dealer may have any number waiting, or clients' false alarms could take all its places.
+        """
+        name = (witness, link.peer)
+        if name in self._seats:
             raise Unavailable("this dealer is waiting already")
         seat = self._seats[name] = _Seat(link)
         try:
@@ -104,10 +118,10 @@ class Witnesses:
             del self._seats[name]
 
     @contextlib.asynccontextmanager
-    async def call(self, manifest: bytes, dealer: bytes) -> AsyncIterator[Link]:
+    async def call(self, witness: Witness, dealer: bytes) -> AsyncIterator[Link]:
         async with limited_to(MEETING_S), self._arrival:
-            await self._arrival.wait_for(lambda: (manifest, dealer) in self._seats)
-            seat = self._seats[manifest, dealer]
+            await self._arrival.wait_for(lambda: (witness, dealer) in self._seats)
+            seat = self._seats[witness, dealer]
         seat.is_called.set()
         try:
             yield seat.link

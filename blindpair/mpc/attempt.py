@@ -72,7 +72,7 @@ class Outcome:
     path: bytes  # the digest of the keys on the borrows' paths
     macs: mac_check.MacCheck
     token: tuple[int, int] | None  # its index in the answer, and its masked place in the alphabet
-    exchanged: Sequence[_Exchanged]  # with a token: the steps since the one before
+    exchanged: Sequence[_Exchanged | bytes]  # with a token: the steps since the one before
 
     def open_sums(self, their_coin: bytes) -> None:
         self._their_coin = their_coin
@@ -117,8 +117,12 @@ class Outcome:
         if not self.token:
             return b""
         view = self.attempt.assignment
-        round_hashes = b"".join([step.round_hashes(view.manifest) for step in self.exchanged])
+        round_hashes = _hashed(self.exchanged, view.manifest)
         return transcript.blind(round_hashes, view.blinder, view.manifest, self.token[0])
+
+
+def _hashed(steps: Sequence[_Exchanged | bytes], manifest: bytes) -> bytes:
+    return b"".join([s if isinstance(s, bytes) else s.round_hashes(manifest) for s in steps])
 
 
 def _failing_digest(view: Assignment, step: int) -> bytes:
@@ -148,7 +152,7 @@ class Attempt:
         self._pads = seeds.pads(assignment.seed)
         self._check_pads = seeds.check_pads(assignment.seed)
         self._memory = np.zeros(engine.host_script(side, Form()).words[Region.MEMORY], np.uint64)
-        self._exchanged: list[_Exchanged] = []  # since the last token
+        self._exchanged: list[_Exchanged | bytes] = []  # since the last token; or their hashes
         # A dealer knows every mask, so it could test guesses at the prompt against a bare hash.
         self._chains = (check.EMPTY, assignment.blinder, assignment.blinder)
 
@@ -214,6 +218,11 @@ class Attempt:
             rows = cut_rows(nodes[block * BLOCK_OUTPUTS :], len(lot) * step.rows, words[region])
             for dealt, own in zip(lot, np.split(rows, len(lot)), strict=True):
                 dealt.given[region] = own
+
+    def forget_words(self) -> None:
+        """A replay accuses nobody, so it needs only their hashes."""
+        self.sent[:] = [b""] * len(self.sent)
+        self._exchanged = [_hashed(self._exchanged, self.manifest)]
 
     def end_step(self, dealt: Dealt, openings: Sequence[slice], results: Rows) -> Outcome:
         number, engine = len(self.sent), self.engine

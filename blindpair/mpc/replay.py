@@ -8,7 +8,6 @@ Two who collude pass the check. Against them it takes a `rerun`, from all of an 
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache
-from itertools import accumulate
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -24,8 +23,11 @@ from blindpair.mpc.dealer import deal
 from blindpair.mpc.job import MAX_STEPS, Job, Side, masked_input_bytes
 from blindpair.mpc.kernel.script import Region
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES
-from blindpair.mpc.schedule import Engine, engine_for
+from blindpair.mpc.schedule import Engine, Step, engine_for
 from blindpair.mpc.seeds import host_seed
+from blindpair.mpc.transcript import fingerprints_of
+
+CHECK_BYTES = COIN_BYTES + SUMS_BYTES
 
 
 class Evidence(Message):
@@ -67,82 +69,88 @@ class SignedOutput(NamedTuple):
     """What a host signed for one token."""
 
     masked: int
-    round_hashes: bytes | None = None  # unless only their digest was brought
+    fingerprint: bytes  # of its round hashes
 
     def differs_from(self, due: Outcome) -> bool:
         assert due.token
-        return self.masked != due.token[1] or self.round_hashes not in (None, due.round_hashes)
+        return self != (due.token[1], fingerprints_of([due.round_hashes]))
 
 
 class BadEvidence(PeerFault):
     """The accuser's transcript, or the dealer's chunks, are not the view that was signed."""
 
 
-def deviated(
-    model: Model,
-    view: Assignment,
-    preprocessing: Iterable[bytes],
-    evidence: Evidence,
-    host_key: bytes,
-    released: Mapping[int, SignedOutput] | None = None,
-) -> bool:
-    """Whether the host signed for something that does not follow from its view.
+class Replay:
+    """One host's view, run again a chunk at a time, so that a view of any size needs little room.
 
     The caller must have checked `model`, `view` and `host_key` against the manifest, for the side
-    that the evidence names. `preprocessing` and `evidence` may come from anyone. `released` holds
-    tokens, by index, that the caller knows the host to have signed for as well.
+    that `signed` names. All else may come from anyone. `released` holds tokens, by index, that the
+    caller knows the host to have signed for as well.
     """
-    claimed = evidence.signed.statement
-    if claimed.manifest != view.manifest or not evidence.signed.is_from(host_key):
-        raise BadEvidence("the accused did not sign this for this request")
-    if len(evidence.received) != claimed.step + 2:
-        raise BadEvidence("the transcript does not end at the signed step")
-    *steps, check_received = evidence.received
-    if len(check_received) != COIN_BYTES + SUMS_BYTES:
-        raise BadEvidence("the transcript does not end with a check")
 
-    engine, chunks = engine_for(model), iter(preprocessing)
-    attempt = Attempt(engine, claimed.side, view)
-    is_token_wrong = False
-    for received in steps:
-        _refill(attempt, chunks)
-        outcome = _run_step(engine, attempt, received)
-        if outcome.token and (signed := (released or {}).get(outcome.token[0])):
-            is_token_wrong |= signed.differs_from(outcome)
+    def __init__(
+        self,
+        model: Model,
+        view: Assignment,
+        signed: SignedStatement,
+        host_key: bytes,
+        released: Mapping[int, SignedOutput] | None = None,
+    ) -> None:
+        self._claimed, self._released = signed.statement, released or {}
+        if self._claimed.manifest != view.manifest or not signed.is_from(host_key):
+            raise BadEvidence("the accused did not sign this for this request")
+        self._attempt = Attempt(engine_for(model), self._claimed.side, view)
+        self._last: Outcome | None = None
+        self._is_token_wrong = False
 
-    outcome.open_sums(check_received[:COIN_BYTES])
-    outcome.commit(check_received[COIN_BYTES:])
-    if (outcome.statement.preprocessing, outcome.statement.received) != (
-        claimed.preprocessing,
-        claimed.received,
-    ):
-        raise BadEvidence("this is not the view that the accused signed")
-    return outcome.statement != claimed or is_token_wrong
+    def run(self, chunk: bytes, steps: Iterable[bytes]) -> None:
+        """The next chunk of preprocessing, and what the host received in each of its steps."""
+        attempt = self._attempt
+        try:
+            attempt.add_dealt(chunk)
+        except DealerFault:
+            raise BadEvidence("the preprocessing does not fit the job") from None
+        for received in steps:
+            self._last = outcome = _run_step(attempt.engine, attempt, received)
+            if outcome.token and (signed := self._released.get(outcome.token[0])):
+                self._is_token_wrong |= signed.differs_from(outcome)
+        attempt.forget_words()
+
+    def deviated(self, check_received: bytes) -> bool:
+        """Whether the host signed for something that does not follow from its view."""
+        claimed, outcome = self._claimed, self._last
+        if outcome is None or outcome.number != claimed.step:
+            raise BadEvidence("the transcript does not end at the signed step")
+        if len(check_received) != CHECK_BYTES:
+            raise BadEvidence("the transcript does not end with a check")
+        outcome.open_sums(check_received[:COIN_BYTES])
+        outcome.commit(check_received[COIN_BYTES:])
+        due = outcome.statement
+        if (due.preprocessing, due.received) != (claimed.preprocessing, claimed.received):
+            raise BadEvidence("this is not the view that the accused signed")
+        return due != claimed or self._is_token_wrong
 
 
-def chunks_needed(model: Model, job: Job, signed: SignedStatement) -> int:
-    """How many chunks of preprocessing the replay of that statement reads."""
-    for count, steps in enumerate(accumulate(map(len, engine_for(model).chunks(job))), 1):
-        if signed.statement.step < steps:
-            return count
+def step_sizes(model: Model, job: Job, signed: SignedStatement) -> list[list[int]]:
+    """For each chunk that the replay of that statement reads, the bytes received in each step."""
+    engine, side = engine_for(model), signed.statement.side
+    sizes, left = [], signed.statement.step + 1
+    for chunk in engine.chunks(job):
+        sizes.append([_received_bytes(engine, side, step) for step in chunk[:left]])
+        left -= len(chunk)
+        if left <= 0:
+            return sizes
     raise BadEvidence("the job has no such step")
 
 
-def _refill(attempt: Attempt, chunks: Iterator[bytes]) -> None:
-    if attempt.waiting:
-        return
-    if attempt.chunks_fed == len(attempt.chunks) or (chunk := next(chunks, None)) is None:
-        raise BadEvidence("the transcript is longer than the preprocessing")
-    try:
-        attempt.add_dealt(chunk)
-    except DealerFault:
-        raise BadEvidence("the preprocessing does not fit the job") from None
+def _received_bytes(engine: Engine, side: Side, step: Step) -> int:
+    return 8 * step.rows * engine.host_script(side, step.form).words[Region.RECEIVED]
 
 
 def _run_step(engine: Engine, attempt: Attempt, received: bytes) -> Outcome:
     step = attempt.waiting[0].step
     script = engine.host_script(attempt.side, step.form)
-    if len(received) != 8 * step.rows * script.words[Region.RECEIVED]:
+    if len(received) != _received_bytes(engine, attempt.side, step):
         raise BadEvidence("a step's transcript has the wrong length")
     theirs = np.frombuffer(received, np.uint64).reshape(step.rows, -1)
     cohort = Cohort([attempt])

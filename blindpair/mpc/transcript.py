@@ -16,6 +16,8 @@ from blindpair.mpc.job import Side
 ROUND_HASH_BYTES = 12
 """To frame its partner, a host must find a second preimage while the request's nonces are good."""
 
+FINGERPRINT_BYTES = 32
+
 
 class Transcript(Message):
     """`round_hashes` has an entry for each token. `signed_digests` are for the chunks fed since the
@@ -30,6 +32,11 @@ def joined(transcripts: Sequence[Transcript]) -> Transcript:
     round_hashes = chain.from_iterable(each.round_hashes for each in transcripts)
     signed_digests = chain.from_iterable(each.signed_digests for each in transcripts)
     return Transcript(tuple(round_hashes), tuple(signed_digests))
+
+
+def fingerprints_of(round_hashes: Iterable[bytes]) -> bytes:
+    """One for each token's entry, however long that is."""
+    return fingerprints("a token's round hashes", round_hashes, FINGERPRINT_BYTES)
 
 
 def hash_rounds(halves: Iterable[bytes], manifest: bytes, step: int) -> bytes:

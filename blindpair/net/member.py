@@ -24,6 +24,7 @@ from blindpair.protocol import notices
 from blindpair.protocol.config import Config, Role, decode_config
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.enrolment import Enrolment, check_enrolment, decode_credential, enrol
+from blindpair.protocol.evidence import Charge, decode_judgement
 from blindpair.protocol.roster import Machine
 
 STATUS_FILE = "status.json"
@@ -98,6 +99,19 @@ class Member:
 
     def attest(self, claim: notices.Conviction | notices.Accusation) -> notices.Attestation:
         return notices.attest(self.signer, self.enrolment, claim)
+
+    async def publish(self, verdict: notices.Verdict, charge: Charge | None = None) -> None:
+        """It is kept on disk too, if there is room, with the charge for our group to inspect."""
+        path = self.folder.path / "verdicts" / verdict.conviction.key.hex()
+        write_if_room(path, encode((verdict, charge)))
+        await self.follower.insist(verdict)
+
+    def publish_again(self) -> None:
+        """Those on disk. A file that is damaged or unreadable must not hide the others."""
+        with contextlib.suppress(OSError):
+            for path in sorted((self.folder.path / "verdicts").glob("[0-9a-f]*")):
+                with contextlib.suppress(PeerFault, OSError):
+                    self.follower.keep_reporting(decode_judgement(path.read_bytes())[0])
 
 
 def read_config(path: str | Path) -> Config:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from blindpair.base.errors import BadInput, PeerFault
 from blindpair.protocol.config import Config
-from blindpair.protocol.evidence import Charge, HostCharge, charge_digest, decode_judgement
+from blindpair.protocol.evidence import Charge, DealerCharge, charge_digest, decode_judgement
 from blindpair.protocol.notices import Verdict, check_past_verdict
 
 
@@ -14,6 +14,8 @@ def describe_evidence(config: Config, judge_folder: Path) -> Iterator[str]:
     for path in sorted((judge_folder / "verdicts").glob("[0-9a-f]*")):
         try:
             verdict, charge = decode_judgement(path.read_bytes())
+            if charge is None:  # a canary's, whose case is described below
+                continue
             _check(config, verdict, charge)
         except PeerFault as fault:
             raise BadInput(f"the evidence in {path} does not hold: {fault}") from None
@@ -46,7 +48,7 @@ def _describe(verdict: Verdict, charge: Charge, day: str) -> str:
     conviction = verdict.conviction
     deed = (
         "As a host, it signed work that does not follow from what it had been sent."
-        if isinstance(charge, HostCharge)
+        if not isinstance(charge, DealerCharge)
         else "As a dealer, it signed preprocessing that does not follow from its seed."
     )
     return (

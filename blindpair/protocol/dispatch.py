@@ -2,6 +2,7 @@
 
 import enum
 import functools
+import io
 from collections.abc import Sequence
 from typing import Annotated, NamedTuple
 
@@ -13,7 +14,7 @@ from blindpair.base.hashing import digest
 from blindpair.base.merkle import Tree, root_above
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.job import Side
-from blindpair.mpc.transcript import Transcript
+from blindpair.mpc.transcript import FINGERPRINT_BYTES, Transcript, fingerprints_of
 from blindpair.protocol import envelopes
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Manifest, Nonce, Part, Seat
 
@@ -27,12 +28,15 @@ NONCE_LIFE_S = 60.0
 MAX_TRANSCRIPT_BYTES = 2**21
 """Of one host in one attempt. The longest answer of `small` leaves about half of this."""
 
-MAX_PROOF_PART_BYTES = 2**15  # some seconds of transcript
+MAX_PROOF_PART_BYTES = (
+    40 * 2**10
+)  # the most tokens that a message can have, with their fingerprints
 MAX_FROM_GATEWAY_BYTES = 3 * MAX_PROOF_PART_BYTES
 
 MAX_BUNDLED = 64
 
 _NO_TRANSCRIPT = Transcript()
+_DIGEST_BYTES = 32
 _TREE = "tree of tokens"
 _TREE_HEIGHT = (MAX_BUNDLED - 1).bit_length()
 
@@ -62,13 +66,20 @@ class Draft(NamedTuple):
     sealed: bytes
     transcript: Transcript | bytes
 
+    def abridged(self) -> bytes:
+        """What is signed of the transcript: its digest, then a fingerprint for each token."""
+        if not isinstance(self.transcript, Transcript):
+            return self.transcript
+        whole = digest("transcript of tokens", encode(self.transcript))
+        return whole + fingerprints_of(_round_hashes(self.transcript, self.sealed))
+
     def leaf(self) -> bytes:
         index = self.first_index.to_bytes(4, "little")
-        return digest("tokens", self.manifest, index, self.sealed, _digest(self.transcript))
+        return digest("tokens", self.manifest, index, self.sealed, self.abridged())
 
 
 class Tokens(Message, tag="tokens"):
-    """A host's next sealed tokens, and its transcript for them or else that transcript's digest.
+    """A host's next sealed tokens, and its transcript for them, whole or abridged.
 
     One signature serves all the requests in a bundle. Of the others, only `siblings` shows here.
     """
@@ -77,7 +88,7 @@ class Tokens(Message, tag="tokens"):
     index: Count
     sealed: Annotated[bytes, msgspec.Meta(max_length=1024 * SEALED_TOKEN_BYTES)]
     signature: Bytes64
-    transcript: Transcript | Bytes32 = _NO_TRANSCRIPT
+    transcript: Transcript | bytes = _NO_TRANSCRIPT
     siblings: Annotated[tuple[Bytes32, ...], msgspec.Meta(max_length=_TREE_HEIGHT)] = ()
 
     @classmethod
@@ -104,16 +115,19 @@ class Tokens(Message, tag="tokens"):
         return signed
 
     def is_from(self, host: bytes) -> bool:
-        leaf = Draft(self.manifest, self.index, self.sealed, self.transcript).leaf()
-        return _has_signed(host, self.signature, root_above(_TREE, leaf, self.siblings))
-
-    def bare(self) -> "Tokens":
-        """With the transcript's digest in place of the transcript: small, and still signed."""
-        return msgspec.structs.replace(self, transcript=_digest(self.transcript))
+        root = root_above(_TREE, self._draft().leaf(), self.siblings)
+        return _has_signed(host, self.signature, root)
 
     def as_proof(self) -> "Tokens":
-        """Without a long transcript, or a liar could pad that until no proof could fit."""
-        return self if len(encode(self)) <= MAX_PROOF_PART_BYTES else self.bare()
+        """Abridged and still signed. It fits in a proof, however the transcript was padded."""
+        return msgspec.structs.replace(self, transcript=self._draft().abridged())
+
+    def fingerprints(self) -> bytes:
+        """Of each token's round hashes, end to end."""
+        return self._draft().abridged()[_DIGEST_BYTES:]
+
+    def _draft(self) -> Draft:
+        return Draft(self.manifest, self.index, self.sealed, self.transcript)
 
     def check_as_proof(self, manifest: Manifest, side: Side) -> None:
         """It must be one that a judge can rule on, or its signer would risk nothing by it."""
@@ -129,11 +143,13 @@ class Tokens(Message, tag="tokens"):
         sealed = (self.sealed[start : start + SEALED_TOKEN_BYTES] for start in starts)
         return dict(enumerate(sealed, self.index))
 
-    def claims(self, *, with_round_hashes: bool) -> dict[int, tuple[bytes, bytes]]:
-        """For each token, what the two hosts must agree on."""
-        hidden = [envelopes.hidden_tokens(sealed) for sealed in self.by_index().values()]
-        round_hashes = self.round_hashes() if with_round_hashes else [b""] * len(hidden)
-        return dict(enumerate(zip(hidden, round_hashes, strict=True), self.index))
+    def claims(self) -> dict[int, tuple[bytes, bytes]]:
+        """For each token, what the two hosts must agree on: its hidden byte and its fingerprint."""
+        prints = io.BytesIO(self.fingerprints())
+        return {
+            index: (envelopes.hidden_tokens(sealed), prints.read(FINGERPRINT_BYTES))
+            for index, sealed in self.by_index().items()
+        }
 
     def whole_transcript(self) -> Transcript:
         if not isinstance(self.transcript, Transcript):
@@ -141,9 +157,7 @@ class Tokens(Message, tag="tokens"):
         return self.transcript
 
     def round_hashes(self) -> list[bytes]:
-        """One entry for each token: an empty one, where the host signed none."""
-        count = len(self.sealed) // SEALED_TOKEN_BYTES
-        return [*self.whole_transcript().round_hashes, *[b""] * count][:count]
+        return _round_hashes(self.whole_transcript(), self.sealed)
 
 
 @functools.lru_cache(maxsize=1)  # The rest of a bundle follows, with the same root.
@@ -151,10 +165,10 @@ def _has_signed(host: bytes, signature: bytes, root: bytes) -> bool:
     return is_signed(host, signature, "tokens", root)
 
 
-def _digest(transcript: Transcript | bytes) -> bytes:
-    if isinstance(transcript, Transcript):
-        return digest("transcript of tokens", encode(transcript))
-    return transcript
+def _round_hashes(transcript: Transcript, sealed: bytes) -> list[bytes]:
+    """One entry for each token: an empty one, where the host signed none."""
+    count = len(sealed) // SEALED_TOKEN_BYTES
+    return [*transcript.round_hashes, *[b""] * count][:count]
 
 
 class TagMismatch(Message, tag="mismatch"):
@@ -205,8 +219,7 @@ class TokenConflict(Message, tag="token conflict"):
     def check(self, manifest: Manifest) -> None:
         for side in Side:
             self.tokens[side].check_as_proof(manifest, side)
-        has_transcripts = all(isinstance(tokens.transcript, Transcript) for tokens in self.tokens)
-        of_a, of_b = (tokens.claims(with_round_hashes=has_transcripts) for tokens in self.tokens)
+        of_a, of_b = (tokens.claims() for tokens in self.tokens)
         if all(of_a[index] == of_b[index] for index in of_a.keys() & of_b.keys()):
             raise PeerFault("the hosts' tokens do not conflict")
 

@@ -2,6 +2,9 @@
 
 A link to a judge opens with a message that holds no secret. The exhibits follow only when the
 judge says `Proceed`. A member offers them only to the panel of their view (`assignment.py`).
+
+Each judge takes them from the members themselves, and keeps none. One that convicts names a
+colleague, to whom the members show them again. The two judges then exchange signatures.
 """
 
 from typing import Annotated
@@ -14,17 +17,23 @@ from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.mpc.check import SignedStatement
 from blindpair.mpc.dealer import SignedDigest
-from blindpair.mpc.job import MAX_POSITIONS, MAX_STEPS, Side
+from blindpair.mpc.job import MAX_POSITIONS, Side
 from blindpair.protocol import envelopes
 from blindpair.protocol.assignment import View
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
 from blindpair.protocol.envelopes import SECRET_BYTES, Envelope, Manifest, SealedInput
 from blindpair.protocol.notices import Attestation, Conviction, Spared, Verdict
 
-MAX_OPENING_BYTES = 2**17  # a `Referral` with the longest transcript, and the most machines spared
-MAX_VIEWED_BYTES = 64 * 2**20
+MAX_OPENING_BYTES = 2**17  # a `Referral` with the most tokens, and the most machines spared
 EVIDENCE_S = 60.0
-"""From dialling a judge until the last exhibit has gone, the wait for a turn included."""
+"""The longest that a case waits for its turn."""
+
+HEARING_S = 600.0
+"""For the exhibits to come, and again for a colleague to second a conviction.
+
+The members have sent as much before, within one request's deadline. Now they may be sending it to
+three judges at once.
+"""
 
 PATIENCE_S = 8.0
 """If a judge has brought about no verdict in this long, the next of its panel is asked as well."""
@@ -33,7 +42,7 @@ INSIST_S = 25.0
 """A submission that a sitting judge did not see through is brought again for this long."""
 
 KEPT_S = 180.0
-"""And for this long in all, while no judge can be reached. Its roster may be gone after that."""
+"""And for this long while no judge can be reached, with `HEARING_S` more if it needs a replay."""
 
 KEEPALIVE = b"\0"
 KEEPALIVE_EVERY_S = 1.0
@@ -56,15 +65,36 @@ class HostCharge(Message, tag="host"):
         return View(self.signed.statement.side)
 
     def check(self) -> None:
-        statement, manifest = self.signed.statement, self.manifest.id()
+        statement = self.signed.statement
         accused = self.manifest.terms.committee.hosts[statement.side]
-        if statement.manifest != manifest or not self.signed.is_from(accused):
+        if statement.manifest != self.manifest.id() or not self.signed.is_from(accused):
             raise PeerFault("the accused did not sign this statement for this request")
-        if self.tokens and not (self.tokens.manifest == manifest and self.tokens.is_from(accused)):
-            raise PeerFault("the accused did not sign these tokens for this request")
+        if self.tokens:
+            self.tokens.check_as_proof(self.manifest, statement.side)
 
     def accusers(self) -> tuple[bytes, ...]:
         return (self.manifest.terms.committee.hosts[self.signed.statement.side.other],)
+
+
+class TagCharge(Message, tag="tag"):
+    """From a host: the client says that its partner signed a wrong tag.
+
+    Any client can say so. It is settled without a replay, so that a false alarm costs very little.
+    """
+
+    manifest: Manifest
+    side: Side
+    tokens: Tokens
+
+    @property
+    def view(self) -> View:
+        return View(self.side)
+
+    def check(self) -> None:
+        self.tokens.check_as_proof(self.manifest, self.side)
+
+    def accusers(self) -> tuple[bytes, ...]:
+        return (self.manifest.terms.committee.hosts[self.side.other],)
 
 
 class DealerCharge(Message, tag="preprocessing"):
@@ -89,11 +119,11 @@ class DealerCharge(Message, tag="preprocessing"):
         return self.manifest.terms.committee.dealers
 
 
-Charge = HostCharge | DealerCharge
+Charge = HostCharge | TagCharge | DealerCharge
 
 
 class Referral(Message, tag="referral"):
-    """From the judge who convicted, to the seconder, followed by all the exhibits."""
+    """From a judge who has convicted, to a colleague. `CLOSED` means that it has not, as yet."""
 
     charge: Charge
     spared: Spared = ()  # with those on the other rosters that this judge keeps
@@ -106,6 +136,7 @@ class Witness(Message, tag="witness"):
 
     manifest: Bytes32
     side: Side
+    is_of_tag: bool = False  # then it gives the seed alone
 
     @property
     def view(self) -> View:
@@ -118,12 +149,17 @@ class Proceed(Message):
     chunks: Count
 
 
-class ViewedMessages(Message):
-    """An accusing host's exhibit: all of its partner's view but the seed and the preprocessing."""
+class ShowTo(Message):
+    """I have convicted. Bring the case before this colleague too."""
+
+    judge: Bytes32
+
+
+class ViewedInput(Message):
+    """An accusing host's exhibit. For a replay, `Evidence.received` follows in bare frames."""
 
     input_key: Bytes32
     masked_input: bytes
-    received: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=MAX_STEPS + 1)]
 
 
 class Seed(Message):
@@ -135,12 +171,13 @@ class Seed(Message):
 
 
 decode_proceed: Decoder[Proceed] = Decoder(Proceed)
-decode_viewed_messages: Decoder[ViewedMessages] = Decoder(ViewedMessages)
+decode_show_to: Decoder[ShowTo] = Decoder(ShowTo)
+decode_viewed_input: Decoder[ViewedInput] = Decoder(ViewedInput)
 decode_seed: Decoder[Seed] = Decoder(Seed)
 decode_seconding: Decoder[tuple[Conviction, Attestation]] = Decoder(tuple[Conviction, Attestation])
 decode_attestation: Decoder[Attestation] = Decoder(Attestation)
-# As a judge keeps it on disk.
-decode_judgement: Decoder[tuple[Verdict, Charge]] = Decoder(tuple[Verdict, Charge])
+# As it is kept on disk. A canary's verdict has no charge.
+decode_judgement: Decoder[tuple[Verdict, Charge | None]] = Decoder(tuple[Verdict, Charge | None])
 
 
 def charge_digest(charge: Charge) -> bytes:
@@ -221,5 +258,5 @@ def _context(manifest: bytes) -> bytes:
     return digest("canary", manifest)
 
 
-Opening = HostCharge | DealerCharge | Referral | Witness | Canary
+Opening = Charge | Referral | Witness | Canary | Verdict
 decode_opening: Decoder[Opening] = Decoder(Opening)

@@ -18,7 +18,7 @@ from blindpair.protocol.committee_messages import SILENCE_S, Ping, Pong
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.dispatch import Outcome
 from blindpair.protocol.envelopes import Manifest, Seat, Terms
-from blindpair.protocol.evidence import DealerCharge, HostCharge, Witness
+from blindpair.protocol.evidence import Charge, Witness
 from blindpair.protocol.notices import Complaint, ConflictNotice
 
 TICK_S = 0.25
@@ -72,9 +72,10 @@ class Submission:
     """For the judges of one view. `exhibits` is told how many chunks of preprocessing they want."""
 
     manifest: Manifest
-    opening: HostCharge | DealerCharge | Witness
+    opening: Charge | Witness
     exhibits: Callable[[int], Iterator[bytes]]
-    is_objection: bool = False  # it rests on a client's word that a tag is wrong
+    gateway: bytes
+    is_objection: bool  # it rests on a client's word that a tag is wrong
 
 
 class Outbox(Protocol):

@@ -2,7 +2,7 @@
 
     proof                     its route                           opens
     dealers' digests differ   host ─▶ its dealer                  the dealers' view
-    a `BadTag`                gateway ─▶ all members              its signer's view
+    a `BadTag`                gateway ─▶ all members              its signer's seed and input
     the hosts conflict        host ─▶ registries ─▶ all members   both hosts' views
 
 A conflict opens an honest host's view too, which its cheating partner could read with the help of
@@ -13,7 +13,7 @@ the committee if no verdict comes.
 """
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain, islice
 
 from blindpair.base.codec import encode
@@ -23,34 +23,44 @@ from blindpair.mpc.job import Side
 from blindpair.mpc.replay import Evidence, Record
 from blindpair.mpc.seeds import host_seed
 from blindpair.protocol.committee_messages import Contradiction
-from blindpair.protocol.dispatch import BadTag, Dispute, Tokens
+from blindpair.protocol.dispatch import BadTag, Dispute, TokenConflict, Tokens
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.envelopes import HostSecrets, Terms
-from blindpair.protocol.evidence import DealerCharge, HostCharge, Seed, ViewedMessages, Witness
+from blindpair.protocol.evidence import (
+    Charge,
+    DealerCharge,
+    HostCharge,
+    Seed,
+    TagCharge,
+    ViewedInput,
+    Witness,
+)
 from blindpair.protocol.notices import Accusation, Complaint, ConflictNotice, attest
 from blindpair.volunteer.channels import Channel, Context, Request, Submission
 
 MEMORY_S = 30.0
 """A dealer can be asked until this long after the deadline. Proof may take a while to come."""
 
-_DEALT_KEPT = 1024
+_MOST_KEPT = 1024  # of each kind. Only a host's record is large.
 
 
 @dataclass(repr=False)
-class _Hosted:
+class _Part:
     request: Request
-    secrets: HostSecrets
-    record: Record
-    has_objection: bool = False
-    has_spoken: bool = False
+    # Each kind once. If all counted as one, a client's false objection would silence us for good.
+    spoken: set[tuple[type, bool]] = field(default_factory=set, kw_only=True)
 
 
 @dataclass(repr=False)
-class _Dealt:
-    request: Request
+class _Hosted(_Part):
+    viewed: ViewedInput  # the partner's input too, and nothing of our own seed
+    record: Record | None
+    is_disputed: bool = False
+
+
+@dataclass(repr=False)
+class _Dealt(_Part):
     master: bytes
-    has_objection: bool = False
-    has_spoken: bool = False
 
 
 class Disputes:
@@ -62,7 +72,8 @@ class Disputes:
         self._heard: set[bytes] = set()
 
     def keep_hosted(self, request: Request, secrets: HostSecrets, record: Record) -> None:
-        self._parts[request.id] = _Hosted(request, secrets, record)
+        viewed = ViewedInput(secrets.input_key, secrets.masked_input)
+        self._parts[request.id] = _Hosted(request, viewed, record)
 
     def keep_dealt(self, request: Request, master: bytes) -> None:
         self._parts[request.id] = _Dealt(request, master)
@@ -79,8 +90,14 @@ class Disputes:
             self._dealt_until_s[request.id] = deadline_s + MEMORY_S
 
     def tick(self) -> None:
-        self._forget(self._hosted_until_s, self._seats)
-        self._forget(self._dealt_until_s, _DEALT_KEPT)
+        self._forget(self._hosted_until_s, _MOST_KEPT)
+        self._forget(self._dealt_until_s, _MOST_KEPT)
+        self._drop_records()
+
+    def report(self, request: Request, proof: Conflict | TokenConflict) -> None:
+        if isinstance(part := self._parts[request.id], _Hosted):
+            part.is_disputed = True
+            self._context.outbox.report(ConflictNotice(request.manifest, proof))
 
     def request(self, manifest: bytes) -> Request | None:
         """Whether it is still running or not."""
@@ -101,11 +118,9 @@ class Disputes:
             return
         proof.check(part.request.manifest)
         if not isinstance(proof, BadTag):
-            if isinstance(part, _Hosted):
-                self._context.outbox.report(ConflictNotice(part.request.manifest, proof))
+            self.report(part.request, proof)
         elif proof.mismatch.side is part.request.seat.side.other:
-            part.has_objection = True
-            self._speak(part, proof.tokens)
+            self._take_objection(part, proof)
 
     def read_directory(self) -> None:
         conflicts, own_key = self._directory.conflicts, self._context.signer.public
@@ -115,38 +130,39 @@ class Disputes:
             is_ours = part or own_key in heard.notice.manifest.terms.committee.hosts
             if is_ours and manifest not in self._heard:
                 self._context.outbox.report(heard.notice)
-            if part and not part.has_spoken and self._directory.is_confirmed(heard):
+            if part and self._directory.is_confirmed(heard):
                 self._take_conflict(part, heard.notice)
         self._heard = set(conflicts)
 
+    def _take_objection(self, part: _Hosted | _Dealt, proof: BadTag) -> None:
+        request, accused = part.request, proof.mismatch.side
+        opening: TagCharge | Witness
+        if isinstance(part, _Hosted):
+            opening = TagCharge(request.manifest, accused, proof.tokens)
+            exhibit = encode(part.viewed)
+        else:
+            opening = Witness(request.id, accused, is_of_tag=True)
+            exhibit = encode(Seed(host_seed(part.master, accused)))
+        self._submit(part, opening, lambda _: iter([exhibit]), is_objection=True)
+
     def _take_conflict(self, part: _Hosted | _Dealt, notice: ConflictNotice) -> None:
         proof, accused = notice.proof, part.request.seat.side.other
-        if not isinstance(proof, Conflict):
-            self._speak(part, proof.tokens[accused])
-        elif isinstance(part, _Hosted):
-            self._accuse(part, part.record.evidence_for(proof.signed[accused]), None)
-        else:
-            self._bear_witness(part, accused)
-
-    def _speak(self, part: _Hosted | _Dealt, tokens: Tokens) -> None:
-        """Against the host of the other side, which signed `tokens`."""
         if isinstance(part, _Dealt):
-            self._bear_witness(part, part.request.seat.side.other)
-        elif evidence := part.record.evidence():
-            self._accuse(part, evidence, tokens)
+            self._bear_witness(part, accused)
+        elif part.record and isinstance(proof, Conflict):
+            self._accuse(part, part.record.evidence_for(proof.signed[accused]), None)
+        elif isinstance(proof, TokenConflict) and part.record and (last := part.record.evidence()):
+            self._accuse(part, last, proof.tokens[accused])
 
     def _accuse(self, part: _Hosted, evidence: Evidence, tokens: Tokens | None) -> None:
-        """This shows the partner's view, and nothing of our own seed."""
         charge = HostCharge(part.request.manifest, evidence.signed, tokens)
-        secrets = part.secrets
-        transcript = ViewedMessages(secrets.input_key, secrets.masked_input, evidence.received)
-        self._submit(part, charge, lambda _: iter([encode(transcript)]))
+        self._submit(part, charge, lambda _: chain([encode(part.viewed)], evidence.received))
 
     def _bear_witness(self, part: _Dealt, accused: Side) -> None:
         request, seed = part.request, encode(Seed(host_seed(part.master, accused)))
 
         def exhibits(chunks: int) -> Iterator[bytes]:
-            """From the start each time, since a hearing may break off and be held again."""
+            """From the start each time, since each judge is shown them afresh."""
             dealt = deal(request.model, request.terms.job, part.master, request.id)
             return chain([seed], islice(dealt, chunks))
 
@@ -154,14 +170,26 @@ class Disputes:
 
     def _submit(
         self,
-        part: _Hosted | _Dealt,
-        opening: HostCharge | DealerCharge | Witness,
+        part: _Part,
+        opening: Charge | Witness,
         exhibits: Callable[[int], Iterator[bytes]],
+        is_objection: bool = False,
     ) -> None:
-        if not part.has_spoken:
-            part.has_spoken = True
-            submission = Submission(part.request.manifest, opening, exhibits, part.has_objection)
-            self._context.outbox.submit(submission)
+        if (kind := (type(opening), is_objection)) not in part.spoken:
+            part.spoken.add(kind)
+            manifest, gateway = part.request.manifest, part.request.gateway.key
+            self._context.outbox.submit(
+                Submission(manifest, opening, exhibits, gateway, is_objection)
+            )
+
+    def _drop_records(self) -> None:
+        """There is room for one a seat. The first that were disputed stay, and then the newest."""
+        ended = (self._parts[manifest] for manifest in self._hosted_until_s)
+        parts = [part for part in ended if isinstance(part, _Hosted) and part.record]
+        disputed = [part for part in parts if part.is_disputed]
+        others = [part for part in reversed(parts) if not part.is_disputed]
+        for part in (disputed + others)[self._seats :]:
+            part.record = None
 
     def _forget(self, until_s: dict[bytes, float], room: int) -> None:
         now_s = self._context.clock.now_s()

@@ -2,69 +2,79 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from functools import partial
 from typing import Any
+from weakref import WeakValueDictionary
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.mpc.job import Side
 from blindpair.net.judges import JudgeCall
 from blindpair.net.links import Link
 from blindpair.net.logs import log_bug
 from blindpair.net.member import Member, background
 from blindpair.protocol.assignment import HEARERS, View, panel
-from blindpair.protocol.evidence import CLOSED, INSIST_S, KEPT_S, PATIENCE_S, decode_proceed
+from blindpair.protocol.evidence import (
+    CLOSED,
+    HEARING_S,
+    INSIST_S,
+    KEPT_S,
+    PATIENCE_S,
+    decode_proceed,
+    decode_show_to,
+)
 from blindpair.protocol.notices import Complaint, ConflictNotice
+from blindpair.protocol.roster import Roster
 from blindpair.volunteer.channels import Submission
 from blindpair.volunteer.disputes import MEMORY_S
 
-_ERRANDS_AT_ONCE = 16  # of each kind
-# Any client can make these, and each keeps its transcript in memory while it waits.
-_MOST_OBJECTIONS = 64
+_CALLS_PER_LANE = 16
+_COLLEAGUES_PER_HEARER = 2  # one may lie; and a lying hearer must not split our line any further
 _SUBMIT_AGAIN_S = 1.0
 
 Show = Callable[[Link, Iterator[bytes]], Coroutine[Any, Any, None]]
 """Computes and sends exhibits, within the owner's limits."""
+
+Lanes = WeakValueDictionary[tuple[object, ...], asyncio.Semaphore]
 
 
 class EvidenceSender:
     def __init__(self, member: Member, show: Show) -> None:
         self._member, self._show = member, show
         self._errands: set[asyncio.Task[None]] = set()
-        self._objections: set[asyncio.Task[None]] = set()
-        # Separate queues, so that clients' objections keep nobody from a proof that one has lied.
-        self._room = {kind: asyncio.Semaphore(_ERRANDS_AT_ONCE) for kind in (False, True)}
+        self._lanes = Lanes()
         self._conflicts_turn = asyncio.Lock()
         self._first_conflicts: dict[int, bytes] = {}  # by epoch
 
     def __len__(self) -> int:
-        return len(self._errands) + len(self._objections)
+        return len(self._errands)
 
     def submit(self, submission: Submission) -> None:
-        if not submission.is_objection:
-            self._start(self._errands, partial(self._submit, submission))
-        elif len(self._objections) < _MOST_OBJECTIONS:
-            self._start(self._objections, partial(self._submit, submission))
+        """None is dropped. An objection takes a few kilobytes, and an attempt gives one at most."""
+        limit_s = KEPT_S if submission.is_objection else KEPT_S + HEARING_S
+        self._start(partial(self._submit, submission), limit_s)
 
     def report(self, notice: Complaint | ConflictNotice) -> None:
         if isinstance(notice, Complaint):
-            self._start(self._errands, partial(self._member.follower.insist, notice))
+            self._start(partial(self._member.follower.insist, notice))
         else:
-            self._start(self._errands, partial(self._report_conflict, notice))
+            self._start(partial(self._report_conflict, notice))
 
     def close(self) -> None:
-        for task in self._errands | self._objections:
+        for task in self._errands:
             task.cancel()
 
-    def _start(self, tasks: set[asyncio.Task[None]], errand: Callable[[], Awaitable[None]]) -> None:
-        task = asyncio.create_task(self._pursue(errand))
-        tasks.add(task)
-        task.add_done_callback(tasks.discard)
+    def _start(self, errand: Callable[[], Awaitable[None]], limit_s: float = KEPT_S) -> None:
+        task = asyncio.create_task(self._pursue(errand, limit_s))
+        self._errands.add(task)
+        task.add_done_callback(self._errands.discard)
 
-    async def _pursue(self, errand: Callable[[], Awaitable[None]]) -> None:
+    async def _pursue(self, errand: Callable[[], Awaitable[None]], limit_s: float) -> None:
         try:
-            async with asyncio.timeout(KEPT_S):
+            async with asyncio.timeout(limit_s):
                 await errand()
         except (BlindpairError, TimeoutError):
             pass  # no judge or registry was to be had
@@ -106,45 +116,89 @@ class EvidenceSender:
         return False
 
     async def _submit(self, submission: Submission) -> None:
+        roster = await self._member.follower.roster_of(submission.manifest.terms.epoch)
+        await _Suit(self._member, self._show, submission, roster, self._lanes).pursue()
+
+
+class _Suit:
+    """One submission, before the judges of its view. It never goes outside that panel."""
+
+    def __init__(
+        self, member: Member, show: Show, submission: Submission, roster: Roster, lanes: Lanes
+    ) -> None:
+        self._member, self._show, self._submission, self._lanes = member, show, submission, lanes
+        committee, view = submission.manifest.terms.committee, submission.opening.view
+        self._panel = panel(roster, committee, view)
+        self._suspects = committee.dealers if view is View.DEALERS else committee.hosts
+        self._accused = self._suspects if view is View.DEALERS else (committee.hosts[view],)
+        # A call waits for its judge and for the other party, whom the gateway may not have told.
+        # Calls queue only behind those that wait for the same, so that no liar holds up others.
+        side = Side.A if view is View.DEALERS else Side(view).other
+        parties = (committee.hosts[side], committee.dealers[side])
+        groups = (roster[party].group for party in parties)
+        self._lane = (submission.is_objection, submission.gateway, *groups)
+        self._tasks = asyncio.TaskGroup()
+        self._calls: dict[bytes, asyncio.Task[None]] = {}  # by judge
+        self._named: dict[bytes, set[bytes]] = {judge: set() for judge in self._panel[:HEARERS]}
+
+    async def pursue(self) -> None:
         """Only a verdict ends a case, since a judge may lie that it is closed, or sit for ever.
 
         The next judge of the panel is asked after a fixed time, whatever the first has said. So
-        the accused cannot choose who hears us, and the view still stays within its own panel.
+        the accused cannot choose who hears us.
         """
-        terms = submission.manifest.terms
-        roster = await self._member.follower.roster_of(terms.epoch)
-        first, *others = panel(roster, terms.committee, submission.opening.view)[:HEARERS]
-        async with self._room[submission.is_objection], asyncio.TaskGroup() as hearings:
-            hearings.create_task(self._insist(submission, first))
+        async with background(self._stop_once_convicted()), self._tasks:
+            first, *others = self._panel[:HEARERS]
+            self._go_to(first)
             for judge in others:
                 await asyncio.sleep(PATIENCE_S)
-                if not self._is_settled(submission):
-                    hearings.create_task(self._insist(submission, judge))
+                if judge not in self._calls and not self._is_settled():
+                    self._go_to(judge)
 
-    def _is_settled(self, submission: Submission) -> bool:
+    async def _stop_once_convicted(self) -> None:
+        follower = self._member.follower
+        await follower.until(lambda: all(map(follower.directory.is_evicted, self._accused)))
+        for call in self._calls.values():
+            call.cancel()
+
+    def _is_settled(self) -> bool:
         """A proof shows that one of two has lied. Either's conviction accounts for it."""
-        committee = submission.manifest.terms.committee
-        suspects = committee.dealers if submission.opening.view is View.DEALERS else committee.hosts
-        return any(map(self._member.follower.directory.is_evicted, suspects))
+        return any(map(self._member.follower.directory.is_evicted, self._suspects))
 
-    async def _insist(self, submission: Submission, judge: bytes) -> None:
-        until_s = time.monotonic() + INSIST_S
+    def _go_to(self, judge: bytes) -> None:
+        if judge not in self._calls or self._calls[judge].done():
+            self._calls[judge] = self._tasks.create_task(self._insist(judge))
+
+    def _follow(self, judge: bytes, colleague: bytes) -> None:
+        named = self._named.get(judge)
+        if named is None or colleague not in self._panel:
+            return
+        if len(named | {colleague}) <= _COLLEAGUES_PER_HEARER:
+            named.add(colleague)
+            self._go_to(colleague)
+
+    async def _insist(self, judge: bytes) -> None:
+        """The time runs from the first call that a sitting judge did not see through."""
+        lane = self._lanes.setdefault((judge, *self._lane), asyncio.Semaphore(_CALLS_PER_LANE))
+        until_s = math.inf
         while time.monotonic() < until_s:
             call = JudgeCall(self._member, judge)
             with contextlib.suppress(BlindpairError):
-                await self._present(submission, call)
+                async with lane:
+                    await self._present(judge, call)
                 return
-            if self._is_settled(submission):
+            if self._is_settled():
                 return
-            if not call.was_present:
-                until_s = time.monotonic() + INSIST_S
+            until_s = min(until_s, time.monotonic() + INSIST_S) if call.was_present else math.inf
             await asyncio.sleep(_SUBMIT_AGAIN_S)
 
-    async def _present(self, submission: Submission, call: JudgeCall) -> None:
+    async def _present(self, judge: bytes, call: JudgeCall) -> None:
         async with call.dial() as link:
-            await link.send(encode(submission.opening))
-            if (word := await call.next_message(link)) != CLOSED:
-                async with background(
-                    self._show(link, submission.exhibits(decode_proceed(word).chunks))
-                ):
-                    await call.next_message(link)
+            await link.send(encode(self._submission.opening))
+            if (word := await call.next_message(link)) == CLOSED:
+                return
+            exhibits = self._submission.exhibits(decode_proceed(word).chunks)
+            async with background(self._show(link, exhibits)):
+                while (word := await call.next_message(link)) != CLOSED:
+                    self._follow(judge, decode_show_to(word).judge)
+                    await asyncio.sleep(_SUBMIT_AGAIN_S / 100)  # or a flood would hold the loop

@@ -25,7 +25,6 @@ from blindpair.protocol.committee_messages import (
 )
 from blindpair.protocol.dispatch import Draft, Outcome, Tokens
 from blindpair.protocol.envelopes import HostSecrets, Seat, reply_key, seal_tokens
-from blindpair.protocol.notices import ConflictNotice
 from blindpair.volunteer.channels import ARRIVAL_S, Channel, Context, Peer, Request
 from blindpair.volunteer.disputes import Complaints, Disputes
 
@@ -233,7 +232,7 @@ class Hosting:
                 self._complaints.of_misconduct(request.terms, request.partner.key)
                 end(request, Outcome.MISBEHAVED, partner)
             case Disputed():
-                outbox.report(ConflictNotice(request.manifest, event.conflict))
+                self._disputes.report(request, event.conflict)
                 end(request, Outcome.DISPUTED, partner)
             case ChunksDiffer():
                 outbox.send(request.feed, Contradiction(request.id, event.signed_digests))

@@ -224,5 +224,5 @@ class Switchboard:
         return preprocessing
 
     async def _show(self, judge: Link, exhibits: Iterator[bytes]) -> None:
-        while exhibit := await self._deal(lambda: next(exhibits, None)):
+        while (exhibit := await self._deal(lambda: next(exhibits, None))) is not None:
             await self._send_in_bulk(judge, exhibit)

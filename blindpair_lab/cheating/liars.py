@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from blindpair.gateway.core import Core
 from blindpair.issuer.service import Issuer
-from blindpair.judge.node import Exhibits
+from blindpair.judge.exhibits import Exhibits
 from blindpair.mirror import node as mirror
 from blindpair.net.http import Reply
 from blindpair.protocol import polls

@@ -88,7 +88,7 @@ def test_hosts_that_differ_are_judged_whoever_speaks_first(lie: str, order: str)
             signed[Side.B] = scene.send(Seat.HOST_B)
         else:
             scene.report_loss()
-    assert scene.proofs() == [TokenConflict((signed[Side.A], signed[Side.B]))]
+    assert scene.proofs() == [TokenConflict((signed[Side.A].as_proof(), signed[Side.B].as_proof()))]
 
 
 def test_a_liar_cannot_escape_by_sending_nonsense_before_its_partner_has_spoken() -> None:
@@ -134,7 +134,7 @@ def test_a_wrong_tag_reaches_its_asker_though_the_other_copy_came_after_the_loss
     scene.world.finish()
     [proof] = scene.proofs()
     assert isinstance(proof, BadTag)
-    assert proof.tokens == signed
+    assert proof.tokens == signed.as_proof()
 
 
 def test_a_liar_cannot_pad_its_transcript_until_its_partner_cannot_be_shown_it() -> None:
@@ -142,7 +142,7 @@ def test_a_liar_cannot_pad_its_transcript_until_its_partner_cannot_be_shown_it()
     padding = Transcript((bytes(MAX_FROM_GATEWAY_BYTES),))
     signed = scene.send(Seat.HOST_A, lambda sealed: (flipped(sealed, 6), padding))
     copy = scene.send(Seat.HOST_B)
-    assert scene.proofs() == [TokenConflict((signed.bare(), copy))]
+    assert scene.proofs() == [TokenConflict((signed.as_proof(), copy.as_proof()))]
 
 
 def start(tokens: int = 100, canary: bool = False) -> tuple[Rehearsal, Person, list[Volunteer]]:
@@ -189,7 +189,7 @@ def with_transcript(host: Volunteer, tokens: Tokens, transcript: Transcript) -> 
 
 EVASIONS: dict[str, Callable[[Volunteer, Tokens], Tokens]] = {
     "unsigned": lambda _, tokens: replace(tokens, signature=bytes(64)),
-    "no transcript": lambda _, tokens: tokens.bare(),
+    "no transcript": lambda _, tokens: tokens.as_proof(),
     "blames its partner": lambda host, tokens: with_transcript(
         host, tokens, Transcript((host.key,))
     ),

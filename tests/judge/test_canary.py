@@ -142,7 +142,7 @@ def test_no_editing_of_the_evidence_frames_the_honest_partner(ring: Ring) -> Non
     case = collude(ring, Coalition.HOST_AND_DEALER, (Seat.HOST_A, Seat.DEALER_B))
     of_a, of_b = case.depositions
     edits: list[Deposition] = [
-        tuple(tokens.bare() for tokens in of_b),
+        tuple(tokens.as_proof() for tokens in of_b),
         tuple(replace(tokens, transcript=Transcript()) for tokens in of_b),
         of_b[1:],
         of_b[:1] + of_b,

@@ -1,7 +1,9 @@
 """Judges and volunteers on real sockets. Verdicts stay with the judge, since no registry runs."""
 
 import asyncio
+import contextlib
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -9,19 +11,30 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
+from blindpair.gateway.node import Gateway
 from blindpair.judge.waiting import MEETING_S
 from blindpair.model import catalogue
 from blindpair.mpc.job import Side
 from blindpair.net.judges import keeping_alive
-from blindpair.net.links import Handler, Link
+from blindpair.net.links import Handler, Link, Links
 from blindpair.protocol.assignment import AMPLE_JUDGES, HEARERS, View, panel
 from blindpair.protocol.config import with_model
-from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.evidence import CLOSED, KEEPALIVE, Witness
+from blindpair.protocol.dispatch import Dispute, Tokens
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
+from blindpair.protocol.evidence import (
+    CLOSED,
+    KEEPALIVE,
+    Proceed,
+    ShowTo,
+    Witness,
+)
+from blindpair.protocol.notices import Verdict, convict
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.orders import Orders, Trick
+from tests.judge.test_rulings import bad_tag
 from tests.support.amending import amended, roster_under
+from tests.support.asking import Asking
 from tests.support.committee import LiveCommittee
 from tests.support.disks import full_disk
 from tests.support.waiting import eventually
@@ -53,7 +66,7 @@ async def test_two_judges_convict_the_cheater_alone(
     signers = [
         judge.enrolment.machine.key for judge in verdicts[view][committee.members[seat]].judges
     ]
-    assert signers == panel(live.roster, committee, view)
+    assert signers == sorted(panel(live.roster, committee, view))
 
 
 async def test_judges_convict_a_cheater_on_the_model_before_its_epochs(live: LiveCommittee) -> None:
@@ -118,7 +131,7 @@ async def test_the_rest_of_the_panel_convict_if_one_judge_is_dead(
         verdicts = live.judges[judges[0]].member.follower.directory.verdicts
         await eventually(lambda: verdicts)
         signers = [judge.enrolment.machine.key for judge in verdicts[committee.hosts[0]].judges]
-        assert signers == judges
+        assert signers == sorted(judges)
 
 
 async def _close_the_case(link: Link) -> None:
@@ -157,7 +170,7 @@ async def test_one_lying_judge_shields_no_cheater(tmp_path: Path) -> None:
                 async with asyncio.timeout(30):  # the promise
                     await eventually(lambda: verdicts)
             signers = [judge.enrolment.machine.key for judge in verdicts[committee.hosts[0]].judges]
-            assert signers == judges
+            assert signers == sorted(judges)
 
     lies = (_close_the_case, _sit_for_ever, _talk_nonsense)
     trials = (convict_despite(lie, place) for lie in lies for place in range(HEARERS))
@@ -178,6 +191,70 @@ async def test_a_preprocessing_goes_to_one_seconder_though_both_dealers_bring_it
             first,
             second,
         }
+
+
+async def test_a_true_objection_is_heard_behind_any_number_of_false_ones(
+    live: LiveCommittee,
+) -> None:
+    """The client calls a right tag wrong in 80 attempts, and then host B signs a wrong one."""
+    committee, askings = live.committee(), list[Asking]()
+    while len(askings) < 80:
+        askings.extend(live.ask(length=1) for _ in range(10))
+        await eventually(lambda: all(asking.is_answered() for asking in askings))
+    liar, last = committee.hosts[Side.B], askings[-1]
+    lie = Tokens.signed(live.nodes[liar].member.signer, last.id, 0, bytes(SEALED_TOKEN_BYTES))
+    for asking in askings:
+        tokens = lie if asking is last else asking.tokens[Side.B][0]
+        for member in committee.members:
+            live.tell(member, Dispute(asking.id, bad_tag(asking, Side.B, tokens)))
+    verdicts = live.judges[committee.judges[View.HOST_B]].member.follower.directory.verdicts
+    await eventually(lambda: verdicts, 30)  # the promise
+    assert list(verdicts) == [liar]
+
+
+async def test_a_lying_judge_can_send_a_view_to_two_of_its_panel_and_no_further(
+    live: LiveCommittee, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Every judge names all the others. The rig has too few judges, so the panel is made up."""
+    outsider, *judges = live.judges
+    called: set[bytes] = set()
+    monkeypatch.setattr("blindpair.volunteer.evidence.panel", lambda *_: judges)
+
+    async def attend(key: bytes, link: Link) -> None:
+        called.add(key)
+        link.post(encode(Proceed(0)))
+        for other in (outsider, *judges[2:]):
+            link.post(encode(ShowTo(other)))
+        await _sit_for_ever(link)
+
+    async with contextlib.AsyncExitStack() as stack:
+        for key, node in live.judges.items():
+            await live.kill(key)
+            address = node.member.enrolment.machine.address
+            await stack.enter_async_context(node.member.links.serve(address, partial(attend, key)))
+        live.orders[live.committee().hosts[0]] = Orders(1, (Trick.OPENING,))
+        live.ask(length=2)
+        await eventually(lambda: judges[1] in called)  # the second hearer is called last
+    assert called == set(judges[:4])
+
+
+async def test_a_canarys_verdict_outlasts_its_gateway_and_that_gateways_disk(
+    live: LiveCommittee,
+) -> None:
+    """No registry has answered, and the judges have restarted too."""
+    judges = [live.judges[key].member for key in live.committee().judges[:2]]
+    conviction = convict(live.roster, live.committee().hosts[0], bytes(32))
+    verdict = Verdict(conviction, (judges[0].attest(conviction), judges[1].attest(conviction)))
+    member = mock.Mock(config=live.federation.config, publish=mock.AsyncMock())
+    member.links = Links(live.federation.signers[live.gateway.key])
+    member.follower = live.nodes[live.committee().dealers[0]].member.follower
+    with mock.patch("blindpair.gateway.node.Core"), mock.patch("blindpair.gateway.node.meter"):
+        await Gateway(member, mock.Mock(), mock.Mock())._report(verdict)
+    for judge in judges:
+        await eventually(partial(len, judge.follower.directory.verdicts), 10)
+        await live.kill(key := judge.signer.public)
+        live.restart_judge(key)
+        await eventually(partial(len, live.judges[key].member.follower.directory.verdicts), 10)
 
 
 async def test_a_caller_without_a_case_gets_nothing(live: LiveCommittee) -> None:

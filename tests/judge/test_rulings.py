@@ -3,8 +3,10 @@
 import contextlib
 import os
 from collections import defaultdict
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from random import Random
+from typing import Any
 from unittest import mock
 
 import pytest
@@ -15,11 +17,12 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
-from blindpair.judge.rulings import rule_on_dealers, rule_on_host
+from blindpair.judge.exhibits import Exhibits
+from blindpair.judge.rulings import rule_on_dealers
 from blindpair.judge.standing import Heard, admit
 from blindpair.mpc.dealer import SignedDigest
 from blindpair.mpc.job import Side
-from blindpair.mpc.replay import chunks_needed
+from blindpair.mpc.replay import step_sizes
 from blindpair.mpc.seeds import host_seed
 from blindpair.mpc.transcript import Transcript
 from blindpair.net.judges import MAX_MESSAGE_BYTES
@@ -28,6 +31,8 @@ from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.committee_messages import Contradiction, Preprocessing
 from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import (
+    MAX_BUNDLED,
+    MAX_FROM_GATEWAY_BYTES,
     MAX_PROOF_PART_BYTES,
     BadTag,
     Cancel,
@@ -38,30 +43,65 @@ from blindpair.protocol.dispatch import (
     TokenConflict,
     Tokens,
 )
-from blindpair.protocol.envelopes import Seat, TokensDiffer
-from blindpair.protocol.evidence import DealerCharge, HostCharge, Referral, ViewedMessages, Witness
-from blindpair.protocol.notices import MAX_SPARED, Verdict, attest, convict, siblings
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, TokensDiffer
+from blindpair.protocol.evidence import (
+    DealerCharge,
+    HostCharge,
+    Referral,
+    TagCharge,
+    ViewedInput,
+    Witness,
+)
+from blindpair.protocol.notices import (
+    MAX_SPARED,
+    ConflictNotice,
+    Verdict,
+    attest,
+    convict,
+    siblings,
+)
 from blindpair.volunteer.channels import Channel, Peer, Submission
 from blindpair.volunteer.disputes import MEMORY_S
 from blindpair_lab.cheating.cheaters import Cheater, flipped
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.asking import MODEL, Asking
 from tests.support.federation import Federation
+from tests.support.paper import on_paper
 from tests.support.rig import Rig
 
 HOSTS = (Seat.HOST_A, Seat.HOST_B)
 
 
+def link_that_gives(frames: Iterable[bytes]) -> Any:
+    async def receive(_: float, max_bytes: int) -> bytes:
+        frame = next(remaining, None)
+        if frame is None or len(frame) > max_bytes:
+            raise PeerFault("the frame is missing, or too large")
+        return frame
+
+    remaining = iter(frames)
+    return mock.AsyncMock(receive=receive)
+
+
+async def at_once(work: Callable[[], Any]) -> Any:
+    return work()
+
+
 @dataclass
 class Dossier:
-    charge: HostCharge
-    transcript: ViewedMessages
+    charge: HostCharge | TagCharge
+    viewed: ViewedInput
+    received: list[bytes]
     seed: bytes
     preprocessing: list[bytes]
 
     def rule(self) -> bytes | None:
         self.charge.check()
-        return rule_on_host(MODEL, self.charge, self.transcript, self.seed, self.preprocessing)
+        accuser = link_that_gives([encode(self.viewed), *self.received])
+        witness = link_that_gives([encode(evidence.Seed(self.seed)), *self.preprocessing])
+        exhibits = Exhibits(MODEL, self.charge, at_once)
+        on_paper(exhibits.gather(accuser, witness))
+        return exhibits.rule()
 
 
 def play(seat: Seat | None = None, trick: Trick | None = None) -> tuple[Rig, Asking]:
@@ -104,14 +144,19 @@ def dossiers(rig: Rig, asking: Asking) -> dict[Side, Dossier]:
         witnesses = rig.machines[asking.committee.dealers[side.other]].submissions
         accusers = rig.machines[asking.committee.hosts[side.other]].submissions
         for witness, submission in zip(witnesses, accusers, strict=True):
-            assert isinstance(submission.opening, HostCharge)
-            assert submission.opening.view is witness.opening.view is View(side)
-            seed, *preprocessing = witness.exhibits(
-                chunks_needed(MODEL, submission.manifest.terms.job, submission.opening.signed)
-            )
-            transcript = evidence.decode_viewed_messages(*submission.exhibits(0))
+            charge, chunks = submission.opening, 0
+            assert isinstance(charge, HostCharge | TagCharge)
+            assert charge.view is witness.opening.view is View(side)
+            if isinstance(charge, HostCharge):
+                chunks = len(step_sizes(MODEL, charge.manifest.terms.job, charge.signed))
+            seed, *preprocessing = witness.exhibits(chunks)
+            viewed, *received = submission.exhibits(chunks)
             found[side] = Dossier(
-                submission.opening, transcript, evidence.decode_seed(seed).seed, preprocessing
+                charge,
+                evidence.decode_viewed_input(viewed),
+                received,
+                evidence.decode_seed(seed).seed,
+                preprocessing,
             )
     return found
 
@@ -169,6 +214,28 @@ def test_false_round_hashes_convict_the_host_that_swore_to_them() -> None:
     assert culprits(rig, asking) == {asking.committee.hosts[Side.B], None}
 
 
+@pytest.mark.parametrize("padded", ["the false entry", "an entry too many"])
+def test_padded_round_hashes_convict_too(padded: str) -> None:
+    rig, asking = play()
+    of_a, of_b = (tokens_at(asking, side, 0) for side in Side)
+    false, padding = flipped(of_b.round_hashes()[0], 0), bytes(10 * MAX_PROOF_PART_BYTES)
+    entries = (false + padding,) if padded == "the false entry" else (false, padding)
+    lie = signed_by_b(rig, asking, 0, of_b.sealed, Transcript(entries))
+    forward(rig, asking, TokenConflict((of_a.as_proof(), lie.as_proof())))
+    assert culprits(rig, asking) == {asking.committee.hosts[Side.B], None}
+
+
+def test_the_longest_messages_make_a_proof_that_every_link_takes(disputed: "Disputed") -> None:
+    manifest, sealed = disputed[1].sealed.question.manifest, bytes(1024 * SEALED_TOKEN_BYTES)
+    drafts = [Draft(manifest.id(), 2**10, sealed, Transcript())] * MAX_BUNDLED
+    part = Tokens.signed_together(Signer.generate(), drafts)[0].as_proof()
+    assert len(encode(part)) <= MAX_PROOF_PART_BYTES
+    proof = TokenConflict((part, part))
+    assert len(encode(Dispute(manifest.id(), proof))) <= MAX_FROM_GATEWAY_BYTES
+    report = heartbeat.Report(ConflictNotice(manifest, proof))
+    assert len(encode(report)) <= heartbeat.MAX_REQUEST_BYTES
+
+
 def test_a_wrong_tag_convicts_its_signer_and_opens_no_other_view() -> None:
     rig, asking = play()
     forward(
@@ -186,7 +253,7 @@ def test_a_gateway_and_a_host_cannot_open_a_view_without_a_lie_that_convicts() -
     padding = Transcript((*of_b.round_hashes(), bytes(MAX_PROOF_PART_BYTES)))
     for proof in (
         TokenConflict((of_a, of_b)),
-        TokenConflict((of_a, of_b.bare())),
+        TokenConflict((of_a, of_b.as_proof())),
         TokenConflict((of_a, tokens_at(asking, Side.B, 7))),
         TokenConflict((of_a, tokens_at(other, Side.B, 0))),
         TokenConflict((of_a, replace(of_b, sealed=spoilt))),
@@ -282,23 +349,90 @@ def test_a_false_accuser_opens_no_view() -> None:
 
 @pytest.fixture(scope="module")
 def disputed() -> tuple[Rig, Asking, dict[Side, Dossier]]:
-    """An honest committee, and a client who says that its tokens were wrong."""
     rig, asking = play()
-    for side in Side:
-        forward(rig, asking, bad_tag(asking, side, tokens_at(asking, side, 0)))
+    charge_each_other(rig, asking)
     return rig, asking, dossiers(rig, asking)
+
+
+def charge_each_other(rig: Rig, asking: Asking) -> None:
+    """As if the honest hosts' tokens had conflicted."""
+    tokens = tokens_at(asking, Side.A, 0), tokens_at(asking, Side.B, 0)
+    notice = ConflictNotice(asking.sealed.question.manifest, TokenConflict(tokens))
+    for seat in Seat:
+        disputes = rig.member(seat).core._disputes
+        disputes._take_conflict(disputes._parts[asking.id], notice)
 
 
 Disputed = tuple[Rig, Asking, dict[Side, Dossier]]
 
 
-def test_a_lying_client_convicts_nobody_and_each_judge_gets_one_seed(disputed: Disputed) -> None:
+def test_a_false_charge_convicts_nobody_and_each_judge_gets_one_seed(disputed: Disputed) -> None:
     _, asking, found = disputed
+    assert_cleared(asking, found)
+
+
+def test_a_lying_client_convicts_nobody_and_each_judge_gets_one_seed() -> None:
+    """Nor does it cost anybody a replay, or the sending of one."""
+    rig, asking = play()
+    for side in Side:
+        forward(rig, asking, bad_tag(asking, side, tokens_at(asking, side, 0)))
+    assert_cleared(asking, dossiers(rig, asking))
+    assert [len(list(each.exhibits(100))) for each in submissions(rig)] == [1] * len(Seat)
+
+
+def assert_cleared(asking: Asking, found: dict[Side, Dossier]) -> None:
     for side in Side:
         assert found[side].rule() is None
         assert found[side].seed == host_seed(asking.master, side)
-        shown = encode((found[side].charge, found[side].transcript))
+        shown = encode((found[side].charge, found[side].viewed, found[side].received))
         assert host_seed(asking.master, side.other) not in shown
+
+
+@pytest.mark.parametrize("forgery", ["seed", "input key", "side"])
+def test_no_forged_exhibit_makes_a_right_tag_wrong(forgery: str) -> None:
+    rig, asking = play()
+    forward(rig, asking, bad_tag(asking, Side.A, tokens_at(asking, Side.A, 0)))
+    case = dossiers(rig, asking)[Side.A]
+    assert isinstance(case.charge, TagCharge)
+    if forgery == "input key":
+        case.viewed = replace(case.viewed, input_key=os.urandom(32))
+    else:
+        case.seed = host_seed(asking.master, Side.B)
+        case.charge = replace(case.charge, side=Side.B if forgery == "side" else Side.A)
+    with pytest.raises(PeerFault):
+        case.rule()
+
+
+def test_a_false_objection_does_not_keep_a_host_from_charging_a_lie_in_that_attempt() -> None:
+    rig, asking = play(Seat.HOST_B, Trick.OUTPUT)
+    of_a, of_b = (tokens_at(asking, side, wrong_index(asking)) for side in Side)
+    forward(rig, asking, bad_tag(asking, Side.B, of_b))
+    for machine in rig.machines.values():
+        machine.submissions.clear()
+    forward(rig, asking, TokenConflict((of_a, of_b)))
+    assert culprits(rig, asking) == {asking.committee.hosts[Side.B], None}
+
+
+def test_a_wrong_tag_convicts_however_many_attempts_have_ended_since() -> None:
+    rig, asking = play()
+    for _ in range(rig.member(Seat.HOST_A).core._disputes._seats + 1):
+        rig.until(rig.ask(length=1).has_ended)
+    rig.wait(0.5)
+    wrong = signed_by_b(rig, asking, 0, bytes(6), Transcript())
+    forward(rig, asking, bad_tag(asking, Side.B, wrong))
+    assert culprits(rig, asking) == {asking.committee.hosts[Side.B]}
+
+
+def test_later_attempts_do_not_push_out_the_record_of_a_conflict() -> None:
+    rig, asking = play(Seat.HOST_B, Trick.OPENING)
+    rig.restart(rig.member(Seat.HOST_B).key)
+    rig.wait(2)
+    for _ in range(rig.member(Seat.HOST_A).core._disputes._seats + 1):
+        rig.until(rig.ask(length=1).has_ended)
+    rig.wait(0.5)
+    rig.pass_on()
+    [submission] = rig.member(Seat.HOST_A).submissions
+    assert submission.manifest.id() == asking.id
 
 
 @pytest.mark.parametrize(
@@ -317,17 +451,13 @@ def test_a_lying_client_convicts_nobody_and_each_judge_gets_one_seed(disputed: D
 def test_no_forged_exhibit_frames_an_honest_host(disputed: Disputed, forgery: str) -> None:
     rig, asking, found = disputed
     true, other = found[Side.A], rig.seal()
-    charge, transcript, seed, preprocessing = (
-        true.charge,
-        true.transcript,
-        true.seed,
-        true.preprocessing,
-    )
+    charge, viewed, received = true.charge, true.viewed, true.received
+    seed, preprocessing = true.seed, true.preprocessing
+    assert isinstance(charge, HostCharge)
     if forgery == "transcript":
-        first, *rest = transcript.received
-        transcript = replace(transcript, received=(os.urandom(len(first)), *rest))
+        received = [os.urandom(len(received[0])), *received[1:]]
     elif forgery == "input":
-        transcript = replace(transcript, masked_input=os.urandom(len(transcript.masked_input)))
+        viewed = replace(viewed, masked_input=os.urandom(len(viewed.masked_input)))
     elif forgery == "seed":
         seed = host_seed(asking.master, Side.B)
     elif forgery in ("preprocessing", "short preprocessing"):
@@ -347,7 +477,7 @@ def test_no_forged_exhibit_frames_an_honest_host(disputed: Disputed, forgery: st
         accused = rig.federation.signers[asking.committee.hosts[Side.A]]
         charge = replace(charge, tokens=Tokens.signed(accused, other.id, 0, os.urandom(6)))
     with pytest.raises(PeerFault):
-        Dossier(charge, transcript, seed, preprocessing).rule()
+        Dossier(charge, viewed, received, seed, preprocessing).rule()
 
 
 def test_a_judge_hears_only_its_own_view_from_the_right_machine(disputed: Disputed) -> None:
@@ -419,7 +549,7 @@ def test_a_lie_is_reported_though_the_request_was_cancelled_before_its_check() -
 
 def test_a_witness_can_give_the_whole_preprocessing_again() -> None:
     rig, asking = play()
-    forward(rig, asking, bad_tag(asking, Side.B, tokens_at(asking, Side.B, 0)))
+    charge_each_other(rig, asking)
     [submission] = rig.member(Seat.DEALER_A).submissions
     assert list(submission.exhibits(2)) == list(submission.exhibits(2))
 
@@ -464,7 +594,8 @@ def test_a_mangled_opening_is_refused_as_the_peers_fault(
 def test_the_other_decoders_blame_the_peer(data: bytes) -> None:
     for decode in (
         evidence.decode_proceed,
-        evidence.decode_viewed_messages,
+        evidence.decode_viewed_input,
+        evidence.decode_show_to,
         evidence.decode_seed,
         evidence.decode_seconding,
     ):
@@ -510,7 +641,7 @@ def test_nothing_spliced_from_an_honest_bundle_frames_its_signer() -> None:
     askings = [rig.ask(length=16) for _ in range(3)]
     rig.until(lambda: all(asking.has_ended() for asking in askings))
     asking = askings[0]
-    forward(rig, asking, bad_tag(asking, Side.A, tokens_at(asking, Side.A, 15)))
+    charge_each_other(rig, asking)
     true, host = dossiers(rig, asking)[Side.A], asking.committee.hosts[Side.A]
     said = [tokens for each in askings for tokens in each.tokens[Side.A]]
     drafts = [Draft(each.manifest, each.index, each.sealed, each.transcript) for each in said]
@@ -521,13 +652,16 @@ def test_nothing_spliced_from_an_honest_bundle_frames_its_signer() -> None:
         for other in (
             *bundle,
             *said,
-            own.bare(),
+            own.as_proof(),
             replace(own, transcript=Transcript(), siblings=()),
         )
         for field in Tokens.__struct_fields__
     }
     signed = {tokens for tokens in spliced if tokens.is_from(host)}
-    assert {tokens.bare() for tokens in signed} == {tokens.bare() for tokens in bundle}
+    assert {tokens.as_proof() for tokens in signed} == {tokens.as_proof() for tokens in bundle}
     for tokens in (each for each in signed if each.manifest == asking.id):
         charge = replace(true.charge, tokens=tokens)
-        assert Dossier(charge, true.transcript, true.seed, true.preprocessing).rule() is None
+        assert (
+            Dossier(charge, true.viewed, true.received, true.seed, true.preprocessing).rule()
+            is None
+        )

@@ -33,3 +33,12 @@ def test_many_false_accusers_delay_an_honest_one_by_one_hearing() -> None:
         assert honest.has_come.is_set()
         honest.was_upheld = True
         queue.leave(honest)
+
+
+def test_a_groups_false_charges_count_against_every_name_that_it_makes_up() -> None:
+    queue = DisputeQueue()
+    queue.leave(queue.join("liars/first"))
+    others = [queue.join(f"group{number}/host") for number in range(HEARINGS_AT_ONCE)]
+    made_up, honest = queue.join("liars/second"), queue.join("honest/host")
+    queue.leave(others[0])
+    assert being_heard([made_up, honest]) == [honest]

@@ -16,13 +16,20 @@ from blindpair.mpc.host import ChunksDiffer, Disputed, Event, Finished, Frame, R
 from blindpair.mpc.host_gates import HostGates
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
 from blindpair.mpc.kernel.script import Region
-from blindpair.mpc.replay import BadEvidence, Record, _run_step, deviated
+from blindpair.mpc.replay import BadEvidence, Record, _run_step
 from blindpair.mpc.schedule import engine_for
 from blindpair.mpc.wires import Borrows, Field, Masked, Pending, Shared
 from blindpair_lab.bench.committee import Committee, Request
 from blindpair_lab.cheating.cheaters import flipped, miscount
 from tests.support import engine
-from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, convicts, random_text, run_until
+from tests.support.engine import (
+    FIRST_TOKEN_EXCHANGE,
+    TINY,
+    convicts,
+    deviated,
+    random_text,
+    run_until,
+)
 from tests.support.scale import AtScale
 
 MASTER = bytes(32)

@@ -16,11 +16,11 @@ from blindpair.mpc.dealer import Dealer, SignedDigest, deal, sign_chunk
 from blindpair.mpc.host import Disputed, Frame, Round, decode_frame
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Job, Side
 from blindpair.mpc.mac_check import COIN_BYTES
-from blindpair.mpc.replay import BadEvidence, deviated
+from blindpair.mpc.replay import BadEvidence
 from blindpair_lab.bench.committee import Committee
 from blindpair_lab.cheating.cheaters import flipped
 from tests.support import engine
-from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, convicts, run_until
+from tests.support.engine import FIRST_TOKEN_EXCHANGE, TINY, convicts, deviated, run_until
 
 
 @given(st.binary(max_size=200))

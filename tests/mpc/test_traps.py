@@ -40,12 +40,19 @@ from blindpair.mpc.kernel import native
 from blindpair.mpc.kernel.native import supported_paths
 from blindpair.mpc.kernel.script import BLOCK_BYTES, BLOCK_LEVELS, TWINS, Region
 from blindpair.mpc.mac_check import COIN_BYTES, SUMS_BYTES, MacCheck
-from blindpair.mpc.replay import BadEvidence, Evidence, deviated
+from blindpair.mpc.replay import BadEvidence, Evidence
 from blindpair.protocol import envelopes
 from blindpair_lab.bench.committee import Committee, Request
 from blindpair_lab.cheating.cheaters import flipped, miscount
 from tests.support import engine
-from tests.support.engine import FIRST_OPENING, FIRST_TOKEN_EXCHANGE, TINY, convicts, run_until
+from tests.support.engine import (
+    FIRST_OPENING,
+    FIRST_TOKEN_EXCHANGE,
+    TINY,
+    convicts,
+    deviated,
+    run_until,
+)
 from tests.support.traps import Remove
 
 MASTER = bytes(32)

@@ -163,7 +163,7 @@ def test_tokens_that_were_signed_together_each_stand_alone(count: int) -> None:
     for tokens in signed:
         assert decode_from_volunteer(encode(tokens)) == (tokens,)
         assert tokens.is_from(HOLDER.public)
-        assert tokens.bare().is_from(HOLDER.public)
+        assert tokens.as_proof().is_from(HOLDER.public)
         assert not tokens.is_from(Signer.generate().public)
         assert not replace(tokens, sealed=bytes(6)).is_from(HOLDER.public)
         assert not replace(tokens, transcript=Transcript()).is_from(HOLDER.public)

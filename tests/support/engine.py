@@ -1,8 +1,9 @@
 """Ways to interfere with a committee in one process."""
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache, partial
+from itertools import islice
 
 import msgspec
 import numpy as np
@@ -10,13 +11,13 @@ import numpy as np
 from blindpair.base.codec import encode
 from blindpair.model import catalogue, tokenizer
 from blindpair.model.model import Model
-from blindpair.mpc.attempt import Outcome
+from blindpair.mpc.attempt import Assignment, Outcome
 from blindpair.mpc.dealer import Chunk, deal, sign_chunk
 from blindpair.mpc.host import Frame, Round, decode_frame
 from blindpair.mpc.host_gates import HostGates
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN, Side
 from blindpair.mpc.kernel.script import Region
-from blindpair.mpc.replay import Evidence, Record, deviated
+from blindpair.mpc.replay import Evidence, Record, Replay, step_sizes
 from blindpair.mpc.schedule import Engine
 from blindpair_lab.bench.committee import Committee, Request
 
@@ -27,6 +28,28 @@ FIRST_OPENING = 1
 
 FIRST_TOKEN_EXCHANGE = FIRST_OPENING + 4 + EXCHANGES_PER_TOKEN
 """After so many they are about to open the first token, if the prompt has up to 64 bytes."""
+
+
+def deviated(
+    model: Model, view: Assignment, preprocessing: Iterable[bytes], evidence: Evidence, key: bytes
+) -> bool:
+    replay = Replay(model, view, evidence.signed, key)
+    return run_replay(
+        replay, step_sizes(model, view.job, evidence.signed), preprocessing, evidence.received
+    )
+
+
+def run_replay(
+    replay: Replay,
+    sizes: list[list[int]],
+    preprocessing: Iterable[bytes],
+    received: Sequence[bytes],
+) -> bool:
+    """As a judge does, which takes the frames that it expects, in order."""
+    frames = iter(received)
+    for of_chunk, chunk in zip(sizes, preprocessing, strict=False):
+        replay.run(chunk, islice(frames, len(of_chunk)))
+    return replay.deviated(next(frames, b""))
 
 
 def random_text(rng: random.Random, length: int) -> str:

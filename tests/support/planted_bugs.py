@@ -170,7 +170,7 @@ def a_seat_is_never_returned(_: object) -> None:
 
 
 def whoever_is_accused_is_convicted(_: object) -> None:
-    substitute("blindpair.judge.rulings", deviated=lambda *_: True)
+    substitute("blindpair.judge.rulings", has_wrong_tag=lambda *_: True)
 
 
 def a_verdict_is_never_published(_: object) -> None:

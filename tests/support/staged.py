@@ -38,16 +38,13 @@ def a_judge_is_away(schedule: Schedule) -> Schedule:
 def a_judge_is_lost_as_it_convicts(schedule: Schedule) -> Schedule:
     """The first to convict, or its seconder, or whoever is about to publish."""
     strike, random = _striker(schedule, "judge"), Random(f"moment {schedule.seed}")
-    step, is_referred = random.choice(
-        [("_conclude", False), ("_conclude", True), ("_publish", None)]
-    )
+    step = random.choice(["_conclude", "_second", "_publish"])
     honest = getattr(judge.Node, step)
 
-    async def falter(node: judge.Node, case: Any, *more: Any) -> Any:
-        if is_referred is None or case.is_referred == is_referred:
-            strike()
-            await asyncio.sleep(0.01)
-        return await honest(node, case, *more)
+    async def falter(node: judge.Node, *arguments: Any) -> Any:
+        strike()
+        await asyncio.sleep(0.01)
+        return await honest(node, *arguments)
 
     substitute(judge.Node, **{step: falter})
     return _with_a_liar(schedule, SIGNED_TRICKS)

@@ -1,10 +1,10 @@
 """True evidence must be heard, however busy or full the gateway and the judges are."""
 
 import asyncio
+import contextlib
+import errno
 import os
-from collections.abc import Iterator
 from pathlib import Path
-from typing import IO, Any
 from unittest import mock
 
 import pytest
@@ -13,28 +13,23 @@ from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.node import Gateway
 from blindpair.judge import node as judge
 from blindpair.judge.standing import Case
-from blindpair.judge.waiting import HEARINGS_AT_ONCE, DisputeQueue
-from blindpair.mpc.replay import chunks_needed
+from blindpair.judge.waiting import DisputeQueue
+from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.config import Role
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.evidence import HostCharge, Witness
-from blindpair_lab.cheating.orders import Trick
+from blindpair.protocol.evidence import HostCharge
+from blindpair_lab.cheating.orders import Orders, Trick
 from tests.judge.test_rulings import play
 from tests.support.asking import MODEL
-from tests.support.known_bugs import known_bug
+from tests.support.committee import LiveCommittee
+from tests.support.federation import LENDERS
 from tests.support.paper import on_paper
+from tests.support.waiting import eventually
 
 HEARING_S = 1.0
 
 
-@pytest.mark.parametrize(
-    "false_alarms",
-    [
-        4,
-        pytest.param(5, marks=known_bug("X3", "true canary was dropped after 1 calls")),
-        pytest.param(8, marks=known_bug("X3", "true canary was dropped after 0 calls")),
-    ],
-)
+@pytest.mark.parametrize("false_alarms", [4, 5, 8, 100])
 def test_false_alarms_crowd_out_no_canary(false_alarms: int) -> None:
     """Any client may expose its own answer. Five fill a judge's queue, and eight the gateway's."""
     *false, true = canaries = [mock.Mock() for _ in range(false_alarms + 1)]
@@ -73,15 +68,10 @@ class Court:
     def __init__(self, folder: Path) -> None:
         self.rig, _ = play(Seat.HOST_A, Trick.OPENING)
         self.rig.pass_on()
-        [self.accusation] = self.rig.member(Seat.HOST_B).submissions
-        [self.testimony] = (
-            each
-            for each in self.rig.member(Seat.DEALER_B).submissions
-            if isinstance(each.opening, Witness)
-        )
-        assert isinstance(self.accusation.opening, HostCharge)
-        self.charge = self.accusation.opening
-        self.case = Case(self.charge, self.rig.roster, self.rig.member(Seat.HOST_B).key, False)
+        [accusation] = self.rig.member(Seat.HOST_B).submissions
+        assert isinstance(accusation.opening, HostCharge)
+        self.charge = accusation.opening
+        self.case = Case(self.charge, self.rig.roster, self.rig.member(Seat.HOST_B).key)
         member = mock.Mock()
         member.folder.path, member.follower.directory = folder, self.rig.directory
         member.files.model = mock.AsyncMock(return_value=MODEL)
@@ -89,43 +79,32 @@ class Court:
             self.node = judge.Node(mock.Mock())
 
 
-def link_that_gives(frames: Iterator[bytes]) -> Any:
-    return mock.AsyncMock(receive=mock.AsyncMock(side_effect=frames))
+@pytest.mark.parametrize("error", [errno.ENOSPC, errno.EIO])
+async def test_a_judge_with_no_room_for_a_spool_still_convicts(tmp_path: Path, error: int) -> None:
+    """Real judges, in a process that can no longer open, make or list any file."""
+    broken = mock.Mock(side_effect=OSError(error, os.strerror(error)))
+    async with LiveCommittee(tmp_path).running() as live:
+        committee = live.committee()
+        judges = [live.judges[key] for key in panel(live.roster, committee, View.HOST_A)]
+        await eventually(lambda: all(node.member.follower.ready_version for node in judges))
+        live.orders[committee.hosts[0]] = Orders(1, (Trick.OPENING,))
+        with contextlib.ExitStack() as stack:
+            for name in ("os.open", "io.open", "os.mkdir", "os.scandir"):
+                stack.enter_context(mock.patch(name, broken))
+            bug = stack.enter_context(mock.patch("blindpair.net.logs.log_bug"))
+            live.ask(length=20)
+            held = [node.member.follower.directory.verdicts for node in judges]
+            await eventually(lambda: bug.called or all(committee.hosts[0] in each for each in held))
+        bug.assert_not_called()
 
 
-@pytest.mark.parametrize(
-    "is_full",
-    [False, pytest.param(True, marks=known_bug("X3", r"OSError: \[Errno 28\] No space left"))],
-)
-def test_a_judge_with_no_room_for_a_spool_still_convicts(tmp_path: Path, is_full: bool) -> None:
-    court = Court(tmp_path)
-    count = chunks_needed(MODEL, court.charge.manifest.terms.job, court.charge.signed)
-    accuser = link_that_gives(court.accusation.exhibits(count))
-    witness = link_that_gives(court.testimony.exhibits(count))
-
-    def spool(**_: object) -> IO[bytes]:
-        return Path("/dev/full" if is_full else tmp_path / "spool").open("w+b")
-
-    async def hear() -> None:
-        await court.node._take_turn(court.case, accuser, witness)
-
-    with (
-        mock.patch("tempfile.TemporaryFile", spool),
-        mock.patch.object(court.node, "_conclude") as conclude,
-    ):
-        on_paper(hear())
-    assert conclude.call_args.args[1].key == court.rig.member(Seat.HOST_A).key
-
-
-@pytest.mark.parametrize(
-    "names", [1, pytest.param(20, marks=known_bug("X3", "waited behind 20 cases of one group"))]
-)
+@pytest.mark.parametrize("names", [1, 20])
 def test_made_up_operators_take_no_further_places_at_a_judge(tmp_path: Path, names: int) -> None:
     """One group's 20 machines bring false charges. Under one name, they have one hearing."""
     court = Court(tmp_path)
     federation, entry = court.rig.federation, {"address": "x:1", "sealing_key": os.urandom(32)}
     liars = [
-        federation.add(Role.VOLUNTEER, f"gate/made-up-{at % names}", None, **entry).key
+        federation.add(Role.VOLUNTEER, f"{LENDERS[-1]}/made-up-{at % names}", None, **entry).key
         for at in range(20)
     ]
     roster, honest, heard = federation.roster(), court.case.bringer, list[bytes]()
@@ -135,11 +114,11 @@ def test_made_up_operators_take_no_further_places_at_a_judge(tmp_path: Path, nam
         await asyncio.sleep(HEARING_S)
 
     async def bring() -> None:
-        cases = [Case(court.charge, roster, key, False) for key in (*liars, honest)]
+        cases = [Case(court.charge, roster, key) for key in (*liars, honest)]
         turns = (court.node._take_turn(case, mock.Mock(), mock.Mock()) for case in cases)
         await asyncio.gather(*turns, return_exceptions=True)
 
     with mock.patch.object(court.node, "_hear", hear):
         on_paper(bring())
     ahead = heard.index(honest)
-    assert ahead <= HEARINGS_AT_ONCE, f"the honest host waited behind {ahead} cases of one group"
+    assert ahead <= 3, f"the honest host waited behind {ahead} cases of one group"

@@ -271,6 +271,7 @@ def test_a_witness_on_a_slow_line_is_heard(tmp_path: Path) -> None:
         async with running(tmp_path, upload_mbit_s=3) as (world, _):
             await world.lie(300, "x" * 600)
             await world.assert_excluded()
+            await eventually(lambda: world.directory.is_evicted(world.committee.hosts[Side.B]))
 
     asyncio.run(play())
 
@@ -308,7 +309,7 @@ def test_without_the_ledger_one_eviction_opens_one_view(tmp_path: Path, monkeypa
             )
             await asyncio.sleep(3)
             parts = world.nodes[world.committee.dealers[Side.B]].core._disputes._parts
-            opened = sum(part.has_spoken for part in parts.values())
+            opened = sum(bool(part.spoken) for part in parts.values())
             assert opened <= 1, f"the honest host's view of {opened} questions was handed over"
 
     asyncio.run(play())

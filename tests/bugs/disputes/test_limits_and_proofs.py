@@ -13,18 +13,18 @@ from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.model import catalogue
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.kernel.script import Region
+from blindpair.mpc.replay import step_sizes
 from blindpair.mpc.schedule import engine_for
 from blindpair.mpc.transcript import Transcript
 from blindpair.net import follower
+from blindpair.net.links import MAX_FRAME_BYTES
 from blindpair.protocol.assignment import View
 from blindpair.protocol.dispatch import MAX_PROOF_PART_BYTES, TokenConflict, Tokens
-from blindpair.protocol.evidence import MAX_VIEWED_BYTES
 from blindpair.protocol.notices import Notice, Verdict
 from blindpair.volunteer.evidence import EvidenceSender
 from blindpair_lab.cheating.cheaters import flipped
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support.committee import LiveCommittee
-from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 from tests.support.waiting import eventually
 
@@ -79,9 +79,8 @@ def test_a_verdict_outlasts_three_minutes_without_registries(
     asyncio.run(play())
 
 
-@known_bug("D15b", "tokens do not conflict")
 def test_false_round_hashes_are_proof_however_the_liar_pads_them() -> None:
-    """SECURITY.md lists this. The gateway sees the conflict, and what it sends on is no proof."""
+    """The gateway sees the conflict, and what it sends on must be proof of it."""
     rig = Rig()
     asking = rig.ask()
     rig.until(asking.is_answered)
@@ -95,20 +94,17 @@ def test_false_round_hashes_are_proof_however_the_liar_pads_them() -> None:
         pytest.fail(str(fault))
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "tiny",
-        "dictionary",
-        pytest.param("small", marks=known_bug("D8", r"assert \(8 \* \d+\) <= ")),
-    ],
-)
+@pytest.mark.parametrize("name", ["tiny", "dictionary", "small"])
 def test_a_judge_takes_the_transcript_of_a_usual_answer(name: str) -> None:
-    """On `small` it is 211 MB, so no lie that is told after the prompt can be judged."""
-    engine = engine_for(catalogue.load(name))
-    steps = chain(*engine.chunks(Job(640, 300)))
-    words = (step.rows * engine.host_script(Side.A, step.form).words[Region.SENT] for step in steps)
-    assert 8 * sum(words) <= MAX_VIEWED_BYTES
+    """On `small` it is 211 MB. All of it is asked for, and no piece is larger than a frame."""
+    model, job = catalogue.load(name), Job(640, 300)
+    engine = engine_for(model)
+    steps = list(chain(*engine.chunks(job)))
+    sent = [8 * s.rows * engine.host_script(Side.A, s.form).words[Region.SENT] for s in steps]
+    last = mock.Mock(statement=mock.Mock(side=Side.B, step=len(steps) - 1))
+    sizes = step_sizes(model, job, last)
+    assert list(chain(*sizes)) == sent
+    assert max(map(sum, sizes)) <= MAX_FRAME_BYTES
 
 
 async def test_a_judge_that_restarts_tells_the_verdicts_on_its_disk(tmp_path: Path) -> None:
@@ -130,7 +126,6 @@ async def test_a_judge_that_restarts_tells_the_verdicts_on_its_disk(tmp_path: Pa
     assert told == [verdicts[cheater]]
 
 
-@known_bug("D5", "objections are kept")
 async def test_no_number_of_false_objections_makes_a_host_drop_a_true_one() -> None:
     sender = EvidenceSender(mock.Mock(), mock.Mock())
     for _ in range(100):

@@ -21,9 +21,7 @@ from tests.support.rehearsal import Rehearsal
 from tests.volunteer.test_limits import Machine
 
 
-@pytest.mark.parametrize(
-    "restarts", [False, pytest.param(True, marks=known_bug("D11", "no verdict is left to tell"))]
-)
+@pytest.mark.parametrize("restarts", [False, True])
 async def test_a_gateway_keeps_a_canarys_verdict_until_a_registry_is_back(
     restarts: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -1,11 +1,9 @@
-"""With the shipped model `small`, a host that signs a lie in a usual answer is never convicted.
+"""With the shipped model `small`, a host that signs a lie in a usual answer is convicted.
 
-The accuser's exhibit holds every word that it has sent, in one message. A prompt of 600 bytes
-already makes that larger than the 64 MiB that a judge will read, so the judge hangs up on it.
+A prompt of 600 bytes makes the accuser's words 82 MiB, which a judge once refused to read.
 """
 
 import asyncio
-import tempfile
 from collections.abc import Iterable
 from random import Random
 
@@ -13,7 +11,7 @@ import pytest
 
 from blindpair.base.errors import BlindpairError
 from blindpair.base.signing import Signer
-from blindpair.judge.node import Exhibits
+from blindpair.judge.exhibits import Exhibits
 from blindpair.model import catalogue
 from blindpair.net.links import Link, Links
 from blindpair.protocol.dispatch import Outcome
@@ -24,7 +22,6 @@ from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.support import asking
 from tests.support import rig as rigs
-from tests.support.known_bugs import known_bug
 
 SMALL = catalogue.load("small")
 
@@ -48,22 +45,21 @@ async def _hear(charge: Submission, witness: Submission) -> object:
             link = await Links(Signer.generate()).dial(f"127.0.0.1:{port}", judge.public)
             showing.append(asyncio.create_task(show(link, submission)))
             links.append(await arrived.get())
-        with tempfile.TemporaryFile() as spool:
-            exhibits = Exhibits(SMALL, charge.opening, spool)  # type: ignore[arg-type]
-            try:
-                await exhibits.gather(*links)
-                return exhibits.rule()
-            except BlindpairError as error:
-                return error
-            finally:
-                for task in showing:
-                    task.cancel()
-                await asyncio.gather(*showing, return_exceptions=True)
+        exhibits = Exhibits(SMALL, charge.opening, asyncio.to_thread)  # type: ignore[arg-type]
+        try:
+            await exhibits.gather(*links)
+            return exhibits.rule()
+        except BlindpairError as error:
+            return error
+        finally:
+            for task in showing:
+                task.cancel()
+            await asyncio.gather(*showing, return_exceptions=True)
 
 
 @pytest.mark.parametrize(
     "prompt_bytes",
-    [60, pytest.param(600, marks=known_bug("E2", "the frame is too large"))],
+    [60, 600],
     ids=["short, as a control", "usual"],
 )
 def test_a_signed_lie_is_convicted_on_small(
@@ -90,6 +86,6 @@ def test_a_signed_lie_is_convicted_on_small(
     assert question.report(Seat.HOST_B) == (Outcome.DISPUTED, Seat.HOST_A)
     rig.pass_on()
     (charge,), (witness,) = (rig.member(s).submissions for s in (Seat.HOST_B, Seat.DEALER_B))
-    size = len(next(charge.exhibits(0)))
+    size = sum(map(len, charge.exhibits(0)))
     found = asyncio.run(_hear(charge, witness))
     assert found == liar, f"an exhibit of {size >> 20} MiB gave {found!r}"
