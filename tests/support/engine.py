@@ -45,11 +45,11 @@ def run_replay(
     preprocessing: Iterable[bytes],
     received: Sequence[bytes],
 ) -> bool:
-    """As a judge does, which takes the frames that it expects, in order."""
+    """As a judge does, but frames that it would leave unread count as part of the check."""
     frames = iter(received)
     for of_chunk, chunk in zip(sizes, preprocessing, strict=False):
         replay.run(chunk, islice(frames, len(of_chunk)))
-    return replay.deviated(next(frames, b""))
+    return replay.deviated(b"?".join(frames))
 
 
 def random_text(rng: random.Random, length: int) -> str:
