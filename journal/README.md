@@ -196,7 +196,6 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
 - [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. Fixed.
 - [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. **Partly fixed.**
-- [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. **Partly fixed.**
 - [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker.
 - [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. Fixed.
 - [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker. **Partly fixed.**
