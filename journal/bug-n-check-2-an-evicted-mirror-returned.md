@@ -13,6 +13,8 @@ When one registry's vote is missing, a single vote lists a machine. A registry t
 
 **Cost.** To forgive a mirror, the registries must delete its file together.
 
-**What remains.** If two of four registries lose their record at once, or one does while another lies, the mirror returns until it is caught again.
-A lying registry can still have an evicted mirror listed while another's vote is missing. It takes three of four to remove it, so it serves for as long as that registry is away. An honest one can have it listed too, once, if it saw no roster with the eviction and has not restarted since.
-`test_one_registry_cannot_bring_an_evicted_mirror_back_while_another_is_away`, in `tests/bugs/federation/test_lying_registry_on_paper.py`, is the expected failure for the liar.
+**A second fix.** A lying registry could still have it listed while another's vote was missing, and two that lost their disks forgot it. Registries now tell apart a mirror that they have caught, about which they may be mistaken, from one that a signed roster has evicted.
+For the second, the word of two of four is enough, in a vote and at a start. So all but one must delete the file to forgive it.
+
+**What remains.** The mirror returns if only one of those that vote knows of its eviction. That takes three faults among four registries, such as one that lies, one that is away, and one that missed that roster and has not restarted since.
+`test_one_registry_cannot_bring_an_evicted_mirror_back_while_another_is_away`, in `tests/bugs/federation/test_lying_registry_on_paper.py`, has that case as an expected failure.

@@ -735,8 +735,9 @@ def suspensions(record: Record) -> Iterator[str]:
 
 
 def _places_in_quarrels(record: Record, machine: str) -> Iterator[tuple[str, str]]:
-    """Nobody can tell an unsigned lie from a false report of one, so its teller may take one victim
-    out with it. A host's signed lie that no verdict accounts for may take the committee, once.
+    """Nobody can tell an unsigned lie from a false report of one, so its teller may take out one who
+    accuses it, and one whom it accuses. A host's signed lie that no verdict accounts for may take
+    the committee, once.
     """
     punished, evicted = punished_at(record), evicted_at(record)
     for line in (*record.of["stall"], *record.of["lie"]):
@@ -748,6 +749,8 @@ def _places_in_quarrels(record: Record, machine: str) -> Iterator[tuple[str, str
         if line["is"] == "stall":
             if machine == {a: b, b: a, dealers[0]: a, dealers[1]: b}[liar]:
                 yield liar, "accuser"
+                if liar in (a, b):  # Its own check fails, so it accuses its partner too.
+                    yield liar, "accused"
         elif liar in (a, b) and due_at <= punished[machine]:
             convicts = [host for host in (a, b) if evicted.get(host, math.inf) <= due_at]
             lies = sum(each["machine"] == liar for each in record.of["lie"])
@@ -765,8 +768,8 @@ def _has_spent_its_allowance(record: Record, machine: str, out: set[str]) -> boo
     sizes = Counter(groups[key] for key, (_, role) in listed.items() if role == "volunteer")
     allowance, spent = max(LEAST_ALLOWANCE, median_low(sizes.values())), Counter[str]()
     for key in (each for each in out if groups.get(each) == groups[machine]):
-        parts = {part.split()[0] for _, part in _places_in_quarrels(record, key)}
-        spent[listed[key][0]] += max(1, len(parts))
+        liars = {liar for liar, _ in _places_in_quarrels(record, key)}
+        spent[listed[key][0]] += max(1, len(liars))
     by_group = sum(min(count, allowance - 1) for count in spent.values())
     return spent[listed[machine][0]] >= allowance - 1 or by_group >= allowance
 

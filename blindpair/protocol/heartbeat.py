@@ -18,7 +18,7 @@ from blindpair.protocol.roster import Certificate, SignedRoster
 MAX_REQUEST_BYTES = 2**17
 MAX_FILE_BYTES = 2**26
 MAX_NOTICES_PER_REPLY = 64
-MAX_SUSPENDED = 2**16  # more than two rosters can list
+MAX_SUSPENDED = 2**16  # half of a frame, and more than two rosters can list
 KEEPALIVE_S = 5.0  # updates come at least this often, if only empty ones
 LINK_SILENCE_S = 15.0
 

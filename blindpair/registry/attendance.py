@@ -50,9 +50,10 @@ class Attendance:
         self._config, self._rules = directory.config, directory.config.rules
         self._presences: dict[bytes, Presence] = {}
         self.suspensions = Suspensions(directory)
-        self.suspended: tuple[bytes, ...] = ()  # of those, whom a gateway may still be offered
+        self.suspended: tuple[bytes, ...] = ()  # as we tell the gateways
         self._needed: set[bytes] = set()
         self.lying_mirrors: set[str] = set()  # their operators, by this registry's own watcher
+        self.evicted_mirrors: set[str] = set()  # those of them that a majority has caught
         self._ticked_s, self._clock_s, self._last_arrival_s = now_s, 0.0, 0.0
         self.has_heard_all = False  # since our start, every living machine has had time to find us
 
@@ -88,7 +89,7 @@ class Attendance:
         machines = (presence.enrolment.machine for presence in self._presences.values())
         volunteers = [machine for machine in machines if machine.role is Role.VOLUNTEER]
         causes = self.suspensions.tick(self._clock_s, volunteers)
-        self.suspended = self._suspended_in_service() if self.suspensions.keys() else ()
+        self.suspended = self._suspended() if self.suspensions.keys() else ()
         return causes
 
     def join(self, peer: bytes, enrolment: Enrolment) -> Presence:
@@ -141,6 +142,7 @@ class Attendance:
             directory.newest.pairs if directory.rosters else (),
             tuple(sorted((min(couple), max(couple)) for couple in separated(directory))),
             tuple(sorted(self.suspensions.spent.items())),
+            tuple(sorted(self.evicted_mirrors)),
         )
 
     def changes(self, listing: Listing) -> Changes:
@@ -170,11 +172,15 @@ class Attendance:
             return True
         return _has_lost_judges(roster) or self._is_upheaval(roster, newcomers)
 
-    def _suspended_in_service(self) -> tuple[bytes, ...]:
-        """In the last two epochs, since a gateway may not have the newest yet."""
+    def _suspended(self) -> tuple[bytes, ...]:
+        """Listed or not, since one registry's vote can list a machine again for a moment.
+
+        A fallen group's are those of two epochs, as a gateway may not have the newest yet.
+        """
         rosters = list(self.directory.rosters.values())[-2:]
-        serving = (machine for roster in rosters for machine in roster.serving(Role.VOLUNTEER))
-        return tuple(sorted({each.key for each in serving if self.suspensions.holds(each)}))
+        listed = (machine for roster in rosters for machine in roster.listed(Role.VOLUNTEER))
+        fallen = {each.key for each in listed if self.suspensions.holds(each)}
+        return tuple(sorted(fallen.union(self.suspensions.keys())))
 
     def _is_upheaval(self, roster: Roster, newcomers: list[Machine]) -> bool:
         """Pairs count as well as machines, since a lost or accused host idles its partner too."""

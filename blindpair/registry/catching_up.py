@@ -24,6 +24,7 @@ from blindpair.protocol.assignment import MEMBERS
 from blindpair.protocol.config import Config, Registry
 from blindpair.protocol.roster import Machine
 from blindpair.registry.suspension import Part, Suspension, Suspensions
+from blindpair.registry.votes import enough_to_tell, told_by_enough
 from blindpair.registry.watcher import Watcher
 
 # After this we vote with what we have, or broken links between registries would stop the rosters.
@@ -44,6 +45,7 @@ class Exclusions(Message):
     suspensions: Annotated[tuple[Suspension, ...], _BOUNDED] = ()  # by a clock that reads zero now
     conflicts: Annotated[tuple[_Conflict, ...], _BOUNDED] = ()  # those that await a verdict
     mirrors: Annotated[tuple[str, ...], _BOUNDED] = ()  # their operators
+    evicted_mirrors: Annotated[tuple[str, ...], _BOUNDED] = ()  # those that a majority has caught
 
 
 _decode_exclusions: Decoder[Exclusions] = Decoder(Exclusions)
@@ -60,6 +62,7 @@ class CatchingUp:
             _shifted(record.suspensions[:_MOST_TOLD], -self._suspensions.now_s),
             tuple((each.members, each.case.manifest) for each in record.conflicts[:_MOST_TOLD]),
             tuple(self._watcher.liars),
+            tuple(self._watcher.evicted),
         )
 
     async def run(self, config: Config) -> None:
@@ -105,8 +108,9 @@ def agreed(config: Config, answers: Collection[Exclusions]) -> Exclusions:
     """A suspension lasts for as long as enough of them still hold it.
 
     A mirror takes a majority: honest watchers can be mistaken, and an eviction never lapses.
+    They cannot be mistaken that a majority has evicted one.
     """
-    enough = max(2, len(config.registries) - config.majority + 1)
+    enough = enough_to_tell(config)
     words: dict[object, list[Suspension]] = defaultdict(list)
     for answer in answers:
         named = {
@@ -116,12 +120,13 @@ def agreed(config: Config, answers: Collection[Exclusions]) -> Exclusions:
         }
         for name, suspension in named.items():
             words[name].append(suspension)
-    conflicts = Counter(each for answer in answers for each in dict.fromkeys(answer.conflicts))
     mirrors = Counter(each for answer in answers for each in set(answer.mirrors))
+    caught = {operator for operator, count in mirrors.items() if count >= max(2, config.majority)}
+    evicted = told_by_enough(config, (answer.evicted_mirrors for answer in answers))
     return Exclusions(
         tuple(_as_told_by(enough, each) for each in words.values() if len(each) >= enough),
-        tuple(conflict for conflict, count in conflicts.items() if count >= enough),
-        tuple(operator for operator, count in mirrors.items() if count >= max(2, config.majority)),
+        tuple(told_by_enough(config, (answer.conflicts for answer in answers))),
+        tuple(sorted(caught.union(evicted))),
     )
 
 

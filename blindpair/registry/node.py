@@ -131,6 +131,7 @@ class Node:
     def _tick(self) -> None:
         self._directory.forget(time.time())
         self._attendance.lying_mirrors = self._watcher.liars
+        self._attendance.evicted_mirrors = self._watcher.evicted
         suspended = self._attendance.suspended
         for key, cause in self._attendance.tick(time.monotonic()).items():
             log(Suspended(key, cause))

@@ -2,12 +2,14 @@
 
 A machine is left out, or kept from hosting, only if a majority of registries say so. A liar can
 thus add a dead machine, which is removed at once, but cannot thin the roster to its friends.
+A mirror that a majority has once evicted stays out on the word of fewer.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import accumulate
 from statistics import median_low
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -20,6 +22,8 @@ from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, chec
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, Listing, Machine
 from blindpair.registry.agenda import Agenda, Couples, agreed_publication
 
+T = TypeVar("T")
+
 _MACHINES_BYTES = MAX_ROSTER_BYTES // 2  # the rest is for the draw, the removals and the chain
 
 
@@ -29,6 +33,7 @@ class Vote(Message):
     former_pairs: tuple[tuple[Bytes32, Bytes32], ...]
     separated: tuple[tuple[Bytes32, Bytes32], ...] = ()  # for longer than an epoch
     spent: tuple[tuple[Name, Count], ...] = ()  # of each group's allowance of quarrels, in percent
+    evicted_mirrors: tuple[Name, ...] = ()  # operators, whom a majority has caught before
 
 
 _decode_vote: Decoder[Vote] = Decoder(Vote)
@@ -56,6 +61,8 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
     publication = agreed_publication(config, opening.calls)
     assert publication, "the agenda was checked"
     machines = _machines(votes, needed=len(votes) - config.majority + 1)
+    barred = told_by_enough(config, [vote.evicted_mirrors for vote in votes])
+    machines = tuple(m for m in machines if m.role is not Role.MIRROR or m.operator not in barred)
     former = {frozenset(pair) for vote in votes for pair in vote.former_pairs}
     pairs, dealers = draw(rules, machines, randomness, former, _spent(votes))
     expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
@@ -75,6 +82,17 @@ def by_position(listing: Listing, couples: Iterable[frozenset[bytes]]) -> Couple
     positions = {machine.key: at for at, machine in enumerate(listing.machines)}
     found = (sorted(positions[key] for key in couple if key in positions) for couple in couples)
     return {(each[0], each[1]) for each in found if len(each) == 2}
+
+
+def enough_to_tell(config: Config) -> int:
+    """More registries than a majority could leave out, and never one alone."""
+    return max(2, len(config.registries) - config.majority + 1)
+
+
+def told_by_enough(config: Config, words: Iterable[Iterable[T]]) -> list[T]:
+    """For what an honest registry cannot be mistaken about, such as what a majority has signed."""
+    counts = Counter(each for word in words for each in dict.fromkeys(word))
+    return [each for each, count in counts.items() if count >= enough_to_tell(config)]
 
 
 def _spent(votes: Sequence[Vote]) -> dict[str, int]:

@@ -56,13 +56,15 @@ class Watcher:
     """`liars` holds operators, so a new key does not bring a mirror back.
 
     What each one served is kept in `caught/OPERATOR`. Deleting that file forgives it.
+    `evicted` are those of them that a majority is known to have caught too.
     """
 
     def __init__(self, folder: Path, directory: Directory, proxy: str = "") -> None:
         self._directory, self._proxy = directory, proxy
         self._pages, self._caught = Pages(folder), Folder(folder / "caught").path
         self._allowed_until_s: dict[bytes, float] = {}  # by page hash, in Unix time
-        self.liars = {path.name for path in self._caught.glob("[!.]*")}
+        self._evicted = Folder(folder / "evicted").path
+        self._read_records()
 
     async def run(self) -> None:
         round_s = min(ROUND_S, self._directory.config.rules.epoch_s)
@@ -88,6 +90,9 @@ class Watcher:
         if operator not in self.liars:
             self.liars.add(operator)
             write_if_room(self._caught / operator, _CAUGHT_BY_OTHERS)
+        if operator not in self.evicted:
+            self.evicted.add(operator)
+            write_if_room(self._evicted / operator, b"")
 
     def note_roster(self) -> None:
         """Or our vote alone would list an evicted mirror, whenever another vote is missing."""
@@ -103,7 +108,14 @@ class Watcher:
         for path in self._caught.glob("[!.]*"):
             if current and current.startswith(path.read_bytes()):
                 path.unlink()
+        self._read_records()
+
+    def _read_records(self) -> None:
         self.liars = {path.name for path in self._caught.glob("[!.]*")}
+        for path in self._evicted.glob("[!.]*"):
+            if path.name not in self.liars:
+                path.unlink()
+        self.evicted = {path.name for path in self._evicted.glob("[!.]*")}
 
     async def _visit_within(self, round_s: float, mirror: Machine) -> None:
         await asyncio.sleep(random.SystemRandom().uniform(0, round_s))

@@ -111,9 +111,7 @@ def _had_victim_no_say(history: History, liar: Conduct, lie: Corruption) -> bool
             return victim.suspended_at <= until_at
         if victim.suspended_at is not None:
             quarrels = (each for each in _quarrels(history, victim) if each.at <= until_at)
-            parts = {
-                each.part for each in quarrels if (each.liar, each.part) != (liar.name, "accuser")
-            }
+            parts = {each.part for each in quarrels if each.liar != liar.name}
             return "accuser" in parts or len(parts) >= QUARRELS_PER_MACHINE
     return False
 
@@ -230,8 +228,9 @@ def _spent_by(history: History, volunteer: Conduct, until_at: float) -> int:
     until_at += CHECKED_WITHIN_S  # registries log the one and the other in any order
     is_evicted = volunteer.evicted_at is not None and volunteer.evicted_at <= until_at
     is_held = volunteer.suspended_for == "quarrel" and (volunteer.suspended_at or 0) <= until_at
-    parts = {each.part for each in _quarrels(history, volunteer) if each.at <= until_at}
-    return max(1, len(parts)) if is_evicted or is_held else 0
+    quarrels = [each for each in _quarrels(history, volunteer) if each.at <= until_at]
+    count = min(len({each.part for each in quarrels}), len({each.at for each in quarrels}))
+    return max(1, count) if is_evicted or is_held else 0
 
 
 def _grounds(history: History, party: Conduct) -> list[_Quarrel]:
@@ -275,6 +274,9 @@ def _quarrels(history: History, party: Conduct) -> Iterator[_Quarrel]:
             committee, keys = _committee(history, liar, lie), len(liar.keys)
             if not liar.signs_its_lies and party.keys & _couple(history, liar, lie):
                 yield _Quarrel(lie.at, liar.name, "accused" if party is liar else "accuser", keys)
+                if liar.keys.intersection(committee[:2]):  # Its own check fails, so it accuses too.
+                    part = "accuser" if party is liar else "accused"
+                    yield _Quarrel(lie.at, liar.name, part, keys)
             if not (party.keys.intersection(committee) and liar.keys.intersection(committee[:2])):
                 continue
             due_at = lie.at + VERDICT_DUE_S

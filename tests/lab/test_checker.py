@@ -499,7 +499,9 @@ def test_a_liar_may_stay_in_only_if_its_victim_has_had_its_say(has_accused: bool
     both = [replace(other, corruptions=lies), victim]
     both = both if has_accused else [other, replace(victim, corruptions=lies)]
     history = replace(
-        clean(), volunteers=[liar, *both], cover_attempts=[Attempt(1, "m2", [*"ebcd"])]
+        clean(),
+        volunteers=[liar, *both],
+        cover_attempts=[Attempt(1, "m2", [*("bced" if has_accused else "ecbd")])],
     )
     assert (check(history) == []) == has_accused
 
@@ -512,16 +514,27 @@ def test_a_ledger_that_is_down_excuses_no_work_for_a_liar() -> None:
     assert Kind.LATE_EXCLUSION in {each.kind for each in check(history)}
 
 
-def test_a_liar_may_take_only_one_victim_with_it() -> None:
-    liar = replace(UNSIGNED, corruptions=[Corruption(5.0, "m0"), Corruption(5.5, "m2")])
+@pytest.mark.parametrize(
+    ("committees", "is_allowed"),
+    [
+        (["ecxd"], True),
+        (["ecxd", "fcxd"], False),
+        (["ecxd", "xfcd"], True),
+        (["xecd", "xfcd", "xgcd"], False),
+    ],
+)
+def test_a_liar_may_take_only_one_victim_that_accuses_it_and_one_partner_that_it_accuses(
+    committees: list[str], is_allowed: bool
+) -> None:
+    attempts = [Attempt(5.2, f"n{at}", [*each]) for at, each in enumerate(committees)]
+    liar = replace(UNSIGNED, corruptions=[Corruption(5.5, each.manifest) for each in attempts])
     victims = [
         Conduct(key, frozenset(key), [], None, suspended_at=6.0, suspended_for="quarrel")
-        for key in "be"
+        for key in "efg"[: len(committees)]
     ]
-    later = [Attempt(5.2, "m2", [*"xecd"])]
-    history = replace(clean(), volunteers=[liar, *victims], cover_attempts=later)
-    assert {each.kind for each in check(history)} == {Kind.HONEST_SUSPENDED}
-    assert check(replace(history, volunteers=[liar, victims[1]])) == []
+    history = replace(clean(), volunteers=[liar, *victims], cover_attempts=attempts)
+    kinds = {each.kind for each in check(history)}
+    assert kinds == (set() if is_allowed else {Kind.HONEST_SUSPENDED})
 
 
 def test_the_time_that_a_lost_host_adds_leaves_out_the_answers_own_pace() -> None:

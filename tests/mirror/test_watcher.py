@@ -125,6 +125,11 @@ def test_a_watcher_that_saw_no_lie_keeps_out_a_mirror_that_the_others_evicted(
     watch.watcher.note_roster()
     watch.watcher.review()
     assert Watcher(tmp_path, watch.directory).liars == {"front"}
+    assert Watcher(tmp_path, watch.directory).evicted == {"front"}
+    (tmp_path / "caught/front").unlink()
+    watch.watcher.review()
+    assert watch.catches(b"<script>")
+    assert not Watcher(tmp_path, watch.directory).evicted
 
 
 def test_a_watcher_without_the_new_page_accuses_nobody(tmp_path: Path) -> None:

@@ -32,6 +32,7 @@ class Chamber:
         self.separated: list[Couples] = [set() for _ in self.seats]
         self.lasting: list[tuple[tuple[bytes, bytes], ...]] = [()] * size
         self.clock_error_s = [0] * size
+        self.evicted_mirrors: list[tuple[str, ...]] = [()] * size
         self.wants_epoch = [1] * size
         self.agenda: Agenda | None = None
         self.statements = [Statement()] * size
@@ -52,9 +53,8 @@ class Chamber:
         agreement.speak(lambda _: Changes(self.removals[index], self.separated[index]))
         if agreement.should_call(agreement.next_epoch <= self.wants_epoch[index]):
             seen = self.sees[index]
-            vote = encode(
-                Vote(seen, tuple(each.machine.key for each in seen), (), self.lasting[index])
-            )
+            keys, mirrors = tuple(each.machine.key for each in seen), self.evicted_mirrors[index]
+            vote = encode(Vote(seen, keys, (), self.lasting[index], (), mirrors))
             self.votes[vote_digest(vote)] = vote
             agreement.call(vote_digest(vote), Publication(), self.chance.randbytes(32))
         return agreement

@@ -85,6 +85,9 @@ def test_one_registrys_word_neither_makes_nor_lifts_nor_lengthens_a_suspension()
     caught = Exclusions(mirrors=("front", "front"))
     assert agreed(config, [caught] * 2) == Exclusions()
     assert agreed(config, [caught] * 3).mirrors == ("front",)
+    evicted = Exclusions(evicted_mirrors=("front", "front"))
+    assert agreed(config, [evicted, caught]) == Exclusions()
+    assert agreed(config, [evicted] * 2).mirrors == ("front",)
     for until_s in (0, 1e9, math.nan):
         skewed = Exclusions((replace(true.suspensions[0], until_s=until_s),))
         assert agreed(config, [true, skewed, true]) == true

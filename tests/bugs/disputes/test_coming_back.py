@@ -237,6 +237,18 @@ def test_a_gateway_gives_an_unsigned_liar_no_work_while_the_ledger_is_down() -> 
     assert not gateway.may_work(committee, 1), "only the roster can put it out"
 
 
+def test_a_gateway_is_told_of_a_suspended_machine_that_one_vote_could_list_again() -> None:
+    town = Town()
+    victim, cheater = town.volunteers[1:3]
+    town.complain(victim, cheater, is_partner=True)
+    (registry := Attendance(town.directory, 0)).tick(1)
+    town.federation.machines.remove(cheater)
+    for epoch in (2, 3):
+        town.directory.add_roster(town.federation.roster(epoch).signed)
+    registry.tick(2)
+    assert cheater.key in registry.suspended
+
+
 def test_one_volunteer_cannot_have_the_group_that_invited_it_suspended() -> None:
     """It has the usual three machines, and has changed the key of one since the last epoch."""
     town = Town()

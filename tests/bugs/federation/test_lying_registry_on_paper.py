@@ -128,18 +128,38 @@ def test_a_wiped_registry_beside_a_liar_signs_no_second_roster_of_one_version() 
     assert not (len(first) == len(second) == 1 and first != second and None not in first | second)
 
 
-@known_bug("N-check-2", "the evicted mirror is in service")
+@pytest.mark.parametrize(
+    "witnesses",
+    [(1, 2), pytest.param((1,), marks=known_bug("N-check-2", "the evicted mirror is in service"))],
+)
 def test_one_registry_cannot_bring_an_evicted_mirror_back_while_another_is_away(
-    monkeypatch: pytest.MonkeyPatch,
+    monkeypatch: pytest.MonkeyPatch, witnesses: tuple[int, ...]
 ) -> None:
-    """Registry 0 votes for it, and 3 is away. The other two leave it out, and would remove it."""
+    """Registry 0 votes for it, and 3 is away. The other two leave it out, and would remove it.
+
+    The `witnesses` have seen the roster that evicted it.
+    """
     monkeypatch.setitem(GROUPS, "pages", (Role.MIRROR,))
     chamber = Chamber(4)
     mirror = chamber.federation.add(Role.MIRROR, "pages")
     chamber.sees[0] = (*chamber.enrolments, chamber.federation.enrolment(mirror))
+    for index in witnesses:
+        chamber.evicted_mirrors[index] = (mirror.operator,)
     chamber.sit(0, 1, 2)
     listed = enumerate(chamber.roster().listing.machines)
     evicted = {at: Removal.EVICTED for at, machine in listed if machine.key == mirror.key}
     chamber.removals[1] = chamber.removals[2] = evicted
     chamber.sit(0, 1, 2, rounds=60)
     assert not chamber.roster().is_serving(mirror.key), "the evicted mirror is in service"
+
+
+def test_one_registry_cannot_keep_a_mirror_out_by_calling_it_evicted(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setitem(GROUPS, "pages", (Role.MIRROR,))
+    chamber = Chamber(4)
+    mirror = chamber.federation.add(Role.MIRROR, "pages")
+    chamber.sees[1] = (*chamber.enrolments, chamber.federation.enrolment(mirror))
+    chamber.evicted_mirrors[0] = (mirror.operator,) * 2
+    chamber.sit(0, 1, 2)
+    assert chamber.roster().is_serving(mirror.key)
