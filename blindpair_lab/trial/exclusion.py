@@ -19,6 +19,7 @@ from blindpair_lab.trial.violations import Findings, Kind
 EXCLUSION_S = 30.0
 CHECKED_WITHIN_S = 3.0  # of a lie, unless something ends its attempt first
 VERDICT_DUE_S = 20.0
+TICK_S = 0.5  # a registry dates a conflict by its last tick, which was due a quarter second before
 QUARRELS_PER_MACHINE = 2
 LEAST_ALLOWANCE = 4
 _HARMLESS = ("cheat", "join", "leave", "starve")
@@ -281,10 +282,11 @@ def _quarrels(history: History, party: Conduct) -> Iterator[_Quarrel]:
                 continue
             due_at = lie.at + VERDICT_DUE_S
             hosts = (each for each in history.volunteers if each.keys.intersection(committee[:2]))
-            convicts = [each for each in hosts if (each.evicted_at or math.inf) <= due_at]
+            convicts = [each for each in hosts if (each.evicted_at or math.inf) <= due_at - TICK_S]
+            from_at = due_at - TICK_S
             if not party.keys.intersection(committee[:2]):
                 if not convicts:
-                    yield _Quarrel(due_at, liar.name, "dealer", 2 * keys)
+                    yield _Quarrel(from_at, liar.name, "dealer", 2 * keys)
             # A verdict accounts for one lie.
             elif liar not in convicts or sum(each.at <= due_at for each in liar.corruptions) > 1:
-                yield _Quarrel(due_at, liar.name, "host", keys)
+                yield _Quarrel(from_at, liar.name, "host", keys)
