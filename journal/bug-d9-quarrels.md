@@ -58,5 +58,23 @@ The checkers now count each liar's victims in each part, reckon the allowance as
 
 **Cost.** One machine can take five with it, where it was three.
 
+These figures are for an hour of the real draw and the real `Suspensions`, with 60 groups, about 2,400 machines and registries that agree. Each is the mean of three runs.
+The attackers cause conflicts that nobody judges, beside dealers of the largest groups, and scattered ones add a false complaint. Colluding groups make up 200 machines each in every epoch, and the twelve make up 600.
+
+| Attacker | Honest machines out | Questions read, before and after |
+|---|---|---|
+| One group | 14% | none |
+| Two groups | 22% | 2.4%, none |
+| A tenth of the machines, spending half of them | 37% | 4.0%, 1.3% |
+| The same, spending all | 56% | 4.0%, none |
+| Four groups, spending a tenth of their allowance | 2% | 12.8%, 10.4% |
+| The same, spending half | 23% | 12.8%, 3.6% |
+| The same, spending nearly all | 37% | 12.8%, none |
+| Twelve groups, spending a tenth | 19% | 73.6%, 67.1% |
+| A quarter of the machines, spending a quarter of them | 44% | 22.0%, 17.0%, with 22.5% after one epoch |
+
+Without the falling caps, the four groups that spent nearly all still read 12.1% to 13.3%. Shares near these are uncertain by about a third of a point. Twelve groups that made up only 200 machines each, and so were under their caps, went from 65.9% to 66.9%.
+One group stopped ten of ten federations of six lending groups, four of ten of seven, and none of eight or ten.
+
 **Still open.** A cheater stays in, and is only kept apart from its victim, if other cheaters have just used up that victim's say. The victim's work ends within seconds of its first quarrel, so this is a short window, and each use of it costs an accomplice.
 No rule can close it. A host that ten dealers wrong at once sends what a host sends that slanders ten. A rule that puts out all ten lets each liar put out as many as it names. `test_two_cheaters_that_wrong_one_host_at_once_are_both_suspended` is the expected failure.

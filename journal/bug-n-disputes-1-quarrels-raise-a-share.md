@@ -13,4 +13,4 @@ Worse, a cap is at least twice an even share, so it rose with each group that wa
 
 **Cost.** An honest group that is near its cap loses seats too, while machines of its own are out. A vote has one more field.
 
-**What it does not cover.** Colluders who are scattered through honest groups pay one machine for four or five. By that arithmetic they lose share only while they have less than about a sixth of all machines.
+**What it does not cover.** A group that is under its cap can still make up more machines, with quarrels or without. Colluders who are scattered through honest groups pay one machine for four or five. By that arithmetic they lose share only while they have less than about a sixth of all machines.

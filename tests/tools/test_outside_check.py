@@ -151,6 +151,11 @@ def suspending(*machines: str) -> dict[str, Any]:
 
 
 JUDGED_IN_TIME = {"lie": {"at": 91, "committee": COMMITTEE}}
+NEVER_JUDGED = {
+    "lie": {"committee": COMMITTEE},
+    "roster": {"struck": dict.fromkeys(COMMITTEE, "suspended")},
+    "roster again": None,
+}
 LIED_AGAIN = {"is": "lie", "at": 92, "machine": "a", "committee": COMMITTEE}
 
 
@@ -246,6 +251,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("e was suspended, and never lied", suspending("c", "e") | {"stall": QUARREL}),
     ("was suspended, and never lied", suspending("b", "c", "d") | {"stall": QUARREL}),
     ("d was suspended, and never lied", suspending("c", "d") | {"stall": QUARREL}),
+    ("b was suspended, and never lied", NEVER_JUDGED),
     ("b was suspended, and never lied", suspending("b") | JUDGED_IN_TIME),
     ("c was suspended, and never lied", suspending("c") | JUDGED_IN_TIME | {"again": LIED_AGAIN}),
     ("d was suspended, and never lied", suspending("d") | four_evicted("thorn/1", "thorn/1")),
