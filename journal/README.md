@@ -157,7 +157,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [O2, K(h)](bug-o2-a-second-try-under-another-model.md): a second try after a change of model was charged again. Fixed.
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
-- [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Open.**
+- [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Partly fixed.**
 - [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.**
 - [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. **Partly fixed.**
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.**
@@ -166,10 +166,10 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
 - [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. **Partly fixed.**
 - [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
-- [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. **Partly fixed.**
-- [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Open.**
+- [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. **Fixed.**
+- [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Partly fixed.**
 - [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.**
-- [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Open.**
+- [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Fixed.**
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
 - [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed.
 - [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.

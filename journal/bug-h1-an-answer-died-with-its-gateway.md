@@ -4,7 +4,7 @@
 
 **Cause.** A debit follows the committee, and only its own gateway could give back what was never fetched. The spare of 128 did not cover that, nor a whole answer under a new model.
 
-**Fix.** A recall that goes unanswered for 9 s, or an attempt under another model, [writes the earlier debits off](../docs/protocol/federation.md#the-meter). They then count only towards a second limit, of twice the allowance. The pay stays.
+**First fix.** A recall that goes unanswered for 9 s, or an attempt under another model, [writes the earlier debits off](../docs/protocol/federation.md#the-meter). They then count only towards a second limit, of twice the allowance. The pay stays.
 A client cannot bring the first about: a living gateway settles within three batches, and withdraws any later attempt that a standing recall names before that has output.
 
 The first design limited waste alone, to one allowance. We limit waste and sent output together, to two. The bound for a cheat is the same, but an honest client that has fetched a little survives two gateways that each die with the rest.
@@ -29,8 +29,36 @@ Three had framed a host with a false objection, two had met seven lies, and two 
 
 So 300 requests a second need 2,400 to 3,300 writes a second, as before. A write-off is part of a debit, and costs no write.
 
-**What remains.** An answer is still lost once committees have made twice the allowance, as with three gateways that each die with all of it unfetched. See also [N-meter-1](bug-n-meter-1-a-late-second-try.md).
-`tests/bugs/gateway/test_remainders.py::test_an_answer_outlives_gateways_that_each_die_with_the_rest_unfetched` is expected to fail. It also shows that two deaths are enough if nothing had been fetched: three answers of 300 pass the limit of 856.
+**Second fix: receipts.** The first fix still lost an answer to two or three deaths, and let a thief pass the length plus 128. Both came from not knowing what a dead gateway had sent.
+Now it says so beforehand. Each debit carries a [sealed receipt](bug-n-meter-1-a-late-second-try.md) for the most that may leave, which follows the client's polls, and the gateway keeps to the one that is saved.
+A write-off counts just that much, against the length plus 128, and no longer counts as waste. A receipt stakes two thirds of what the token can still afford to lose (`gateway/handover.py`), so any three deaths cost at most 85, 28 and 15.
+
+A receipt can rise only with a write, and no write may follow a poll. So writes keep a timetable for 90 s, even when the client has long had everything.
+
+| With six answers each, on a made-up clock | Before | After |
+|---|---|---|
+| Writes for an answer of 300, at 0.03 to 0.13 s a token | 8 to 10 | 22 to 26 |
+| For one of 100 | 4 | 22 to 24 |
+| For one of 16 | 2 | 2 |
+| Time for an answer of 300 | 11 to 42 s | the same |
+| For one of 16 or 100 from a fast committee | 2 to 4 s | 1 s more |
+
+So 300 requests a second need about 7,200 writes a second, where the ledger [was measured](the-meter.md) at 5,968 with ease and at 12,528 when pushed. That was not run again.
+
+In 72 rehearsals for each count of deaths at random moments, with 16, 100 or 300 output tokens:
+
+| Deaths | Tokens used up, before and after | Tries out of time, before and after |
+|---|---|---|
+| 3 | 3, 0 | 0, 0 |
+| 4 | 29, 0 | 0, 3 |
+| 6 | 48, 3 | 2, 26 |
+
+**Its other costs.** By arithmetic, a client that comes back to a backlog of 300 needs up to 14 s longer. A token that has lost 85 streams at most 19 output tokens a second, and one that has lost more, 10.
+A client with an accomplice host gets one more answer for each death of its gateway, and a dishonest gateway can have committees paid for eight allowances in place of two.
+**Tests:** `tests/gateway/test_receipts.py` and `tests/bugs/gateway/test_remainders.py`.
+
+**What remains.** A fourth death at the worst moment uses the token up, which `test_receipts.py` has as an expected failure. Whether the last reply arrived cannot be known, so under a fixed bound some number of deaths always will.
+Saving the output itself in the ledger would end that, at 12 bytes an output token in every write. It was not built.
 
 **An independent review** ran 3,000 more seeds (92400000 to 92402999) with the gate's and the quarrels' changes, the last 2,341 of them with the fix of N-credit-1. Two broke a rule: 92401917 by [X1](bug-x1-two-colluders.md), and 92400661 by [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md).
 In those 2,341, two questions that shared their token with no other were told that it bought no more. One met a gateway that spoilt tags, and the other is [N-credit-5](bug-n-credit-5-lossy-paths.md).

@@ -18,8 +18,12 @@ The two cases above now give two answers each, and the second is paid for: 600 m
 - The spare buys one short second answer. It must exist, because output that follows a wrong tag is sent in vain, and any client can claim a wrong tag.
 - An accomplice reads a second answer. To a gateway that is a client who was cut off, and to refuse it would let one bad host burn a token.
 - K(c): one long length can be spent on several short answers.
-- Since [H1](bug-h1-an-answer-died-with-its-gateway.md), a client that has its answer can get a second if its gateway dies or the model changes. The outside check saw a token of 100 yield 235.
+- A client that has its answer can get a second if the model changes, and so pass the length plus 128. No fix can keep both that bound and one charge: an honest client with 250 of 300 needs 300 more under the new model, and one half of a second opinion needs them with all 300.
+
+**Mended.** The first fix of [H1](bug-h1-an-answer-died-with-its-gateway.md) gave a second answer whenever a gateway died, and the outside check saw a token of 100 yield 235 and 230. Receipts have ended that:
+`tests/gateway/test_receipts.py::test_a_thief_keeps_to_the_length_and_128_whenever_its_gateway_dies`. The outside check's act was not run again.
 
 Only binding a retry to its question would end these. By reading, reusing the prompt's mask would let a host of one attempt and a dealer of another read the prompt; a linear fingerprint does not bind, since the accomplice leaks its key; and commitments need 5 kB more in a poll. None was built.
+The prompt would not be enough either: a retry's input ends with the answer so far, where a cheat can put another question.
 
-**An independent review** found that the smaller spare let one bad host use up a short answer's token, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)). Two still can ([N-credit-2](bug-n-credit-2-two-wrong-tags.md)).
+**An independent review** found that the smaller spare let one bad host use up a short answer's token, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)). Two could ([N-credit-2](bug-n-credit-2-two-wrong-tags.md)).

@@ -11,7 +11,8 @@ A token of any length was also spent by a member that always blamed the client's
 
 **Cost.** If all of a question's committees hold an avoided machine, the try fails at its deadline, and keeps its token. In a very small network, that can be an honest machine which lost its link three times during one answer.
 
-**What remains.** The count is one gateway's, and ends 120 s after the token's last attempt. So a machine that is never excluded can spoil three more attempts of each later try. One that sits in all three committees and has others blamed can spoil three of each.
-`tests/bugs/gateway/test_remainders.py::test_a_token_outlasts_one_bad_host_whatever_its_gateway_remembers` is expected to fail. There the gateway restarts, and a second wrong tag from the same host uses up a token of 16.
+**Second fix.** The count was one gateway's, and ended after 120 s or a restart. Each settled entry now keeps its worst setback, and the meter itself refuses such a committee, for committees of that epoch.
+The epoch keeps a small network's only pair from being avoided for ever. An attempt whose gateway dies before settling it leaves no setback.
+Tests: `tests/gateway/test_receipts.py::test_a_host_that_gave_a_wrong_tag_is_not_met_again_after_any_restart` and `tests/bugs/gateway/test_remainders.py::test_a_token_outlasts_one_bad_host_whatever_its_gateway_remembers`.
 
-**A second independent review** read the fix, and found no hole. It ran no new attack on it.
+**A second independent review** read the first fix, and found no hole. It ran no new attack on it.

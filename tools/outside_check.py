@@ -46,7 +46,7 @@ SPARE_TOKENS = 128
 ATTEMPTS = 8
 DECLINED_ATTEMPTS = 16
 RECALL_S = 7.5  # it lasts 9 s, counted in batches, of which the first may have begun earlier
-OPEN, SETTLED, DECLINED, WRITTEN_OFF = range(4)
+OPEN, SETTLED, DECLINED, WRITTEN_OFF, FORFEITED = range(5)
 COMMITTEES = 3
 CLOSING_S = 140  # after an attempt was sealed: 120 s, and a ledger that may be away for 15
 LATE_EPOCH_S = 15  # registries give one draw up after 10 s
@@ -70,10 +70,27 @@ class Entry(NamedTuple):
     status: int = OPEN
     sent: int = 0
     waste: int = 0
+    receipt: Any = ""  # sealed
+    opening: Any = ""
+    setback: Any = None
 
     @property
     def spent(self) -> int:
-        return self.debited if self.status == OPEN else self.sent
+        return {OPEN: self.debited, WRITTEN_OFF: 0}.get(self.status, self.sent)
+
+    @property
+    def made(self) -> int:
+        return self.spent + self.waste
+
+    @property
+    def yielded(self) -> int:
+        """The most that its client can have been sent."""
+        return self.debited if self.status in (OPEN, FORFEITED) else self.sent
+
+    @property
+    def is_written_off(self) -> bool:
+        """Even if it has been forfeited since, which then adds no waste."""
+        return self.status == WRITTEN_OFF or (self.status == FORFEITED and not self.waste)
 
     @property
     def committee(self) -> tuple[str, ...]:
@@ -98,18 +115,30 @@ class Meter(NamedTuple):
         return sum(entry.spent for entry in self.entries)
 
     @property
+    def yielded(self) -> int:
+        return sum(entry.yielded for entry in self.entries)
+
+    @property
     def written_off(self) -> int:
-        """Its client may have had this too."""
         return sum(entry.debited for entry in self.entries if entry.status == WRITTEN_OFF)
+
+    def is_reopened_in(self, later: "Meter") -> bool:
+        """A receipt has shown that some output never left. `debits` holds the token to that."""
+        count = len(self.entries)
+        return count < len(later.entries) and later.entries[count - 1].sent < self.entries[-1].sent
 
     @property
     def is_overdrawn(self) -> bool:
         declined = [entry for entry in self.entries if entry.status == DECLINED]
+        counted = [entry for entry in self.entries if not entry.is_written_off]
+        forfeited = sum(entry.yielded for entry in self.entries if entry.status == FORFEITED)
         return (
             self.spent > _allowance(self.length)
-            or sum(entry.debited for entry in self.entries) > 2 * _allowance(self.length)
+            or self.yielded - forfeited > self.length + SPARE_TOKENS
+            or sum(entry.debited for entry in counted) > 2 * _allowance(self.length)
             or len(self.entries) - min(len(declined), DECLINED_ATTEMPTS) > ATTEMPTS
-            or any(entry.debited > entry.spent + entry.waste for entry in self.entries)
+            or any(entry.debited > entry.made for entry in counted)
+            or any(entry.debited > _allowance(self.length) for entry in self.entries)
             or any(entry.sent or entry.waste for entry in declined)
         )
 
@@ -328,9 +357,9 @@ def charges(record: Record) -> Iterator[str]:
         meter = record.meters.get(token)
         accepted = [ask for ask in asks if _has_news(ask) or _has_spent_all(ask)]
         got = sum(_new(piece) for ask in asks for piece in ask.every("piece"))
-        written_off = meter.written_off if meter else 0
+        uncounted = meter.yielded - meter.spent if meter else 0
         length = _padded(accepted[0].sent["max_tokens"]) if accepted else 0
-        if accepted and got > min(_allowance(length) + written_off, length + SPARE_TOKENS):
+        if accepted and got > min(_allowance(length) + uncounted, length + SPARE_TOKENS):
             yield f"yield: token {token} gave {got} output tokens"
         if accepted and not meter:
             yield f"charge: token {token} was accepted for nothing"
@@ -474,14 +503,15 @@ def debits(record: Record) -> Iterator[str]:
             touched.update(tokens_of[piece["ask"]])
         for token in touched:
             meter = known.get(token)
-            if got[token] > (meter.spent + meter.written_off if meter else 0):
+            if got[token] > (meter.yielded if meter else 0):
                 yield f"debit: token {token} gave output before the ledger had debited it"
 
 
 def closings(record: Record) -> Iterator[str]:
     for reading in record.of["ledger"]:
         for token, meter in meters_in(reading).items():
-            asks = record.asks_by_token.get(token, []) if meter and meter.is_closed else []
+            is_closed = meter and meter.is_closed and not meter.is_reopened_in(record.meters[token])
+            asks = record.asks_by_token.get(token, []) if is_closed else []
             for ask in (ask for ask in asks if ask.sent["at"] > reading["at"]):
                 if ask.first("accepted") or _has_news(ask):
                     yield f"yield: {ask.name} was served on a token that was closed"
@@ -522,16 +552,22 @@ def _has_gone_back(old: Any, new: Any) -> bool:
 def _follows(old: Meter, new: Meter) -> bool:
     """Only the newest entry may grow, and an entry may shrink once, as it is settled.
 
-    After that, only a change of model touches it, and leaves its pay as it was.
+    After that, only a retry touches it, by its receipt or a change of model, and leaves its pay.
     """
-    if old.is_closed or new.length != old.length or len(new.entries) < len(old.entries):
+    is_closed = old.is_closed and not old.is_reopened_in(new)
+    if is_closed or new.length != old.length or len(new.entries) < len(old.entries):
         return new == old
+    has_retry = len(new.entries) > len(old.entries)
+    is_afresh = has_retry and new.model != old.model
     for before, after in zip(old.entries, new.entries, strict=False):
-        if before.status == SETTLED and new.model != old.model:
-            waste = before.sent + before.waste
-            is_lawful = after == before._replace(status=WRITTEN_OFF, sent=0, waste=waste)
-        elif before.status != OPEN or before.attempt != after.attempt:
-            is_lawful = after == before
+        is_forfeited = after.status == FORFEITED != before.status
+        if before.attempt != after.attempt or (is_forfeited and not is_afresh):
+            is_lawful = False
+        elif before.status != OPEN:
+            is_opened = before.status == after.status == SETTLED and after.sent < before.sent
+            is_by_retry = has_retry and (is_opened or (is_forfeited and not after.sent))
+            is_paid_alike = (after.debited, after.made) == (before.debited, before.made)
+            is_lawful = after == before or (is_by_retry and is_paid_alike)
         elif after.debited > before.debited:
             is_lawful = before is old.entries[-1]
         else:
@@ -542,7 +578,7 @@ def _follows(old: Meter, new: Meter) -> bool:
 
 
 def write_offs(record: Record) -> Iterator[str]:
-    """Unless the model changes, only a retry that has waited out a recall may bring one.
+    """Only a retry that has waited out a recall may bring one.
 
     Cover's attempts are not in the record, so its tokens cannot be judged.
     """
@@ -552,7 +588,7 @@ def write_offs(record: Record) -> Iterator[str]:
             if new is None or token not in record.asks_by_token:
                 continue
             old, known[token] = known.get(token), new
-            if not old or new.model != old.model or new.written_off <= old.written_off:
+            if not old or new.written_off <= old.written_off:
                 continue
             retries = {(it.attempt[0], it.committee) for it in new.entries[len(old.entries) :]}
             if not any(

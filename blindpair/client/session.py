@@ -6,6 +6,8 @@ Leaving a gateway costs an attempt and the output that is waiting there. So a cl
 gateway keeps polling it, and sends idle *probes* to another by the same relay. It moves only if the
 probes are answered while its own polls are not. That one rule covers a dead gateway, a gateway
 that cannot serve, a bad relay, and the client's own link going down for a while.
+A path that merely loses polls would soon use up a token's attempts, so each recent move makes the
+next need one more answered probe.
 
 An *early* session begins before its question is written, so it hides among all who are online. It
 starts at the first gateway, whose anonymity set tells it once what kind of day this is. On a quiet
@@ -57,6 +59,7 @@ class Session:
         self._is_quiet_day = False
         self.is_placed = not is_early  # Until it is, it may yet move, and so carries no request.
         self._random = random
+        self._moved_at_s: list[float] = []  # within the last deadline
         # Since our gateway was last heard from:
         self._unanswered = 0
         self._tried: set[bytes] = set()
@@ -105,7 +108,9 @@ class Session:
         if not roster.machine(self.route.relay.key):  # Its group may have been expelled.
             self.route = Route(self._pick_relay(roster, self.route.relay), self.route.gateway)
         patience = 1 if self._has_failed else _PATIENCE
-        if len(self._probed) >= patience:
+        self._moved_at_s = [at for at in self._moved_at_s if now_s - at < self._rules.deadline_s]
+        if len(self._probed) >= patience + len(self._moved_at_s):
+            self._moved_at_s.append(now_s)
             self._settle(Route(self.route.relay, self._probed[-1]))
         probe = self._look_around(roster) if self._unanswered >= patience else None
         self._unanswered += 1

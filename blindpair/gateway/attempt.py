@@ -2,9 +2,11 @@
 
 import enum
 import math
+from collections.abc import Collection
 
 from blindpair.base.codec import Decoder
 from blindpair.base.errors import PeerFault
+from blindpair.gateway.handover import Handover
 from blindpair.gateway.health import Volunteer
 from blindpair.gateway.messages import Delivery
 from blindpair.ledger import meter
@@ -13,7 +15,7 @@ from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import FINGERPRINT_BYTES
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, hidden_tokens
-from blindpair.protocol.polls import TOKENS_PER_REPLY, Ask, Refusal, Stream, Submit
+from blindpair.protocol.polls import Ask, Refusal, Stream, Submit
 
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
@@ -159,7 +161,7 @@ class Attempt:
 
     Four counts of output tokens govern what a client gets. `output.count` have been produced,
     `allowed` are debited, and `sent` have left. `limit` is the most that ever will: at first the
-    whole length, and lower once the attempt has failed.
+    whole length, and lower once the attempt has failed. `handover` may hold some back for a while.
     """
 
     def __init__(
@@ -193,8 +195,10 @@ class Attempt:
         self.allowed = 0
         self.sent = 0
         self.limit = self.length
+        self.handover = Handover(submit.token.signature, nonce, self.length, submit.left_s)
+        self.setback: meter.Setback | None = None  # the worst
         self.short_for_s = 0.0  # the balance has not covered it, while others' debits are recalled
-        self.debited_for_s = 0.0  # it has been ended, with all its output debited
+        self.debited_for_s = 0.0  # it has been ended and all debited, and no more has left
         self.is_refused = False  # by the ledger, which will debit it no further
         self.was_declined = False  # by a member, so that it never ran
         self.is_settling = False
@@ -239,8 +243,10 @@ class Attempt:
 
     def stream(self, index: int) -> Stream:
         """Nothing leaves but what both hosts have signed and the ledger has saved as debited."""
-        stop = min(index + TOKENS_PER_REPLY, self.output.count, self.allowed, self.limit)
-        self.sent = max(self.sent, stop)
+        self.handover.note_fetch()
+        stop = min(self.handover.stop(index), self.output.count, self.allowed, self.limit)
+        if stop > self.sent:
+            self.sent, self.debited_for_s = stop, 0.0
         return Stream(self.manifest, index, self.output.sealed(index, stop))
 
     def needs_successor(self, index: int, now_s: float) -> bool:
@@ -250,7 +256,14 @@ class Attempt:
         if self.state is State.RUNNING:
             return (self.is_slow or self.is_stalled) and self.ordinal < meter.MAX_ATTEMPTS
         last = min(self.limit, self.output.count)
-        return last < self.length and last <= min(self.allowed, index + TOKENS_PER_REPLY)
+        if self.handover.is_over:
+            last = min(last, self.handover.cap)
+        return last < self.length and last <= min(self.allowed, self.handover.stop(index))
+
+    def note_setback(self, suspects: Collection[bytes], points: int) -> None:
+        if self.setback is None or points > self.setback.points:
+            seats = sum(1 << self.seats[key] for key in suspects)
+            self.setback = meter.Setback(seats, points, self.epoch)
 
     def brings_in(self, ask: Ask) -> bool:
         """Such an ask has a say in the limit, so it may need no more than this one did."""

@@ -2,7 +2,8 @@
 
 Whoever reads the ledger must not be able to match a record to a client's link, nor mark one by
 delaying that link. So writes leave only together, in shuffled order, and what is written follows
-from what the committees have produced, never from what clients have fetched.
+from what the committees have produced, never from what clients have fetched. That is only in the
+receipts, which are sealed.
 
 Each batch is worked out afresh from the attempts, and each write states a total. So a batch that
 the ledger may or may not have saved needs no care: the next one says the same again.
@@ -13,7 +14,7 @@ from collections import Counter
 from dataclasses import dataclass
 from random import Random
 
-from blindpair.gateway.attempt import Attempt, State
+from blindpair.gateway.attempt import Attempt, Ending, State
 from blindpair.ledger import meter
 from blindpair.ledger.meter import Debit, Meter, Settle, Write
 from blindpair.protocol.config import Rules
@@ -22,7 +23,7 @@ from blindpair.protocol.polls import BATCHES_COUNTED, coarse_size
 _NO_LEDGER_AFTER_S = 3.0
 # A gateway that has the ledger needs three batches to answer a recall. A dead one never does.
 _RECALL_WITHIN_S = 9.0
-# For so long after its last debit, a client may find a wrong tag in the last output.
+# For so long after its last debit or reply, a client may find a wrong tag in the last output.
 _OBJECTIONS_WITHIN_S = 9.0
 _OWN_PAUSE_S = 1.0
 _POLL_JITTER_S = 0.05
@@ -127,10 +128,11 @@ class Queue:
 class Accounts:
     """The attempts whose meters may need another write. One batch is under way at most."""
 
-    def __init__(self, random: Random, batch_s: float) -> None:
+    def __init__(self, random: Random, batch_s: float, deadline_s: float) -> None:
         self._random = random
-        self.batch_s = batch_s
+        self.batch_s, self.deadline_s = batch_s, deadline_s
         self.open: dict[Attempt, None] = {}  # oldest first
+        self._renewing: dict[Attempt, None] = {}  # whose receipts may have to rise, even once ended
         self._under_way: list[tuple[Attempt, Write]] | None = None
         # Counted in batches, so that a pause of our own is not taken for an outage.
         self._unanswered_s = -batch_s
@@ -155,10 +157,18 @@ class Accounts:
 
     def next_batch(self) -> Save:
         """An empty batch leaves too: it shows whether the ledger is there."""
-        due = [(attempt, write) for attempt in self.open if (write := _next_write(attempt))]
+        for attempt in list(self._renewing):
+            attempt.handover.tick(self.batch_s, self.deadline_s)
+            if attempt.is_settling or attempt.handover.is_over:
+                del self._renewing[attempt]
+        writes = ((attempt, _next_write(attempt)) for attempt in self.open | self._renewing)
+        due = [(attempt, _with_receipt(attempt, write)) for attempt, write in writes if write]
         # An attempt is settled before its successor is counted, which may need what it gives back.
-        ranks = {write.token: self._random.random() for _, write in due}
-        self._under_way = sorted(due, key=lambda each: (ranks[each[1].token], each[0].name.number))
+        # Mere renewals go first, in the order of their tokens' hashes.
+        ranks = {it.token: self._random.random() for it, _ in due if not _is_debited(it)}
+        self._under_way = sorted(
+            due, key=lambda it: (ranks.get(it[0].token, 0), it[0].token, it[0].name.number)
+        )
         recalls = [(each.token.handle, each.name.number) for each, _ in due if each.short_for_s]
         self._retire_the_ended()
         return Save([write for _, write in self._under_way], recalls)
@@ -174,11 +184,15 @@ class Accounts:
         decided: list[tuple[Attempt, meter.Refusal | None]] = []
         for (attempt, write), result in zip(batch, results, strict=True):
             if isinstance(write, Settle):
-                if write == _next_write(attempt):  # or else it has been forgotten meanwhile
+                if write._replace(receipt=b"") == _next_write(
+                    attempt
+                ):  # or else it has been forgotten meanwhile
                     del self.open[attempt]
             elif isinstance(result, Meter):
                 attempt.allowed = result.entries[-1].debited
                 attempt.ordinal = result.attempts
+                attempt.handover.saved(result)
+                self._renewing[attempt] = None
                 attempt.short_for_s = 0.0
                 decided.append((attempt, None))
             elif result is not meter.Refusal.SHORT or attempt.state is State.ENDED:
@@ -195,7 +209,7 @@ class Accounts:
 
     def _retire_the_ended(self) -> None:
         """They need no write until a later attempt comes, or until they are forgotten."""
-        for attempt in [it for it in self.open if it.state is State.ENDED and not _next_write(it)]:
+        for attempt in [it for it in self.open if it.state is State.ENDED and _is_debited(it)]:
             attempt.debited_for_s += self.batch_s
             if attempt.debited_for_s > _OBJECTIONS_WITHIN_S:
                 del self.open[attempt]
@@ -203,19 +217,49 @@ class Accounts:
                     attempt.output.drop_evidence()
 
 
-def _next_write(attempt: Attempt) -> Write | None:
-    token, name, output = attempt.token, attempt.name, attempt.output
-    total = meter.next_total(attempt.allowed, output.reach, attempt.limit)
+def _is_debited(attempt: Attempt) -> bool:
+    return _next_total(attempt) is None and not attempt.is_settling
+
+
+def _next_total(attempt: Attempt) -> int | None:
+    """If a debit is due."""
+    total = meter.next_total(attempt.allowed, attempt.output.reach, attempt.limit)
     # The first debit is repeated whatever has happened, since only an answer tells if it charged.
-    if total > attempt.allowed or not (attempt.ordinal or attempt.is_refused):
-        is_overdue = attempt.short_for_s >= _RECALL_WITHIN_S and attempt.state is not State.ENDED
-        length, model = attempt.length, attempt.model
-        return Debit(token, name, length, total, attempt.is_retry, model, writes_off=is_overdue)
-    if attempt.is_settling:
-        closes = attempt.is_forgotten and attempt.limit == attempt.length
+    return total if total > attempt.allowed or not (attempt.ordinal or attempt.is_refused) else None
+
+
+def _next_write(attempt: Attempt) -> Write | None:
+    """Without its receipt."""
+    token, name, output = attempt.token, attempt.name, attempt.output
+    total = _next_total(attempt)
+    if total is None and attempt.is_settling:
+        is_whole = attempt.limit == attempt.length and attempt.ending is not Ending.OBJECTED
+        closes = attempt.is_forgotten and is_whole
         made = (output.count, output.reach)
-        return Settle(token, name, attempt.limit, closes, *made, attempt.was_declined)
-    return None
+        settle = Settle(token, name, attempt.limit, closes, *made, attempt.was_declined)
+        return settle._replace(setback=attempt.setback)
+    if total is None and not attempt.handover.is_due:
+        return None
+    return Debit(
+        token,
+        name,
+        attempt.length,
+        attempt.allowed if total is None else total,
+        attempt.is_retry,
+        attempt.model,
+        writes_off=attempt.short_for_s >= _RECALL_WITHIN_S and attempt.state is not State.ENDED,
+        secret=attempt.handover.secret,
+        has_seen_record=attempt.ordinal > 0,
+        epoch=attempt.epoch,
+    )
+
+
+def _with_receipt(attempt: Attempt, write: Write) -> Write:
+    handover = attempt.handover
+    if isinstance(write, Settle):
+        return write._replace(receipt=handover.seal(attempt.sent))
+    is_last = attempt.allowed < write.up_to == attempt.length
+    return write._replace(receipt=handover.renew(attempt.sent, attempt.output.reach, is_last))
 
 
 def _awaits_output(attempt: Attempt) -> bool:

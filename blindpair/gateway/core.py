@@ -7,7 +7,7 @@ client is still there: it runs the committee that the client named, and meters t
 """
 
 from collections import Counter, OrderedDict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -58,6 +58,7 @@ _REASONS = {
     meter.Refusal.SHORT: Reason.STALE,
     meter.Refusal.SUPERSEDED: Reason.STALE,
     meter.Refusal.UNCHARGED: Reason.UNCHARGED,
+    meter.Refusal.AVOIDED: Reason.UNAVAILABLE,
     meter.Refusal.EXPIRED: Reason.TOKEN_EXPIRED,
 }
 _FOR_CHEATING = (Removal.SUSPENDED, Removal.EVICTED)
@@ -101,7 +102,7 @@ class Core:
         self.health = Health()
         self.admission = Admission(self._rules)
         self.queue = Queue(random, self._rules)
-        self.accounts = Accounts(random, self._rules.batch_s)
+        self.accounts = Accounts(random, self._rules.batch_s, self._rules.deadline_s)
         self.attempts: OrderedDict[bytes, Attempt] = OrderedDict()  # by manifest, oldest first
         self.in_flight: dict[Attempt, None] = {}  # those that have not ended
         # By token's handle: the attempt that waits for a batch, and the last that left in one.
@@ -402,8 +403,9 @@ class Core:
         ending = Ending.BAD_ENVELOPE if is_unsound else Ending.MEMBER_QUIT
         self._fail(attempt, ending, now_s)
 
-    def _note_setback(self, attempt: Attempt, suspects: Iterable[bytes], points: int) -> None:
+    def _note_setback(self, attempt: Attempt, suspects: Collection[bytes], points: int) -> None:
         if attempt.ordinal:
+            attempt.note_setback(suspects, points)
             self._setbacks.note(attempt.holder, suspects, points)
 
     # The batch boundary
@@ -411,6 +413,7 @@ class Core:
     def tick(self, now_s: float) -> None:
         self._rules = self.admission.rules = self.queue.rules = self._directory.config.rules
         self.accounts.batch_s = self._rules.batch_s
+        self.accounts.deadline_s = self._directory.longest_deadline_s
         self._effects += self._deferred
         self._deferred = []
         self.accounts.tick()
@@ -446,6 +449,8 @@ class Core:
     def saved(self, results: list[meter.Meter | meter.Refusal] | None, now_s: float) -> None:
         """The ledger's answer to a `Save`, or `None`. Those that it counted start together."""
         for attempt, refusal in self.accounts.saved(results):
+            if refusal is meter.Refusal.AVOIDED:
+                self._setbacks.note(attempt.holder, attempt.seats, meter.POINTS_TO_AVOID)
             if refusal and not attempt.ordinal:
                 self._refuse(attempt, _REASONS[refusal])
                 self._strikes.note(attempt.token.handle, _REASONS[refusal], now_s)

@@ -5,15 +5,21 @@ of an attempt's output than a saved record has debited for that attempt. The deb
 payout: each member of a committee earns one share for each output token that is debited for it.
 Only output that its hosts never signed can be taken off again.
 
-Two limits govern what a token buys. Its *allowance* is its answer's length plus a spare.
+Three limits govern what a token buys. Its *allowance* is its answer's length plus a spare.
 
 1. What gateways have sent, or may still send, stays within the allowance.
 2. All that committees have made stays within twice the allowance. Output that was made, and does
    not count as sent, is *waste*. Some must be forgiven, or one bad host could burn a token. Not all
    can be, since a client whose accomplice is a host reads without fetching.
+3. A gateway that dies cannot say what it had sent. Its attempt is *written off*, and leaves the
+   first two limits. With it, all that can have been sent stays within the length plus 128.
 
-No gateway can learn what a dead one had sent, and an answer cannot go on under another model. In
-both cases the debit is *written off*: it counts as waste, although its client may have had it.
+Nothing that the ledger can read follows a client's polls, so in the open a record counts all that
+was made as sent. The truth is in each attempt's sealed receipt (`receipts.py`), and a gateway sends
+no more than its saved receipt says. A retry opens the receipts. So a client that was away loses
+nothing, and one that had its answer gains nothing, whatever has become of the gateway.
+
+An answer cannot go on under another model. Then all that went before is *forfeited*, as waste.
 
 Every write states a total rather than a step, so a gateway that cannot tell whether a write was
 saved simply repeats it. There is no I/O here: `metering.py` takes the writes to the ledger.
@@ -30,6 +36,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message
 from blindpair.base.errors import PeerFault
+from blindpair.ledger import receipts
 from blindpair.ledger.records import Committee, TokenId
 
 SPARE_TOKENS = 128  # or the answer's length, if that is less; for output that is sent in vain
@@ -38,9 +45,9 @@ MAX_DECLINED = 16  # So many more may never have run. The limit keeps the record
 MAX_ENTRIES = MAX_ATTEMPTS + MAX_DECLINED
 NONCE_BYTES = 8  # that are random
 MARK_BYTES = 8
+POINTS_TO_AVOID = 9  # see `gateway/setbacks.py`
 
-# A lost gateway takes with it what was debited and not yet fetched. These keep that within the
-# spare tokens at any pace, and usually within half of them (journal/the-meter.md).
+# How far a debit runs ahead of the committee (journal/the-meter.md).
 _AHEAD_TOKENS = 48
 _LOW_TOKENS = 16
 _MOST_TOKENS_PER_BATCH = 64
@@ -63,7 +70,16 @@ class Status(enum.IntEnum):
     OPEN = 0  # Its gateway may send all that is debited.
     SETTLED = 1  # Its gateway has said how much was made, and how much sent.
     DECLINED = 2  # Its gateway has said that it never ran, since a member turned it down.
-    WRITTEN_OFF = 3  # A later attempt has made all of it waste.
+    WRITTEN_OFF = 3  # Its gateway was gone. At most `sent` had left it.
+    FORFEITED = 4  # A later attempt was under another model, so all of it is waste.
+
+
+class Setback(Message):
+    """Who spoilt an attempt. It counts against committees of the same epoch."""
+
+    seats: Count  # a bit for each suspect, by its place in the committee
+    points: Count
+    epoch: Count
 
 
 class Entry(Message):
@@ -74,20 +90,40 @@ class Entry(Message):
     status: Status = Status.OPEN
     sent: Count = 0
     waste: Count = 0
+    # While it is open, the most that may leave: without a receipt, nothing. Once it is settled,
+    # what did leave, unless `sent` says so.
+    receipt: bytes = b""
+    opening: bytes = b""  # of a settled receipt, by which the gate checks that `sent` could fall
+    setback: Setback | None = None
 
     @property
     def is_open(self) -> bool:
         return self.status is Status.OPEN
 
     @property
-    def spent(self) -> int:
-        """Its part of the first limit."""
+    def yielded(self) -> int:
+        """Its part of the third limit."""
         return self.debited if self.is_open else self.sent
+
+    @property
+    def spent(self) -> int:
+        """Its part of the first."""
+        return 0 if self.status is Status.WRITTEN_OFF else self.yielded
 
     @property
     def made(self) -> int:
         """Its part of the second."""
         return self.spent + self.waste
+
+    def most_sent(self, secret: bytes) -> int:
+        """By its receipt. To show another signature on the same token gains a client nothing."""
+        if not self.receipt:
+            return self.sent
+        count = receipts.read(self.receipt, self.opening_by(secret))
+        return self.yielded if count is None else min(count, self.yielded)
+
+    def opening_by(self, secret: bytes) -> bytes:
+        return receipts.opening(secret, self.attempt.nonce, self.receipt)
 
 
 class Meter(Message):
@@ -95,7 +131,7 @@ class Meter(Message):
 
     length: Count  # of the whole answer, as the first attempt gave it
     entries: tuple[Entry, ...]  # oldest first; only the newest can be debited
-    is_closed: bool = False  # and then it never changes again
+    is_closed: bool = False  # for good, unless the newest receipt shows output that never left
     model: Bytes32 = _NO_MODEL  # the digest of the newest attempt's
 
     @property
@@ -108,11 +144,19 @@ class Meter(Message):
 
     @property
     def balance(self) -> int:
-        return self.allowance - sum(entry.spent for entry in self.entries)
+        spent = sum(entry.spent for entry in self.entries)
+        yielded = sum(entry.yielded for entry in self.entries)
+        return min(self.allowance - spent, self.length + SPARE_TOKENS - yielded)
+
+    @property
+    def pay_left(self) -> int:
+        """Pay keeps to the second limit too, apart from that of attempts that were written off."""
+        paid = (each.debited for each in self.entries if each.debited <= each.made)
+        return 2 * self.allowance - sum(paid)
 
     @property
     def longest_retry(self) -> int:
-        """The most output tokens that both limits leave for another attempt."""
+        """The most output tokens that the limits leave for another attempt."""
         return min(self.balance, 2 * self.allowance - sum(entry.made for entry in self.entries))
 
     @property
@@ -138,6 +182,14 @@ class Debit(NamedTuple):
     is_retry: bool = False  # so says the client, to be served first; a retry admits no token
     model: bytes = _NO_MODEL
     writes_off: bool = False  # The open attempts were recalled, and their gateways did not answer.
+    secret: bytes = b""  # which opens the token's receipts, and is not saved
+    receipt: bytes = b""
+    # Until its gateway has seen the record, it cannot know what receipt an old token can afford.
+    has_seen_record: bool = True
+    epoch: int = 0  # of its committee
+
+    def __repr__(self) -> str:
+        return f"Debit({self.attempt.number}, {self.length}, {self.up_to})"
 
 
 class Settle(NamedTuple):
@@ -150,6 +202,8 @@ class Settle(NamedTuple):
     signed: int = 0  # by both hosts, for which the committee is paid even if it was not sent
     reach: int = 0  # signed by either host, which the other may have passed to the client
     was_declined: bool = False
+    receipt: bytes = b""  # if `most` does not tell what was sent
+    setback: Setback | None = None
 
 
 Write = Debit | Settle
@@ -162,6 +216,7 @@ class Refusal(enum.Enum):
     SHORT = enum.auto()  # the limits may yet cover it, once earlier attempts are settled
     SUPERSEDED = enum.auto()  # a later attempt has taken its place
     UNCHARGED = enum.auto()  # it is a retry, and the token has no record
+    AVOIDED = enum.auto()  # members of its committee have spoilt this token's attempts
     EXPIRED = enum.auto()  # the token's key has been retired
 
 
@@ -175,6 +230,8 @@ def apply(meter: Meter | None, write: Write) -> Meter | Refusal:
         meter = Meter(write.length, (Entry(write.attempt),), model=write.model)
     if isinstance(write, Settle):
         return meter if meter.is_closed else _settle(meter, write)
+    if write.attempt.number > meter.entries[-1].attempt.number:
+        meter = _open_receipts(meter, write.secret)
     return Refusal.SPENT if meter.is_closed else _debit(meter, write)
 
 
@@ -187,24 +244,46 @@ def _debit(meter: Meter, debit: Debit) -> Meter | Refusal:
     *earlier, newest = meter.entries
     if newest.attempt != debit.attempt or not newest.is_open:
         return Refusal.SUPERSEDED
-    room = min(meter.balance, 2 * meter.allowance - meter.debited)
+    room = min(meter.balance, meter.pay_left)
     debited = max(newest.debited, min(debit.up_to, newest.debited + room))
-    return replace(meter, entries=(*earlier, Entry(debit.attempt, debited)))
+    receipt = debit.receipt if debit.has_seen_record or not earlier else b""
+    return replace(meter, entries=(*earlier, Entry(debit.attempt, debited, receipt=receipt)))
+
+
+def _open_receipts(meter: Meter, secret: bytes) -> Meter:
+    """Of the settled attempts. Like a write-off, it is saved only if a new attempt is counted."""
+    entries = tuple(_opened(entry, entry.opening_by(secret)) for entry in meter.entries)
+    is_closed = meter.is_closed and entries[-1] == meter.entries[-1]
+    return replace(meter, entries=entries, is_closed=is_closed)
+
+
+def _opened(entry: Entry, opening: bytes) -> Entry:
+    sent = receipts.read(entry.receipt, opening)
+    if entry.status is not Status.SETTLED or sent is None or sent >= entry.sent:
+        return entry
+    return replace(entry, sent=sent, waste=entry.made - sent, opening=opening)
 
 
 def _write_off(meter: Meter, debit: Debit) -> Meter:
-    """What a new attempt cannot build on. It is saved only if that attempt is then counted."""
-    lost: tuple[Status, ...] = ()
+    """What a new attempt cannot build on."""
     if debit.model != meter.model:
-        lost = (Status.OPEN, Status.SETTLED)
-    elif debit.writes_off and meter.longest_retry < debit.length:
-        lost = (Status.OPEN,)
-    entries = (_written_off(entry) if entry.status in lost else entry for entry in meter.entries)
+        return replace(meter, entries=tuple(map(_forfeited, meter.entries)))
+    if not debit.writes_off or meter.longest_retry >= debit.length:
+        return meter
+    entries = (
+        Entry(each.attempt, each.debited, Status.WRITTEN_OFF, each.most_sent(debit.secret))
+        if each.is_open
+        else each
+        for each in meter.entries
+    )
     return replace(meter, entries=tuple(entries))
 
 
-def _written_off(entry: Entry) -> Entry:
-    return Entry(entry.attempt, entry.debited, Status.WRITTEN_OFF, waste=entry.made)
+def _forfeited(entry: Entry) -> Entry:
+    if entry.status is Status.DECLINED:
+        return entry
+    name, debited = entry.attempt, entry.debited
+    return Entry(name, debited, Status.FORFEITED, waste=entry.made, opening=entry.opening)
 
 
 def _refuse_another_attempt(meter: Meter, debit: Debit) -> Refusal | None:
@@ -212,7 +291,25 @@ def _refuse_another_attempt(meter: Meter, debit: Debit) -> Refusal | None:
     unsettled = sum(entry.debited for entry in meter.entries if entry.is_open)
     if meter.attempts >= MAX_ATTEMPTS or meter.longest_retry + unsettled < debit.length:
         return Refusal.SPENT
+    if _is_avoided(meter, debit):
+        return Refusal.AVOIDED
     return Refusal.SHORT if meter.longest_retry < debit.length else None
+
+
+def _is_avoided(meter: Meter, debit: Debit) -> bool:
+    points = Counter[frozenset[bytes]]()
+    for entry in meter.entries:
+        if (setback := entry.setback) and setback.epoch == debit.epoch:
+            seats = enumerate(entry.attempt.committee)
+            suspects = frozenset(key for seat, key in seats if setback.seats >> seat & 1)
+            points[suspects] += setback.points
+    return avoids(points, debit.attempt.committee)
+
+
+def avoids(points: Counter[frozenset[bytes]], members: Iterable[bytes]) -> bool:
+    """Several suspects are avoided only together."""
+    seated = set(members)
+    return any(total >= POINTS_TO_AVOID and each <= seated for each, total in points.items())
 
 
 def _settle(meter: Meter, settle: Settle) -> Meter:
@@ -229,7 +326,8 @@ def _settled(entry: Entry, settle: Settle) -> Entry:
     paid = min(entry.debited, max(sent, settle.signed))
     made = max(paid, settle.reach)
     status = Status.DECLINED if settle.was_declined and not made else Status.SETTLED
-    return Entry(entry.attempt, paid, status, sent, made - sent)
+    receipt = settle.receipt if status is Status.SETTLED else b""
+    return Entry(entry.attempt, paid, status, sent, made - sent, receipt, setback=settle.setback)
 
 
 def is_sound(meter: Meter) -> bool:
@@ -241,41 +339,69 @@ def is_sound(meter: Meter) -> bool:
         and all(earlier < later for earlier, later in pairwise(numbers))
         and all(len(each.attempt.nonce) <= MARK_BYTES + NONCE_BYTES for each in meter.entries)
         and all(map(_adds_up, meter.entries))
-        and meter.balance >= 0
-        and meter.debited <= 2 * meter.allowance
+        and all(each.debited <= meter.allowance for each in meter.entries)
+        and min(meter.balance, meter.pay_left) >= 0
     )
 
 
 def _adds_up(entry: Entry) -> bool:
-    if entry.is_open:
-        return entry == Entry(entry.attempt, entry.debited)
-    if entry.status is Status.DECLINED:
-        return entry == Entry(entry.attempt, 0, Status.DECLINED)
-    most_sent = entry.debited if entry.status is Status.SETTLED else 0
-    return entry.sent <= most_sent and entry.debited <= entry.made
+    if len(entry.receipt) > receipts.RECEIPT_BYTES or len(entry.opening) > receipts.OPENING_BYTES:
+        return False
+    name, debited, status = entry.attempt, entry.debited, entry.status
+    match status:
+        case Status.OPEN:
+            return entry == Entry(name, debited, receipt=entry.receipt)
+        case Status.SETTLED:
+            return entry.sent <= debited <= entry.made
+        case Status.DECLINED:
+            return entry == Entry(name, 0, status, setback=entry.setback)
+        case Status.WRITTEN_OFF:
+            return entry == Entry(name, debited, status, min(entry.sent, debited))
+        case Status.FORFEITED:
+            return entry == Entry(name, debited, status, waste=entry.waste, opening=entry.opening)
 
 
 def follows(old: Meter | None, new: Meter) -> bool:
     """Whether `new` is sound, and undoes nothing in `old`, as after any number of writes."""
     if old is None or not is_sound(new):
         return is_sound(new)
-    if old.is_closed or new.length != old.length or len(new.entries) < len(old.entries):
-        return new == old
+    if new.length != old.length or len(new.entries) < len(old.entries):
+        return False
     has_grown = len(new.entries) > len(old.entries)
+    last = old.entries[-1]
+    if old.is_closed and not (
+        has_grown and _was_unfetched(last, new.entries[len(old.entries) - 1])
+    ):
+        return new == old
     return (has_grown or new.model == old.model) and all(
-        _entry_follows(before, after, before is old.entries[-1], has_grown)
+        _entry_follows(before, after, before is last, has_grown)
         for before, after in zip(old.entries, new.entries, strict=False)
     )
+
+
+def _was_unfetched(old: Entry, new: Entry) -> bool:
+    return _opened(old, new.opening) != old
 
 
 def _entry_follows(old: Entry, new: Entry, was_newest: bool, has_successor: bool) -> bool:
     if new == old:
         return True
-    if new.attempt != old.attempt or (new.status is Status.WRITTEN_OFF and not has_successor):
+    if new.attempt != old.attempt:
         return False
     if not old.is_open:
-        return old.status is Status.SETTLED and new == _written_off(old)
-    return was_newest if new.debited > old.debited else not new.is_open
+        return has_successor and _is_retrys_step(old, new)
+    if new.is_open:
+        return was_newest and new.debited >= old.debited
+    is_by_a_retry = new.status in (Status.WRITTEN_OFF, Status.FORFEITED)
+    return (was_newest or new.debited <= old.debited) and (has_successor or not is_by_a_retry)
+
+
+def _is_retrys_step(old: Entry, new: Entry) -> bool:
+    """What one debit can do to an earlier attempt. None of it touches the pay."""
+    if old.is_open and new.status is Status.WRITTEN_OFF:
+        return new.debited == old.debited
+    opened = _opened(old, new.opening)
+    return new in (opened, _forfeited(opened))
 
 
 def mark_of(certificate_name: str) -> bytes:
@@ -283,9 +409,9 @@ def mark_of(certificate_name: str) -> bytes:
 
 
 def is_own_step(mark: bytes, old: Meter, new: Meter) -> bool:
-    """Whether it leaves other gateways' attempts alone, but for writing them off."""
+    """Whether it leaves other gateways' attempts alone, but for what a retry does to them."""
     return all(
-        before.attempt.nonce.startswith(mark) or after in (before, _written_off(before))
+        before.attempt.nonce.startswith(mark) or _is_retrys_step(before, after)
         for before, after in zip(old.entries, new.entries, strict=False)
     )
 

@@ -36,13 +36,17 @@ def check_token(history: History, record: Record) -> Findings:
 def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
     """A token yields only what is debited and not given back, and nothing once it is closed.
 
-    That is at most its allowance, besides what has been written off.
+    That is at most its allowance and what has been written off, and at most its length plus 128.
+    Only a change of model excuses more (H2). A closing is undone by a receipt that shows output
+    which never left, and all that the token has yielded must then fit that receipt.
     """
     got = len(record.text) + record.replay_tokens
     last = readings[-1].meters.get(record.token or "") if readings else None
     entries = last.entries if last else ()
-    written_off = sum(entry.debited for entry in entries if entry.status == "written off")
-    if got > _allowance(_padded(ask.max_tokens)) + written_off:
+    written_off = sum(entry.sent for entry in entries if entry.status == "written off")
+    forfeited = sum(entry.debited for entry in entries if entry.status == "forfeited")
+    length = _padded(ask.max_tokens)
+    if got > min(_allowance(length) + written_off, length + SPARE_TOKENS) + forfeited:
         yield Kind.OVERSPEND, f"got {got} output tokens for a length of {ask.max_tokens}"
     pieces = [*record.pieces, *(piece for replay in record.replays for piece in replay.pieces)]
     for books in readings:
@@ -57,10 +61,16 @@ def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
         if got > debited and sum(len(p.text) for p in pieces if p.at < books.from_at) > debited:
             yield Kind.OVERSPEND if meter else Kind.LOST_CHARGE, "got output that was not debited"
             return
-        is_closed = meter is not None and meter.is_closed
+        is_closed = meter is not None and meter.is_closed and not _is_reopened(meter, last)
         if is_closed and any(r.pieces and r.sent_at > books.until_at for r in record.replays):
             yield Kind.OVERSPEND, "asked again once its token was closed, and got output"
             return
+
+
+def _is_reopened(closed: Meter, later: Meter | None) -> bool:
+    if later is None or len(later.entries) <= len(closed.entries):
+        return False
+    return later.entries[len(closed.entries) - 1].sent < closed.entries[-1].sent
 
 
 def _allowance(length: int) -> int:
@@ -75,21 +85,37 @@ def _attempts(meter: Meter) -> int:
 def _excess(meter: Meter) -> str | None:
     if (spent := sum(entry.spent for entry in meter.entries)) > _allowance(meter.length):
         return f"has spent {spent}"
-    if meter.debited > 2 * _allowance(meter.length):
-        return f"has paid for {meter.debited}"
+    kept = [entry for entry in meter.entries if entry.status != "forfeited"]
+    if (yielded := sum(entry.yielded for entry in kept)) > meter.length + SPARE_TOKENS:
+        return f"may have yielded {yielded}"
+    paid = sum(entry.debited for entry in meter.entries if not _is_written_off(entry))
+    if paid > 2 * _allowance(meter.length):
+        return f"has paid for {paid}"
     if _attempts(meter) > MAX_ATTEMPTS:
         return f"has had {_attempts(meter)} attempts"
-    if any(each.debited > each.spent + each.waste for each in meter.entries):
+    if any(
+        each.debited > (_allowance(meter.length) if _is_written_off(each) else _made(each))
+        for each in meter.entries
+    ):
         return "has paid for output that is neither spent nor waste"
     if any(each.waste or each.sent for each in meter.entries if each.status == "declined"):
         return "has output from an attempt that never ran"
     return None
 
 
+def _made(entry: Entry) -> int:
+    return entry.spent + entry.waste
+
+
+def _is_written_off(entry: Entry) -> bool:
+    """Even if it has been forfeited since, which then adds no waste."""
+    return entry.status == "written off" or (entry.status == "forfeited" and not entry.waste)
+
+
 def _check_write_offs(history: History, record: Record) -> Findings:
-    """Only another model, or a gateway that could not answer a recall, excuses one."""
+    """Only a gateway that could not answer a recall excuses one."""
     meters = [each for books in history.books if (each := books.meters.get(record.token or ""))]
-    if not meters or len({meter.model for meter in meters}) > 1 or _ledger_outages(history):
+    if not meters or _ledger_outages(history):
         return
     hurt = {key for blow in history.blows for key in blow.keys}
     for entry in meters[-1].entries:
@@ -115,10 +141,13 @@ def _check_continuation(history: History, record: Record) -> Findings:
 
 def _covers(meter: Meter, rest: int) -> bool:
     """An open entry is no obstacle: it is either settled when recalled, or written off."""
-    sent = sum(entry.sent for entry in meter.entries)
-    made = sum(entry.spent + entry.waste for entry in meter.entries)
+    ended = [entry for entry in meter.entries if entry.status != "open"]
     allowance = _allowance(meter.length)
-    has_room = sent + rest <= allowance and made + rest <= 2 * allowance
+    has_room = (
+        sum(entry.spent for entry in ended) + rest <= allowance
+        and sum(map(_made, ended)) + rest <= 2 * allowance
+        and sum(entry.sent for entry in ended) + rest <= meter.length + SPARE_TOKENS
+    )
     return has_room and _attempts(meter) < MAX_ATTEMPTS and not meter.is_closed
 
 
@@ -134,7 +163,7 @@ def _check_changes(record: Record, readings: list[Books]) -> Findings:
             continue
         if after is None:
             yield Kind.LOST_CHARGE, "had a charge, which then vanished"
-        elif before.is_closed:
+        elif before.is_closed and not _is_reopened(before, after):
             yield Kind.WRONG_PAYOUT, "was closed, and then its record changed"
         elif _is_refilled(before, after):
             yield Kind.DOUBLE_CHARGE, "was charged, and later charged again"
@@ -143,13 +172,16 @@ def _check_changes(record: Record, readings: list[Books]) -> Findings:
 
 
 def _is_refilled(before: Meter, after: Meter) -> bool:
-    """Entries are only added, and one gives back only by being settled or written off."""
+    """Entries are only added, and one gives back only by being settled, or for a retry."""
     if after.length != before.length or len(after.entries) < len(before.entries):
         return True
+    has_retry = len(after.entries) > len(before.entries)
     return any(
         (old.number, old.committee) != (new.number, new.committee)
         or (new.debited < old.debited and new.status == "open")
-        or ((old.status, new.status) == ("settled", "written off") and after.model == before.model)
+        or (new.status == "settled" and new.sent < old.sent and not has_retry)
+        or (old.status, new.status) == ("settled", "written off")
+        or (old.status != new.status == "forfeited" and after.model == before.model)
         for old, new in zip(before.entries, after.entries, strict=False)
     )
 
@@ -158,13 +190,18 @@ def _has_paid_in_vain(before: Meter, after: Meter) -> bool:
     return any(
         new.debited > old.debited and old != before.entries[-1]
         if old.status == "open"
-        else new not in (old, _written_off(old))
+        else new not in (old, _opened(old, new.sent), _forfeited(old))
         for old, new in zip(before.entries, after.entries, strict=False)
     )
 
 
-def _written_off(entry: Entry) -> Entry:
-    return replace(entry, status="written off", sent=0, waste=entry.sent + entry.waste)
+def _opened(entry: Entry, sent: int) -> Entry:
+    is_lower = entry.status == "settled" and sent < entry.sent
+    return replace(entry, sent=sent, waste=_made(entry) - sent) if is_lower else entry
+
+
+def _forfeited(entry: Entry) -> Entry:
+    return replace(entry, status="forfeited", sent=0, waste=_made(entry))
 
 
 def _check_payees(record: Record, readings: list[Books]) -> Findings:

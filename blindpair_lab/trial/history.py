@@ -13,7 +13,7 @@ from blindpair_lab.workloads.workload import Ask, Fault
 
 # "dropped" is for an ask that never ended, or ended in a bug. It is always a broken promise.
 Outcome = Literal["finished", "failed", "refused", "invalid", "hung_up", "dropped"]
-Status = Literal["open", "settled", "declined", "written off"]
+Status = Literal["open", "settled", "declined", "written off", "forfeited"]
 
 
 class Piece(msgspec.Struct, gc=False):
@@ -83,17 +83,17 @@ class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     committee: tuple[str, ...]
     debited: int
     status: Status = "open"
-    sent: int = 0  # once it is settled
+    sent: int = 0  # once it is settled or written off
     waste: int = 0
 
     @property
     def spent(self) -> int:
-        return self.debited if self.status == "open" else self.sent
+        return {"open": self.debited, "written off": 0}.get(self.status, self.sent)
 
     @property
     def yielded(self) -> int:
         """The most that its client can have been sent."""
-        return self.debited if self.status == "written off" else self.spent
+        return self.debited if self.status in ("open", "forfeited") else self.sent
 
 
 class Meter(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -31,7 +31,7 @@ from blindpair_lab.trial.history import (
 _LOOK_EVERY_S = 2.0
 _TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since that costs the ledger.
 _SETTLE_EVERY_S = 0.5
-_STATUSES: tuple[Status, ...] = ("open", "settled", "declined", "written off")
+_STATUSES: tuple[Status, ...] = ("open", "settled", "declined", "written off", "forfeited")
 _LAST_DEBIT_S = 10.0  # several batches, in which a gateway might charge an asker that has gone
 
 Suspension = tuple[float, str, str]  # its time, the start of the machine's key, and the cause

@@ -76,8 +76,7 @@ def test_writes_follow_the_committee_however_a_relay_delays_the_polls(
                     world.kill(volunteer)
             person.is_cut_off = dice.random() < share_lost
             world.run(STEP_S)
-        batches = world.ledger.batches
-        return [(at_s, type(each).__name__, each[2:]) for at_s, batch in batches for each in batch]
+        return world.ledger.view()
 
     assert len(writes(0)) > 1
     assert writes(0) == writes(0.6) == writes(1)

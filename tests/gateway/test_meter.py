@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from blindpair.client.events import Accepted, BadToken, Failed
 from blindpair.client.session import Route
-from blindpair.ledger.meter import MAX_ATTEMPTS, SPARE_TOKENS
+from blindpair.ledger.meter import MAX_ATTEMPTS, SPARE_TOKENS, payouts
 from blindpair.mpc.job import Side
 from blindpair.protocol.dispatch import Outcome, TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
@@ -83,14 +83,37 @@ def replace_gateway(person: Person, world: Rehearsal, dice: Random) -> Route:
     return Route(person.session.route.relay, dice.choice(world.gateways))
 
 
-@pytest.mark.parametrize("gateways", [1, 8])
-def test_one_token_used_many_times_at_once_buys_one_answer(gateways: int) -> None:
+def race(gateways: int) -> Rehearsal:
     world, credit = Rehearsal(gateways=gateways), mint(issuer_key())
     for _ in range(4):
         person = world.ask(credit=credit)
         person.session.route = replace_gateway(person, world, world.random)
+    return world
+
+
+@pytest.mark.parametrize("gateways", [1, 8])
+def test_askers_that_keep_displacing_each_other_stop_at_the_limits_of_their_token(
+    gateways: int,
+) -> None:
+    world = race(gateways)
     world.close()
-    again = world.ask(16, credit=credit)
+    [meter] = world.ledger.meters.values()
+    assert sum(person.is_answered for person in world.people) <= 1
+    assert 0 < sum(len(person.text) for person in world.people) <= 300 + SPARE_TOKENS
+    least_left = min(300 - len(person.text) for person in world.people)
+    assert not least_left or meter.longest_retry < least_left or meter.attempts == MAX_ATTEMPTS
+
+
+@pytest.mark.parametrize("gateways", [1, 8])
+def test_one_token_used_many_times_at_once_buys_one_answer(gateways: int) -> None:
+    """The others give up once two have had output. Whether one wins without that is chance."""
+    world = race(gateways)
+    world.run_until(lambda: sum(bool(person.text) for person in world.people) > 1)
+    winner = max(world.people, key=lambda person: len(person.text))
+    for person in world.people:
+        person.is_present = person is winner
+    world.close()
+    again = world.ask(16, credit=winner.request.credit)
     world.finish()
     assert sum(person.is_answered for person in world.people) <= 1
     assert sum(len(person.text) for person in world.people) <= 300 + SPARE_TOKENS
@@ -121,8 +144,9 @@ def test_a_mismatch_that_no_retry_follows_does_not_keep_a_committee_from_its_pay
     world.run_until(lambda: person.is_answered)
     mismatch = TagMismatch(person.attempts[0].manifest, Side.A, 0, b"", bytes(64))
     world.core.poll(person.holder, Poll(objection=mismatch), world.now_s)
-    world.finish()
-    assert world.close() == [person.attempts[0].committee.members]
+    world.close()
+    paid = dict.fromkeys(person.attempts[0].committee.members, 300)
+    assert payouts(world.ledger.meters.values()) == paid
 
 
 def test_replayed_polls_change_nothing() -> None:

@@ -9,7 +9,6 @@ from blindpair.gateway import core as core_module
 from blindpair.protocol.dispatch import Ended, Outcome, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
 from blindpair_lab.cheating.cheaters import flipped
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
 from tests.support.stand_ins import Volunteer
 
@@ -100,7 +99,6 @@ def test_setbacks_are_forgotten_with_the_attempts() -> None:
     assert not world.core._setbacks._points
 
 
-@known_bug("N-credit-2", "buys no more")
 def test_a_short_answer_outlasts_two_hosts_that_each_give_a_wrong_tag() -> None:
     world = Rehearsal(volunteers=24)
     person = world.ask(16)

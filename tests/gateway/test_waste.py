@@ -164,9 +164,10 @@ def test_after_a_change_of_model_a_token_pays_for_the_whole_answer_again() -> No
 
 @pytest.mark.parametrize("length", [16, 100, 300, 1000])
 def test_to_alternate_between_two_models_buys_no_more_than_twice_the_allowance(length: int) -> None:
-    meter = None
+    meter: Meter | None = None
     for number in range(8):
-        debit = Debit(TOKEN, name(number), length, length, False, (OLD, NEW)[number % 2], True)
+        model = NEW if meter and meter.model == OLD else OLD
+        debit = Debit(TOKEN, name(number), length, length, False, model, True)
         if isinstance(result := apply(meter, debit), Meter):
             meter = result
     assert meter
@@ -187,7 +188,7 @@ def test_the_ledger_ends_the_same_whether_or_not_the_client_fetches() -> None:
             for meter in world.ledger.meters.values():
                 seen.append([(it.debited, it.status, it.sent, it.waste) for it in meter.entries])
         assert meter_of(world).is_closed
-        return [seen, [(at_s, [it[2:] for it in batch]) for at_s, batch in world.ledger.batches]]
+        return [seen, world.ledger.view()]
 
     assert story(0) == story(30) == story(520)
 
@@ -215,9 +216,8 @@ def test_a_token_buys_two_short_answers_at_most() -> None:
     assert sum(len(ask_on_the_token_of(world, first, 16).text) for _ in range(7)) <= 16
 
 
-@known_bug("H2", "a second whole answer")
 def test_a_token_whose_answer_was_fetched_buys_no_other_if_its_gateway_restarts() -> None:
-    """The next gateway cannot tell this client from one that was cut off, and fetched nothing."""
+    """Its receipt tells this client from one that was cut off, and fetched nothing."""
     world = Rehearsal()
     first = world.ask()
     world.finish()
@@ -235,12 +235,11 @@ def test_a_token_whose_answer_was_fetched_buys_no_other_if_the_model_changes() -
     assert not ask_on_the_token_of(world, first, 300).text, "it bought a second whole answer"
 
 
-@known_bug("N-meter-1", "buys no more")
 @pytest.mark.parametrize("loses_a_host", [False, True])
 def test_a_client_that_was_away_for_three_minutes_continues_on_its_token(
     loses_a_host: bool,
 ) -> None:
-    """Its gateway has settled as if all had been fetched, since no write may say otherwise."""
+    """Its gateway has settled as if all had been fetched. Only the receipt says otherwise."""
     world = Rehearsal()
     person = midway(world)
     person.is_cut_off = True

@@ -98,8 +98,26 @@ def replayed(tokens: int, at: float = 10.0) -> Plant:
     return lambda history: books(first_token(entries=entries))(spend(history))
 
 
-def lost(entry: Entry) -> Entry:
-    return Entry(entry.number, entry.committee, entry.debited, "written off", waste=entry.debited)
+def lost(entry: Entry, sent: int | None = None) -> Entry:
+    most = entry.debited if sent is None else sent
+    return Entry(entry.number, entry.committee, entry.debited, "written off", most)
+
+
+def forfeited(entry: Entry) -> Entry:
+    return Entry(entry.number, entry.committee, entry.debited, "forfeited", waste=entry.debited)
+
+
+def reopened(sent: int) -> Plant:
+    """The first ask had 4 of its second attempt, which was closed as if all 14 had left."""
+    closed = Entry(2, SECOND.committee, 14, "settled", 14)
+    opened = Entry(2, SECOND.committee, 14, "settled", sent, 14 - sent)
+    later = first_token(entries=(FIRST, opened, IDLE), is_closed=False)
+    return books(first_token(20, entries=(FIRST, closed)), later)
+
+
+def after_an_outage(*entries: Entry) -> Plant:
+    plant = books(first_token(entries=entries))
+    return lambda history: plant(replace(history, ledger_outages=[(1, 2)]))
 
 
 def written_off(history: History) -> History:
@@ -187,6 +205,19 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
         )(replace(history, ledger_outages=[(1, 2)])),
         Kind.DOUBLE_CHARGE,
     ),
+    "a debit forfeited under the same model": (
+        books(
+            first_token(9, is_closed=False), first_token(entries=(forfeited(FIRST), SECOND, IDLE))
+        ),
+        Kind.DOUBLE_CHARGE,
+    ),
+    "more sent than a receipt allowed": (after_an_outage(FIRST, lost(SECOND, 3)), Kind.OVERSPEND),
+    "receipts for more than the length and 128": (
+        after_an_outage(FIRST, *[lost(Entry(2, SECOND.committee, 29))] * 5),
+        Kind.OVERSPEND,
+    ),
+    "a record reopened for output that had left": (reopened(3), Kind.OVERSPEND),
+    "a record reopened without a receipt": (reopened(14), Kind.WRONG_PAYOUT),
     "a token that covers the rest called spent": (told_spent(), Kind.DOUBLE_CHARGE),
     "the same, though it is closed later": (
         lambda history: books(first_token(9, is_closed=False), BOOKS)(told_spent()(history)),
@@ -271,12 +302,16 @@ def test_a_debit_may_be_written_off_after_a_fault_of_its_own_gateway_or_a_change
     for gateway, is_excused in (("g1", True), ("g0", False)):
         history = replace(clean(), blows=[blow(9, "kill", "gateway", gateway)])
         assert (check(written_off(history)) == []) == is_excused
-    changed = first_token(entries=(lost(FIRST), SECOND), model="new")
+    changed = first_token(entries=(forfeited(FIRST), forfeited(SECOND), IDLE), model="new")
     assert check(books(first_token(9, is_closed=False), changed)(clean())) == []
 
 
+def test_a_closing_may_be_undone_for_output_that_never_left() -> None:
+    assert check(reopened(4)(clean())) == []
+
+
 def test_a_token_is_spent_once_either_limit_is_reached() -> None:
-    for waste, is_spent in ((38, False), (39, True)):
+    for waste, is_spent in ((52, False), (53, True)):
         junk = Entry(3, (*COMMITTEE,), 0, "settled", waste=waste)
         assert (check(told_spent(junk)(clean())) == []) == is_spent
     assert check(told_spent(*[IDLE] * 6)(clean())) == []

@@ -75,7 +75,7 @@ def test_only_its_own_gateway_settles_an_attempt(opener: str, may: bool) -> None
     assert not is_allowed("gateway", step({RECORD: (settled, old)}))
     moved = meter.apply(old, Debit(TOKEN, attempt(OURS, 2), 300, 48, model=b"m" * 32))
     assert isinstance(moved, Meter)
-    assert moved.entries[0].status is Status.WRITTEN_OFF
+    assert moved.entries[0].status is Status.FORFEITED
     assert is_allowed("gateway", step({RECORD: (old, moved)}))
 
 

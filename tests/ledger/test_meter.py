@@ -5,7 +5,7 @@ gateway, which reads the record, applies the real `meter.apply`, and sends a com
 may be lost, its reply may be lost, or it may arrive long after the gateway gave up on it. A crash
 is an attempt that takes no further step, so every state is also the state after any crash.
 
-A second toy takes each write as saved at once, and so has room for waste, write-offs and models.
+A second toy takes each write as saved at once, and so has room for waste, receipts and models.
 """
 
 import inspect
@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 
 import pytest
 
-from blindpair.ledger import meter
+from blindpair.ledger import meter, receipts
 from blindpair.ledger.records import TokenId
 
 LENGTH, SPARE, MOST_ATTEMPTS = 4, 2, 2
@@ -189,109 +189,148 @@ class Truth(NamedTuple):
     sent: int
     made: int
     pay: int
-    is_open: bool = True
+    fate: str = "open"  # or settled, forgotten, closed, written off or forfeited
     has_run: bool = True
-    is_written_off: bool = False
 
 
 Story = tuple[Any, tuple[Truth, ...]]  # the record, and the truth about each attempt
+SECRET = b"the token's signature"
 
 
 class WasteToy:
-    """Every attempt asks for 2 output tokens, and the allowance is 3."""
+    """Every attempt asks for 2 output tokens. The allowance is 4, and the length and spare 5."""
 
     # How one may end: sent, signed by both hosts, signed by one, and whether it was declined.
     _ENDS = ((0, 0, 0, True), (0, 0, 0, False), (0, 0, 2, True), (0, 2, 2, False), (1, 2, 2, False))
 
     def __init__(self, edit: tuple[str, str] = ("", "")) -> None:
-        self.rules = edited(edit, SPARE_TOKENS=1, MAX_ATTEMPTS=4, MAX_DECLINED=1)
+        self.rules = edited(edit, SPARE_TOKENS=3, MAX_ATTEMPTS=5, MAX_DECLINED=1)
 
     def explore(self) -> set[Story]:
-        seen: set[Story] = set()
+        """Stories that differ only in the order of their attempts' fates count as one."""
+        seen: dict[object, Story] = {}
         unexplored: list[tuple[Story, tuple[Any, ...]]] = [((None, ()), ())]
         while unexplored:
             story, past = unexplored.pop()
-            for following in self._steps(*story):
-                if following not in seen:
-                    seen.add(following)
-                    self._check(*following)
+            for record, truths in self._steps(*story):
+                if (kind := (*sorted(truths[:-1]), truths[-1])) not in seen:
+                    seen[kind] = record, truths
+                    self._check(record, truths)
                     records = (*past, story[0])
-                    assert all(self.rules.follows(it, following[0]) for it in records), "no step"
-                    unexplored.append((following, records))
-        return seen
+                    assert all(self.rules.follows(it, record) for it in records), "no step"
+                    unexplored.append(((record, truths), records))
+        return set(seen.values())
 
     def _steps(self, record: Any, truths: tuple[Truth, ...]) -> Iterator[Story]:
         for changes_model, has_waited in ((False, False), (False, True), (True, False)):
-            yield from self._retry(record, truths, changes_model, has_waited)
+            for cap in (0, 2):
+                yield from self._retry(record, truths, changes_model, has_waited, cap)
         for at, truth in enumerate(truths):
-            for sent, signed, reach, was_declined in self._ENDS if truth.is_open else ():
-                name = self._attempt(at)
-                write = self.rules.Settle(TOKEN, name, sent, False, signed, reach, was_declined)
+            for write, ended in self._endings(at, truth, is_newest=at == len(truths) - 1):
                 after = self.rules.apply(record, write)
-                if truth.is_written_off:
-                    assert after == record, "changed once written off"
-                    continue
-                ended = Truth(sent, reach, signed, False, has_run=bool(reach) or not was_declined)
-                yield after, (*truths[:at], ended, *truths[at + 1 :])
+                if truth.fate == "open" and truths[-1].fate != "closed":
+                    yield after, (*truths[:at], ended, *truths[at + 1 :])
+                else:
+                    assert after == record, "changed once ended"
+
+    def _endings(self, at: int, truth: Truth, is_newest: bool) -> Iterator[tuple[Any, Truth]]:
+        name = self._attempt(at)
+        for sent, signed, reach, was_declined in self._ENDS:
+            if sent <= truth.sent:
+                write = self.rules.Settle(TOKEN, name, sent, False, signed, reach, was_declined)
+                yield write, Truth(sent, reach, signed, "settled", bool(reach) or not was_declined)
+        # Its gateway forgets it, and in the open settles as if all had been sent.
+        receipt = receipts.seal(SECRET, b"", at, truth.sent)
+        write = self.rules.Settle(TOKEN, name, 2, truth.fate == "open", 2, 2, receipt=receipt)
+        yield write, Truth(truth.sent, 2, 2, "closed" if is_newest else "forgotten")
 
     def _retry(
-        self, record: Any, truths: tuple[Truth, ...], changes_model: bool, has_waited: bool
+        self,
+        record: Any,
+        truths: tuple[Truth, ...],
+        changes_model: bool,
+        has_waited: bool,
+        cap: int,
     ) -> Iterator[Story]:
         model = bytes([(record.model[0] if record else 0) ^ changes_model]) * 32
-        write = self.rules.Debit(TOKEN, self._attempt(len(truths)), 2, 2, False, model, has_waited)
+        name, receipt = self._attempt(len(truths)), receipts.seal(SECRET, b"", len(truths), cap)
+        write = self.rules.Debit(TOKEN, name, 2, 2, False, model, has_waited, SECRET, receipt)
         after = self.rules.apply(record, write)
-        if changes_model or (has_waited and _counted_as_sent(truths) + 2 > 3):
+        is_closed = any(each.fate == "closed" and each.sent == 2 for each in truths)
+        truths = tuple(
+            each._replace(fate="settled") if each.fate in ("closed", "forgotten") else each
+            for each in truths
+        )
+        if changes_model:
+            truths = tuple(each._replace(fate="forfeited") for each in truths)
+        elif has_waited and not _has_room(truths):
             truths = tuple(
-                each._replace(is_written_off=True) if changes_model or each.is_open else each
+                each._replace(fate="written off", made=0) if each.fate == "open" else each
                 for each in truths
             )
         attempts = len(truths) - any(not each.has_run for each in truths)
-        made = sum(each.made for each in truths)
-        is_due = _counted_as_sent(truths) + 2 <= 3 and made + 2 <= 6 and attempts < 4
+        is_due = _has_room(truths) and attempts < 5 and not is_closed
         if isinstance(after, self.rules.Refusal):
             assert not is_due, "refused what it covers"
             assert not has_waited or after is self.rules.Refusal.SPENT, "waits for ever"
         else:
             assert is_due, "counted what it does not cover"
-            yield after, (*truths, Truth(2, 2, 2))
+            yield after, (*truths, Truth(cap, 2, 2))
 
     def _attempt(self, at: int) -> Any:
         return self.rules.Attempt(at, b"", (at,))
 
     def _check(self, record: Any, truths: tuple[Truth, ...]) -> None:
         assert [entry.debited for entry in record.entries] == [it.pay for it in truths], "wrong pay"
-        assert _counted_as_sent(truths) <= 3, "yielded too much"
-        assert sum(each.made for each in truths) <= 6, "made too much"
+        assert _has_room(truths, 0), "yielded or made too much"
 
 
-def _counted_as_sent(truths: tuple[Truth, ...]) -> int:
-    return sum(each.sent for each in truths if not each.is_written_off)
+def _has_room(truths: tuple[Truth, ...], rest: int = 2) -> bool:
+    """An open attempt's receipt may yet rise to its debit."""
+    sent = {
+        fate: sum(2 if fate == "open" else it.sent for it in truths if it.fate == fate)
+        for fate in ("open", "settled", "forgotten", "closed", "written off")
+    }
+    yielded = sum(sent.values()) + rest
+    made = sum(each.made for each in truths) + rest
+    return yielded - sent["written off"] <= 4 and made <= 8 and yielded <= 5
 
 
-def test_a_retry_is_counted_exactly_if_both_limits_and_the_attempts_cover_it() -> None:
+def test_a_retry_is_counted_exactly_if_the_limits_and_the_attempts_cover_it() -> None:
     stories = WasteToy().explore()
-    assert max(sum(each.made for each in truths) for _, truths in stories) == 6
-    assert max(len(truths) for _, truths in stories) == 5
+    assert max(sum(each.made for each in truths) for _, truths in stories) == 8
+    kept = ([it for it in truths if it.fate != "forfeited"] for _, truths in stories)
+    assert max(sum(each.sent for each in truths) for truths in kept) == 5
+    assert max(len(truths) for _, truths in stories) == 6
 
 
 @pytest.mark.parametrize(
     ("edit", "complaint"),
     [
-        (("2 * self.allowance - sum", "9 * self.allowance - sum"), "does not cover"),
-        (("waste=entry.made)", "waste=0)"), "does not cover|no step"),
+        (("2 * self.allowance - sum(entry.made", "9 * self.allowance - sum(entry.made"),
+         "does not cover"),
+        (("self.length + SPARE_TOKENS - yielded", "99"), "does not cover"),
+        (("self.allowance - spent", "99"), "does not cover"),
+        (("waste=entry.made, opening", "waste=0, opening"), "does not cover|no step"),
         (("max(paid, settle.reach)", "paid"), "does not cover"),
         (("max(sent, settle.signed)", "sent"), "wrong pay"),
         (("max(sent, settle.signed)", "max(sent, settle.reach)"), "wrong pay"),
-        (("debit.writes_off and meter", "meter"), "does not cover"),
-        (("debit.writes_off and meter", "False and meter"), "refused what|for ever"),
-        (("lost = (Status.OPEN,)", "lost = (Status.OPEN, Status.SETTLED)"), "does not cover"),
+        (("not debit.writes_off or meter", "meter"), "does not cover"),
+        (("not debit.writes_off or meter", "True or meter"), "refused what|for ever"),
+        (("        if each.is_open\n", "        if each.status < 2\n"), "does not cover|no step"),
+        (("each.most_sent(debit.secret)", "0"), "does not cover"),
+        (("each.most_sent(debit.secret)", "each.debited"), "refused what"),
+        (("_open_receipts(meter, write.secret)", "meter"), "refused what"),
+        (("meter.is_closed and entries[-1] == meter.entries[-1]", "False"), "does not cover"),
+        ((" and entries[-1] == meter.entries[-1]", ""), "refused what"),
+        (("waste=entry.made - sent, ", ""), "does not cover|no step"),
         (("debit.model != meter.model", "False"), "refused what"),
-        ((" and entry.is_open else", " else"), "once written off"),
+        ((" and entry.is_open else", " else"), "once ended"),
         ((" and not made else", " else"), "no step"),
         (("min(declined, MAX_DECLINED)", "declined"), "does not cover"),
         (("min(declined, MAX_DECLINED)", "0"), "refused what"),
     ],
-)
+)  # fmt: skip
 def test_a_bug_planted_in_the_rule_of_waste_is_caught(
     edit: tuple[str, str], complaint: str
 ) -> None:

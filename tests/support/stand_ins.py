@@ -8,7 +8,7 @@ from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.errors import ClientFault
 from blindpair.base.signing import Signer
-from blindpair.ledger.meter import Meter, Refusal, Write, apply
+from blindpair.ledger.meter import Debit, Meter, Refusal, Write, apply
 from blindpair.ledger.records import Committee, TokenId
 from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
@@ -154,6 +154,14 @@ class Ledger:
         meters = self.meters.values()
         return [each.entries[-1].attempt.committee for each in meters if each.is_closed]
 
+    def view(self) -> list[tuple[float, str, tuple[object, ...]]]:
+        """Every write, as a replica can read it: of a receipt, only its serial number and size."""
+        return [
+            (at_s, type(write).__name__, _as_seen(write)[2:])
+            for at_s, batch in self.batches
+            for write in batch
+        ]
+
     def save(self, writes: list[Write], now_s: float) -> list[Meter | Refusal] | None:
         self.batches.append((now_s, writes))
         if not self.is_up:
@@ -164,6 +172,11 @@ class Ledger:
             if isinstance(result, Meter):
                 self.meters[write.token] = result
         return None if self.loses_replies else results
+
+
+def _as_seen(write: Write) -> Write:
+    write = write._replace(receipt=write.receipt[:4].ljust(len(write.receipt)))
+    return write._replace(secret=b"") if isinstance(write, Debit) else write
 
 
 def stream_of(

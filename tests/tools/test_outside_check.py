@@ -4,7 +4,16 @@ from typing import Any
 
 import pytest
 
-from tools.outside_check import DECLINED, SETTLED, WRITTEN_OFF, Entry, Meter, Record, judge
+from tools.outside_check import (
+    DECLINED,
+    FORFEITED,
+    SETTLED,
+    WRITTEN_OFF,
+    Entry,
+    Meter,
+    Record,
+    judge,
+)
 
 ANSWER = "because" * 30
 COMMITTEE = ["a", "b", "c", "d"]
@@ -123,8 +132,17 @@ SEARCHED = {"is": "searched", "at": 120, "holders": ["asks-0"]}
 AMENDED = {"is": "amended", "at": 0, "version": 2, "model": "", "epoch_s": 60}
 AMENDED_EPOCH = NEXT_EPOCH | {"at": 75, "version": [2**20 + 1, 0], "struck": {}}
 TWO = WHOLE._replace(entries=[FIRST, entry(2, COMMITTEE)])
+LOST = entry(2, COMMITTEE, 26)._replace(status=WRITTEN_OFF, sent=26)
 NEVER_RAN = entry(2, COMMITTEE)._replace(status=DECLINED)
-RETRIED = closed(FIRST._replace(status=WRITTEN_OFF, waste=16), entry(2, COMMITTEE, 16))
+RETRIED = closed(FIRST._replace(status=WRITTEN_OFF, sent=16), entry(2, COMMITTEE, 16))
+AFRESH = closed(FIRST._replace(status=FORFEITED, waste=16), entry(2, COMMITTEE, 16))
+
+
+def reopened(sent: int) -> Meter:
+    """The first ask has had 4 output tokens."""
+    return closed(FIRST._replace(status=SETTLED, sent=sent, waste=16 - sent), entry(2, COMMITTEE))
+
+
 RETRY = ATTEMPT | {"at": 292.5, "number": 2, "manifest": "r"}
 FAILED = {"outcome": "failed", "said": ""}
 SECOND_TRY: dict[str, Any] = {
@@ -218,7 +236,7 @@ MADE_UP = suspending("d") | {
     "made up": {"is": "falsehood", "at": 100, "role": "dealer", "machine": "x"}
 }
 FEWER = ACCOUNTS | {"payout/a": 2}
-WRITTEN_OFF_OFTEN = [each._replace(status=WRITTEN_OFF) for each in wasted(8)]
+WRITTEN_OFF_OFTEN = [each._replace(status=FORFEITED) for each in wasted(8)]
 
 # For each fault: what must be said, and the fields to change. None drops a line.
 PLANTS: list[tuple[str, dict[str, Any]]] = [
@@ -330,6 +348,13 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, *[NEVER_RAN] * 24))),
     ("without a recall", changed_from(WHOLE, RETRIED) | {"retry": RETRY | {"at": 292.6}}),
     ("refilled", changed_from(PAID._replace(is_closed=False), RETRIED)),
+    ("refilled", changed_from(PAID._replace(is_closed=False), AFRESH)),
+    ("before the ledger had debited", changed_from(PAID, reopened(3))),
+    ("changed once closed", changed_from(PAID, reopened(16))),
+    (
+        "t1 is overdrawn",
+        changed_from(WHOLE, closed(FIRST, *[LOST] * 5)),
+    ),
     ("gave 33 output tokens", second_answer(29) | reread(RETRIED._replace(entries=wasted(1)))),
     ("key came back", {"early": {"changed": {"floor": 1}}, "reread": {"changed": {"floor": 0}}}),
     ("after its key was retired", {"early": {"changed": {"floor": 1}}}),
@@ -419,7 +444,8 @@ def test_so_do_waste_and_declines_up_to_their_limits_and_what_is_rightly_written
     assert passes(WHOLE, RETRIED, retry=RETRY)
     cover = {"read": {"changed": ACCOUNTS | {"token/0/t9": WHOLE, "group/g": [9, 3]}}}
     assert judged(cover | reread(RETRIED, "t9") | UNPUNISHED) == []
-    assert passes(PAID._replace(is_closed=False), RETRIED._replace(model="new"))
+    assert passes(PAID._replace(is_closed=False), AFRESH._replace(model="new"))
+    assert passes(PAID, reopened(4))
     assert passes(WHOLE, closed(FIRST, *wasted(3)))
     assert passes(WHOLE, closed(FIRST, *[NEVER_RAN] * 23))
 

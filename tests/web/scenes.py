@@ -391,6 +391,7 @@ def sessions(world: World) -> Iterator[dict[str, Any]]:
         "a dead gateway, rechecked": "++ x+ x+! x+ ++ +x +x! +x",
         "one error, rechecked": "++ x+ ++! ++ ++! x+ .+! ++",
         "a dead gateway": "++ x+ x+ x+ x+ +x +x +x",
+        "each move makes the next slower": "++ x+ x+ x+ +x +x +x +x +x x+ x+ x+ x+ x+ x+",
         "our own link is down": "++ .. .. .. xx xx ++ ++",
         "one reply is late after that": "++ xx xx .+ ++ .+ ++",
     }.items():

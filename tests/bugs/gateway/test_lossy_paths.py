@@ -4,11 +4,9 @@ from random import Random
 
 from blindpair.client.request import State
 from blindpair.client.session import Route
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Person, Rehearsal
 
 
-@known_bug("N-credit-5", "tokens were used up")
 def test_a_token_outlasts_relays_that_all_spoil_one_poll_in_two() -> None:
     world, dice = Rehearsal(volunteers=24, seats=8, gateways=2), Random(1)
     world.set_pace(0.15)

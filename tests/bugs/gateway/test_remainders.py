@@ -20,17 +20,11 @@ from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Rehearsal, issuer_key, midway
 from tests.support.tokens import mint
 
-LOST = known_bug("H1", "buys no more")
 
-
-@pytest.mark.parametrize(
-    ("deaths", "has_begun"),
-    [(2, True), pytest.param(3, True, marks=LOST), pytest.param(2, False, marks=LOST)],
-)
+@pytest.mark.parametrize(("deaths", "has_begun"), [(2, True), (3, True), (2, False)])
 def test_an_answer_outlives_gateways_that_each_die_with_the_rest_unfetched(
     deaths: int, has_begun: bool
 ) -> None:
-    """Two are enough if nothing was fetched, since three whole answers pass the second limit."""
     world = Rehearsal()
     person = world.ask()
     world.run_until(lambda: person.text if has_begun else world.ledger.meters)
@@ -44,9 +38,7 @@ def test_an_answer_outlives_gateways_that_each_die_with_the_rest_unfetched(
     assert person.is_answered, person.request.error
 
 
-@pytest.mark.parametrize(
-    "restarts", [False, pytest.param(True, marks=known_bug("N-credit-1", "buys no more"))]
-)
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_token_outlasts_one_bad_host_whatever_its_gateway_remembers(restarts: bool) -> None:
     """The question's other two committees are away for a minute."""
     world = Rehearsal(volunteers=24)

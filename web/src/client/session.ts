@@ -3,7 +3,9 @@
  *
  * Nothing here knows what the polls hold, so a client that is asking moves just as an idle one does.
  * A client that misses its gateway keeps polling it, and sends idle probes to another by the same
- * relay. It moves only if the probes are answered while its own polls are not.
+ * relay. It moves only if the probes are answered while its own polls are not. A path that merely
+ * loses polls would soon use up a token's attempts, so each recent move makes the next need one
+ * more answered probe.
  *
  * A session begins before its question is written, so it hides among all who are online. It starts
  * at the first gateway, whose anonymity set tells it once what kind of day this is. On a quiet day it stays,
@@ -38,6 +40,7 @@ export class Session {
   #rules: Rules;
   #lingerS = 0;
   #isQuietDay = false;
+  #movedAtS: number[] = []; // within the last deadline
   readonly #slowRelays = new Set<Id>();
   // Since our gateway was last heard from:
   #unanswered = 0;
@@ -98,7 +101,11 @@ export class Session {
     }
     const patience = this.#hasFailed ? 1 : PATIENCE;
     const spare = this.#probed.at(-1);
-    if (spare && this.#probed.length >= patience) this.#settle({ ...this.route, gateway: spare });
+    this.#movedAtS = this.#movedAtS.filter((atS) => nowS - atS < this.#rules.deadlineS);
+    if (spare && this.#probed.length >= patience + this.#movedAtS.length) {
+      this.#movedAtS.push(nowS);
+      this.#settle({ ...this.route, gateway: spare });
+    }
     const probe = this.#unanswered >= patience ? this.#lookAround(roster) : null;
     this.#unanswered++;
     this.#hasFailed = false;

@@ -1,0 +1,94 @@
+"""How fast an attempt's output leaves, so that no one mishap can use up its credit token.
+
+Output can count against a token although its client never had it: what follows a wrong tag in a
+reply, a reply that is lost, and all that a receipt allowed when the gateway died. The token's spare
+pays for that. So a gateway stakes only a part of the *slack*, which is what is left of the spare.
+
+A receipt can rise only with a write, and no write may follow a poll. So writes keep a timetable,
+until the client's time is up, whether or not it has had everything long ago.
+"""
+
+import math
+
+from blindpair.ledger import meter, receipts
+from blindpair.protocol.polls import TOKENS_PER_REPLY
+
+_RENEW_EVERY = 3  # batches
+_AWAY_AFTER = 3  # batches without a fetch
+_LEAST_STAKE = 15  # for a batch; just what two deaths at the worst moments leave of the slack
+
+
+class Handover:
+    def __init__(self, secret: bytes, nonce: bytes, length: int, left_s: int) -> None:
+        self.secret, self._nonce, self._length = secret, nonce, length
+        self.cap = 0  # No receipt that the ledger may hold says less.
+        self._age_s, self._is_late = 0.0, False
+        # However little the slack, short replies may take only half of the client's time.
+        self._least_reply = math.ceil(2 * length / max(1, left_s))
+        self._slack = self._reply_slack = meter.SPARE_TOKENS
+        self._is_covered = False  # Its saved receipt will do for the whole answer.
+        self._serial = 0
+        self._due_in = _RENEW_EVERY
+        self._unfetched_for = 0
+
+    @property
+    def is_over(self) -> bool:
+        """The cap will rise no further. A client that wants more must make another attempt."""
+        return self._is_late and self._due_in <= 0
+
+    @property
+    def is_due(self) -> bool:
+        return self._due_in <= 0 and not (self._is_covered or self.is_over)
+
+    def stop(self, index: int) -> int:
+        """How far a reply may go, for a client that has checked all before `index`."""
+        stake = max(self._reply_slack // 2, self._least_reply)
+        return min(self.cap, index + min(stake, TOKENS_PER_REPLY))
+
+    def note_fetch(self) -> None:
+        self._unfetched_for = 0
+
+    def tick(self, batch_s: float, deadline_s: float) -> None:
+        """`deadline_s` is the rule's, since the client's own would date one of its polls."""
+        self._age_s += batch_s
+        self._is_late = self._age_s > deadline_s
+        self._due_in -= 1
+        self._unfetched_for += 1
+
+    def renew(self, sent: int, reach: int, is_last_debit: bool) -> bytes:
+        """The receipt for a debit. It may be saved unanswered, so a lower one binds at once."""
+        cap = sent + _stake_of(self._slack)
+        if self._is_careful:
+            cap = sent if self._unfetched_for >= _AWAY_AFTER else min(cap, reach)
+        self.cap = min(self.cap, cap)
+        self._due_in = 1 if is_last_debit or self._is_careful else _RENEW_EVERY
+        return self.seal(cap)
+
+    def seal(self, count: int) -> bytes:
+        self._serial += 1
+        return receipts.seal(self.secret, self._nonce, self._serial, count)
+
+    def saved(self, record: meter.Meter) -> None:
+        """The ledger's answer to a debit."""
+        *earlier, ours = record.entries
+        self.cap = ours.most_sent(self.secret)
+        yielded = sum(each.most_sent(self.secret) for each in earlier)
+        spent = sum(each.spent for each in earlier if not each.is_open)
+        was_careful, given = self._is_careful, record.length - self._length
+        self._slack = meter.SPARE_TOKENS - max(0, yielded - given)
+        spare = record.allowance - record.length
+        self._reply_slack = min(self._slack, spare - max(0, spent - given))
+        is_short_of_stake = was_careful or self._is_careful or not ours.receipt
+        self._is_covered = not is_short_of_stake and self._length <= _stake_of(self._slack)
+        if is_short_of_stake:
+            self._due_in = 1
+
+    @property
+    def _is_careful(self) -> bool:
+        """A token that has lost something gets a receipt every batch, for no more than exists."""
+        return self._slack < meter.SPARE_TOKENS
+
+
+def _stake_of(slack: int) -> int:
+    """By which a receipt may be ahead of what has been sent."""
+    return max(2 * slack // 3, _LEAST_STAKE)

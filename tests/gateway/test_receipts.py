@@ -1,0 +1,255 @@
+"""Sealed receipts: an honest asker keeps its token, a thief gains nothing, and nothing shows."""
+
+import os
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.base.codec import encode
+from blindpair.client.request import State
+from blindpair.ledger import layout, meter, receipts, records
+from blindpair.ledger.meter import SPARE_TOKENS, Debit, Entry, Meter, Settle, Status
+from blindpair.protocol.polls import Reply
+from tests.gateway.test_setbacks import wrong_tags
+from tests.gateway.test_waste import (
+    TOKEN,
+    ask_on_the_token_of,
+    meter_of,
+    name,
+    sign_junk_and_quit,
+)
+from tests.support.known_bugs import known_bug
+from tests.support.rehearsal import STEP_S, Person, Rehearsal, midway
+
+SECRET = b"the token's signature"
+
+
+def restart(world: Rehearsal) -> None:
+    world.cores[world.gateways[0].key] = world.new_core()
+
+
+def try_again(world: Rehearsal, person: Person) -> None:
+    person.is_cut_off = False
+    person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+
+
+def test_a_receipt_opens_only_with_its_own_opening() -> None:
+    first, second = (receipts.seal(SECRET, b"nonce", serial, 300) for serial in (1, 2))
+    assert receipts.read(first, receipts.opening(SECRET, b"nonce", first)) == 300
+    assert receipts.read(first, receipts.opening(SECRET, b"nonce", second)) is None
+    assert receipts.read(first, receipts.opening(SECRET, b"other", first)) is None
+    assert receipts.read(first, receipts.opening(b"a guess", b"nonce", first)) is None
+
+
+def test_no_two_receipts_look_alike_and_the_secret_is_not_saved() -> None:
+    """Or a replica would see when the count stands still."""
+    world = Rehearsal()
+    person = midway(world)
+    person.is_present = False
+    world.close()
+    sealed = [write.receipt[4:] for _, batch in world.ledger.batches for write in batch]
+    assert len(set(sealed)) == len(sealed) > 20
+    assert person.request.credit.token.signature[:8] not in encode(meter_of(world))
+
+
+def closed_at(sent: int) -> Meter:
+    receipt = receipts.seal(SECRET, name(1).nonce, 1, sent)
+    opened = Meter(300, (Entry(name(1), 300),))
+    closed = meter.apply(opened, Settle(TOKEN, name(1), 300, True, 300, 300, receipt=receipt))
+    assert isinstance(closed, Meter)
+    assert closed.is_closed
+    return closed
+
+
+def test_only_a_receipt_for_less_than_all_undoes_a_closing_at_the_gate() -> None:
+    retry = Debit(TOKEN, name(2), 100, 48, secret=SECRET)
+    assert meter.apply(closed_at(300), retry) is meter.Refusal.SPENT
+    assert meter.apply(closed_at(200), retry._replace(secret=b"a guess")) is meter.Refusal.SPENT
+    reopened = meter.apply(closed := closed_at(200), retry)
+    assert isinstance(reopened, Meter)
+    assert meter.follows(closed, reopened)
+    assert meter.is_own_step(b"another", closed, reopened)
+    first, second = reopened.entries
+    for forged in (
+        replace(first, sent=199, waste=101),
+        replace(first, opening=bytes(receipts.OPENING_BYTES)),
+        replace(first, debited=200),
+        closed.entries[0],
+    ):
+        assert not meter.follows(closed, replace(reopened, entries=(forged, second)))
+    assert not meter.follows(closed, replace(reopened, entries=(first,)))
+
+
+def test_another_signature_on_the_same_token_writes_off_nothing() -> None:
+    receipt = receipts.seal(SECRET, name(1).nonce, 1, 300)
+    old = Meter(300, (Entry(name(1), 300, receipt=receipt),))
+    retry = Debit(TOKEN, name(2), 300, 48, writes_off=True, secret=b"another signature")
+    assert meter.apply(old, retry) is meter.Refusal.SPENT
+
+
+def test_the_largest_record_passes_the_gate() -> None:
+    most, setback = 2**32 - 1, meter.Setback(15, 9, 2**32 - 1)
+    attempt = meter.Attempt(most, bytes(meter.MARK_BYTES + meter.NONCE_BYTES), name(0).committee)
+    ran = Entry(attempt, 999, Status.SETTLED, 999, 999, bytes(16), bytes(16), setback)
+    declined = Entry(attempt, 0, Status.DECLINED, setback=setback)
+    entries = (ran,) * meter.MAX_ATTEMPTS + (declined,) * meter.MAX_DECLINED
+    stamp_bytes = 8
+    size = len(encode(Meter(1023, entries))) + stamp_bytes
+    assert size <= layout.most_bytes({records.token_key(TOKEN)})
+
+
+@pytest.mark.parametrize("tokens", [16, 100, 300])
+@pytest.mark.parametrize("seed", range(8))
+def test_a_thief_keeps_to_the_length_and_128_whenever_its_gateway_dies(
+    tokens: int, seed: int
+) -> None:
+    """It fetches when it likes, and asks for less and less. The outside check saw 230 for 100."""
+    world, dice = Rehearsal(), Random(seed)
+    world.set_pace(dice.choice((0.01, 0.05)))
+    first = world.ask(tokens)
+    world.run_until(lambda: world.ledger.meters)
+    for length in (tokens, tokens, 100, 50, 32, 16, 16):
+        world.people[-1].is_present = False
+        world.run(dice.choice((0, 0, 20)))
+        world.people[-1].is_present = True
+        world.run(dice.uniform(0, 18))
+        world.people[-1].is_present = False
+        if dice.random() < 0.7:
+            restart(world)
+        world.ask(length, first.request.credit).request._attempts = 10 * len(world.people)
+    world.finish()
+    assert 0 < sum(len(person.text) for person in world.people) <= tokens + SPARE_TOKENS
+
+
+@pytest.mark.parametrize("tokens", [16, 100, 300])
+@pytest.mark.parametrize("pace_s", [0.02, 0.1])
+@pytest.mark.parametrize("seed", range(5))
+def test_an_honest_token_outlasts_three_deaths_at_any_moments(
+    tokens: int, pace_s: float, seed: int
+) -> None:
+    world, dice = Rehearsal(), Random(seed)
+    world.set_pace(pace_s)
+    person = world.ask(tokens)
+    for _ in range(3):
+        if person.request.state is State.FAILED:
+            person.request.resume(person.request.credit, world.now_s)
+        world.run_until(lambda: world.work[world.core] or person.request.is_over)
+        world.run(dice.uniform(0, 0.3 * tokens * pace_s))
+        person.is_cut_off = True
+        world.run(dice.choice((0, 0, 2, 8)))
+        restart(world)
+        person.is_cut_off = False
+    world.finish()
+    if person.request.state is State.FAILED:
+        try_again(world, person)
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("dies", [False, True])
+@pytest.mark.parametrize("away_s", [20, 60, 95, 110, 3600])
+def test_a_client_loses_nothing_however_long_it_is_away(away_s: float, dies: bool) -> None:
+    world = Rehearsal()
+    person = midway(world)
+    person.is_present = False
+    world.run(min(away_s, 150))
+    world.now_s += max(0, away_s - 150)
+    if dies:
+        restart(world)
+    person.is_present = True
+    world.finish()
+    if person.request.state is State.FAILED:
+        try_again(world, person)
+    assert person.is_answered, person.request.error
+    assert not ask_on_the_token_of(world, person, 300).text
+
+
+def test_a_short_answer_outlasts_three_hosts_that_each_give_a_wrong_tag() -> None:
+    world = Rehearsal(volunteers=40)
+    person = world.ask(16)
+    for count in (1, 2, 3):
+        world.run_until(lambda count=count: len(person.attempts) == count)  # type: ignore[misc]
+        wrong_tags(world, world.committee_of(person)[0])
+    world.run_until(lambda: person.request.is_over)
+    world.run(600)  # The question then has new committees.
+    try_again(world, person)
+    assert person.is_answered, person.request.error
+
+
+def test_a_host_that_gave_a_wrong_tag_is_not_met_again_after_any_restart() -> None:
+    world = Rehearsal(volunteers=24)
+    person = world.ask(16)
+    world.run_until(lambda: person.attempts)
+    committee = world.committee_of(person)
+    wrong_tags(world, committee[0])
+    for each in world.volunteers.values():
+        each.is_leaving = each not in committee
+    for _ in range(5):
+        world.run(12)
+        restart(world)
+    assert len(person.attempts) > 2
+    assert len(meter_of(world).entries) == 1
+
+
+def test_a_wrong_tag_in_the_last_reply_leaves_the_record_open() -> None:
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.005)
+    person = world.ask(16)
+    world.run_until(lambda: len(person.text) == 8)
+
+    def spoil(reply: Reply) -> Reply:
+        if not reply.stream:
+            return reply
+        a, b = reply.stream.sealed
+        return replace(reply, stream=replace(reply.stream, sealed=(os.urandom(len(a)), b)))
+
+    person.alter_reply = spoil
+    world.run_until(lambda: any(it.is_settling for it in world.core.attempts.values()))
+    person.is_cut_off, person.alter_reply = True, lambda reply: reply
+    world.run(180)
+    try_again(world, person)
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("deaths", [3, pytest.param(4, marks=known_bug("H1", "buys no more"))])
+def test_an_answer_outlives_gateways_that_each_die_just_as_a_receipt_has_risen(deaths: int) -> None:
+    """Its client is cut off between its last fetch and that receipt."""
+    world = Rehearsal()
+    world.set_pace(0.01)
+    person = world.ask()
+    for _ in range(deaths):
+        world.run_until(lambda: any(each.sent for each in world.core.attempts.values()))
+        person.is_cut_off = True
+        world.run(1.5)
+        restart(world)
+        person.is_cut_off = False
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@known_bug("N-meter-1", "buys no more")
+def test_a_client_that_missed_only_the_last_reply_continues_three_minutes_later() -> None:
+    """To its gateway it has had everything, so the record closes for good."""
+    world = Rehearsal()
+    person = world.ask(16)
+    world.run_until(lambda: person.text)
+    person.alter_reply = lambda _: Reply()
+    while next(iter(world.core.attempts.values())).sent < 16:
+        world.run(STEP_S)
+    person.is_cut_off, person.alter_reply = True, lambda reply: reply
+    world.run(180)
+    try_again(world, person)
+    assert person.is_answered, person.request.error
+
+
+@known_bug("N-credit-2", "buys no more")
+def test_an_answer_outlives_two_hosts_that_each_sign_a_whole_answer_of_junk() -> None:
+    """To a gateway, each is an honest host whose partner passes the output to the client."""
+    world = Rehearsal(volunteers=24)
+    person = world.ask()
+    for _ in range(2):
+        world.run_until(lambda: world.work[world.core])
+        sign_junk_and_quit(world, person.attempts[-1].manifest)
+    world.finish()
+    assert person.is_answered, person.request.error
