@@ -198,7 +198,6 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. **Partly fixed.**
 - [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker.
 - [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. Fixed.
-- [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker. **Partly fixed.**
 - [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
 - [D15b](bug-d15b-padded-round-hashes.md): padded round hashes are no proof. Fixed.
 - [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. Fixed.
@@ -206,29 +205,22 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 ### Accepted requests that fail, and refusals that are not made
 
 - [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt. Fixed.
-- [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s start before acceptance. **Open.**
+- [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s started before acceptance. Fixed.
 - [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. **Fixed.**
 - [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. **Fixed.**
-- [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hangs for 88 s, and gets no hint. **Open.**
-- [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks fail with no hint. **Open.**
-- [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock fails with no hint. **Open.**
-- [O8](bug-o8-half-a-second-opinion.md): a second opinion is admitted and charged by halves. **Open.**
-- [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s started before acceptance. Fixed.
-- [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. **Partly fixed.**
-- [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. **Partly fixed.**
 - [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hung for 88 s, and got no hint. **Partly fixed.**
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks failed with no hint. Fixed.
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock failed with no hint. Fixed.
 - [O8](bug-o8-half-a-second-opinion.md): a second opinion was admitted and charged by halves. Fixed.
-- [H7, K(f)](bug-h7-long-answers-on-a-guess.md): long answers are accepted on a guess, charged, and fail with no fault. **Open.**
-- [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md): an answer was moved to slower pairs, and missed its deadline. **Open.**
+- [H7, K(f)](bug-h7-long-answers-on-a-guess.md): long answers are accepted on a guess, charged, and fail with no fault. Fixed.
+- [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md): an answer was moved to slower pairs, and missed its deadline. Fixed.
 - [G4](bug-g4-a-gateway-that-cannot-serve.md): clients never left a gateway that had lost its volunteers or registries. Fixed.
 - [H5](bug-h5-a-pause-passed-for-the-pace.md): an idle gateway refused for 30 s after one pause. Fixed.
 - [G5](bug-g5-one-straggler.md): one straggler closed a gateway to everyone. Fixed.
 - [K(e)](bug-ke-the-standby-takes-no-load.md): the standby gateway took no load. Fixed.
-- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Open.**
+- [G9](bug-g9-the-gauge-of-batching.md): batching can pass 2 s, and its gauge cannot show it. **Partly fixed.**
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
-- [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. **Open.**
+- [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. Fixed.
 - [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lay outside the deadline. Fixed.
 
 ### Crashes, hangs, and one party stopping the service
@@ -268,3 +260,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L12](bug-l12-voting-before-catching-up.md): after a restart of all, a replica votes before it has caught up. **Open.**
 - [X6, K(g)](bug-x6-runs-that-never-ended.md): one trial and two upgrade runs never ended. **Open.**
 - [N-check-3](bug-n-check-3-tracebacks-at-a-restart.md): a replica logged tracebacks at a polite restart. Fixed.
+- [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md): a usual answer is admitted on the volunteers' word, and fails if all are far slower. **Open.**
+- [N-pace-2](bug-n-pace-2-one-token-in-a-span.md): one token more or less in a measurement had homes' answers refused. Fixed.
+- [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. Fixed.
+- [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.**
+- [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.

@@ -1,9 +1,22 @@
-# G9: batching can pass 2 s, and its gauge cannot show it
+# G9: batching could pass 2 s, and its gauge could not show it (partly fixed)
 
 **Showed.** With writes of 0.75 s and 1.75 s, committees started after 2.25 s and 4.75 s. The gauge said 1.5 s.
 
-**Cause.** `gateway/batch.py` stops measuring at the first boundary. The attempt then waits for its debit, and for another boundary if a write is under way.
+**Cause.** `gateway/batch.py` stopped measuring at the first boundary. The attempt then waited for its debit, and for another boundary if a write was still under way.
 
-**Test.** `test_the_reported_wait_for_a_batch_is_the_wait_until_the_committee_starts`, in `tests/bugs/gateway/test_request.py`.
+**Fix.** The gauge runs until the committee starts. It leaves out only a wait that met the gateway's own freeze or a ledger without a majority, and a retry that was held back for a place or for its balance.
+A batch now leaves on its boundary though the one before is unanswered, in a queue of its own. So until the ledger counts as lost, a start waits for one boundary and its own debit: 3.25 s in place of 4.75 s.
+An attempt would wait for that debit without any batching, so what batching adds is at most `batch_s`.
 
-**Open.** Not reached. Suggested: measure to the committee's start, in `Core.saved`, and shorten the batch until the 2 s hold.
+**Test.** `test_the_reported_wait_for_a_batch_is_the_wait_until_the_committee_starts`, in `tests/bugs/gateway/test_request.py`, and the last two in `tests/gateway/test_batching.py`.
+
+**Cost.** When the ledger fails, the newcomers of two batches wait for it with their debits in doubt, where those of one did.
+
+**Open.** The whole wait passes 2 s if a write takes longer than 2 s less `batch_s`. One of those tests shows that, as an expected failure.
+No work may start before its debit is saved, and whoever reads the ledger sees which debits left together. So the first arrival of a batch must wait for the batch and the write, and only a shorter batch could make up for a slower write. None can for a write of 2 s.
+
+| Considered | Why not |
+|---|---|
+| Shorten the batch as the ledger slows | The ledger's leader could then shrink everyone's anonymity set, to a sixth with writes of 1.75 s |
+| Take a question only late in a batch | Its client would wait instead, and only the gauge would gain |
+| Refuse newcomers while writes take over 0.5 s | Nobody would be answered sooner |

@@ -1,12 +1,14 @@
-# X4: with half of the processor taken, later asks fail
+# X4: with half of the processor taken, later asks failed
 
 **Showed.** On real machines at 3e1622d, 49 of the 428 asks that were accepted from 15 s after the starvation failed. The aim is under 2%.
-In the rehearsal, at 4 asks a second, 3 of 13 runs missed that aim: 6 of 138, 8 of 113 and 8 of 112 failed. The other ten lost none. The runs differ in their random keys.
+In the rehearsal, seeds 16, 23 and 38 of the first 42 missed that aim: 13 of 119, 7 of 114 and 6 of 145 later asks failed, despite [the margin on queueing](a-cut-is-not-overload.md#a-margin-on-queueing).
 
-**Cause.** Not traced. In the one run that we looked at, all eight were asked within two seconds, 50 s after the starvation, and six were a few tokens short.
-So admission seems to let in too many at once, despite [its margin on queueing](a-cut-is-not-overload.md#a-margin-on-queueing). The rehearsal starves neither gateways nor clients, so real machines may have further causes.
+**Cause.** Traced in seed 16. Under load every prompt took over 15 s, so the gateway counted each as a stall, and opened every pair's circuit. It took nobody for most of a minute, and the network emptied.
+Newcomers kept asking for 25 s each, and so came in as a herd when the circuits closed. The gateway reckoned their pace from a quarter of that load, and took 15 ms of it to be fixed, though a crowd's computing grows with the crowd. It expected 0.11 s a token, and got 0.17.
 
-**Test.** `tests/bugs/gateway/test_starvation.py`, with a seed that was chosen because it shows the bug. Since the rehearsal's keys were fixed, seeds 16, 23 and 38 of the first 42 do: 13 of 119, 7 of 114 and 6 of 145 later asks fail.
-A change in how the code draws may hide the bug from one seed, so a pass proves nothing until they have all been tried.
+**Fix.** A slow first token is a pair's fault only if it takes twice as long as the load explains. Computing counts as fixed only for one attempt on each pair.
+An accepted request that waits for its retry now counts towards the load that newcomers meet, while its client asks and it could finish. Before, they took the room that it had been set aside to make.
 
-**Open.** Not reached. Suggested: bound how many newcomers enter in one batch while the network is loaded. Then run the scenarios `starve-half` and `starve-three-quarters` on an otherwise idle machine.
+**Test.** `tests/bugs/gateway/test_starvation.py`, the last but one in `tests/gateway/test_surge.py`, and `test_an_accepted_request_that_waits_for_its_retry_keeps_its_room` in `tests/gateway/test_admission.py`.
+
+**Cost.** A client that loses its committee, and polls on without retrying, keeps a place, as it would have by running.

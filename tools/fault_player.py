@@ -85,8 +85,9 @@ class Player:
 
     def play(self, is_disposable: bool) -> None:
         signal.signal(signal.SIGTERM, lambda *_: self._finish())
-        self._note("playing", is_back=self._is_back)
         self._commands = dict(self._nodes())
+        asks = self._machine in ASKERS
+        self._note("playing", is_back=self._is_back, nodes=list(self._commands), asks=asks)
         for node, command in self._commands.items():
             self._spawn(node, command)
         if self._is_back:

@@ -18,6 +18,9 @@ text of prompts or answers was found, which node ended by itself, and which logg
 A restored ledger forgets what came after its backup. So from a restore on, `restores` and `backups`
 judge what the new one kept, in place of the rule that adds up the payouts:
 {"is": "restored", "at": FROM, "until": TO}
+An accepted ask may fail only if it had no way to an answer for long enough. `Ways` works that out
+from the players' notes of their nodes and faults, and from any cuts between machines:
+{"is": "cut", "at": FROM, "until": TO, "sides": [[MACHINE, ...], ...]}
 """
 
 import json
@@ -29,7 +32,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from multiprocessing import Pool
 from pathlib import Path
-from statistics import median_low
+from statistics import median, median_low
 from typing import Any, NamedTuple
 
 from blindpair.model import catalogue
@@ -57,6 +60,10 @@ ROSTER_LAG_S = 5  # a gateway may show a client a removal before we read it from
 DROUGHT_S = 30  # without an answer to any new question; the longest bearable outage lasts 15 s
 NOTICE_S = 3  # the player looks for dead nodes every 2 s
 BACKUP_AGE_S = 15  # backups are made one after another, from this long before a restore
+RECOVERY_S = 15  # once there is a way again, to find it and read the prompt
+START_S = 6  # a batch, the prompt, and the polls at either end
+MEMBERS = 4
+DOWNING = ("kill", "pause", "wipe", "rewind", "restart", "power")
 IDENTITY_SIDE = ("relay", "issuer", "mirror")
 
 Line = dict[str, Any]
@@ -262,11 +269,69 @@ def endings(record: Record) -> Iterator[str]:
             yield f"refusal: {ask.name} has no hint"
 
 
+class Ways:
+    """When an asker could reach, through a relay, a gateway with the ledger and a committee."""
+
+    def __init__(self, record: Record) -> None:
+        playing = record.of["playing"]
+        self._machines = {node: it["machine"] for it in playing for node in it.get("nodes", ())}
+        self._askers = {line["machine"] for line in playing if line.get("asks")}
+        self._cuts = record.of["cut"]
+        self._absences = record.of["liar"] + [
+            line | {"until": line["at"] + line["for_s"]}
+            for line in record.of["fault"]
+            if line["do"] in DOWNING
+        ]
+        steps = (step for ask in record.asks for step in pairwise(ask.every("piece")))
+        paces_s = [(b["at"] - a["at"]) / max(1, b["stop"] - b["index"]) for a, b in steps]
+        self._pace_s = median(paces_s or [0])
+
+    def were_too_few(self, ask: Ask) -> bool:
+        """A record that does not say where its nodes ran excuses nothing."""
+        since, served_s = ask.accepted["at"], 0
+        resumes_at = since
+        for at in (since + second for second in range(DEADLINE_S)):
+            if self._machines and not self._exists(at):
+                resumes_at = at + RECOVERY_S
+            served_s += at >= resumes_at
+        return served_s < min(DEADLINE_S, START_S + _padded(ask.sent["max_tokens"]) * self._pace_s)
+
+    def _exists(self, at: float) -> bool:
+        absent = [line for line in self._absences if line["at"] <= at < line["until"]]
+        up = defaultdict(list)  # by role, the machine of each node
+        for node, machine in self._machines.items():
+            if not any(it["node"] in (node, "") and it["machine"] == machine for it in absent):
+                up[node.partition("/")[2] or "volunteer"].append(machine)
+        replicas = sum(node.endswith("/ledger") for node in self._machines)
+        cuts = [line["sides"] for line in self._cuts if line["at"] <= at < line["until"]]
+
+        def near(role: str, machine: int) -> list[int]:
+            far = {
+                other
+                for sides in cuts
+                if any(machine in side for side in sides)
+                for side in sides
+                if machine not in side
+                for other in side
+            }
+            return [other for other in up[role] if other not in far]
+
+        relays = {relay for asker in self._askers for relay in near("relay", asker)}
+        return any(
+            len(near("volunteer", gateway)) >= MEMBERS
+            and any(2 * len(near("ledger", each)) > replicas for each in near("ledger", gateway))
+            for relay in relays
+            for gateway in near("gateway", relay)
+        )
+
+
 def survival(record: Record) -> Iterator[str]:
-    """Whatever the faults. Only an ask on a stolen token may fail."""
+    """No fault excuses a failure by itself. An ask on a stolen token may fail."""
+    ways = Ways(record)
     for first, *later in record.tries.values():
         if first.outcome == "failed" and first.accepted:
-            yield f"survival: {first.name} was accepted, and failed"
+            if not ways.were_too_few(first):
+                yield f"survival: {first.name} was accepted, and failed"
         elif first.outcome == "failed":
             yield f"admission: {first.name} was neither accepted nor refused"
         elif first.was_served and not first.accepted:

@@ -255,7 +255,10 @@ class _Rehearsal:
                 self._power_on(machine)
         else:
             self._route(outage.sides, is_cut=True)
+            cut = {"is": "cut", "at": clock.unix_s(), "sides": outage.sides}
             time.sleep(outage.for_s)
+            with (self._out / "0" / "cuts.jsonl").open("a") as file:
+                file.write(json.dumps(cut | {"until": clock.unix_s()}) + "\n")
             self._route(outage.sides, is_cut=False)
 
     def _route(self, sides: tuple[tuple[int, ...], ...], is_cut: bool) -> None:

@@ -123,7 +123,7 @@ class _GatewayTrace:
             self._say(attempt, "g_report", seat=seat.name, **why)
 
     def saved(self, accounts: Accounts, results: list[object] | None) -> None:
-        for (attempt, write), result in zip(accounts._under_way or (), results or (), strict=False):
+        for (attempt, write), result in zip(accounts._under_way[0], results or (), strict=False):
             if (refusal := getattr(result, "name", "")) or not attempt.ordinal:
                 kind = type(write).__name__
                 self._say(attempt, "g_ledger", write=kind, result=refusal or "counted")
@@ -135,7 +135,7 @@ class _GatewayTrace:
             run=_short(core._run),
             load=admission.load,
             limit=round(min(admission.limit, 9999)),
-            pace=round(admission.paces.usual_s, 3),
+            pace=round(admission.paces.usual.token_s, 3),
             silent=admission.paces.is_silent,
             no_ledger=core.accounts.lacks_ledger,
             held=len(core.queue._held_back),

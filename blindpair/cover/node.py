@@ -6,6 +6,7 @@ boundary, unless it hangs up early as some people do. A gateway could otherwise 
 
 import asyncio
 import contextlib
+import dataclasses
 import math
 import random
 import time
@@ -35,6 +36,7 @@ from blindpair.net.logs import Event, log
 from blindpair.net.member import Declined, background
 from blindpair.net.metrics import serve_metrics
 from blindpair.protocol.config import Role, Rules, decode_config
+from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 from blindpair.protocol.polls import GatewayStatus
 
 MAX_SESSIONS = 4096
@@ -167,6 +169,9 @@ class Node:
         statuses = {gateway: status for gateway in gateways if (status := self._status_at(gateway))}
         allowed = self._allowance.questions_per_batch(roster)
         for gateway, quota in quotas(roster, statuses, allowed).items():
+            if gateway not in self._pacers:
+                # It admits no long answer until it has measured a pace, and nobody else may ask.
+                self._sessions.add(asyncio.create_task(self._visit(gateway, is_first=True)))
             pacer = Pacer(self._settings.nodes, self._random)
             count = self._pacers.setdefault(gateway, pacer).count(statuses[gateway], quota)
             for _ in range(min(count, MAX_SESSIONS - len(self._sessions))):
@@ -182,10 +187,12 @@ class Node:
         lookout.prolong()
         return lookout.status
 
-    async def _visit(self, gateway: bytes) -> None:
+    async def _visit(self, gateway: bytes, *, is_first: bool = False) -> None:
         mirror = self._random.choice([self._fresh, self._aged])
         await asyncio.sleep(self._random.uniform(0, self._rules.batch_s))
         query = await self._stock.get()
+        if is_first and query.max_tokens > USUAL_MAX_TOKENS:
+            query = dataclasses.replace(query, max_tokens=USUAL_MAX_TOKENS, expected="")
         async with (
             Caller() as caller,
             self._own_wallet(mirror) as wallet,

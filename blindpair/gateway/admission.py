@@ -9,14 +9,15 @@ from bisect import bisect_left
 
 from blindpair.gateway.attempt import Attempt, State
 from blindpair.gateway.health import Hosts, Pair
-from blindpair.gateway.pace import START_S, Paces
+from blindpair.gateway.pace import START_S, Estimate, Paces
 from blindpair.ledger.meter import MAX_ATTEMPTS
 from blindpair.protocol.config import Rules
+from blindpair.protocol.lengths import USUAL_MAX_TOKENS
+from blindpair.protocol.polls import Reason
 
 _FETCH_S = 1.5  # for the last token to reach its client
 _RETRY_S = 0.02  # kept for one retry, for each output token: a retry reads all the output again
 # A long answer is often hit twice. Usual ones cannot be given this much, or homes could serve none.
-_USUAL_TOKENS = 300
 _FURTHER_RETRY_S = 0.04  # for each output token beyond those
 # Round trips hold steady, but queueing differs from pair to pair, and from minute to minute.
 _QUEUEING_MARGIN = 0.5
@@ -24,6 +25,7 @@ _LATE_SHARE = 0.1  # of running answers, for which the limit does not fall
 _STRAGGLING = 2.0  # times the usual pace
 _BATCHES_TO_SET_ASIDE = 3  # over the limit, so that one pause costs nobody an attempt
 _RISE_PER_BATCH = 1.05
+_FIRST_PACE_WITHIN_S = 15.0  # for which long answers wait at a gateway that has measured nothing
 
 _LEAST_SAVING = 0.15  # of the time left: a pace is only so exact, and each move repeats a prompt
 _MOVES_PER_ATTEMPT = 0.1  # the retry budget: what each new attempt earns
@@ -35,8 +37,10 @@ _ATTEMPTS_FOR_FAULTS = 3  # of a token's attempts, which no move may use
 class Admission:
     def __init__(self, rules: Rules) -> None:
         self.rules = rules  # The core replaces them when an amendment does.
-        self.paces = Paces(rules.exchanges_per_token)
+        self.paces = Paces(rules)
         self.load = 0  # the attempts in flight
+        self._owed = 0  # accepted requests that have lost their attempt, and could still finish
+        self._first_pace_by_s = math.inf
         self.limit = math.inf
         # Once attempts have been set aside, only so many newcomers may come in a batch. Otherwise a
         # herd would enter on the pace of an empty network that has just proved short of time.
@@ -52,10 +56,38 @@ class Admission:
         self.load += 1
         self._budget = min(_MOST_BUDGET, self._budget + _MOVES_PER_ATTEMPT)
 
+    def objection(self, tokens: int, left_s: float, now_s: float) -> tuple[Reason, int] | None:
+        """Why a newcomer may not come in, and how many tokens would fit if it is too long.
+
+        Volunteers advertise the seats that they have time for with usual answers. For a longer one
+        nothing vouches but a measurement, which the first answer of any length gives.
+        """
+        load = self.load + self._owed
+        if load >= self.limit:
+            return Reason.BUSY, 0
+        fits = self.longest_answer(left_s)
+        if tokens > fits:
+            lacks_only_pace = tokens <= self._longest_by(self.paces.usual, left_s, 0)
+            if lacks_only_pace and not self.paces.seen:
+                self._first_pace_by_s = min(self._first_pace_by_s, now_s + _FIRST_PACE_WITHIN_S)
+                if now_s < self._first_pace_by_s:
+                    return Reason.STALE, 0  # so its client asks again with the next poll
+            return Reason.TOO_LONG, int(fits)
+        return (Reason.BUSY, 0) if tokens > self.longest_answer(left_s, load) else None
+
     def longest_answer(self, left_s: float, load: int = 0) -> float:
+        seen = self._longest_by(self.paces.seen, left_s, load) if self.paces.seen else 0.0
+        return min(self._longest_by(self.paces.usual, left_s, load), max(seen, USUAL_MAX_TOKENS))
+
+    def _longest_by(self, estimate: Estimate, left_s: float, load: int) -> float:
         """How many tokens a newcomer could get beside `load` attempts, with room for one retry."""
-        prompt_s, token_s = self.paces.expected(load, _QUEUEING_MARGIN if load else 0.0)
+        prompt_s, token_s = self.paces.expected(load, _QUEUEING_MARGIN if load else 0.0, estimate)
         return _tokens_within(left_s - prompt_s, token_s)
+
+    def keep_room_for(self, lost: list[Attempt], now_s: float) -> None:
+        """These wait for their retries. No newcomer gets the time that one of them could use."""
+        idle_s = self.paces.usual.at_load(min(self._unhindered, self.paces.usual.load))
+        self._owed = sum(it.tokens_left * idle_s + START_S < it.deadline_s - now_s for it in lost)
 
     def admits_retry(self, hosts: Hosts, tokens: int, left_s: float) -> bool:
         """Unless it would only slow the attempts that can still finish."""
@@ -68,11 +100,12 @@ class Admission:
         running = [each for each in attempts if each.state is State.RUNNING]
         self.load = len(attempts)
         self._unhindered = len(pairs) + 1
-        self.paces.exchanges_per_token = self.rules.exchanges_per_token
+        self.paces.follow(self.rules)
         self.paces.update(running, pairs, self.load, now_s)
+        if self.paces.seen:
+            self._first_pace_by_s = math.inf
         self._rise *= _RISE_PER_BATCH
-        bearable = self.paces.load_for(_needed_pace_s(running, self.paces.usual_s, now_s))
-        self.limit = min(bearable, self.load + self._rise)
+        self.limit = min(self.bearable_load(running, now_s), self.load + self._rise)
         is_over_limit = len(running) > self.limit
         for attempt in running:
             attempt.is_slow = not is_over_limit and self._may_move(attempt, now_s)
@@ -81,6 +114,10 @@ class Admission:
         self._batches_over_limit = self._batches_over_limit + 1 if is_starved else 0
         is_overloaded = self._batches_over_limit >= _BATCHES_TO_SET_ASIDE
         return self._hopeless(running, now_s) if is_overloaded else []
+
+    def bearable_load(self, running: list[Attempt], now_s: float) -> float:
+        usual = self.paces.usual
+        return usual.load_for(_needed_pace_s(running, usual.token_s, now_s))
 
     def _hopeless(self, running: list[Attempt], now_s: float) -> list[Attempt]:
         """The fewest attempts that must give way, for nearly all the others to finish in time.
@@ -99,7 +136,7 @@ class Admission:
         """Each that ends makes the others faster."""
         at_s, done, late = now_s + _FETCH_S, 0, 0
         for ended, attempt in enumerate(sorted(attempts, key=lambda each: each.tokens_left)):
-            token_s = self.paces.at_load(max(len(attempts) - ended, self._unhindered))
+            token_s = self.paces.usual.at_load(max(len(attempts) - ended, self._unhindered))
             at_s += (attempt.tokens_left - done) * token_s
             done = attempt.tokens_left
             late += at_s > attempt.deadline_s
@@ -109,27 +146,31 @@ class Admission:
 
     def is_too_slow(self, pace_s: float, tokens: int, left_s: float) -> bool:
         """Whether a newcomer should step past such a pair, rather than fail or be moved later."""
-        would_move = self._gains(pace_s, self.paces.usual_s, tokens, left_s - START_S)
+        would_move = self._gains(pace_s, self.paces.usual.token_s, tokens, left_s - START_S)
         return would_move or tokens > _tokens_within(left_s, pace_s)
 
     def is_better(self, pace_s: float, attempt: Attempt, now_s: float) -> bool:
         """Whether such a pair is worth the move for an attempt that is slow, or has stalled."""
-        prompt_s, _ = self.paces.expected(self.load)
-        # It may be reading its prompt, and a move would read that again: so wait for both.
-        has_stopped = attempt.is_stalled and attempt.idle_s > 2 * prompt_s
-        own_s = math.inf if has_stopped else attempt.pace.sustained_s or 0.0
-        other_s = max(self.paces.usual_s, pace_s)
+        own_s = math.inf if self.has_stopped(attempt) else attempt.pace.sustained_s or 0.0
+        other_s = max(self.paces.usual.token_s, pace_s)
         return self._gains(own_s, other_s, attempt.tokens_left, attempt.deadline_s - now_s)
+
+    def has_stopped(self, attempt: Attempt) -> bool:
+        """It may be reading its prompt, and a move would read that again: so wait for both."""
+        prompt_s, _ = self.paces.expected(self.load)
+        return attempt.is_stalled and attempt.idle_s > 2 * prompt_s
 
     def _may_move(self, attempt: Attempt, now_s: float) -> bool:
         pace_s, left_s = attempt.pace.sustained_s or 0.0, attempt.deadline_s - now_s
-        # One move is enough to find out whether the other pairs are any faster.
-        is_blind = attempt.follows_a_move and self.paces.is_guessed
+        is_doomed = attempt.tokens_left * pace_s + _FETCH_S > left_s
+        # Only an answer that has nothing to lose moves on a guess. One move is then enough to find
+        # out whether the other pairs are any faster.
+        is_blind = self.paces.is_guessed and (attempt.follows_a_move or not is_doomed)
         if is_blind or attempt.ordinal + _ATTEMPTS_FOR_FAULTS >= MAX_ATTEMPTS:
             return False
-        if not self._gains(pace_s, self.paces.usual_s, attempt.tokens_left, left_s):
+        if not self._gains(pace_s, self.paces.usual.token_s, attempt.tokens_left, left_s):
             return False
-        if attempt.is_slow or attempt.tokens_left * pace_s > left_s:
+        if attempt.is_slow or is_doomed:
             return True  # It has been paid for, or is free because it saves the answer.
         can_pay = self._budget >= 1
         self._budget -= can_pay
@@ -146,9 +187,9 @@ class Admission:
 def _tokens_within(left_s: float, pace_s: float) -> float:
     token_s = pace_s + _RETRY_S
     tokens = max(0.0, left_s - START_S) / token_s
-    if tokens <= _USUAL_TOKENS:
+    if tokens <= USUAL_MAX_TOKENS:
         return tokens
-    return _USUAL_TOKENS + (tokens - _USUAL_TOKENS) * token_s / (token_s + _FURTHER_RETRY_S)
+    return USUAL_MAX_TOKENS + (tokens - USUAL_MAX_TOKENS) * token_s / (token_s + _FURTHER_RETRY_S)
 
 
 def _needed_pace_s(running: list[Attempt], usual_s: float, now_s: float) -> float:

@@ -2,6 +2,7 @@
 
 import enum
 import math
+from collections import deque
 from collections.abc import Collection
 
 from blindpair.base.codec import Decoder
@@ -21,7 +22,9 @@ from blindpair.protocol.polls import Ask, Refusal, Stream, Submit
 _FIRST_TOKEN_WITHIN_S = 15.0
 _NEXT_TOKEN_WITHIN_S = 8.0
 _SILENCE_COUNTS_S = 5.0  # by then, a member would have reported a neighbour that is cut off
+_GONE_AFTER_S = 5.0  # without a poll
 _SPAN_S = 3.5  # a pace is measured over at least this long
+_SPANS_JOINED = 4
 
 _decode_tokens: Decoder[Tokens] = Decoder(Tokens)
 
@@ -143,17 +146,40 @@ class Pace:
         self._queued_at_s = queued_at_s
         self.latest_s: float | None = None
         self.sustained_s: float | None = None  # the better of two spans: one pause says nothing
-        self._start: tuple[int, float] | None = None  # the count as this span began, and the time
+        # The count and the time at the ends of the latest spans that agree, and at the last output.
+        self._marks: deque[tuple[int, float]] = deque(maxlen=_SPANS_JOINED + 1)
+        self._last = (0, queued_at_s)
+
+    def seen_s(self, since_s: float | None) -> float | None:
+        """Even of an answer that ends within one span. One that came whole is timed `since_s`."""
+        if self.latest_s or not self._marks:
+            return self.latest_s
+        if self._last[1] > self._marks[0][1]:
+            return _pace_between(self._marks[0], self._last)
+        return _pace_between((0, since_s), self._last) if since_s else None
 
     def note(self, count: int, at_s: float) -> None:
-        before, started_at_s = self._start = self._start or (count, at_s)
-        if at_s - started_at_s >= _SPAN_S:
-            span_s = (at_s - started_at_s) / (count - before)
-            if self.prompt_tokens is None:
-                self.prompt_tokens = (started_at_s - self._queued_at_s) / span_s
-            self.sustained_s = self.latest_s and min(self.latest_s, span_s)
-            self.latest_s = span_s
-            self._start = (count, at_s)
+        self._last = (count, at_s)
+        if not self._marks:
+            self._marks.append(self._last)
+        before, started_at_s = start = self._marks[-1]
+        if at_s - started_at_s < _SPAN_S:
+            return
+        # A span holds whole tokens, so it may be out by one. Between homes that is 7%, which is
+        # more than their answers have to spare. So spans that differ by no more are taken together.
+        if self.latest_s and abs(count - before - (at_s - started_at_s) / self.latest_s) > 1:
+            self._marks.clear()
+            self._marks.append(start)
+        self._marks.append(self._last)
+        pace_s = _pace_between(self._marks[0], self._last)
+        if self.prompt_tokens is None:
+            self.prompt_tokens = (started_at_s - self._queued_at_s) / pace_s
+        self.sustained_s = self.latest_s and min(self.latest_s, pace_s)
+        self.latest_s = pace_s
+
+
+def _pace_between(first: tuple[int, float], last: tuple[int, float]) -> float:
+    return (last[1] - first[1]) / (last[0] - first[0])
 
 
 class Attempt:
@@ -183,6 +209,8 @@ class Attempt:
         self.left_s = submit.left_s
         self.queued_at_s = now_s
         self.gathered_at_s = math.inf  # its first boundary, which does not date its client's poll
+        self.fetched_at_s = -math.inf
+        self.was_held_back = False  # a retry, for a place to restart or for its balance
         self.deadline_s = now_s + submit.left_s
         self.state = State.QUEUED
         self.ending: Ending | None = None
@@ -217,6 +245,11 @@ class Attempt:
     @property
     def tokens_left(self) -> int:
         return self.length - self.output.count
+
+    def awaits_retry(self, now_s: float) -> bool:
+        """It ended unfinished, and its client has neither given it up nor gone elsewhere."""
+        is_lost = self.state is State.ENDED and self.tokens_left > 0 and not self.is_settling
+        return is_lost and now_s - self.fetched_at_s < _GONE_AFTER_S
 
     @property
     def silence_s(self) -> float:

@@ -10,7 +10,7 @@ the ledger may or may not have saved needs no care: the next one says the same a
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from dataclasses import dataclass
 from random import Random
 
@@ -26,6 +26,7 @@ _RECALL_WITHIN_S = 9.0
 # For so long after its last debit or reply, a client may find a wrong tag in the last output.
 _OBJECTIONS_WITHIN_S = 9.0
 _OWN_PAUSE_S = 1.0
+_MOST_UNDER_WAY = 2  # batches, which last a ledger until it counts as lost
 _POLL_JITTER_S = 0.05
 _FEWEST_PLACES = 4  # for restarts, at each volunteer
 _PLACES_IN_ALL = 512  # shared out in a small network, whose volunteers each have more to restart
@@ -33,7 +34,7 @@ _PLACES_IN_ALL = 512  # shared out in a small network, whose volunteers each hav
 
 @dataclass(frozen=True, repr=False)
 class Save:
-    """Take these writes to the ledger, and then call `Core.saved`."""
+    """Take these writes to the ledger, and then call `Core.saved`, in the order of the saves."""
 
     writes: list[Write]
     recalls: list[tuple[bytes, int]]  # see `metering.Recall`
@@ -52,6 +53,7 @@ class Queue:
         self._random = random
         self.rules = rules
         self.gathered_at_s = 0.0
+        self._stopped_at_s = -math.inf  # when we last were frozen, or had no ledger
         self._arrivals: list[tuple[Attempt, bool]] = []
         self._ready: list[Attempt] = []
         self._held_back: list[Attempt] = []
@@ -77,23 +79,31 @@ class Queue:
         batches = math.ceil((reached_at_s - self.gathered_at_s) / batch_s)
         return self.gathered_at_s + (batches - 1) * batch_s - poll_s
 
-    def gather(self, now_s: float) -> None:
+    def gather(self, now_s: float, *, lacks_ledger: bool = False) -> None:
         """On every boundary. Chance orders those of one batch, so that their arrival does not."""
-        was_frozen = now_s - self.gathered_at_s > self.rules.batch_s + _OWN_PAUSE_S
+        if lacks_ledger or self._was_frozen(now_s):
+            self._stopped_at_s = now_s
         self.gathered_at_s = now_s
         self._random.shuffle(self._arrivals)
         for attempt, is_restart in self._arrivals:
             attempt.gathered_at_s = now_s
             (self._held_back if is_restart else self._ready).append(attempt)
-            if not was_frozen:
-                self.longest_wait_s = max(self.longest_wait_s, now_s - attempt.queued_at_s)
         self._arrivals.clear()
         self._count(self._started)
         self._started = 0
 
-    def count_start(self) -> None:
-        """Only an attempt that the ledger has counted is company. A spent token can queue too."""
+    def count_start(self, attempt: Attempt, now_s: float) -> None:
+        """Only an attempt that the ledger has counted is company. A spent token can queue too.
+
+        Its wait lasts until its committee starts. One that met an outage says nothing of batches.
+        """
         self._started += 1
+        met_outage = attempt.queued_at_s < self._stopped_at_s or self._was_frozen(now_s)
+        if not (met_outage or attempt.was_held_back):
+            self.longest_wait_s = max(self.longest_wait_s, now_s - attempt.queued_at_s)
+
+    def _was_frozen(self, now_s: float) -> bool:
+        return now_s - self.gathered_at_s > self.rules.batch_s + _OWN_PAUSE_S
 
     def release(self, volunteers: int) -> list[Attempt]:
         """All that were gathered, except for the restarts that find no place."""
@@ -105,6 +115,7 @@ class Queue:
         self._ready, self._held_back = [], []
         for attempt in in_line:
             if any(taken[key] >= places for key in attempt.committee.members):
+                attempt.was_held_back = True
                 self._held_back.append(attempt)
             else:
                 taken.update(attempt.committee.members)
@@ -126,14 +137,18 @@ class Queue:
 
 
 class Accounts:
-    """The attempts whose meters may need another write. One batch is under way at most."""
+    """The attempts whose meters may need another write.
+
+    A batch does not wait for the answer to the one before, or a slow ledger would cost an attempt
+    its own write and a second boundary too. A token is in one of those under way at most.
+    """
 
     def __init__(self, random: Random, batch_s: float, deadline_s: float) -> None:
         self._random = random
         self.batch_s, self.deadline_s = batch_s, deadline_s
         self.open: dict[Attempt, None] = {}  # oldest first
         self._renewing: dict[Attempt, None] = {}  # whose receipts may have to rise, even once ended
-        self._under_way: list[tuple[Attempt, Write]] | None = None
+        self._under_way: deque[list[tuple[Attempt, Write]]] = deque()  # oldest first
         # Counted in batches, so that a pause of our own is not taken for an outage.
         self._unanswered_s = -batch_s
 
@@ -142,8 +157,8 @@ class Accounts:
         return self._unanswered_s >= _NO_LEDGER_AFTER_S
 
     @property
-    def is_writing(self) -> bool:
-        return self._under_way is not None
+    def may_write(self) -> bool:
+        return len(self._under_way) < _MOST_UNDER_WAY
 
     def tick(self) -> None:
         self._unanswered_s += self.batch_s
@@ -161,24 +176,25 @@ class Accounts:
             attempt.handover.tick(self.batch_s, self.deadline_s)
             if attempt.is_settling or attempt.handover.is_over:
                 del self._renewing[attempt]
-        writes = ((attempt, _next_write(attempt)) for attempt in self.open | self._renewing)
+        busy = {write.token for batch in self._under_way for _, write in batch}
+        free = (each for each in self.open | self._renewing if each.token not in busy)
+        writes = ((attempt, _next_write(attempt)) for attempt in free)
         due = [(attempt, _with_receipt(attempt, write)) for attempt, write in writes if write]
         # An attempt is settled before its successor is counted, which may need what it gives back.
         # Mere renewals go first, in the order of their tokens' hashes.
         ranks = {it.token: self._random.random() for it, _ in due if not _is_debited(it)}
-        self._under_way = sorted(
-            due, key=lambda it: (ranks.get(it[0].token, 0), it[0].token, it[0].name.number)
-        )
-        recalls = [(each.token.handle, each.name.number) for each, _ in due if each.short_for_s]
+        due.sort(key=lambda it: (ranks.get(it[0].token, 0), it[0].token, it[0].name.number))
+        self._under_way.append(due)
+        recalls = [(each.token.handle, each.name.number) for each in self.open if each.short_for_s]
         self._retire_the_ended()
-        return Save([write for _, write in self._under_way], recalls)
+        return Save([write for _, write in due], recalls)
 
     def saved(
         self, results: list[Meter | meter.Refusal] | None
     ) -> list[tuple[Attempt, meter.Refusal | None]]:
         """The attempts that were debited or refused. `None` if the ledger did not answer."""
-        batch, self._under_way = self._under_way, None
-        if results is None or batch is None:
+        batch = self._under_way.popleft()
+        if results is None:
             return []
         self._unanswered_s = -self.batch_s
         decided: list[tuple[Attempt, meter.Refusal | None]] = []
@@ -198,6 +214,7 @@ class Accounts:
             elif result is not meter.Refusal.SHORT or attempt.state is State.ENDED:
                 decided.append((attempt, result))
             else:
+                attempt.was_held_back = True
                 attempt.short_for_s += self.batch_s
         for attempt, refusal in decided:
             if refusal:

@@ -52,6 +52,8 @@ MAX_REFUSALS = 50_000  # in one run
 KEPT_AFTER_DEADLINE_S = 30.0
 
 _MOST_LEAD_TOKENS = 64  # by which one honest host's reports may be ahead of its partner's
+# Once we can serve again, for those who have been waiting to retry to go round their committees.
+_RETRIES_FIRST_S = 4.0
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
 _REASONS = {
     meter.Refusal.SPENT: Reason.TOKEN_SPENT,
@@ -116,9 +118,12 @@ class Core:
         self._setbacks = Setbacks()
         self._lopsided: dict[Attempt, None] = {}  # One host's output is far ahead of the other's.
         self._effects: list[Effect] = []
+        self._saves: list[Save] = []  # These keep their order, which is that of their answers.
         # What a poll sets off waits for the boundary. If it left at once, a member who also
         # watched clients' links could pick out the one that had polled just then.
         self._deferred: list[Effect] = []
+        self._lacks_pairs = True
+        self._retries_first_until_s = 0.0
         self.status = GatewayStatus()
         self.totals = Totals()
 
@@ -126,7 +131,8 @@ class Core:
         """In shuffled order, or even a run of cancellations would show who had come first."""
         effects, self._effects = self._effects, []
         self._random.shuffle(effects)
-        return effects
+        saves, self._saves = self._saves, []
+        return [*effects, *saves]
 
     # Clients
 
@@ -135,10 +141,14 @@ class Core:
         fetch, step = poll.fetch, poll.step
         if poll.objection:
             self._object(holder, poll.objection)
+        if step and step.is_retry and (self._lacks_pairs or self.accounts.lacks_ledger):
+            self._retries_first_until_s = now_s + _RETRIES_FIRST_S
         decision: Offer | Refusal | None = None
         if isinstance(step, Submit):
             decision = self._submit(holder, step, now_s)
         attempt = self._accepted(holder, fetch.manifest) if fetch else None
+        if attempt:
+            attempt.fetched_at_s = now_s
         stream = attempt.stream(fetch.index) if fetch and attempt else None
         should_move = attempt.needs_successor(fetch.index, now_s) if fetch and attempt else True
         # Without the ledger an ask is left open: its client may yet find another gateway.
@@ -187,19 +197,18 @@ class Core:
         # The first half of a second opinion is paid for, and is of no use without the other.
         if (first_half := self.attempts.get(ask.beside)) and first_half.brings_in(ask):
             ask = replace(ask, is_retry=True)
-        refusal = self._refusal_for_any_committee(ask)
+        refusal = self._refusal_for_any_committee(ask, now_s)
         members = refusal or self._committee_for(holder, ask, now_s)
         if isinstance(members, Refusal) and not ask.is_retry:
             self.totals.refusals[members.reason] += 1
         return members
 
-    def _refusal_for_any_committee(self, ask: Ask) -> Refusal | None:
-        rosters, load = self._directory.rosters, self.admission.load
+    def _refusal_for_any_committee(self, ask: Ask, now_s: float) -> Refusal | None:
         if self.accounts.lacks_ledger:
             return self._refusal(Reason.STALE)
         if len(self.in_flight) >= MAX_IN_FLIGHT:
             return self._refusal(Reason.BUSY)
-        if ask.epoch not in rosters:
+        if ask.epoch not in self._directory.rosters:
             return self._refusal(self._why_unknown(ask.epoch))
         if ask.is_retry:
             # The ledger admits no token on a retry, so a newcomer cannot pose as one.
@@ -207,13 +216,12 @@ class Core:
             is_admitted = self.admission.admits_retry(hosts, ask.answer_length, ask.left_s)
             return None if is_admitted else self._refusal(Reason.BUSY)
         # Retries go first. A newcomer needs no place, so it would start ahead of those that wait.
-        if load >= self.admission.limit or self.queue.is_jammed:
+        if self.queue.is_jammed:
             return self._refusal(Reason.BUSY)
-        if ask.answer_length > (fits := self.admission.longest_answer(ask.left_s)):
-            return self._refusal(Reason.TOO_LONG, int(fits))
-        if ask.answer_length > self.admission.longest_answer(ask.left_s, load):
-            return self._refusal(Reason.BUSY)
-        return None
+        if now_s < self._retries_first_until_s:
+            return self._refusal(Reason.STALE)
+        objection = self.admission.objection(ask.answer_length, ask.left_s, now_s)
+        return self._refusal(*objection) if objection else None
 
     def _why_unknown(self, epoch: int) -> Reason:
         """We may hear of a later one at any moment. If we do not, the client's session moves."""
@@ -417,7 +425,7 @@ class Core:
         self._effects += self._deferred
         self._deferred = []
         self.accounts.tick()
-        self.queue.gather(now_s)
+        self.queue.gather(now_s, lacks_ledger=self.accounts.lacks_ledger)
         cheaters = self._cheaters()
         for attempt in list(self.in_flight):
             self._review(attempt, cheaters, now_s)
@@ -425,16 +433,20 @@ class Core:
         self._forget(now_s)
         listed = self._directory.newest.working_pairs() if self._directory.rosters else []
         pairs = self.health.pairs(listed)
-        if not self.accounts.is_writing:
+        if self.accounts.may_write:
             self._write_batch()
         for attempt in self.admission.update(list(self.in_flight), pairs, now_s):
             self._fail(attempt, Ending.SET_ASIDE, now_s)
+        unreplaced = (each for handle, each in self._newest.items() if handle not in self._queued)
+        self.admission.keep_room_for(
+            [each for each in unreplaced if each.awaits_retry(now_s)], now_s
+        )
         seats = sum(min(a.heartbeat.hosting, b.heartbeat.hosting) for a, b in pairs)
         is_busy = 2 * len(self.in_flight) >= min(self.admission.limit, seats)
         epoch = max(self._directory.rosters, default=0)
-        lacks_pairs = not epoch or 2 * health.count_heard(pairs, now_s) < len(listed)
+        self._lacks_pairs = not epoch or 2 * health.count_heard(pairs, now_s) < len(listed)
         self.status = GatewayStatus(
-            self.queue.usual_size, is_busy, self.accounts.lacks_ledger, epoch, lacks_pairs
+            self.queue.usual_size, is_busy, self.accounts.lacks_ledger, epoch, self._lacks_pairs
         )
 
     def _write_batch(self) -> None:
@@ -444,7 +456,7 @@ class Core:
             self._newest[attempt.token.handle] = self._queued.pop(attempt.token.handle)
             attempt.state = State.COUNTING
             self.accounts.open[attempt] = None
-        self._effects.append(self.accounts.next_batch())
+        self._saves.append(self.accounts.next_batch())
 
     def saved(self, results: list[meter.Meter | meter.Refusal] | None, now_s: float) -> None:
         """The ledger's answer to a `Save`, or `None`. Those that it counted start together."""
@@ -470,7 +482,7 @@ class Core:
                 attempt.gathered_at_s = self.queue.gathered_at_s
                 self.attempts.move_to_end(attempt.manifest)
         attempt.state = State.RUNNING
-        self.queue.count_start()
+        self.queue.count_start(attempt, now_s)
         for member, seat in attempt.seats.items():
             self._effects.append(Send(member, Run(attempt.question.part(seat))))
 
@@ -506,8 +518,11 @@ class Core:
             # stalled, the machines are short of time, and to start again would only add to that.
             was_stalled = attempt.is_stalled
             attempt.idle_s += self._rules.batch_s
-            # When most pairs are silent, the likelier cause is our own link.
-            if attempt.is_stalled and not was_stalled and not self.admission.paces.is_silent:
+            # When most pairs are silent, the likelier cause is our own link. When all prompts take
+            # so long, it is the load.
+            is_at_fault = attempt.output.count or self.admission.has_stopped(attempt)
+            is_news = attempt.is_stalled and not was_stalled
+            if is_news and is_at_fault and not self.admission.paces.is_silent:
                 self.health.note_failure(attempt.committee.hosts, health.STALL, now_s)
 
     def _review_the_lopsided(self, now_s: float) -> None:
@@ -566,6 +581,7 @@ class Core:
             return []
         del self.in_flight[attempt]
         self.totals.endings[ending] += 1
+        self.admission.paces.note_end(attempt)
         members = attempt.committee.members
         return [Send(members[seat], Cancel(attempt.manifest)) for seat in attempt.end(ending)]
 

@@ -99,6 +99,8 @@ class Gateway:
         # A link is named by its server and that server's number for it.
         self._links: dict[bytes, tuple[Post, int]] = {}
         self._volunteers: dict[tuple[Post, int], bytes] = {}
+        self._last_answered = asyncio.Event()  # of the saves
+        self._last_answered.set()
         self._canary_room = WeakValueDictionary[bytes, asyncio.Semaphore]()  # by judge
         member.publish_again()
 
@@ -172,10 +174,14 @@ class Gateway:
                 server(messages.Post(link, encode(effect.message)))
 
     async def _save(self, save: Save) -> None:
-        results = None
-        with contextlib.suppress(BlindpairError):
-            results = await write_batch(self._store, save.writes, save.recalls)
+        """It leaves at once, but the core hears the answers in order."""
+        earlier, answered = self._last_answered, asyncio.Event()
+        self._last_answered, results = answered, None
+        with self._store.lane() as store, contextlib.suppress(BlindpairError):
+            results = await write_batch(store, save.writes, save.recalls)
+        await earlier.wait()
         self.core.saved(results, time.monotonic())
+        answered.set()
         self._carry_out()
         with contextlib.suppress(BlindpairError):
             self.core.recall(await read_recalls(self._store))

@@ -8,11 +8,12 @@ import math
 from collections import defaultdict, deque
 from collections.abc import Sequence
 from heapq import nlargest
-from statistics import fmean, median_low
+from statistics import fmean, median_high, median_low
 from typing import NamedTuple
 
 from blindpair.gateway.attempt import Attempt
 from blindpair.gateway.health import Hosts, Pair, Volunteer
+from blindpair.protocol.config import Rules
 
 START_S = 4.0
 """What an attempt takes besides its output, with room to spare: polls, a batch and the prompt."""
@@ -25,6 +26,7 @@ _LAG_BATCHES = 4  # A pace is that of the load of so many batches.
 _QUORUM = 3  # of pairs, and at least a third of them; until then the median is partly a guess
 _RECENT_S = 30.0  # or a slow spell would bar the very work that could show it to be over
 _KEPT_S = 120.0  # but a pair that falls behind the others tends to stay so for minutes
+_ENDED_KEPT = 9  # attempts, whose paces speak for a gateway that has few running
 _PAIRS_PER_SLOW_ONE = 10  # No more are called slow, since a slow dealer can make any pair look so.
 
 
@@ -35,47 +37,73 @@ class _Measurement(NamedTuple):
     sustained_s: float = 0.0  # the better of two spans, if there have been two
 
 
-class Paces:
-    """The median pair takes `usual_s` for a token.
+class Estimate(NamedTuple):
+    """A pair takes `token_s` for a token, while the gateway has `load` attempts.
 
-    Its round trips explain part of that. The rest is taken to be queueing, and to grow in
-    proportion to the load. That is too gloomy, since a batch shares its overhead.
+    Its round trips and its overhead explain part of that. The rest is `work_s`, which is taken to
+    grow in proportion to the load.
     """
 
-    def __init__(self, exchanges_per_token: int) -> None:
-        self.exchanges_per_token = exchanges_per_token  # of the model that is served
-        self.usual_s = 0.0
-        self.is_guessed = True
-        self.is_silent = False  # Most pairs have stopped, so `usual_s` is only for how long.
-        self._queueing_s = 0.0
-        self._prompt_tokens = _MOST_PROMPT_TOKENS
-        self._measured_load = 1.0
-        self._measurements: dict[Hosts, _Measurement] = {}
-        self._slowest: set[Hosts] = set()
-        self._flowing: set[Hosts] = set()  # the pairs that are giving output now
-        self._loads: deque[int] = deque(maxlen=_LAG_BATCHES)
+    token_s: float = 0.0
+    load: float = 1.0
+    work_s: float = 0.0
 
-    def at_load(self, load: int) -> float:
-        return self.usual_s + (load / self._measured_load - 1) * self._queueing_s
+    def at_load(self, load: float) -> float:
+        return self.token_s + (load / self.load - 1) * self.work_s
 
     def load_for(self, pace_s: float) -> float:
-        growth = (pace_s - self.usual_s) / self._queueing_s if self._queueing_s else math.inf
-        return self._measured_load * (1 + growth)
+        growth = (pace_s - self.token_s) / self.work_s if self.work_s else math.inf
+        return self.load * (1 + growth)
 
-    def expected(self, load: int, margin: float = 0.0) -> tuple[float, float]:
+
+class Paces:
+    """Two estimates of the median pair.
+
+    `usual` is a guess from the round trips until a third of the pairs say otherwise. `seen` is no
+    guess, and goes by whatever has been measured, however little or long ago.
+    """
+
+    def __init__(self, rules: Rules) -> None:
+        self._rules = rules
+        self.usual = Estimate()
+        self.seen: Estimate | None = None
+        self.is_guessed = True
+        self.is_silent = False  # Most pairs have stopped, so `usual` is only for how long.
+        self._guessed_s = 0.0
+        self._prompt_tokens = _MOST_PROMPT_TOKENS
+        self._measurements: dict[Hosts, _Measurement] = {}
+        self._ended: deque[_Measurement] = deque(maxlen=_ENDED_KEPT)
+        self._slowest: set[Hosts] = set()
+        self._flowing: set[Hosts] = set()  # the pairs that are giving output now
+        self._loads: deque[int] = deque([0], maxlen=_LAG_BATCHES)
+
+    def follow(self, rules: Rules) -> None:
+        if rules.model_digest != self._rules.model_digest:
+            self._ended.clear()
+        self._rules = rules
+
+    def note_end(self, attempt: Attempt) -> None:
+        token_s = attempt.pace.seen_s(None if attempt.tokens_left else attempt.gathered_at_s) or 0.0
+        if token_s > 0 and attempt.model == self._rules.model_digest:
+            self._ended.append(_Measurement(token_s, fmean(self._loads), 0))
+
+    def expected(
+        self, load: int, margin: float = 0.0, by: Estimate | None = None
+    ) -> tuple[float, float]:
         """One more attempt's seconds for its prompt, and for each token.
 
         That less load has made the pairs faster is believed only once it has been measured.
         `margin` is the share by which the queueing may turn out longer than that.
         """
-        token_s = max(self.usual_s, self.at_load(load + 1))
-        queueing_s = token_s - self.usual_s + self._queueing_s
+        by = by or self.usual
+        token_s = max(by.token_s, by.at_load(load + 1))
+        queueing_s = max(0.0, token_s - self._guessed_s)
         return self._prompt_tokens * queueing_s, token_s + margin * queueing_s
 
     def lead_of(self, hosts: Hosts) -> float:
         """How many times faster than the median a pair is proving itself now, and at least 1."""
         measured = self._measurements.get(hosts) if hosts in self._flowing else None
-        return max(1.0, self.usual_s / measured.token_s) if measured else 1.0
+        return max(1.0, self.usual.token_s / measured.token_s) if measured else 1.0
 
     def of_pair(self, hosts: Hosts, members: Sequence[Volunteer]) -> float:
         """As measured, if it is among the slowest. Otherwise, what its round trip suggests."""
@@ -104,12 +132,20 @@ class Paces:
         if silence_s := median_low(silences_s + [0.0] * max(1, len(pairs) - len(by_pair))):
             usual = _Measurement(silence_s, load, now_s)
 
-        self.usual_s = usual.token_s
+        def estimate(measured: _Measurement) -> Estimate:
+            # While some pairs are idle, more attempts need not slow the others.
+            load = max(measured.load, len(pairs), 1)
+            # A lone attempt's computing is mostly overhead. A crowd's is not, and grows with it.
+            fixed_s = guess.token_s - _COMPUTING_S * (1 - len(pairs) / load)
+            return Estimate(measured.token_s, load, max(0.0, measured.token_s - fixed_s))
+
         self.is_guessed = usual is guess
         self.is_silent = silence_s > 0
-        self._queueing_s = max(0.0, usual.token_s - guess.token_s)
-        # While some pairs are idle, more attempts need not slow the others.
-        self._measured_load = max(usual.load, len(pairs), 1)
+        self._guessed_s = guess.token_s
+        self.usual = Estimate(guess.token_s) if self.is_guessed else estimate(usual)
+        alike = (each.pace.latest_s for each in running if each.model == self._rules.model_digest)
+        seen = [*self._ended, *(_Measurement(it, fmean(self._loads), now_s) for it in alike if it)]
+        self.seen = estimate(median_high(seen)) if seen else None
         if prompts := [each.pace.prompt_tokens for each in running if each.pace.prompt_tokens]:
             self._prompt_tokens = min(median_low(prompts), _MOST_PROMPT_TOKENS)
 
@@ -134,4 +170,4 @@ class Paces:
     def _guess_s(self, members: Sequence[Volunteer]) -> float:
         """By the hosts' lower claim, so that one cannot have questions turned away as too long."""
         round_trip_s = min(host.heartbeat.round_trip_ms for host in members[:2]) / 1000
-        return self.exchanges_per_token * round_trip_s / 2 + _COMPUTING_S
+        return self._rules.exchanges_per_token * round_trip_s / 2 + _COMPUTING_S

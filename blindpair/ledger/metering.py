@@ -35,8 +35,8 @@ async def write_batch(
 ) -> list[Meter | Refusal]:
     """For each write, the record as a majority has saved it just after, or the refusal.
 
-    Call it on every batch boundary, one call at a time. One token's writes apply in the order
-    given. The tokens go in the order of their hashes, which says nothing of who arrived first.
+    Call it on every batch boundary, with a token in one call at a time. Its writes apply in the
+    order given. The tokens go in the order of their hashes, which says nothing of who came first.
     After `Unavailable`, any of the writes may have been saved, or may yet be: repeat them.
     """
     by_token: defaultdict[TokenId, list[Write]] = defaultdict(list)

@@ -5,6 +5,8 @@ returns within a few seconds or raises `Unavailable`, which for a write means "o
 """
 
 import asyncio
+import contextlib
+import copy
 import os
 import secrets
 from collections import deque
@@ -82,6 +84,16 @@ class Store:
         self._batcher.close()
         for replica in self.replicas:
             await replica.close()
+
+    @contextlib.contextmanager
+    def lane(self) -> Iterator[Self]:
+        """The same store, for calls that must not queue behind any others."""
+        lane = copy.copy(self)
+        lane._batcher = _Batcher(self._rotation)
+        try:
+            yield lane
+        finally:
+            lane._batcher.close()
 
     async def get(self, key: str) -> Entry | None:
         return (await self.get_together([key]))[0]

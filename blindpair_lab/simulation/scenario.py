@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import io
 import json
-import math
 import traceback
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -17,11 +16,11 @@ from blindpair.client.mirror import follow
 from blindpair.model import catalogue, reference, tokenizer
 from blindpair.net.calls import Caller
 from blindpair.net.member import background
-from blindpair.protocol import lengths
+from blindpair_lab.simulation.chances import Chances
 from blindpair_lab.simulation.faults import FaultPlayer
 from blindpair_lab.simulation.leaks import leaks, memories
 from blindpair_lab.simulation.result import Result
-from blindpair_lab.simulation.schedule import USUAL_TOKENS, Schedule, ScheduledFault
+from blindpair_lab.simulation.schedule import Schedule, ScheduledFault
 from blindpair_lab.simulation.sketch import continuation
 from blindpair_lab.simulation.world import MEMBER_CODE, MODEL, Machine, World
 from blindpair_lab.trial import checker
@@ -43,7 +42,6 @@ _BOOT_S = 30.0
 _LEAD_S = 1.0  # for the askers to draw their tokens
 _LOOK_EVERY_S = 0.5
 _LAST_POLLS_S = 2.0
-_AMPLE_S = 75.0  # the deadline, less a gateway's last polls and the error of a short measurement
 _SETTLE_S = checker.DEADLINE_S + 20
 _FORGOTTEN_S = checker.DEADLINE_S + 35
 _LAST_WRITES_S = 10.0
@@ -81,15 +79,20 @@ class Scenario:
         with contextlib.redirect_stderr(self._log):
             self._world.scheduler.run(self._unfold())
         history = self._history()
+        chances = Chances(history, self._faults.played, self._world.machines, self._world.named)
         found = [
             *checker.check(history),
-            *self._needless_failures(history),
+            *chances.needless_failures(),
             *self._node_violations(),
         ]
+        known = {
+            "stranded by one machine": len(chances.stranded),
+            "in doubt": len(chances.in_doubt),
+        }
         return Result(
             seed=self._schedule.seed,
             violations=list(map(str, found)),
-            tally=dict(self._tally(history)),
+            tally=dict(self._tally(history)) | known,
             fingerprint=self._world.wires.fingerprint,
             timeline=[f"{at_s:8.3f} {text}" for at_s, text in sorted(self._timeline(history))],
         )
@@ -216,13 +219,6 @@ class Scenario:
                 return at_s
         return None
 
-    def _needless_failures(self, history: History) -> Iterator[Violation]:
-        """No promise forbids a failure, but without any fault there should be none."""
-        for record, ask in zip(history.records, history.asks, strict=True):
-            is_unexplained = not (self._faults.played or ask.replay_early)
-            if record.outcome == "failed" and is_unexplained and not _was_too_long(record, ask):
-                yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", f"{record.error}")
-
     def _node_violations(self) -> Iterator[Violation]:
         for name, error in self._world.scheduler.errors:
             place = traceback.extract_tb(error.__traceback__)[-1]
@@ -272,17 +268,6 @@ class Scenario:
             )
             ending = f"{record.outcome} ({record.error}); in the end, {charge}"
             yield record.ended_at or self._ended_at_s, f"{name} ends: {ending}"
-
-
-def _was_too_long(record: Record, ask: Ask) -> bool:
-    """For the pace that its first committee was seen to keep. A refused one does not count."""
-    began_at = math.inf if record.accepted_at is None else record.accepted_at
-    replaced_at = min((it.at for it in record.attempts if it.at > began_at), default=math.inf)
-    pieces = [piece for piece in record.pieces if piece.at <= replaced_at]
-    if ask.max_tokens <= USUAL_TOKENS or not pieces[1:]:
-        return False
-    pace_s = (pieces[-1].at - pieces[0].at) / sum(len(piece.text) for piece in pieces[1:])
-    return pieces[0].at - record.sent_at + lengths.round_up(ask.max_tokens) * pace_s > _AMPLE_S
 
 
 async def _until(holds: Callable[[], object], limit_s: float) -> bool:

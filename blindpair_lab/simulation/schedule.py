@@ -94,7 +94,7 @@ def draw_schedule(seed: int) -> Schedule:
     if not is_real and not is_overloaded and random.random() < _MARATHON_SHARE:
         stride, lengths = 2, (USUAL_TOKENS + 1, 500)
     count = random.randint(8, 14) if is_overloaded else random.randint(1, 2 if is_real else 4)
-    return Schedule(
+    schedule = Schedule(
         seed=seed,
         is_engine_real=is_real,
         tokens_per_exchange=stride,
@@ -106,6 +106,9 @@ def draw_schedule(seed: int) -> Schedule:
         asks=sorted(((random.uniform(0, 5), _ask(random, lengths)) for _ in range(count)), key=_at),
         faults=_faults(random, is_real),
     )
+    if lengths[0] > USUAL_TOKENS:  # They are admitted only once another's pace has been measured.
+        schedule.asks.append((5.0, _ask(random, (1, 100))))
+    return schedule
 
 
 def _at(timed: tuple[float, Ask]) -> float:

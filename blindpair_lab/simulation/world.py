@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 
 from blindpair.base.codec import encode
 from blindpair.base.signing import Signer
+from blindpair.client.shortlist import Choice, Shortlist
 from blindpair.gateway.core import Core
 from blindpair.issuer import folder as issuer_folder
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
@@ -79,6 +80,7 @@ class World:
         self.wires = Wires(self.scheduler, self.random, schedule.delay_s)
         self.etcd = etcd.Etcd(self.wires, self.random)
         self.machines: dict[str, Machine] = {}
+        self.named: list[tuple[float, str, Choice]] = []  # when, and by which client
         self._take_over()
         counts = {"registry": schedule.registries, **_SERVICES, "volunteer": schedule.volunteers}
         self._sites = {
@@ -149,6 +151,13 @@ class World:
             self.machines[self.scheduler.current.name].gateway = core = Core(*parts)
             return core
 
+        def note_choice(*terms: Any) -> Choice | None:
+            if choice := choose(*terms):
+                self.named.append((self.now_s, self.scheduler.current.name, choice))
+            return choice
+
+        choose = Shortlist.choose
+        seams.substitute(Shortlist, choose=note_choice)
         seams.replace_chance(self.schedule.seed)
         seams.replace_clock(self.scheduler)
         seams.replace_network(self.wires, self.etcd)

@@ -152,6 +152,8 @@ class Asker:
             self.record.outcome, self.record.retry_after_s = "refused", error.retry_after_s
         else:
             self.record.outcome = "invalid" if isinstance(error, BadInput) else "failed"
+        if isinstance(error, events.Unconfirmed):
+            self.record.retry_after_s = error.retry_after_s
 
     def _hear(self, event: events.Event) -> None:
         if isinstance(event, events.Accepted):

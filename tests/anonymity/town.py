@@ -22,8 +22,8 @@ from blindpair.client.shortlist import Shortlist
 from blindpair.cover.pacing import Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer
 from blindpair.gateway.admission import Admission
+from blindpair.gateway.attempt import Attempt
 from blindpair.gateway.core import Core
-from blindpair.gateway.pace import Paces
 from blindpair.gateway.server import REPLY_AFTER_S
 from blindpair.protocol import polls
 from blindpair.protocol.config import Rules
@@ -90,9 +90,7 @@ class _Lenient(Admission):
     def longest_answer(self, left_s: float, load: int = 0) -> float:
         return math.inf
 
-
-class _Level(Paces):
-    def load_for(self, pace_s: float) -> float:
+    def bearable_load(self, running: list[Attempt], now_s: float) -> float:
         return math.inf
 
 
@@ -136,7 +134,6 @@ class Town:
         self._cores = {key: world.new_core() for key in world.cores}
         for core in self._cores.values():
             core.admission = _Lenient(self._rules)
-            core.admission.paces = _Level(self._rules.exchanges_per_token)
             if not scenario.shuffled:
                 core.queue._random = core.accounts._random = _InOrder()
         self._committees = Committees(world.volunteers, self._cores, self._random, self._jitter_s)

@@ -2,6 +2,8 @@
 
 import os
 from collections.abc import Callable
+from random import Random
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -27,6 +29,8 @@ from blindpair.protocol.polls import (
 )
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Removal
+from tests.support import rehearsal
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Person, Rehearsal, issuer_key, midway
 from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
@@ -75,8 +79,11 @@ def test_what_cannot_finish_is_refused_with_what_would_fit_and_that_does_fit() -
     assert shorter.is_answered
 
 
-def test_300_tokens_are_admitted_between_homes_50_ms_apart() -> None:
-    world = Rehearsal(seats=20)
+@pytest.mark.parametrize("seed", [1, 2, 4])
+def test_300_tokens_are_admitted_between_homes_50_ms_apart(seed: int) -> None:
+    """Two seeds in three lost an ask while one token more or less in a span passed for queueing."""
+    with mock.patch.object(rehearsal, "Random", return_value=Random(seed)):
+        world = Rehearsal(seats=20)
     world.set_pace(0.24, round_trip_ms=50)
     for _ in range(40):
         world.ask()
@@ -104,6 +111,80 @@ def test_the_longest_answer_that_is_admitted_has_room_for_a_retry(lost_after_s: 
     world.finish()
     assert person.is_answered
     assert len(person.attempts) == 2
+
+
+@pytest.mark.parametrize("first_tokens", [16, 300])
+def test_a_long_answer_waits_for_a_new_gateways_first_measurement(first_tokens: int) -> None:
+    world = Rehearsal()
+    long = world.ask(500)
+    world.run(5)
+    assert not long.attempts
+    world.ask(first_tokens)
+    world.finish()
+    assert long.is_answered
+
+
+def test_if_none_comes_it_is_told_what_fits_and_that_opens_the_way_for_good() -> None:
+    world = Rehearsal()
+    refused = world.ask(500)
+    world.finish()
+    assert isinstance(refused.request.error, TooLong)
+    assert refused.request.error.fits == 300
+    world.ask(300)
+    world.run(600)
+    long = world.ask(500)
+    world.finish()
+    assert long.is_answered
+
+
+def test_one_measurement_does_not_admit_any_number_of_long_answers() -> None:
+    world = Rehearsal(volunteers=4, seats=40)
+    world.set_pace(0.05)
+    world.measure()
+    crowd = [world.ask(500) for _ in range(30)]
+    world.finish()
+    assert 2 <= sum(not person.is_refused for person in crowd) <= 6
+
+
+def test_the_pace_of_one_model_admits_no_long_answer_of_the_next() -> None:
+    world = Rehearsal()
+    world.measure()
+    paces = world.core.admission.paces
+    assert paces.seen
+    paces.follow(replace(world.rules, model_digest=bytes(32)))
+    paces.update([], [], 0, world.now_s)
+    assert world.core.admission.longest_answer(88) == 300
+
+
+@known_bug("N-pace-1", "did not finish within")
+def test_a_usual_answer_is_not_admitted_where_every_pair_is_far_slower_than_it_says() -> None:
+    world = Rehearsal()
+    world.set_pace(0.4)
+    person = world.ask(300)
+    world.finish()
+    assert person.is_answered or person.is_refused, person.request.error
+
+
+@pytest.mark.parametrize(
+    ("waiting", "are_present", "has_room"), [(9, True, True), (10, True, False), (10, False, True)]
+)
+def test_an_accepted_request_that_waits_for_its_retry_keeps_its_room(
+    waiting: int, are_present: bool, has_room: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = Rehearsal(volunteers=4, seats=40)
+    world.set_pace(0.05)
+    people = [world.ask() for _ in range(waiting)]
+    world.run(8)
+    monkeypatch.setattr(world.core.admission, "bearable_load", lambda *_: 10)
+    monkeypatch.setattr(world.core.admission, "admits_retry", lambda *_: False)
+    for person in people:
+        person.is_present = are_present
+    for key in world.volunteers:
+        world.core.lose(key, world.now_s)
+    world.run(7)
+    newcomer = world.ask(16)
+    world.run(6)
+    assert newcomer.is_answered == has_room
 
 
 def test_pace_is_learnt_from_answers_and_forgotten_again() -> None:

@@ -10,6 +10,7 @@ from blindpair.gateway.core import Send
 from blindpair.ledger.meter import Debit
 from blindpair.protocol.dispatch import Cancel, Dispute, Run
 from blindpair.protocol.envelopes import Seat
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Rehearsal, midway
 
 
@@ -91,8 +92,10 @@ def test_nothing_goes_to_a_volunteer_before_the_ledger_has_counted_the_attempt()
     [save] = core.take_effects()
     assert isinstance(save, Save)
     core.tick(world.now_s + 2 * batch_s)
+    assert core.take_effects() == [Save([], [])]
+    core.tick(world.now_s + 3 * batch_s)
     assert core.take_effects() == []
-    core.saved(world.ledger.save(save.writes, world.now_s), world.now_s + 2 * batch_s)
+    core.saved(world.ledger.save(save.writes, world.now_s), world.now_s + 3 * batch_s)
     assert [type(effect) for effect in core.take_effects()] == [Send] * len(Seat)
 
 
@@ -161,3 +164,31 @@ def test_those_who_lose_a_pair_together_start_again_together(after_s: float) -> 
     again_at_s = [at_s for at_s in runs_at_s if at_s > lost_at_s]
     assert len(again_at_s) > 4 * len(Seat)
     assert len(set(again_at_s)) == 1
+
+
+def waits_for_a_start_s(write_s: float) -> list[float]:
+    world, slow = Rehearsal(seats=20), list[tuple[float, Save]]()
+    save = world._save
+    world._save = lambda _, batch: slow.append((world.now_s + write_s, batch))  # type: ignore[assignment, method-assign]
+    for step in range(200):
+        if step % 5 == 0 and step < 150:
+            world.ask(16)
+        world.run(STEP_S)
+        while slow and slow[0][0] <= world.now_s:
+            save(world.core, slow.pop(0)[1])
+            world.carry_out(world.core)
+    assert all(person.is_answered for person in world.people)
+    runs = [(at_s, it.message) for at_s, it in world.sent if isinstance(it.message, Run)]
+    return [at_s - world.core.attempts[run.part.manifest.id()].queued_at_s for at_s, run in runs]
+
+
+@pytest.mark.parametrize("write_s", [0.5, 1.75, 2.75])
+def test_however_slow_the_ledger_a_start_waits_for_one_boundary_and_its_own_debit(
+    write_s: float,
+) -> None:
+    assert max(waits_for_a_start_s(write_s)) == 1.5 + write_s
+
+
+@known_bug("G9", r"assert 2\.25 <= 2")
+def test_a_committee_starts_within_2_s_though_a_write_takes_longer_than_half_a_second() -> None:
+    assert max(waits_for_a_start_s(0.75)) <= 2

@@ -14,6 +14,7 @@ from blindpair.protocol.dispatch import Cancel, Ended, Outcome, Tokens
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.polls import Reply
 from blindpair.protocol.roster import Removal
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal, midway, undisturbed_s
 from tests.support.stand_ins import Volunteer
 
@@ -316,3 +317,18 @@ def _ask_under_faults(
             assert person.is_answered or isinstance(person.request.error, Failed)
             assert meter
             assert len(person.text) <= meter.length + SPARE_TOKENS - meter.balance
+
+
+@known_bug("N-pace-4", "did not finish within")
+def test_a_volunteer_that_only_the_gateway_has_lost_strands_no_question_in_a_small_network() -> (
+    None
+):
+    """The roster keeps it, so the question gets no fourth committee."""
+    for number in range(20):
+        world = Rehearsal(volunteers=6)
+        world.random.seed(number)
+        world.set_pace(0.1)
+        person = midway(world)
+        world.kill(world.committee_of(person)[2])
+        world.finish()
+        assert person.is_answered, person.request.error

@@ -266,6 +266,7 @@ def test_answers_outlive_a_gateway_that_is_cut_off_and_then_loses_the_ledger(sil
 def test_an_attempt_that_is_set_aside_is_not_let_in_again_just_to_be_set_aside() -> None:
     """That used up a token's attempts, so that its answer could not even be continued."""
     world = Rehearsal(volunteers=6, seats=4)
+    world.measure()
     world.set_pace(0.25)
     people = [world.ask(tokens) for tokens in (350, 350, 400, 500)]
     world.finish()
@@ -302,3 +303,34 @@ def test_no_newcomer_starts_ahead_of_restarts_that_wait_for_a_place() -> None:
     world.finish()
     assert newcomer.is_refused
     assert all(person.is_answered for person in people)
+
+
+def test_nor_for_a_slow_prompt_when_the_load_makes_all_prompts_slow() -> None:
+    """Every circuit opened. Newcomers gathered for 25 s, and then came in as a herd."""
+    world = SharedProcessor(volunteers=8, seats=30)
+    world.tokens_per_s = 700
+    for _ in range(50):
+        for _ in range(4):
+            world.ask()
+        world.run(1)
+        committees = [person.attempts[0].committee for person in world.people if person.attempts]
+        health, epoch = world.core.health, world.roster.epoch
+        assert all(health.members(each, world.now_s, epoch) for each in committees)
+
+
+def test_no_newcomer_takes_the_seat_of_a_retry_that_waited_for_its_gateway_to_return() -> None:
+    world = Rehearsal(volunteers=4, seats=1)
+    [first] = crowd(world, count=1, tokens=300, pace_s=0.1)
+    world.without_ledger.add(world.core)
+    world.run(6)
+    for key in world.volunteers:
+        world.core.lose(key, world.now_s)
+    newcomers = [world.ask() for _ in range(4)]
+    world.run(6)
+    world.without_ledger.clear()
+    world.run_until(lambda: len(first.attempts) == 2)
+    world.run(1)
+    assert not any(person.attempts for person in newcomers)
+    world.finish()
+    assert first.is_answered
+    assert any(person.is_answered for person in newcomers)

@@ -3,13 +3,14 @@
 import json
 from collections import Counter
 from collections.abc import Callable
+from unittest import mock
 
 import pytest
 
+from blindpair_lab.simulation.chances import Chances, Played
 from blindpair_lab.simulation.runs import simulate
-from blindpair_lab.simulation.scenario import _was_too_long
-from blindpair_lab.simulation.schedule import REAL_ENGINE_ONE_IN, Harm
-from blindpair_lab.trial.history import Attempt, Piece, Record
+from blindpair_lab.simulation.schedule import REAL_ENGINE_ONE_IN, Harm, ScheduledFault
+from blindpair_lab.trial.history import Piece, Record
 from blindpair_lab.trial.violations import Kind
 from blindpair_lab.workloads.workload import Ask
 from tests.support import planted_bugs as bugs
@@ -73,15 +74,39 @@ def test_a_planted_bug_is_found(bug: Callable[[object], None], kind: Kind, seeds
     assert [result for result in results if result.has(kind)]
 
 
-@pytest.mark.parametrize(("accepted_at", "is_excused"), [(1.5, False), (41.5, True)])
-def test_time_lost_on_an_accepted_attempt_does_not_make_an_answer_too_long(
-    accepted_at: float, is_excused: bool
+def fault(harm: Harm, name: str, for_s: float = 80, others: str = "") -> Played:
+    return 5, ScheduledFault(5, harm, name.partition("-")[0], for_s, others), name
+
+
+@pytest.mark.parametrize(
+    ("tokens", "played", "may_fail"),
+    [
+        (100, [], False),
+        (500, [], False),  # It could never have finished, so it should have been refused.
+        (100, [fault(Harm.KILL, f"{role}-0") for role in ("gateway", "relay", "volunteer")], False),
+        (100, [fault(Harm.KILL, "gateway-0"), fault(Harm.PAUSE, "gateway-1")], True),
+        (100, [fault(Harm.KILL, "gateway-0"), fault(Harm.PAUSE, "gateway-1", 30)], False),
+        (100, [fault(Harm.CUT, "gateway-0", 80, "ledger"), fault(Harm.KILL, "gateway-1")], True),
+        (100, [fault(Harm.CUT, f"gateway-{it}", 80, "judge") for it in (0, 1)], False),
+        (100, [fault(Harm.KILL, "relay-0"), fault(Harm.CUT, "relay-1", 80, "client")], True),
+        (100, [fault(Harm.NO_MAJORITY, "ledger")], True),
+        (100, [fault(Harm.NO_MAJORITY, "ledger", 30)], False),
+        (100, [fault(Harm.KILL, f"volunteer-{number}") for number in range(3)], True),
+        (100, [fault(Harm.KILL, "issuer-0"), fault(Harm.REPLAY, "relay-0")], False),
+    ],
+)
+def test_an_ask_may_fail_only_if_it_had_no_way_for_long_enough(
+    tokens: int, played: list[Played], may_fail: bool
 ) -> None:
-    """The first attempt gives nothing for 40 s. The second needs 50 s for the whole answer."""
-    attempts = [Attempt(0, "m0", []), Attempt(40, "m1", [])]
-    pieces = [Piece(42 + second, 10 * second, "?" * 10) for second in range(5)]
-    record = Record(0, 0, accepted_at, pieces=pieces, attempts=attempts)
-    assert _was_too_long(record, Ask("?", 500, 0, 0)) == is_excused
+    """Its pace is 0.2 s a token."""
+    counts = {"gateway": 2, "relay": 2, "volunteer": 6}
+    machines = [f"{role}-{number}" for role, count in counts.items() for number in range(count)]
+    pieces = [Piece(3 + second, 5 * second, "?" * 5) for second in range(3)]
+    record = Record(0, 0, 2, 88, "failed", pieces=pieces)
+    history = mock.Mock(
+        asks=[Ask("?", tokens, 0, 0)], records=[record], volunteers=[], roster_outages=[]
+    )
+    assert bool([*Chances(history, played, machines, []).needless_failures()]) != may_fail
 
 
 def test_the_command_replays_one_seed_with_its_timeline() -> None:

@@ -86,7 +86,7 @@ def an_unanswered_debit_is_taken_as_saved(_: object) -> None:
     take = batch.Accounts.saved
 
     def assume(accounts: batch.Accounts, results: Any) -> Any:
-        writes = [write for _, write in accounts._under_way or ()]
+        writes = [write for _, write in accounts._under_way[0]]
         return take(accounts, results or [meter.apply(None, write) for write in writes])
 
     substitute(batch.Accounts, saved=assume)

@@ -169,6 +169,12 @@ class Rehearsal:
             volunteer.pace_s, volunteer.round_trip_ms = pace_s, round_trip_ms
         self.run(3 if round_trip_ms else 0)  # for the gateways to hear of it
 
+    def measure(self) -> None:
+        """Show the open gateway one answer's pace, which long ones need, and erase its traces."""
+        self.ask()
+        self.close()
+        self.ledger, self.people, self.sent = Ledger(), [], []
+
     def slow_down(self, person: Person, pace_s: float) -> None:
         """Its present attempt alone, which slowing a host that also deals would not do."""
         work = self.work[self.core_of(person)][person.attempts[-1].manifest]

@@ -472,3 +472,49 @@ def test_so_do_a_liars_one_victim_a_lying_relays_old_roster_and_a_death_of_a_ful
 @pytest.mark.parametrize(("said", "changes"), PLANTS)
 def test_a_planted_fault_is_named(said: str, changes: dict[str, dict[str, Any] | None]) -> None:
     assert any(said in found for found in judged(changes))
+
+
+NODES = [
+    ["a/ledger", "v1", "v2"],
+    ["b/ledger", "v3", "v4"],
+    ["c/ledger", "c/gateway", "v5"],
+    ["d/gateway"],
+    ["e/relay"],
+    [],
+]
+
+
+def down(machine: int, node: str, for_s: float = 80, do: str = "kill") -> dict[str, Any]:
+    return {"is": "fault", "at": 102, "machine": machine, "do": do, "node": node, "for_s": for_s}
+
+
+def cut(*sides: list[int]) -> dict[str, Any]:
+    return {"is": "cut", "at": 102, "until": 182, "sides": sides}
+
+
+@pytest.mark.parametrize(
+    ("faults", "may_fail"),
+    [
+        ([], False),
+        ([down(2, "c/gateway"), down(0, "a/ledger"), down(0, "v1")], False),
+        ([down(2, "c/gateway"), down(3, "d/gateway")], True),
+        ([down(2, "c/gateway"), down(3, "d/gateway", for_s=50)], False),
+        ([down(4, "e/relay")], True),
+        ([down(4, "e/relay", do="starve")], False),
+        ([down(0, "a/ledger"), down(1, "b/ledger")], True),
+        ([down(0, "", do="power")], True),
+        ([cut([0], [1], [2])], True),
+        ([cut([2], [4])], False),
+        ([cut([2], [4]), down(3, "d/gateway")], True),
+    ],
+)
+def test_an_accepted_ask_may_fail_only_if_it_had_no_way_for_long_enough(
+    faults: list[dict[str, Any]], may_fail: bool
+) -> None:
+    players = [
+        {"is": "playing", "at": 0, "machine": machine, "nodes": nodes, "asks": not nodes}
+        for machine, nodes in enumerate(NODES)
+    ]
+    lines = {f"line {number}": line for number, line in enumerate(players + faults)}
+    found = judged(lines | {"end": {"outcome": "failed"}})
+    assert any(each.startswith("survival") for each in found) != may_fail

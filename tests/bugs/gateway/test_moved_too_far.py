@@ -1,11 +1,9 @@
 """A move that is meant to save time must not make an answer miss its deadline."""
 
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal
 from tests.support.stand_ins import round_trip_ms_for
 
 
-@known_bug("N-credit-4", "did not finish within")
 def test_an_answer_that_would_be_in_time_is_not_moved_to_pairs_that_are_too_slow() -> None:
     """Its first pair needs 60 s. The others are slower, though their round trips are short."""
     world = Rehearsal(volunteers=8)

@@ -19,7 +19,6 @@ from blindpair.protocol.dispatch import Run
 from blindpair.protocol.polls import Offer, Poll, Submit
 from blindpair.protocol.roster import Roster
 from tests.support.amending import amended, roster_under
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal, issuer_key, midway
 from tests.support.stand_ins import round_trip_ms_for
 from tests.support.tokens import mint
@@ -143,7 +142,6 @@ def test_the_clients_of_a_dead_gateway_go_to_the_one_that_stands_by() -> None:
     assert moved[standby.key] > 0, f"the two open ones took {sorted(moved.values())}"
 
 
-@known_bug("H7", "did not finish within 90 s")
 def test_a_long_answer_is_not_admitted_on_a_guess_that_was_just_seen_to_be_wrong() -> None:
     """As seed 402209. Fewer than a third of the pairs have been measured, so all that is ignored.
 
@@ -160,7 +158,6 @@ def test_a_long_answer_is_not_admitted_on_a_guess_that_was_just_seen_to_be_wrong
 
 
 @pytest.mark.parametrize("write_s", [0.75, 1.75])
-@known_bug("G9", r"assert 1\.5 == ")
 def test_the_reported_wait_for_a_batch_is_the_wait_until_the_committee_starts(
     write_s: float,
 ) -> None:

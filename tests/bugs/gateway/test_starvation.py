@@ -6,14 +6,12 @@ from unittest import mock
 from blindpair_lab.trial.service import ADAPTED_AFTER_S
 from tests.gateway.test_surge import starve
 from tests.support import rehearsal
-from tests.support.known_bugs import known_bug
 
 STARVED_AT_S = 41
 
 
-@known_bug("X4", r"[1-9]\d* of \d+ later asks failed")
 def test_with_half_of_the_processor_taken_under_2_percent_of_later_asks_fail() -> None:
-    """Three seeds of the first 42 show it. If this one passes, try them all again."""
+    """Seeds 16, 23 and 38 of the first 42 showed it."""
     with mock.patch.object(rehearsal, "Random", return_value=Random(16)):
         accepted = starve(0.5)
     later = [each for each in accepted if each.asked_at_s >= STARVED_AT_S + ADAPTED_AFTER_S]

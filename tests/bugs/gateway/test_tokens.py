@@ -100,6 +100,7 @@ def test_an_answer_goes_on_through_a_restart_of_each_gateway_in_turn() -> None:
 def test_a_token_buys_one_answer() -> None:
     """No accomplice is needed. Declare a long answer, never fetch it, and spend its balance."""
     world, credit = Rehearsal(), mint(issuer_key())
+    world.measure()
     first = world.ask(900, credit)
     world.run_until(lambda: world.ledger.meters)
     first.is_present = False

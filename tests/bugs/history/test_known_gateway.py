@@ -91,7 +91,6 @@ def test_an_idle_network_takes_questions_again_after_one_pause(pause_s: float, t
 
 
 @pytest.mark.parametrize("tokens", [350, 500])
-@known_bug("H7", "did not finish within 90 s")
 def test_what_is_accepted_without_any_fault_is_answered(tokens: int) -> None:
     """An idle gateway admits by a guess from the round trips, and the token is then charged."""
     world = Rehearsal()
@@ -101,8 +100,7 @@ def test_what_is_accepted_without_any_fault_is_answered(tokens: int) -> None:
     assert person.is_answered or Accepted() not in person.events, person.request.error
 
 
-@known_bug("H7", r"assert not \d")
 def test_a_schedule_without_faults_fails_no_accepted_answer() -> None:
-    """The simulator's `_was_too_long` excuses these two, which had been charged for."""
+    """The simulator used to excuse these two, which had been charged for."""
     [result] = simulate([402209], 1)
     assert not result.tally.get("failed")

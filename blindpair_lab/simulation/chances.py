@@ -1,0 +1,167 @@
+"""Whether an ask could have been answered, given the faults that were played.
+
+An ask needs a way from its client through a relay to a gateway that has the ledger and a committee.
+It may fail only if no such way existed for long enough. No fault excuses anything by itself.
+"""
+
+import math
+from collections.abc import Iterable, Iterator, Set
+from dataclasses import dataclass
+from itertools import pairwise
+from statistics import median
+
+from blindpair.client.shortlist import Choice
+from blindpair.protocol import lengths
+from blindpair.protocol.assignment import MAX_COMMITTEES, MEMBERS
+from blindpair_lab.simulation.schedule import Harm, ScheduledFault
+from blindpair_lab.trial.checker import DEADLINE_S
+from blindpair_lab.trial.history import History, Record
+from blindpair_lab.trial.violations import Kind, Violation
+
+RECOVERY_S = 15.0
+"""To notice a loss, find another way, and read the prompt again. A silence alone takes 8 s."""
+
+_START_S = 6.0  # a batch, the prompt, and the polls at either end
+_STEP_S = 0.25
+_FOR_GOOD = (Harm.KILL, Harm.LEAVE, Harm.MEDDLE, Harm.FRAME, Harm.CHEAT)
+_OF_THE_WHOLE_ROLE = (Harm.MEDDLE, Harm.ABORT, Harm.FRAME)
+_RESTARTS = (Harm.RESTART, Harm.POWER_CUT, Harm.WIPE)
+
+Played = tuple[float, ScheduledFault, str]  # when, and on which machine
+Named = tuple[float, str, Choice]  # when, and by which client
+
+
+@dataclass(frozen=True)
+class _Outage:
+    """`machine`, or all of a role, cannot work with those whose names begin with `others`."""
+
+    machine: str
+    others: str
+    from_s: float
+    until_s: float
+
+    def parts(self, one: str, other: str) -> bool:
+        return any(
+            self.machine in (near, near.partition("-")[0]) and far.startswith(self.others)
+            for near, far in ((one, other), (other, one))
+        )
+
+
+class Chances:
+    def __init__(
+        self, history: History, played: list[Played], machines: Iterable[str], named: list[Named]
+    ) -> None:
+        self._history, self._machines, self._named = history, list(machines), named
+        self.stranded: list[Record] = []  # by the known bug N-pace-4
+        self.in_doubt: list[Record] = []  # by the known bug O7
+        self._names = {key: each.name for each in history.volunteers for key in each.keys}
+        self._outages = [*_outages(played), *self._exclusions()]
+        self._restarts = [(at_s, name) for at_s, each, name in played if each.harm in _RESTARTS]
+
+    def needless_failures(self) -> Iterator[Violation]:
+        """Whoever spends a token twice at once has only themselves to blame."""
+        for record, ask in zip(self._history.records, self._history.asks, strict=True):
+            if record.outcome != "failed" or ask.replay_early:
+                continue
+            if record.retry_after_s and self._lost_its_gateway(record):
+                self.in_doubt.append(record)
+                continue
+            needed_s = _START_S + lengths.round_up(ask.max_tokens) * self._pace_s()
+            had_s = self._served_s(record)
+            # Admission must not take what would not finish even if nothing were to go wrong.
+            if had_s < min(needed_s, DEADLINE_S):
+                continue
+            if self._served_s(record, self._in_all_its_committees(record)) < min(needed_s, had_s):
+                self.stranded.append(record)
+            else:
+                said = f"{record.error}; it needed {needed_s:.0f} s, and had a way for {had_s:.0f}"
+                yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", said)
+
+    def _lost_its_gateway(self, record: Record) -> bool:
+        """Before it heard a decision on its question, so that it cannot be called unpaid."""
+        on_the_way = ("gateway", "relay", "ledger", "client")
+        return record.accepted_at is None and any(
+            each.machine.startswith(on_the_way)
+            and each.from_s < (record.ended_at or math.inf)
+            and each.until_s > min((it.at for it in record.attempts), default=math.inf)
+            for each in self._outages
+        )
+
+    def _pace_s(self) -> float:
+        steps = (step for record in self._history.records for step in pairwise(record.pieces))
+        return median([(new.at - old.at) / len(new.text) for old, new in steps] or [0.0])
+
+    def _in_all_its_committees(self, record: Record) -> set[str]:
+        """If it ended by going round as many as a question may be shown to."""
+        until_s = record.ended_at or math.inf
+        last = {
+            choice.place: {self._names[key.hex()] for key in choice.committee.members}
+            for at_s, client, choice in self._named
+            if client == f"client-{record.ask}" and until_s - RECOVERY_S <= at_s <= until_s
+        }
+        return set.intersection(*last.values()) if len(last) >= MAX_COMMITTEES else set()
+
+    def _served_s(self, record: Record, needed: Set[str] = frozenset()) -> float:
+        """For how much of its time it had a way, less `RECOVERY_S` after each loss of one."""
+        since_s = record.sent_at if record.accepted_at is None else record.accepted_at
+        served_s, resumes_at_s = 0.0, since_s
+        for step in range(round(DEADLINE_S / _STEP_S)):
+            at_s = since_s + step * _STEP_S
+            if self._is_struck(record, at_s) or not self._has_way(record, at_s, needed):
+                resumes_at_s = at_s + RECOVERY_S
+            served_s += _STEP_S if at_s >= resumes_at_s else 0.0
+        return served_s
+
+    def _is_struck(self, record: Record, at_s: float) -> bool:
+        """Whether a machine that it may be using has just failed, or it has just met one."""
+        in_use = dict.fromkeys((*self._of("gateway"), *self._of("relay")), -math.inf)  # since when
+        for attempt in [each for each in record.attempts if each.at <= at_s][-1:]:
+            in_use |= {self._names[key]: attempt.at for key in attempt.committee}
+        return any(
+            at_s - _STEP_S < max(each.from_s, in_use[each.machine]) <= min(at_s, each.until_s)
+            for each in self._outages
+            if each.machine in in_use
+        )
+
+    def _has_way(self, record: Record, at_s: float, needed: Set[str]) -> bool:
+        outages = [each for each in self._outages if each.from_s <= at_s < each.until_s]
+
+        def meet(one: str, other: str) -> bool:
+            return not any(outage.parts(one, other) for outage in outages)
+
+        def has_committee(gateway: str) -> bool:
+            well = {
+                it for it in self._of("volunteer") if meet(it, gateway) and meet(it, "volunteer")
+            }
+            # Only registries can break a question's committees up, or tell a new process of any.
+            for from_s, until_s in self._history.roster_outages:
+                if from_s <= at_s < until_s:
+                    lost = {name for at, name in self._restarts if from_s - RECOVERY_S < at <= at_s}
+                    known = ({self._names[key] for key in it.committee} for it in record.attempts)
+                    return gateway not in lost and any(each <= well - lost for each in known)
+            return len(well) >= MEMBERS and needed <= well
+
+        return any(
+            meet(f"client-{record.ask}", relay) and meet(relay, gateway)
+            for gateway in self._of("gateway")
+            if meet(gateway, "ledger") and has_committee(gateway)
+            for relay in self._of("relay")
+        )
+
+    def _exclusions(self) -> Iterator[_Outage]:
+        """Whether these were deserved is for the checks of exclusion to say."""
+        for each in self._history.volunteers:
+            if each.suspended_at is not None:
+                yield _Outage(each.name, "", each.suspended_at, math.inf)
+
+    def _of(self, role: str) -> list[str]:
+        return [name for name in self._machines if name.startswith(role)]
+
+
+def _outages(played: list[Played]) -> Iterator[_Outage]:
+    """A machine that is slow, or lies, is no way either. One that only repeats itself is."""
+    for at_s, fault, name in played:
+        if fault.harm is not Harm.REPLAY:
+            machine = fault.role if fault.harm in _OF_THE_WHOLE_ROLE else name
+            until_s = math.inf if fault.harm in _FOR_GOOD else at_s + fault.for_s
+            yield _Outage(machine, fault.others, at_s, until_s)

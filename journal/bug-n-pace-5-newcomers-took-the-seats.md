@@ -1,0 +1,11 @@
+# N-pace-5: after a gateway's restart, newcomers took the seats of accepted requests
+
+**Showed.** In seed 35 of the simulator, once [its excuses](bug-n-pace-3-any-fault-excused-every-failure.md) were gone. A gateway lost power for 2 s. Two retries then waited over 20 s for a seat, and one missed its deadline.
+
+**Cause.** Newcomers and retries had both been waiting, and came in together. Retries have spare seats, but too few for all of them at once.
+
+**Fix.** A gateway that is asked for a retry while it lacks its volunteers or the ledger keeps newcomers waiting for the next 4 s. Anyone can pose as a retry, but only at a gateway that cannot serve anyway.
+
+**Test.** The last in `tests/gateway/test_surge.py`.
+
+**Cost.** Newcomers start up to 4 s later after an outage. A standby that takes over a dead gateway's clients could serve all along, so there the spare seats are still all that retries have.
