@@ -159,7 +159,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Partly fixed.**
 - [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.**
-- [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. **Partly fixed.**
+- [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line.
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.**
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. Fixed.
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
@@ -173,7 +173,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
 - [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed.
 - [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.
-- [L15](bug-l15-the-floor-of-a-restore.md): a restore could make spent tokens good again. **Partly fixed.**
+- [L15](bug-l15-the-floor-of-a-restore.md): a restore could make spent tokens good again.
 - [X2](bug-x2-a-retired-key-again.md): a wiped issuer and a liar could elect a retired key. Fixed.
 - [L13](bug-l13-a-doubled-grant.md): a grant that was reported as failed was doubled. Fixed.
 - [L16](bug-l16-a-false-402.md): one issuer's false 402 discarded a paid draw. Fixed.
@@ -229,7 +229,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L5](bug-l5-a-slow-start.md): a ledger that took over a minute to load never returned after a power cut. Fixed.
 - [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. **Partly fixed.**
 - [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
-- [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry can fill the ledger. **Open.**
+- [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger.
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
 - [N-ledger-4](bug-n-ledger-4-a-fold-that-crawled.md): after a large `token_key_floor`, nothing was folded again. Fixed.
@@ -237,7 +237,9 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. **Partly fixed.**
 - [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shut a registry's door. Fixed.
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
-- [F8](bug-f8-one-lying-registry.md): one registry stops the rosters, spoils every pair, or gets two of one version. **Open.**
+- [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shuts a registry's door. **Open.**
+- [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. **Partly fixed.**
+- [F8](bug-f8-one-lying-registry.md): one registry stops the rosters, spoils every pair, or got two of one version. **Partly fixed.**
 - [F7](bug-f7-caps-on-a-group.md): one group could enrol any number of services, and overfill the roster. **Partly fixed.**
 - [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six can stop the service. **Open.**
 - [F5](bug-f5-one-invitation-many-links.md): one invitation held any number of links. Fixed.

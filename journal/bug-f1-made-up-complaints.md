@@ -23,4 +23,6 @@ Rosters, chains, votes, agendas and ballots are checked by their signatures, and
 
 **An independent review** followed every route by which a notice reaches a registry, and found none that skips the check of standing.
 
-**Still open**, and expected to fail: both tests in `bugs/gateway/test_believed.py`, on a made-up recall and on made-up figures. That one registry's flood through the ledger could delay another's start is known only by reading.
+**Still open**, and expected to fail: both tests in `bugs/gateway/test_believed.py`, on a made-up recall and on made-up figures.
+
+**A flood through the ledger.** A registry read every notice there before its first vote, and a liar could write any number. Each registry now has 32 pages of 256 notices ([N-gate-1](bug-n-gate-1-filling-the-ledger.md)), so a liar can add 8 MB and 8,192 checks to a start, and as much again in upheld verdicts. `registry/test_flood.py` shows it.

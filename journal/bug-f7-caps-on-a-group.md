@@ -15,4 +15,7 @@ Nothing bounds how many volunteers of one group a registry hears and votes for, 
 **Cost.** A fifth gateway needs another group. A restarted mirror is missing from the roster, and so from the status, until the next epoch.
 
 **An independent review** found that any lending group can still have the draw repeated, by enrolling made-up volunteers that number a quarter of the roster. Machines keep 32 epochs, so by our reading it could have a question's roster dropped within a minute, before a dispute is heard.
-Ignoring one group's newcomers would not help: it can hold a quarter of the pairs, and withdraw them. Spacing early epochs would delay recovery from real losses, and we had no time to measure that. `test_a_groups_made_up_volunteers...` is expected to fail.
+Ignoring one group's newcomers would not help: it can hold a quarter of the pairs, and withdraw them. `test_a_groups_made_up_volunteers...` is expected to fail.
+
+**No roster is dropped early any more.** After 24 epochs within two deadlines, registries cut an epoch short only once it is a third of a deadline old. So 32 never fit into the time for which a dispute needs its roster (`test_repeated_draws_drop_no_roster...`).
+While a group keeps that up, a real loss waits up to 30 s for its new epoch. The draw can still be repeated.

@@ -14,8 +14,10 @@ For the same reason a noted floor that no rule could have reached is ignored.
 
 **Cost.** One more record in a backup.
 
-**What it rests on.** If the groups amend the floor to above the clock after the last backup, the office must have heard of that amendment, as it does at any command while a relay is up.
+**An amendment that the office missed.** The groups could amend the floor to above the clock after the last backup, and an office that never heard of it restored below that.
+Now no group signs, or accepts at founding, a floor more than 1,024 above both its clock and the last restore's floor. So the office needs to hear of no amendment. To void the present keys never needs more.
+`test_a_restore_voids_a_key_of_an_amendment_that_the_office_missed` in `bugs/ledger/test_gaps_on_paper.py` shows it.
 
-**An independent review** read the fix, and found nothing beyond what it rests on.
+Asking the registries at a restore was rejected: without a ledger, one that has restarted has no roster to show.
 
-**Still open**, and expected to fail: `test_a_restore_voids_a_key_of_an_amendment_that_the_office_missed` in `bugs/ledger/test_gaps_on_paper.py`. It shows that the restored floor is below the amended one.
+**What it rests on.** The office's clock at the restore is not most of an hour behind the time at which the groups signed.

@@ -23,8 +23,10 @@ The second and third copies were restored into a new ledger, whose accounts adde
 **Cost.** A backup waits, for up to an hour, while a retired key is being folded. It is no longer of one instant: a token spent during it may or may not be in it.
 Other listings take five times as many pages.
 
-**What it rests on.** Millions of records under one key number far from the floor, or in one bucket, are still one long range. Only a cheating gateway writes those.
+**A crowded range.** A cheating gateway could put millions of records under one key number far from the floor, or in one bucket, and that range was read whole.
+Each range is now counted first, and a long one is cut at its next digit until all are short (`ledger/spans.py`). The fold does the same. The gate had also given etcd only a second for any range, and now leaves that to the caller.
+No query finds such a crowd without walking it, and etcd holds up writes meanwhile. That happens once for each digit that the crowd shares, and [its size is bounded](bug-n-gate-1-filling-the-ledger.md). An honest ledger pays one more call for each range.
 
 **An independent review** followed the sums through a fold and an outage, on paper, and found that each token counts once.
 
-**Still open**, and expected to fail: `test_a_backup_reads_short_ranges_wherever_a_gateway_has_written` in `bugs/ledger/test_gaps_on_paper.py`. It shows the one long range, on paper. No backup has been run until it failed by this.
+The tests of crowded ranges are in `bugs/ledger/test_gaps_on_paper.py`.

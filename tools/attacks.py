@@ -27,7 +27,7 @@ from blindpair.client.wallet import Wallet
 from blindpair.ledger import layout, meter, records
 from blindpair.ledger.connection import Replica, call_once, through_log
 from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.store import Entry
+from blindpair.ledger.store import Entry, Store, StoreSettings
 from blindpair.mpc import seeds
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
@@ -36,6 +36,7 @@ from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import enrol, invite
 from blindpair.protocol.notices import Accusation, Complaint, attest
 from blindpair.protocol.roster import Machine
+from blindpair.registry.pages import Pages
 from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.colluders import _shifted_masks
 from tools.fault_schedule import INVITERS
@@ -65,7 +66,10 @@ def bad_writes(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
                     tokens, groups = [
                         await store.list(it) for it in (records.TOKENS, records.GROUPS)
                     ]
-                    for node, tried, part in (*_poisons(), *_undoings(tokens, groups)):
+                    for node, tried, part in (
+                        *_poisons(Credentials(founded / _REGISTRY).name()),
+                        *_undoings(tokens, groups),
+                    ):
                         outcome = await _send(founded, node, part)
                         note("attack", name="bad-writes", tried=f"{tried}: {outcome}")
                 await asyncio.sleep(3)
@@ -73,7 +77,7 @@ def bad_writes(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
     _run_for(seconds, attack())
 
 
-def _poisons() -> Iterator[tuple[str, str, Any]]:
+def _poisons(registry: str) -> Iterator[tuple[str, str, Any]]:
     read = rpc.RequestOp(request_range=rpc.RangeRequest(key=b"/", sort_target=99))
     yield _REGISTRY, "an unknown sort", rpc.TxnRequest(success=[read])
     for node, prefix in (
@@ -88,8 +92,8 @@ def _poisons() -> Iterator[tuple[str, str, Any]]:
         (_GATEWAY, f"{records.TOKENS}0/{name}"),
         (_ISSUER, f"{records.DRAWS}0/{name}"),
         (_ISSUER, f"{records.GROUPS}nobody"),
-        (_REGISTRY, layout.NOTICES + name),
-        (_REGISTRY, layout.UPHELD + name),
+        (_REGISTRY, f"{layout.NOTICES}{registry}/0"),
+        (_REGISTRY, f"{layout.UPHELD}{registry}/0"),
     ):
         yield node, f"junk in {key.removesuffix(name)}", _write(key.encode(), None, b"junk")
 
@@ -152,12 +156,16 @@ def complaints(founded: Path, _scratch: Path, seconds: float = 60.0) -> None:
         while True:
             with contextlib.suppress(Unavailable):
                 roster = await Office(founded / "office").roster()
-                for victim in roster.listed(Role.VOLUNTEER):
-                    for ago_s in (0, 10, 20):
-                        key = layout.NOTICES + os.urandom(32).hex()
-                        value = encode(complaint(roster.epoch, victim.key, ago_s))
-                        outcome = await _send(founded, _REGISTRY, _write(key.encode(), None, value))
-                        note("attack", name="complaints", tried=f"a complaint: {outcome}")
+                items = [
+                    encode(complaint(roster.epoch, victim.key, ago_s))
+                    for victim in roster.listed(Role.VOLUNTEER)
+                    for ago_s in (0, 10, 20)
+                ]
+                replicas = tuple(each.client for each in roster.config.replicas)
+                async with Store(StoreSettings(replicas, str(founded / _REGISTRY))) as store:
+                    await Pages(store, layout.NOTICES, is_kept=bool).add(items)
+                for _ in items:
+                    note("attack", name="complaints", tried="a complaint: taken")
             await asyncio.sleep(20)
 
     _run_for(seconds, attack())

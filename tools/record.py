@@ -28,7 +28,7 @@ import msgspec
 import typer
 from aetcd import rpc
 
-from blindpair.base.errors import BlindpairError, Refused
+from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.client import settings
 from blindpair.client.attempt import Attempt
 from blindpair.client.client import Client
@@ -37,7 +37,8 @@ from blindpair.client.mirror import follow
 from blindpair.client.request import Request
 from blindpair.client.wallet import Wallet
 from blindpair.ledger.accounts import Accounts
-from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.credentials import Credentials, replica_name
+from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
 from blindpair.ops import volunteering
@@ -290,8 +291,14 @@ def retire(office: Path, below: int) -> None:
     """Retires the token keys below that number, so that the ledger adds up the earnings."""
 
     async def raise_floor() -> None:
-        async with Office(office).store() as store:
-            await Accounts(store).raise_floor(below)
+        """Only a replica may, and an amendment may have replaced one."""
+        replicas = Office(office).config.replicas
+        for keeper in replicas:
+            papers = str(office.parent / keeper.operator / "ledger")
+            with contextlib.suppress(Unavailable):
+                async with Store(StoreSettings(tuple(r.client for r in replicas), papers)) as store:
+                    return await Accounts(store).raise_floor(below)
+        raise typer.Exit(1)
 
     asyncio.run(raise_floor())
 
@@ -301,7 +308,7 @@ def _channel(replica: str, office: Path) -> Any:
     files = (papers.trusted_replicas, papers.key, papers.certificate)
     tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
     options = [
-        ("grpc.ssl_target_name_override", "ledger.blindpair.invalid"),
+        ("grpc.ssl_target_name_override", replica_name(replica)),
         ("grpc.max_receive_message_length", 64 << 20),
     ]
     return grpc.secure_channel(replica, tls, options)

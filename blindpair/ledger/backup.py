@@ -9,8 +9,10 @@ import contextlib
 import itertools
 import time
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -19,7 +21,10 @@ from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.records import Totals
+from blindpair.ledger.spans import WALK_TIMEOUT_S, Span, short_spans
 from blindpair.ledger.store import Store, span_of
+
+T = TypeVar("T")
 
 _PAGE_TIMEOUT_S = 20.0  # An office may be on a home line.
 _OUTAGE_PATIENCE_S = 120.0  # so that a replica's restart does not waste a long reading
@@ -114,31 +119,39 @@ async def _add_up_unless_folding(store: Store) -> Sums | None:
     return Sums(first.charged + charged, first.debited + debited, payouts)
 
 
-async def _token_spans(store: Store, epochs: set[int]) -> list[tuple[bytes, bytes]]:
-    """Ranges that hold every token once. They are short in the crowded epochs near `epochs`, and
-    in those near them: asking etcd which epochs there are would have it walk every key."""
+async def _token_spans(store: Store, epochs: set[int]) -> list[Span]:
+    """Short ranges that hold every token once. Crowded epochs are first looked for near `epochs`,
+    and near those: to find them by counting, etcd would walk every key, and hold up writes."""
     cuts, seen = set(span_of(records.TOKENS)), set[int]()
     while epochs:
         near = {each + step for each in epochs for step in range(-_KEYS_APART, _KEYS_APART + 1)}
         epochs = set()
         for epoch in sorted(near - seen):
             buckets = [f"{records.TOKENS}{epoch}/{bucket}" for bucket in records.BUCKETS]
-            if len(await read(store, buckets[0])) >= _CROWDED_BUCKET:
+            count = partial(store.count, *span_of(buckets[0]), WALK_TIMEOUT_S)
+            if await _patiently(count) >= _CROWDED_BUCKET:
                 cuts.update(bucket.encode() for bucket in buckets)
                 epochs.add(epoch)
         seen |= near
-    return list(itertools.pairwise(sorted(cuts)))
+    spans = itertools.pairwise(sorted(cuts))
+    return [each for span in spans for each in await _patiently(partial(short_spans, store, *span))]
 
 
-async def _read_spans(store: Store, spans: list[tuple[bytes, bytes]]) -> dict[str, bytes]:
+async def _read_spans(store: Store, spans: list[Span]) -> dict[str, bytes]:
+    async def once() -> dict[str, bytes]:
+        revision = await store.revision()
+        parts = [await store.between(*span, revision, _PAGE_TIMEOUT_S) for span in spans]
+        return {key: entry.value for part in parts for key, entry in part.items()}
+
+    return await _patiently(once)
+
+
+async def _patiently(reading: Callable[[], Awaitable[T]]) -> T:
     deadline = time.monotonic() + _OUTAGE_PATIENCE_S
     while True:
         try:
-            revision = await store.revision()
-            parts = [await store.between(*span, revision, _PAGE_TIMEOUT_S) for span in spans]
+            return await reading()
         except Unavailable:
             if time.monotonic() > deadline:
                 raise
             await asyncio.sleep(_PAUSE_S)
-        else:
-            return {key: entry.value for part in parts for key, entry in part.items()}

@@ -2,13 +2,14 @@
 
 from collections.abc import Mapping
 
+from blindpair.ledger import layout
 from blindpair.ledger.store import ABSENT, Store
 
-ROOT = "codes/"
+ROOT = layout.CODES
 REVOKED = ""  # in place of a group
 
-_HASHES = ROOT + "hash/"
-_CHANGED = ROOT + "changed"
+_HASHES = layout.CODE_HASHES
+_CHANGED = layout.CODES_CHANGED
 
 
 class Codes:

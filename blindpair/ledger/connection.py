@@ -9,7 +9,7 @@ import grpc
 from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger.credentials import REPLICA_NAME, Credentials
+from blindpair.ledger.credentials import Credentials, replica_name
 
 GATE_SERVICE = "blindpair.Gate"  # calls that are not etcd's: see membership.py and witness.py
 MAX_REQUEST_BYTES = 8 << 20
@@ -32,7 +32,6 @@ REDIAL_OPTIONS = (
 )
 _CHANNEL_OPTIONS = (
     *REDIAL_OPTIONS,
-    ("grpc.ssl_target_name_override", REPLICA_NAME),
     # A connection that a partition or a power cut left dead is dropped, and dialled again.
     ("grpc.keepalive_time_ms", 6000),
     ("grpc.keepalive_timeout_ms", 3000),
@@ -43,10 +42,12 @@ _CHANNEL_OPTIONS = (
 class Replica:
     """One etcd server's services."""
 
-    def __init__(self, address: str, credentials: Credentials) -> None:
+    def __init__(self, address: str, credentials: Credentials, seat: str = "") -> None:
+        """`seat` is its address in the configuration, if it is dialled at another."""
         files = (credentials.trusted_replicas, credentials.key, credentials.certificate)
         tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
-        self._channel = grpc.aio.secure_channel(address, tls, _CHANNEL_OPTIONS)
+        name = ("grpc.ssl_target_name_override", replica_name(seat or address))
+        self._channel = grpc.aio.secure_channel(address, tls, (*_CHANNEL_OPTIONS, name))
         self.keys = rpc.KVStub(self._channel)
         self.cluster = rpc.ClusterStub(self._channel)
         self.amend = self._channel.unary_unary(f"/{GATE_SERVICE}/Amend")

@@ -4,51 +4,51 @@ There are two authorities. One signs replicas, and the other signs the gateways,
 registries that use them, so that a client's certificate can never pass for a replica's.
 
 A certificate names its holder: a role, a group, and that group's entry in the configuration. It is
-worth nothing unless the configuration has that entry (`membership.py`). `rights.py` turns the role
-into the keys that it may touch.
+worth nothing unless the configuration has that entry (`membership.py`), and the group has signed
+its key: the office alone can give nobody a member's rights. `rights.py` turns the role into the
+keys that it may touch.
 """
 
+import contextlib
 import datetime
 import functools
 import ipaddress
 import ssl
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import NamedTuple
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
-from blindpair.base.codec import Message
-from blindpair.base.errors import BadInput
+from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message, encode
+from blindpair.base.errors import BadInput, PeerFault
 from blindpair.base.hashing import digest
+from blindpair.base.signing import Signer, is_signed
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.config import Config, Role
-
-# Every replica's certificate bears this name, so a client may reach one by any address.
-REPLICA_NAME = "ledger.blindpair.invalid"
 
 _LIFETIME = datetime.timedelta(days=3650)
 _CLOCK_SLACK = datetime.timedelta(days=1)
 _PEM = serialization.Encoding.PEM
+_POINT = serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
 _CURVE = ec.SECP256R1()
-_HOLDER_FIELDS = (
-    x509.NameOID.COMMON_NAME,
-    x509.NameOID.ORGANIZATION_NAME,
-    x509.NameOID.ORGANIZATIONAL_UNIT_NAME,
-)
+_HOLDER_FIELDS = (x509.NameOID.COMMON_NAME, x509.NameOID.ORGANIZATION_NAME)
+_CONSENT = x509.ObjectIdentifier("2.25.1650552930")  # an extension of our own
+_PURPOSE = "ledger key"
+
+# The group's key, the holder's place, and the group's signature.
+_decode_consent: Decoder[tuple[bytes, bytes, bytes]] = Decoder(tuple[Bytes32, bytes, Bytes64])
 
 
 class Holder(NamedTuple):
+    """A group's new key or machine makes another holder, and so voids its old certificate."""
+
     role: str
     group: str = ""
-    entry: str = ""  # a digest, so that a group's new key or machine voids its old certificate
-
-    @classmethod
-    def of(cls, role: str, group: str, group_key: bytes, place: bytes = b"") -> Self:
-        """`place` is a registry's key, or a replica's address for clients."""
-        return cls(role, group, digest("ledger holder", group_key, place).hex())
+    group_key: bytes = b""
+    place: bytes = b""  # a registry's key, or a replica's address for clients
 
 
 OFFICE = Holder("office")
@@ -71,15 +71,35 @@ def holders(config: Config) -> set[Holder]:
 
 def holder_in(config: Config, role: str, group: str, place: bytes = b"") -> Holder:
     entry = config.group(group)
-    return Holder.of(role, group, entry.key if entry else b"", place)
+    return Holder(role, group, entry.key if entry else b"", place)
+
+
+def consent(group: Signer, role: str, public_key: bytes) -> bytes:
+    """A group's word that this key is its own, for that role."""
+    return group.sign(_PURPOSE, role.encode(), public_key)
+
+
+def replica_name(address: str) -> str:
+    """What callers demand of the certificate at a replica's address for clients. So a former
+    replica cannot pass for another, whatever it does to their traffic."""
+    return f"{digest('ledger address', address.encode())[:16].hex()}.ledger.blindpair.invalid"
 
 
 @functools.lru_cache(maxsize=1024)
 def holder_of(certificate: bytes) -> Holder:
-    """From DER or PEM. Its signature must have been checked."""
-    subject = _load_certificate(certificate).subject
-    found = map(subject.get_attributes_for_oid, _HOLDER_FIELDS)
-    return Holder(*(str(each[0].value) if each else "" for each in found))
+    """From DER or PEM. The office's signature must have been checked."""
+    loaded = _load_certificate(certificate)
+    found = map(loaded.subject.get_attributes_for_oid, _HOLDER_FIELDS)
+    role, group = (str(each[0].value) if each else "" for each in found)
+    if Holder(role, group) == OFFICE:
+        return OFFICE
+    with contextlib.suppress(x509.ExtensionNotFound, PeerFault, ValueError):
+        extension = loaded.extensions.get_extension_for_oid(_CONSENT).value
+        group_key, place, signature = _decode_consent(extension.public_bytes())
+        key = loaded.public_key().public_bytes(*_POINT)
+        if is_signed(group_key, signature, _PURPOSE, role.encode(), key):
+            return Holder(role, group, group_key, place)
+    return NOBODY
 
 
 @functools.lru_cache(maxsize=1024)
@@ -112,8 +132,7 @@ class Credentials:
         if not self.key.exists():
             self.key.parent.mkdir(parents=True, exist_ok=True)
             write_atomically(self.key, _key_pem(ec.generate_private_key(_CURVE)))
-        point = serialization.Encoding.X962, serialization.PublicFormat.CompressedPoint
-        return _load_key(self.key).public_key().public_bytes(*point)
+        return _load_key(self.key).public_key().public_bytes(*_POINT)
 
     def name(self) -> str:
         return name_of(self.certificate.read_bytes())
@@ -144,20 +163,25 @@ class Authority:
         self._replicas.renew()
         self._clients.renew()
 
-    def certify_client(self, public_key: bytes, holder: Holder) -> Admission:
-        return Admission(
-            self._clients.certify(public_key, holder, [holder.role]), self._replicas.pem
-        )
+    def certify_client(self, public_key: bytes, holder: Holder, signature: bytes) -> Admission:
+        """`signature` is the group's `consent`."""
+        certificate = self._clients.certify(public_key, holder, signature, [holder.role])
+        return Admission(certificate, self._replicas.pem)
 
-    def certify_replica(self, public_key: bytes, holder: Holder, hosts: Iterable[str]) -> Admission:
+    def certify_replica(
+        self, public_key: bytes, holder: Holder, signature: bytes, hosts: Iterable[str]
+    ) -> Admission:
         """`hosts` are the names or addresses at which the other replicas reach this one."""
-        names = [REPLICA_NAME, *sorted(set(hosts))]
-        certificate = self._replicas.certify(public_key, holder, names)
+        names = [replica_name(holder.place.decode()), *sorted(set(hosts))]
+        certificate = self._replicas.certify(public_key, holder, signature, names)
         return Admission(certificate, self._replicas.pem, self._replicas.pem + self._clients.pem)
 
-    def admit_client(self, folder: Path, holder: Holder) -> None:
+    def admit_client(self, folder: Path, holder: Holder, group: Signer | None = None) -> None:
+        """The office is of no group."""
         credentials = Credentials(folder)
-        credentials.install(self.certify_client(credentials.public_key(), holder))
+        key = credentials.public_key()
+        signature = consent(group, holder.role, key) if group else b""
+        credentials.install(self.certify_client(key, holder, signature))
 
 
 class _Root:
@@ -181,14 +205,18 @@ class _Root:
         certificate = draft.sign(key, hashes.SHA256()).public_bytes(_PEM)
         write_atomically(self._path, _key_pem(key) + certificate)
 
-    def certify(self, public_key: bytes, holder: Holder, hosts: list[str]) -> bytes:
+    def certify(
+        self, public_key: bytes, holder: Holder, signature: bytes, hosts: list[str]
+    ) -> bytes:
         try:
             key = ec.EllipticCurvePublicKey.from_encoded_point(_CURVE, public_key)
         except ValueError:
             raise BadInput("that is not a key for the ledger") from None
-        fields = zip(_HOLDER_FIELDS, holder, strict=True)
+        fields = zip(_HOLDER_FIELDS, (holder.role, holder.group), strict=True)
         draft = self._draft(key, x509.Name(x509.NameAttribute(*each) for each in fields if each[1]))
         draft = draft.add_extension(x509.SubjectAlternativeName(map(_host_name, hosts)), False)
+        signed = encode((holder.group_key, holder.place, signature))
+        draft = draft.add_extension(x509.UnrecognizedExtension(_CONSENT, signed), False)
         return draft.sign(_load_key(self._path), hashes.SHA256()).public_bytes(_PEM)
 
     def _draft(self, key: ec.EllipticCurvePublicKey, subject: x509.Name) -> x509.CertificateBuilder:

@@ -1,10 +1,12 @@
 """Bounded growth: the records of retired epochs are added into totals, and deleted."""
 
+import itertools
 from functools import partial
 
 from blindpair.base.codec import encode
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
+from blindpair.ledger.spans import WALK_TIMEOUT_S, short_spans
 from blindpair.ledger.store import Store, Transaction, slices, span_of
 
 # A machine's key takes 32 bytes of a record, and its payout two of the 2,048 comparisons that etcd
@@ -12,7 +14,6 @@ from blindpair.ledger.store import Store, Transaction, slices, span_of
 _SLICE_BYTES = 32 * 900
 _FEW_EPOCHS = 4
 _MOST_DIGITS = 20
-_WALK_TIMEOUT_S = 20.0
 
 
 async def fold_retired_epoch(store: Store) -> None:
@@ -24,9 +25,9 @@ async def fold_retired_epoch(store: Store) -> None:
     epoch = records.totals(totals).folded_below
     if epoch >= records.number(floor):
         return
-    for prefix in (records.TOKENS, records.DRAWS):
-        for bucket in records.BUCKETS:
-            entries = (await store.list(f"{prefix}{epoch}/{bucket}")).items()
+    for prefix, bucket in itertools.product((records.TOKENS, records.DRAWS), records.BUCKETS):
+        for span in await short_spans(store, *span_of(f"{prefix}{epoch}/{bucket}")):
+            entries = (await store.between(*span, await store.revision())).items()
             for keys in slices({key: entry.value for key, entry in entries}, _SLICE_BYTES):
                 if not await store.transact(partial(_fold, epoch, keys)):
                     return
@@ -44,7 +45,7 @@ async def _next_epoch(store: Store, epoch: int, floor: int) -> int:
     following = floor
     for prefix in (records.TOKENS, records.DRAWS):
         first, end = span_of(prefix)
-        while key := await store.first_key(first, end, _WALK_TIMEOUT_S):
+        while key := await store.first_key(first, end, WALK_TIMEOUT_S):
             name, slash, _ = key.removeprefix(prefix.encode()).partition(b"/")
             if name.isdigit() and epoch < int(name[:_MOST_DIGITS]):
                 following = min(following, int(name[:_MOST_DIGITS]))

@@ -1,50 +1,85 @@
-"""The keys that gateways, issuers and registries write, and how large their values may be."""
+"""The keys that each role writes, and how large their values may be."""
 
 import re
 from collections.abc import Iterable
+from enum import Enum, auto
 from typing import NamedTuple
 
 from blindpair.ledger import records
-from blindpair.ledger.connection import MAX_REPLY_BYTES, MAX_REQUEST_BYTES
-from blindpair.protocol.heartbeat import MAX_REQUEST_BYTES as MAX_REPORT_BYTES
+from blindpair.ledger.connection import MAX_REPLY_BYTES
+from blindpair.protocol.roster import MAX_ROSTER_BYTES
 from blindpair.protocol.rotation import BALLOTS
 
 REPORTS = "status/gateway/"
 COVER_DREW_AT = "status/cover"  # Unix time, written by the issuers
+CODES = "codes/"
+CODE_HASHES = CODES + "hash/"
+CODES_CHANGED = CODES + "changed"
+AGENDAS = "registry/agenda/"
+STATEMENTS = "registry/statement/"
+VOTES = "registry/vote/"
 NOTICES = "registry/notice/"
 UPHELD = "registry/upheld/"
-VOTES = "registry/vote/"
+CHAINS = "registry/chain/"
+HANDOVERS = "registry/handover/"
+
+# A registry has only so many keys, and uses them again.
+TABLES = 16  # each an agenda and its statements, for one configuration
+VOTE_SLOTS = 4
+VOTE_PAGES = 100
+PAGES = 32  # of notices, and as many of upheld verdicts
+PAGE_BYTES = 1 << 18
 
 _KB = 1 << 10
 _MB = 1 << 20
 _DIGEST = "[0-9a-f]{64}"
 _NUMBER = "(0|[1-9][0-9]{0,9})"
 _NAME = "[a-z0-9][a-z0-9./_-]{0,63}"
-_OTHER_BYTES = _KB  # Only the office and the replicas write any other key.
+_OTHER_BYTES = _KB  # Only a replica or a restore writes any other key.
+
+
+class Owner(Enum):
+    """Whose name follows the prefix. Nobody else may write that key."""
+
+    CERTIFICATE = auto()
+    GROUP = auto()
 
 
 class Kind(NamedTuple):
     prefix: str
-    rest: str  # a pattern
+    rest: str  # a pattern, whose first group is the owner's name if there is one
     most_bytes: int
-    writer: str
-    is_own: bool = False  # The rest is the name of the writer's certificate, so each has one.
+    writers: tuple[str, ...]
+    owner: Owner | None = None
+    is_unbounded: bool = False  # A writer can make any number, so `shares.py` counts them.
 
+
+def _below(count: int) -> str:
+    return f"(?:{'|'.join(map(str, range(count)))})"
+
+
+_GATEWAY, _ISSUER, _REGISTRY, _OFFICE = ("gateway",), ("issuer",), ("registry",), ("office",)
+_OWN = f"({_DIGEST})"
+_VOTE = f"({_NAME}):{_below(VOTE_SLOTS)}(?:/{_below(VOTE_PAGES)})?"
 
 KINDS = (
-    Kind(records.TOKENS, f"{_NUMBER}/{_DIGEST}", 5 * _KB, "gateway"),
-    Kind(records.BATCHES, _DIGEST, 128 * _KB, "gateway", is_own=True),
-    Kind(REPORTS, _DIGEST, 4 * _KB, "gateway", is_own=True),
-    Kind(records.GROUPS, _NAME, _KB, "issuer"),
-    Kind(records.DRAWS, f"{_NUMBER}/{_DIGEST}", _KB, "issuer"),
-    Kind(BALLOTS, _DIGEST, _MB, "issuer", is_own=True),
-    Kind(COVER_DREW_AT, "", _KB, "issuer"),
-    Kind("registry/table/", f"{_NUMBER}/{_NUMBER}", 384 * _KB, "registry"),
-    Kind("registry/table/", f"{_NUMBER}/agenda", 6 * _MB, "registry"),
-    Kind(VOTES, f"{_NAME}/{_DIGEST}/[0-9]{{10}}", 257 * _KB, "registry"),
-    Kind(NOTICES, _DIGEST, MAX_REPORT_BYTES + _KB, "registry"),
-    Kind(UPHELD, _DIGEST, 2 * MAX_REPORT_BYTES, "registry"),
-    Kind("registry/", "(chain|handover)", MAX_REQUEST_BYTES, "registry"),
+    Kind(records.TOKENS, f"{_NUMBER}/{_DIGEST}", 5 * _KB, _GATEWAY, is_unbounded=True),
+    Kind(records.BATCHES, _OWN, 128 * _KB, _GATEWAY, Owner.CERTIFICATE),
+    Kind(REPORTS, _OWN, 4 * _KB, _GATEWAY, Owner.CERTIFICATE),
+    Kind(records.GROUPS, _NAME, _KB, _ISSUER + _OFFICE, is_unbounded=True),
+    Kind(records.DRAWS, f"{_NUMBER}/{_DIGEST}", _KB, _ISSUER, is_unbounded=True),
+    Kind(BALLOTS, _OWN, _MB, _ISSUER, Owner.CERTIFICATE),
+    Kind(COVER_DREW_AT, "", _KB, _ISSUER),
+    Kind(AGENDAS, _below(TABLES), 6 * _MB, _REGISTRY),
+    Kind(STATEMENTS, f"({_NAME}):{_below(TABLES)}", 384 * _KB, _REGISTRY, Owner.GROUP),
+    Kind(VOTES, _VOTE, PAGE_BYTES + _KB, _REGISTRY, Owner.GROUP),
+    Kind(NOTICES, f"{_OWN}/{_below(PAGES)}", PAGE_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),
+    Kind(UPHELD, f"{_OWN}/{_below(PAGES)}", PAGE_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),
+    Kind(CHAINS, _OWN, MAX_ROSTER_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),
+    Kind(HANDOVERS, _OWN, MAX_ROSTER_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),
+    Kind(records.GRANTS, _DIGEST, _KB, _OFFICE, is_unbounded=True),
+    Kind(CODE_HASHES, "(?s:.*)", _KB, _OFFICE, is_unbounded=True),
+    Kind(CODES_CHANGED, "", _KB, _OFFICE),
 )
 _PATTERNS = [(re.compile(re.escape(kind.prefix) + kind.rest), kind) for kind in KINDS]
 
@@ -58,6 +93,11 @@ def kind_of(key: str) -> Kind | None:
         if pattern.fullmatch(key):
             return kind
     return None
+
+
+def owner_of(key: str) -> str:
+    """For a key of a kind that has owners."""
+    return next(found[1] for pattern, _ in _PATTERNS if (found := pattern.fullmatch(key)))
 
 
 def most_bytes(keys: Iterable[str]) -> int:

@@ -27,7 +27,8 @@ class FoldBlocked(Event):
 async def run(settings: Settings) -> None:
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(alone_in(Path(settings.folder)))
-        own = Replica(settings.listen.client, Credentials(settings.folder))
+        seat = settings.advertised.client
+        own = Replica(settings.listen.client, Credentials(settings.folder), seat)
         stack.push_async_callback(own.close)
         peers = Peers(settings)
         stack.push_async_callback(peers.close)
@@ -42,7 +43,8 @@ async def run(settings: Settings) -> None:
 
 async def _fold_while_leading(settings: Settings, own: Replica) -> None:
     """Two replicas may fold at once without harm. Leaving it to the leader only saves work."""
-    async with Store(StoreSettings((settings.listen.client,), settings.folder)) as store:
+    ours = StoreSettings((settings.listen.client,), settings.folder)
+    async with Store(ours, [settings.advertised.client]) as store:
         while True:
             if await own.leads():
                 try:

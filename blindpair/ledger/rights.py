@@ -16,12 +16,12 @@ from typing import Any, NamedTuple
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import codes, layout, meter, records, shapes
 from blindpair.ledger.credentials import Holder
-from blindpair.ledger.layout import Kind
+from blindpair.ledger.layout import Kind, Owner
 from blindpair.ledger.shapes import Part
 from blindpair.ledger.store import ABSENT, NO_KEY, payload
 from blindpair.protocol.rotation import BALLOTS
 
-TRUSTED = frozenset({"office", "ledger"})  # They may make any call of a sound shape.
+_KEEPERS = frozenset({"office", "ledger"})  # They may read anything.
 
 # Beside these, a role may read any one key that it may write. A gateway cannot scan the tokens, so
 # it reads the records only of those that it was shown.
@@ -29,28 +29,30 @@ _GETS = {"gateway": (records.FLOOR,), "issuer": (records.FLOOR,), "registry": ()
 _SCANS = {
     "gateway": (records.BATCHES,),
     "issuer": (codes.ROOT, BALLOTS),
-    "registry": (layout.NOTICES, layout.UPHELD, layout.VOTES, BALLOTS),
+    "registry": (
+        *(layout.NOTICES, layout.UPHELD, layout.VOTES, layout.CHAINS, layout.HANDOVERS),
+        BALLOTS,
+    ),
 }
-_GROWING = (records.TOKENS, records.DRAWS)
-# Past the quota the issuers and registries go on, since only a new token key lets the ledger fold.
-_FULL_FOR_ALL = 1.25
+_LISTED_BYTES = 1 << 20  # at a time, so that no writer can make another's listing time out
 
 
 class Caller(NamedTuple):
     holder: Holder
     name: str  # of its certificate
+    is_ledger_new: bool = False  # No registry has used it, so it can have charged nobody.
 
 
-def check_upkeep(caller: Caller, _request: object, _fullness: float) -> None:
+def check_upkeep(caller: Caller, _request: object) -> None:
     """Even the status is kept from the others, since the database's size follows the load."""
-    _require(caller.holder.role in TRUSTED, "only the office and the replicas may look at etcd")
+    _require(caller.holder.role in _KEEPERS, "only the office and the replicas may look at etcd")
 
 
-def check_reseating(caller: Caller, _request: object, _fullness: float) -> None:
+def check_reseating(caller: Caller, _request: object) -> None:
     _require(caller.holder.role == "ledger", "only a replica may change etcd's members")
 
 
-def check_listing(caller: Caller, request: Any, _fullness: float) -> None:
+def check_listing(caller: Caller, request: Any) -> None:
     """It lowers the page's limit to what is sure to fit in a reply."""
     shapes.check_listing(request)
     first: str = request.key.decode("latin-1")
@@ -61,53 +63,63 @@ def check_listing(caller: Caller, request: Any, _fullness: float) -> None:
         return first.startswith(prefix) and end.startswith(prefix)
 
     role = caller.holder.role
-    _require(role in TRUSTED or any(map(is_within, _SCANS[role])), "this role may not scan those")
+    _require(role in _KEEPERS or any(map(is_within, _SCANS[role])), "this role may not scan those")
     if kind := next((kind for kind in layout.KINDS if is_within(kind.prefix)), None):
-        most = layout.MOST_READ_BYTES // kind.most_bytes
+        most_bytes = layout.MOST_READ_BYTES if role in _KEEPERS else _LISTED_BYTES
+        most = max(1, most_bytes // kind.most_bytes)
         request.limit = request.limit if 0 < request.limit < most else most
 
 
-def check_batch(caller: Caller, request: Any, fullness: float) -> None:
-    """`fullness` is the share of the quota that is in use. etcd itself counts no nested put."""
-    parts = shapes.read_batch(request)
-    if caller.holder.role in TRUSTED:
-        return
+def check_batch(caller: Caller, request: Any) -> list[Part]:
+    """Returns what counts towards the caller's share of the ledger."""
+    parts, role = shapes.read_batch(request), caller.holder.role
+    if role == "ledger":  # It would gain nothing by a gate: its own etcd has the log.
+        return []
     # etcd loads the value to compare even a version.
     read_bytes = sum(layout.most_bytes({*part.reads, *part.versions}) for part in parts)
     _require(read_bytes <= layout.MOST_READ_BYTES, "a batch may read too much")
     for part in parts:
-        _check_part(caller, part, fullness)
+        _require(len(set(part.reads)) == len(part.reads), "a transaction reads one key twice")
+    if role == "office" and caller.is_ledger_new:  # It may be restoring a backup.
+        return []
+    for part in parts:
+        _check_part(caller, part)
+    return parts
 
 
-def _check_part(caller: Caller, part: Part, fullness: float) -> None:
+def _check_part(caller: Caller, part: Part) -> None:
     role = caller.holder.role
-    _require(len(set(part.reads)) == len(part.reads), "a transaction reads one key twice")
     _require(part.values.keys() <= part.versions.keys(), "a value is compared with its version")
+    # Whether a comparison holds tells of its key too.
     for key in {*part.reads, *part.versions}.difference(part.writes):
-        # Whether a comparison holds tells of its key too.
-        kind = layout.kind_of(key)
-        is_writer = kind is not None and kind.writer == role
-        is_shown = key == NO_KEY or key in _GETS[role] or key.startswith(_SCANS[role])
-        _require(is_writer or is_shown, "this role may not read that key")
+        _require(_may_get(role, key), "this role may not read that key")
     for key, value in part.writes.items():
         kind = layout.kind_of(key)
-        if kind is None or kind.writer != role or not _is_callers(caller, kind, key):
+        if kind is None or role not in kind.writers or not _is_callers(caller, kind, key):
             raise PeerFault("this caller may not write that key")
         if value is None:
-            _require(role == "registry", "only a registry may delete")
-            continue
-        _require(len(value) <= kind.most_bytes, "the value is too large")
-        _require(fullness < (1 if kind.prefix in _GROWING else _FULL_FOR_ALL), "the ledger is full")
+            raise PeerFault("only a replica may delete")
+        _require(0 < len(value) <= kind.most_bytes, "the value is empty, or too large")
         if kind.prefix == records.TOKENS:
             _check_meter(caller, _before(part, key), payload(value))
     if role == "issuer":
         _check_draws(part)
+    if role == "office":
+        _check_grants(part)
+
+
+def _may_get(role: str, key: str) -> bool:
+    if role in _KEEPERS or key == NO_KEY or key in _GETS[role] or key.startswith(_SCANS[role]):
+        return True
+    kind = layout.kind_of(key)
+    return kind is not None and role in kind.writers
 
 
 def _is_callers(caller: Caller, kind: Kind, key: str) -> bool:
-    if kind.prefix == layout.VOTES:
-        return key.rsplit("/", 2)[0] == kind.prefix + caller.holder.group
-    return not kind.is_own or key == kind.prefix + caller.name
+    if kind.owner is None:
+        return True
+    name = caller.holder.group if kind.owner is Owner.GROUP else caller.name
+    return layout.owner_of(key) == name
 
 
 def _check_meter(caller: Caller, before: bytes | None, after: bytes) -> None:
@@ -119,19 +131,37 @@ def _check_meter(caller: Caller, before: bytes | None, after: bytes) -> None:
 
 
 def _check_draws(part: Part) -> None:
-    """Each is new, and each account changes by just the sum of those that name it."""
-    counts, accounts = Counter[str](), {}
-    for key, value in part.writes.items():
-        if key.startswith(records.DRAWS):
-            draw = records.decode_transfer(payload(value or b""))
-            _require(_before(part, key) is None and draw.count > 0, "a draw is new, and positive")
-            counts[records.GROUPS + draw.group] += draw.count
-        elif key.startswith(records.GROUPS):
-            accounts[key] = records.decode_group(payload(value or b""))
+    """Each account changes by just the sum of the new draws that name it."""
+    counts, accounts = _transfers(part, records.DRAWS)
     _require(counts.keys() == accounts.keys(), "draws and accounts change together")
     for key, after in accounts.items():
         before = records.decode_group(_before(part, key) or b"")
         _require(after == before.less(counts[key]), "an account does not match its draws")
+
+
+def _check_grants(part: Part) -> None:
+    """Likewise, and an account may be opened with nothing in it."""
+    counts, accounts = _transfers(part, records.GRANTS)
+    _require(counts.keys() <= accounts.keys(), "grants and accounts change together")
+    for key, after in accounts.items():
+        stored = _before(part, key)
+        before = records.Group() if stored is None else records.decode_group(stored)
+        granted = records.Group(before.granted + counts[key], before.drawn)
+        _require(after == granted, "an account does not match its grants")
+
+
+def _transfers(part: Part, prefix: str) -> tuple[Counter[str], dict[str, records.Group]]:
+    """The sum of those under `prefix`, and each account as it is written, by the account's key."""
+    counts, accounts = Counter[str](), {}
+    for key, value in part.writes.items():
+        if key.startswith(prefix):
+            transfer = records.decode_transfer(payload(value or b""))
+            is_new = _before(part, key) is None
+            _require(is_new and transfer.count > 0, "a draw or a grant is new, and positive")
+            counts[records.GROUPS + transfer.group] += transfer.count
+        elif key.startswith(records.GROUPS):
+            accounts[key] = records.decode_group(payload(value or b""))
+    return counts, accounts
 
 
 def _before(part: Part, key: str) -> bytes | None:

@@ -70,10 +70,12 @@ class _Overtaken(Unavailable):
 class Store:
     """Create it inside the event loop, and use it as `async with`."""
 
-    def __init__(self, settings: StoreSettings) -> None:
+    def __init__(self, settings: StoreSettings, seats: Sequence[str] = ()) -> None:
+        """`seats` are the replicas' addresses in the configuration, if we dial them at others."""
         credentials = Credentials(settings.credentials)
         self.name = credentials.name()  # It ends the keys that are this machine's alone.
-        self.replicas = [Replica(address, credentials) for address in settings.replicas]
+        places = zip(settings.replicas, seats or settings.replicas, strict=True)
+        self.replicas = [Replica(address, credentials, seat) for address, seat in places]
         self._rotation = Rotation(self.replicas, secrets.randbelow(len(self.replicas)))
         self._batcher = _Batcher(self._rotation)
 
@@ -109,9 +111,12 @@ class Store:
         reply, _ = await self._batcher.submit(request)
         return int(reply.responses[0].response_range.header.revision)
 
-    async def list(self, prefix: str, revision: int | None = None) -> dict[str, Entry]:
+    async def list(
+        self, prefix: str, revision: int | None = None, page_timeout_s: float = CALL_TIMEOUT_S
+    ) -> dict[str, Entry]:
         """Every key under `prefix`, as of one recent revision (by default, now)."""
-        return await self.between(*span_of(prefix), revision or await self.revision())
+        revision = revision or await self.revision()
+        return await self.between(*span_of(prefix), revision, page_timeout_s)
 
     async def between(
         self, first: bytes, end: bytes, revision: int, page_timeout_s: float = CALL_TIMEOUT_S
@@ -148,6 +153,12 @@ class Store:
         )
         page, _ = await self._rotation.call(lambda each: each.keys.Range, request, timeout_s)
         return bytes(page.kvs[0].key) if page.kvs else None
+
+    async def count(self, first: bytes, end: bytes, timeout_s: float) -> int:
+        """Likewise. It may be stale, so it serves only to plan a reading."""
+        request = rpc.RangeRequest(key=first, range_end=end, serializable=True, count_only=True)
+        page, _ = await self._rotation.call(lambda each: each.keys.Range, request, timeout_s)
+        return int(page.count)
 
     async def compare_and_set(self, key: str, version: int, value: bytes | None) -> bool:
         return await self.commit(Change({key: version}, {key: value}))

@@ -18,7 +18,7 @@ from blindpair.ops.founding import Application, check_name, running
 from blindpair.ops.office import Office
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.notices import Verdict, check_notice
-from blindpair.registry import archive, upholding
+from blindpair.registry import archive, pages, upholding
 
 
 class Backup(Message):
@@ -121,11 +121,11 @@ class Treasurer:
 
 async def verdicts(store: Store, config: Config) -> list[Verdict]:
     """Those that two judges really signed: anyone who can write to the ledger might add one."""
-    words = (entry.value for entry in (await store.list(upholding.PREFIX)).values())
+    words = await pages.read_all(store, upholding.PREFIX)
     found = {verdict.conviction.key: verdict for verdict in upholding.upheld(config, words)}
-    for entry in (await store.list(archive.PREFIX)).values():
+    for item in await pages.read_all(store, archive.PREFIX):
         with contextlib.suppress(PeerFault):
-            if isinstance(notice := archive.decode_notice(entry.value), Verdict):
+            if isinstance(notice := archive.decode_notice(item), Verdict):
                 check_notice(config, notice)
                 found[notice.conviction.key] = notice
     return list(found.values())

@@ -64,12 +64,14 @@ class Application(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     uses_tls: bool
     registry_key: Bytes32 | None
     ledger_keys: dict[str, bytes]  # by role, for the office to certify
+    ledger_consents: dict[str, Bytes64]  # the signature of `key` on each of those
     cover_code_hash: str  # of the code with which the group's cover node draws tokens
 
     def __post_init__(self) -> None:
         check_roles(self.name, self.roles, self.host)
         keyed = set(self.roles) & sites.LEDGER_USERS
-        if set(self.ledger_keys) != keyed or bool(self.registry_key) != ("registry" in self.roles):
+        is_keyed = set(self.ledger_keys) == set(self.ledger_consents) == keyed
+        if not is_keyed or bool(self.registry_key) != ("registry" in self.roles):
             raise BadInput(f"the keys of {self.name} do not match its roles")
 
     def addresses(self, role: str) -> dict[str, str]:

@@ -15,7 +15,7 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.issuer.members import code_hash
-from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.credentials import Credentials, consent
 from blindpair.ledger.founding import start_afresh
 from blindpair.ledger.store import StoreSettings
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
@@ -298,18 +298,18 @@ def apply(
     earlier = GroupFolder(path).record if (path / RECORD_FILE).exists() else None
     if earlier and earlier.application.name != name:
         raise BadInput(f"{path} already belongs to the group {earlier.application.name}")
+    signer = Folder(path).signer()
+    users = (role for role in roles if role in sites.LEDGER_USERS)
+    keys = {role: Credentials(Folder(path / role).path).public_key() for role in users}
     application = Application(
         name,
-        Folder(path).signer().public,
+        signer.public,
         tuple(role for role in ROLES if role in roles),
         host,
         bool(tls),
         Folder(path / "registry").signer().public if "registry" in roles else None,
-        {
-            r: Credentials(Folder(path / r).path).public_key()
-            for r in roles
-            if r in sites.LEDGER_USERS
-        },
+        keys,
+        {role: consent(signer, role, key) for role, key in keys.items()},
         code_hash(_cover_code(path)) if "cover" in roles else "",
     )
     listen = listen or sites.loopback_or(host, sites.EVERYWHERE)

@@ -137,10 +137,11 @@ class Office(Anchored):
                 name, holder = f"{group.name}/{role}", _holder(group, role)
                 if holder not in given and group != applicant:
                     continue
+                signed = key, holder, group.ledger_consents[role]
                 if role == "ledger":
-                    certificates[name] = authority.certify_replica(key, holder, [group.host])
+                    certificates[name] = authority.certify_replica(*signed, [group.host])
                 elif not draft.is_ledger_closed:
-                    certificates[name] = authority.certify_client(key, holder)
+                    certificates[name] = authority.certify_client(*signed)
         certificates |= draft.certificates
         bundle = replace(draft, serial=draft.serial + 1, certificates=certificates)
         write_atomically(self.path / BUNDLE_FILE, bundle.signed_by(Folder(self.path).signer()))
@@ -150,7 +151,7 @@ def _holder(group: Application, role: str) -> Holder:
     """As the configuration would name it, once it held this application."""
     address = group.addresses("ledger")["client"]
     places = {"ledger": address.encode(), "registry": group.registry_key or b""}
-    return Holder.of(role, group.name, group.key, places.get(role, b""))
+    return Holder(role, group.name, group.key, places.get(role, b""))
 
 
 async def _newest_at(registry: Registry) -> bytes:

@@ -20,6 +20,7 @@ from blindpair.base.codec import Count, Decoder
 from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
+from blindpair.ledger.credentials import Credentials, holder_of
 from blindpair.ledger.layout import COVER_DREW_AT
 from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.ledger.reports import HourlyReport, read_reports
@@ -245,7 +246,8 @@ def assess_answers(status: Status, reports: Sequence[HourlyReport]) -> None:
 
 def own_replica(ours: group.GroupFolder) -> Store:
     address = founding.addresses_at(ours.record.listen, "ledger")["client"]
-    return Store(StoreSettings((address,), str(ours.path / "ledger")))
+    seat = holder_of(Credentials(ours.path / "ledger").certificate.read_bytes()).place.decode()
+    return Store(StoreSettings((address,), str(ours.path / "ledger")), [seat])
 
 
 async def ledger_bytes(replica: Store) -> int:

@@ -227,9 +227,12 @@ class Agreement:
         return RosterVersion(agenda.opening.epoch, agenda.version, self._drawn.digest, *changes)
 
     def _recall(self, partial: Certificate | None) -> None:
-        """After a wipe or a rewind, the ledger knows of a later partial of ours than we do."""
+        """After a wipe or a rewind, the ledger knows of a later partial of ours than we do.
+
+        No other registry can erase it. Of two for one version, that one is what others have seen.
+        """
         ours = self.statement.partial
-        is_later = partial and (not ours or _place(partial.version) > _place(ours.version))
+        is_later = partial and (not ours or _place(partial.version) >= _place(ours.version))
         if partial and is_later and self._is_partial_of(self.position, partial):
             self.statement = replace(self.statement, partial=partial)
 

@@ -16,8 +16,8 @@ from pathlib import Path
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault, Unavailable
-from blindpair.base.hashing import digest
-from blindpair.ledger.store import ABSENT, Store
+from blindpair.ledger import layout
+from blindpair.ledger.store import Store
 from blindpair.net.folder import Folder, write_if_room
 from blindpair.net.logs import Event, Key, log
 from blindpair.protocol.assignment import check_committee
@@ -30,6 +30,7 @@ from blindpair.protocol.notices import (
     check_notice,
 )
 from blindpair.protocol.roster import Roster, decode_signed_roster
+from blindpair.registry.pages import Pages
 from blindpair.registry.suspension import Record, Suspensions
 
 # A report goes to every registry, so reading the ledger is only for what we missed.
@@ -37,7 +38,7 @@ REREAD_S = 30.0
 WRITE_S = 0.5
 _ROSTER_WAIT_S = 1.0
 
-PREFIX = "registry/notice/"
+PREFIX = layout.NOTICES
 LastingNotice = Verdict | Complaint | Revocation
 decode_notice: Decoder[LastingNotice] = Decoder(LastingNotice)
 # With the Unix time at which the record's clock read zero.
@@ -53,7 +54,8 @@ class Archive:
         self, folder: Folder, store: Store, suspensions: Suspensions, announce: Callable[[], None]
     ) -> None:
         directory = suspensions.directory
-        self._store, self._directory, self._announce = store, directory, announce
+        self._directory, self._announce = directory, announce
+        self._pages = Pages(store, PREFIX, self._is_kept)
         self._suspensions, self._suspensions_file = suspensions, folder.path / "suspensions"
         self._first_conflicts: dict[tuple[int, bytes], bytes] = {}  # by epoch and reporter
         self._verdicts = Folder(folder.path / "verdicts").path
@@ -61,7 +63,7 @@ class Archive:
         self._rosters = Folder(folder.path / "rosters").path
         self._kept_epochs: list[int] | None = None  # until those on disk have been restored
         self._has_news = asyncio.Event()
-        self._unsaved: dict[LastingNotice, int] = {}  # with the version that each replaces
+        self._has_unsaved = False
         self.is_read = asyncio.Event()  # set once we have all the notices in the ledger
         for path in (*self._verdicts.glob("*.verdict"), *self._complaints.glob("*.complaint")):
             with contextlib.suppress(PeerFault):
@@ -81,7 +83,7 @@ class Archive:
             await self._reach(notice.manifest.terms.epoch)
             self._take_conflict(notice, reporter)
         elif await self._adopt(notice):
-            self._unsaved[notice] = ABSENT
+            self._has_unsaved = True
 
     def note_roster(self) -> None:
         """The disk is read once the newest is known, so that an old disk never passes for new."""
@@ -104,21 +106,29 @@ class Archive:
         return rosters
 
     async def _reread(self) -> None:
-        entries, directory = await self._store.list(PREFIX), self._directory
-        for key, entry in entries.items():
+        for item in await self._pages.read():
             with contextlib.suppress(PeerFault):
-                notice = decode_notice(entry.value)
-                if isinstance(notice, Complaint) and not directory.is_current(notice, time.time()):
-                    await self._store.compare_and_set(key, entry.version, None)
-                else:
-                    await self._adopt(notice)
-        lasting: list[LastingNotice] = [*directory.verdicts.values()]
-        lasting += [*directory.complaints.values(), *directory.revocations.values()]
-        for notice in lasting:
-            found = entries.get(_key(notice))
-            if not found or found.value != encode(notice):
-                self._unsaved[notice] = found.version if found else ABSENT
+                await self._adopt(decode_notice(item))
+            await asyncio.sleep(0)  # A liar's many notices must keep no heartbeat waiting.
+        self._has_unsaved = True
         self.is_read.set()
+
+    async def _save(self) -> None:
+        directory, self._has_unsaved = self._directory, False
+        lasting: list[LastingNotice] = [*directory.verdicts.values()]
+        lasting += [*directory.revocations.values(), *directory.complaints.values()]
+        try:
+            await self._pages.add([encode(notice) for notice in lasting])
+        except Unavailable:
+            self._has_unsaved = True
+
+    def _is_kept(self, item: bytes) -> bool:
+        with contextlib.suppress(PeerFault):
+            notice = decode_notice(item)
+            if isinstance(notice, Complaint):
+                return self._directory.is_current(notice, time.time())
+            return True
+        return False
 
     async def keep_notices(self) -> None:
         """No complaint has standing until we have a roster, so the first one brings a reading."""
@@ -129,9 +139,8 @@ class Archive:
                 if time.monotonic() > reread_at_s or has_roster != had_roster:
                     await self._reread()
                     reread_at_s, had_roster = time.monotonic() + REREAD_S, has_roster
-                for notice, version in list(self._unsaved.items()):
-                    await self._store.compare_and_set(_key(notice), version, encode(notice))
-                    del self._unsaved[notice]
+                if self._has_unsaved:
+                    await self._save()
             await asyncio.sleep(WRITE_S)
 
     async def keep_complaints(self) -> None:
@@ -227,7 +236,3 @@ def _mirror_into(folder: Path, files: dict[str, bytes]) -> None:
     for name, content in files.items():
         if not (path := folder / name).exists() or path.read_bytes() != content:
             write_if_room(path, content)
-
-
-def _key(notice: LastingNotice) -> str:
-    return PREFIX + digest("notice name", encode(notice)).hex()

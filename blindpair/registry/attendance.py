@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, has_committee
 from blindpair.protocol.config import Config, Role
-from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, Directory
+from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, check_enrolment
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
 from blindpair.registry.agenda import Changes, Removals
@@ -29,6 +29,9 @@ _OUSTED_REMEMBERED = 16
 UPHEAVAL_SHARE = 0.25
 # Every machine downloads each listing, so the larger it is, the longer it must stand.
 LISTED_PER_SECOND = 250
+# One group can bring epochs about, so after this many in quick succession they are spaced out.
+_HASTY_EPOCHS = MAX_EPOCHS - 8
+_SPACED_EPOCHS = 6
 
 
 @dataclass
@@ -164,6 +167,8 @@ class Attendance:
             return True
         if age_s < 1 + max(listed, len(self._presences)) / LISTED_PER_SECOND:
             return False
+        if age_s < self._spacing_s(now_s):
+            return False
         newcomers = [p.enrolment.machine for p in self._fit() if not _is_listed(roster, p)]
         if newcomers and self._clock_s < STARTUP_S:
             return True
@@ -181,6 +186,12 @@ class Attendance:
         listed = (machine for roster in rosters for machine in roster.listed(Role.VOLUNTEER))
         fallen = {each.key for each in listed if self.suspensions.holds(each)}
         return tuple(sorted(fallen.union(self.suspensions.keys())))
+
+    def _spacing_s(self, now_s: float) -> float:
+        """Machines keep only so many rosters, and a dispute needs its own for two deadlines."""
+        needed_s, rosters = 2 * self._rules.deadline_s, self.directory.rosters.values()
+        recent = sum(now_s - each.listing.starts_at_s < needed_s for each in rosters)
+        return needed_s / _SPACED_EPOCHS if recent >= _HASTY_EPOCHS else 0.0
 
     def _is_upheaval(self, roster: Roster, newcomers: list[Machine]) -> bool:
         """Pairs count as well as machines, since a lost or accused host idles its partner too."""

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
+from blindpair.ledger import layout
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.protocol import rotation
@@ -30,6 +31,7 @@ from blindpair.registry.agenda import (
 )
 from blindpair.registry.agreement import Agreement, Memory, decode_memory
 from blindpair.registry.attendance import Attendance
+from blindpair.registry.pages import READING_S
 from blindpair.registry.votes import open_vote, vote_digest
 
 T = TypeVar("T")
@@ -38,7 +40,6 @@ T = TypeVar("T")
 BUSY_ROUND_S = 0.05
 IDLE_ROUND_S = 0.5
 _OPINION_S = 0.25
-_PAGE_BYTES = 2**18  # etcd takes no value over 1.5 MB
 
 _decode_publication: Decoder[Publication] = Decoder(Publication, BadInput)
 
@@ -67,7 +68,8 @@ class Seat:
     async def run(self, page_hash: bytes, publish: Callable[[SignedRoster], None]) -> None:
         """Without the ledger nothing new is signed, and the server gives out what we have."""
         table = _table(self._config)
-        keys = [f"{table}/agenda", *(f"{table}/{at}" for at in range(len(self._config.registries)))]
+        statements = (f"{layout.STATEMENTS}{it.operator}:{table}" for it in self._config.registries)
+        keys = [f"{layout.AGENDAS}{table}", *statements]
         last, changed_s, thought_s = None, 0.0, 0.0
         while True:
             with contextlib.suppress(Unavailable):
@@ -160,43 +162,60 @@ class Seat:
         """Its publication, with the next token key if the issuers have elected one."""
         if rotation.due_key_epoch(roster) is None:
             return roster.listing.publication
-        entries = (await self._store.list(rotation.BALLOTS)).values()
+        entries = (await self._store.list(rotation.BALLOTS, page_timeout_s=READING_S)).values()
         return rotation.rotated(roster, rotation.open_ballots(roster, (e.value for e in entries)))
 
     async def _load_votes(self) -> None:
         for call in self._agreement.wanted_votes():
             digest, vote = call.claim.vote_digest, None
-            pages = await self._store.list(self._vote_prefix(call.registry) + digest.hex())
-            with contextlib.suppress(PeerFault):
-                encoded = b"".join(pages[key].value for key in sorted(pages))
-                vote = open_vote(self._config, encoded, digest)
-                self._attendance.recall_judges(vote)
+            slots = await self._vote_slots(call.registry)
+            if slot := next((key for key, held in slots.items() if held == digest), None):
+                with contextlib.suppress(PeerFault):
+                    encoded = _joined(slot, await self._store.list(slot + "/"))
+                    vote = open_vote(self._config, encoded, digest)
+                    self._attendance.recall_judges(vote)
             self._agreement.votes[digest] = vote
 
     async def _put_vote(self, vote: bytes) -> None:
-        """Also deletes our earlier votes, but for those that others may still need."""
-        prefix, digest = self._vote_prefix(self._agreement.position), vote_digest(vote)
-        kept = tuple(prefix + each.hex() for each in (digest, *self._agreement.own_votes()))
-        for key, entry in (await self._store.list(prefix)).items():
-            if not key.startswith(kept):
-                await self._store.compare_and_set(key, entry.version, None)
-        for start in range(0, len(vote), _PAGE_BYTES):
-            key = f"{prefix}{digest.hex()}/{start:010}"
-            await self._store.compare_and_set(key, ABSENT, vote[start : start + _PAGE_BYTES])
+        """In place of one that nobody needs. Others may need three: that of the agenda, that of our
+        call in the ledger, and that of a call which may yet be saved there."""
+        digest, needed = vote_digest(vote), self._agreement.own_votes()
+        slots = await self._vote_slots(self._agreement.position)
+        slot = min(slots, key=lambda key: (slots[key] != digest, slots[key] in needed))
+        starts = range(0, len(vote) + 1, layout.PAGE_BYTES)[: layout.VOTE_PAGES]
+        pages = {f"{slot}/{n}": vote[at : at + layout.PAGE_BYTES] for n, at in enumerate(starts)}
+        found = await self._store.list(slot)
+        for key, value in (*pages.items(), (slot, digest)):
+            if not (entry := found.get(key)) or entry.value != value:
+                await self._store.compare_and_set(key, entry.version if entry else ABSENT, value)
 
-    def _vote_prefix(self, position: int) -> str:
-        return f"registry/vote/{self._config.registries[position].operator}/"
+    async def _vote_slots(self, position: int) -> dict[str, bytes]:
+        """The digest of the vote that each holds. Its pages are under its key."""
+        operator = self._config.registries[position].operator
+        keys = [f"{layout.VOTES}{operator}:{slot}" for slot in range(layout.VOTE_SLOTS)]
+        entries = zip(keys, await self._store.get_together(keys), strict=True)
+        return {key: entry.value if entry else b"" for key, entry in entries}
 
 
 async def has_opened(store: Store, config: Config) -> bool:
     """Whether a majority of its registries have called for an epoch under it."""
-    agenda = _parse(decode_agenda, await store.get(f"{_table(config)}/agenda"))
+    agenda = _parse(decode_agenda, await store.get(f"{layout.AGENDAS}{_table(config)}"))
     return agenda is not None and is_justified(config, agenda)
 
 
-def _table(config: Config) -> str:
-    """Each configuration has its own, since registries change over one by one."""
-    return f"registry/table/{config.version}"
+def _table(config: Config) -> int:
+    """Each recent configuration has its own, since registries change over one by one."""
+    return config.version % layout.TABLES
+
+
+def _joined(slot: str, entries: Mapping[str, Entry]) -> bytes:
+    """A vote ends with its first page that is not full. Any later ones are of an earlier vote."""
+    pages = []
+    for number in range(layout.VOTE_PAGES):
+        pages.append(entry.value if (entry := entries.get(f"{slot}/{number}")) else b"")
+        if len(pages[-1]) < layout.PAGE_BYTES:
+            break
+    return b"".join(pages)
 
 
 def _parse(decode: Decoder[T], entry: Entry | None) -> T | None:

@@ -4,7 +4,7 @@ A former judge's signature proves nothing by itself, as it can sign whatever it 
 gone. So each registry signs for every verdict that it holds. One that is new, or has lost its disk,
 takes a verdict on the word of enough of the others, and then signs for it in its turn.
 
-Any one registry or replica can erase those words from the ledger, so they also travel by link.
+Any one replica can erase those words from the ledger, so they also travel by link.
 """
 
 import asyncio
@@ -19,17 +19,18 @@ import msgspec
 
 from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message, encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
-from blindpair.base.hashing import digest
 from blindpair.base.signing import is_signed
-from blindpair.ledger.store import ABSENT, Store
+from blindpair.ledger import layout
+from blindpair.ledger.store import Store
 from blindpair.net.folder import Folder, write_if_room
 from blindpair.net.links import Links
 from blindpair.protocol import heartbeat
 from blindpair.protocol.config import Config, Registry, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.notices import Verdict, check_past_verdict
+from blindpair.registry.pages import Pages
 
-PREFIX = "registry/upheld/"
+PREFIX = layout.UPHELD
 REREAD_S = 30.0
 _LOOK_EVERY_S = 0.5
 _ASKING_S = 5.0
@@ -56,11 +57,11 @@ class Upholder:
     def __init__(
         self, folder: Folder, store: Store, directory: Directory, announce: Callable[[], None]
     ) -> None:
-        self._store, self._directory, self._announce = store, directory, announce
+        self._directory, self._announce = directory, announce
+        self._pages = Pages(store, PREFIX, is_kept=lambda _: True)
         self._signer, self._folder = folder.signer(), Folder(folder.path / _FOLDER).path
-        self._ours: dict[str, bytes] = {}  # by the ledger's key
-        self._unsaved: dict[str, int] = {}  # with the version that the ledger has in its place
-        self._signed: set[bytes] = set()  # convicts
+        self._ours: dict[bytes, bytes] = {}  # by convict
+        self._saved_count = 0  # of those, in the ledger
         for word in _genuine(saved_words(folder.path)):
             if word.registry == self._signer.public:
                 directory.uphold(word.verdict)
@@ -73,23 +74,21 @@ class Upholder:
                 if time.monotonic() > reread_at_s:
                     await self.catch_up()
                     reread_at_s = time.monotonic() + REREAD_S
-                for key, version in list(self._unsaved.items()):
-                    await self._store.compare_and_set(key, version, self._ours[key])
-                    self._unsaved.pop(key, None)
+                if self._saved_count != len(words := list(self._ours.values())):
+                    await self._pages.add(words)
+                    self._saved_count = len(words)
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def catch_up(self) -> None:
         """During a handover, the word of the outgoing registries counts too."""
-        directory, entries = self._directory, await self._store.list(PREFIX)
-        values = [*(entry.value for entry in entries.values()), *await self._ask_the_others()]
+        directory = self._directory
+        values = [*await self._pages.read(), *await self._ask_the_others()]
         for config in (directory.config, directory.latest):
             # In a thread, or a liar's many words would keep every heartbeat waiting.
             for verdict in await asyncio.to_thread(upheld, config, values, set(directory.verdicts)):
                 directory.uphold(verdict)
                 self._announce()
-        for key, ours in self._ours.items():
-            if not (entry := entries.get(key)) or entry.value != ours:
-                self._unsaved[key] = entry.version if entry else ABSENT
+        self._saved_count = 0
 
     async def _ask_the_others(self) -> list[bytes]:
         """Until a judge's group has changed, the judges themselves tell their verdicts again."""
@@ -110,12 +109,10 @@ class Upholder:
 
     async def _sign(self) -> None:
         for convict, verdict in list(self._directory.verdicts.items()):
-            if convict not in self._signed:
-                self._signed.add(convict)
+            if convict not in self._ours:
                 signature = self._signer.sign(_PURPOSE, encode(verdict))
                 word = encode(Upheld(verdict, self._signer.public, signature))
-                key = PREFIX + digest("upheld name", self._signer.public, convict).hex()
-                self._ours[key], self._unsaved[key] = word, ABSENT
+                self._ours[convict] = word
                 if not (path := self._folder / convict.hex()).exists():
                     await asyncio.to_thread(write_if_room, path, word)
 

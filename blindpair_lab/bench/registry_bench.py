@@ -169,11 +169,14 @@ class _Bench:
             for index, addresses in enumerate(public)
         ]
         seats = (Replica(f"keeper{at}", *astuple(each)) for at, each in enumerate(public))
-        config = replace(self._config, replicas=tuple(seats))
-        found_ledger(self._folder / "founder", replicas, config)
+        keepers = {f"keeper{at}": Signer.generate() for at in range(len(public))}
+        groups = tuple(Group(name, signer.public) for name, signer in keepers.items())
+        config = replace(self._config, groups=groups, replicas=tuple(seats))
+        found_ledger(self._folder / "founder", replicas, config, keepers)
         for replica in replicas:
             self._start(ledger.run, replica)
-        return StoreSettings(tuple(each.client for each in public), str(self._folder / "founder"))
+        # The registries here share one certificate, and only a replica's may write all their keys.
+        return StoreSettings(tuple(each.client for each in public), replicas[0].folder)
 
     def _describe_registries(self, store: StoreSettings) -> list[registry.Settings]:
         return [

@@ -86,7 +86,9 @@ class LocalOffice(Office):
         if site.role in sites.LEDGER_CLIENTS:
             place = Folder(folder).signer().public if site.role == "registry" else b""
             holder = holder_in(self.config, site.role, site.operator, place)
-            Authority(self.path).admit_client(folder, holder)
+            Authority(self.path).admit_client(
+                folder, holder, group_signer(self.path, site.operator)
+            )
         if site.role == "registry":
             amendments.equip(folder)
         if site.role == "issuer":
@@ -167,7 +169,8 @@ def _found_ledger(folder: Path, config: Config, replicas: Sequence[Site]) -> Non
         settings = sites.replica_settings(site, config.replicas)
         write_settings(Folder(site.folder).path / SETTINGS_FILE, settings)
         here.append(msgspec.structs.replace(settings, folder=str(site.folder)))
-    found_ledger(folder, here, config)
+    groups = {site.operator: group_signer(folder, site.operator) for site in replicas}
+    found_ledger(folder, here, config, groups)
 
 
 def _admit(office: LocalOffice, machines: Sequence[Site]) -> None:

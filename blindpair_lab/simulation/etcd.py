@@ -73,12 +73,12 @@ class Etcd:
         payloads = {key: value[_ATTEMPT_ID_BYTES:] for key, value in values.items() if value}
         return read_audit(self._revision, payloads)
 
-    def _check(self, check: Callable[[Caller, Any, float], None], request: Any) -> None:
+    def _check(self, check: Callable[[Caller, Any], object], request: Any) -> None:
         """Every node here writes honestly, so the gate's refusal of one is an error of the run."""
         name = _process_name()
         holder = Holder(name.partition("-")[0], name)
         try:
-            check(Caller(holder, Credentials().name()), request, 0.0)
+            check(Caller(holder, Credentials().name()), request)
         except PeerFault as fault:
             self._wires.scheduler.errors.append((name, fault))
 

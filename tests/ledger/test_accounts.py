@@ -18,7 +18,7 @@ from blindpair.base.errors import BadInput, Unavailable
 from blindpair.ledger import connection, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import Audit, take_audit
-from blindpair.ledger.credentials import OFFICE, REPLICA_NAME, Authority, Credentials
+from blindpair.ledger.credentials import OFFICE, Authority, Credentials, replica_name
 from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.meter import (
     MAX_ATTEMPTS,
@@ -149,11 +149,11 @@ async def test_a_stranger_is_not_served(ledger: LocalLedger, tmp_path: Path) -> 
     await replica.close()
 
 
-async def _reply(address: str, folder: str) -> bytes:
+async def _reply(address: str, folder: str, seat: str) -> bytes:
     tls = Credentials(Path(folder)).among_replicas(server=False)
     with contextlib.suppress(ssl.SSLError, ConnectionError):
         reader, writer = await asyncio.open_connection(
-            *split_address(address), ssl=tls, server_hostname=REPLICA_NAME
+            *split_address(address), ssl=tls, server_hostname=replica_name(seat)
         )
         with contextlib.closing(writer):
             writer.write(b"GET /members HTTP/1.0\r\n\r\n")
@@ -164,8 +164,8 @@ async def _reply(address: str, folder: str) -> bytes:
 async def test_a_client_cannot_pass_for_a_replica(ledger: LocalLedger) -> None:
     addresses = ledger.replicas[0].advertised
     for address in (addresses.supervisor, addresses.peers[0]):
-        assert await _reply(address, ledger.replicas[1].folder)
-        assert not await _reply(address, ledger.settings.credentials)
+        assert await _reply(address, ledger.replicas[1].folder, addresses.client)
+        assert not await _reply(address, ledger.settings.credentials, addresses.client)
 
 
 async def test_grants_and_draws_count_once_and_never_overdraw(store: Store) -> None:

@@ -77,7 +77,7 @@ async def test_an_interrupted_restore_is_not_mixed_with_another_backup(store: St
 
 async def test_a_registrys_large_values_do_not_make_a_backup_useless(store: Store) -> None:
     """The gate allows each. Together they are more than one call may carry."""
-    junk = {f"{layout.UPHELD}{number:064}": bytes(250_000) for number in range(40)}
+    junk = {f"{layout.UPHELD}{number:064}/0": bytes(250_000) for number in range(40)}
     for _ in range(2):  # A repeat sends what it replaces too.
         await backup.restore(store, EMPTY | junk, [0])
     assert await backup.read(store, layout.UPHELD) == junk

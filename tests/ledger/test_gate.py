@@ -8,22 +8,26 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
+import grpc
 import pytest
 from aetcd import rpc
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
-from blindpair.ledger import backup, layout, meter, records, rights
+from blindpair.ledger import backup, layout, meter, records, rights, shapes, shares
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
+from blindpair.ledger.codes import Codes
 from blindpair.ledger.connection import through_log
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.meter import Attempt, Debit, Entry, Meter, Refusal, Settle, Status
 from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.records import Group, TokenId, Transfer
+from blindpair.ledger.replica.etcd import Disk
 from blindpair.ledger.rights import Caller
+from blindpair.ledger.shares import Shares
 from blindpair.ledger.store import Change, Store, _read, _transaction
 from blindpair.protocol.rotation import BALLOTS
 from tests.support.known_bugs import known_bug
@@ -33,6 +37,7 @@ from tests.support.ledger_fuzz import CLIENTS, fuzz
 COMMITTEE = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
 TOKEN = TokenId(0, bytes(32))
 RECORD, DRAW, ACCOUNT = records.token_key(TOKEN), f"{records.DRAWS}0/{0:064}", records.GROUPS + "a"
+GRANT, AGENDA = f"{records.GRANTS}{0:064}", layout.AGENDAS + "1"
 OURS, THEIRS = "1" * 64, "2" * 64
 MOST = 2**32 - 1
 
@@ -41,9 +46,9 @@ def attempt(name: str, number: int = 1) -> Attempt:
     return Attempt(number, meter.mark_of(name) + os.urandom(meter.NONCE_BYTES), COMMITTEE)
 
 
-def is_allowed(role: str, *parts: Any, fullness: float = 0) -> bool:
+def is_allowed(role: str, *parts: Any) -> bool:
     with contextlib.suppress(PeerFault):
-        rights.check_batch(Caller(Holder(role, "alder"), OURS), through_log(parts), fullness)
+        rights.check_batch(Caller(Holder(role, "alder"), OURS), through_log(parts))
         return True
     return False
 
@@ -109,20 +114,68 @@ def test_a_machine_has_one_key_of_its_own_and_a_registry_its_own_votes() -> None
         assert not is_allowed(role, put(prefix + THEIRS))
         assert not is_allowed(role, put(prefix + OURS, 1 << 20))
     for group in ("alder", "birch", "alder/x"):
-        vote = put(f"{layout.VOTES}{group}/{OURS}/{0:010}")
-        assert is_allowed("registry", vote) == (group == "alder")
+        for key in (f"{layout.VOTES}{group}:0/0", f"{layout.STATEMENTS}{group}:0"):
+            assert is_allowed("registry", put(key)) == (group == "alder")
+
+
+def test_a_registry_has_only_so_many_keys_and_can_touch_no_others() -> None:
+    for prefix in (layout.NOTICES, layout.UPHELD):
+        assert is_allowed("registry", put(f"{prefix}{OURS}/{layout.PAGES - 1}"))
+        assert not is_allowed("registry", put(f"{prefix}{OURS}/{layout.PAGES}"))
+        assert not is_allowed("registry", put(f"{prefix}{THEIRS}/0"))
+    for prefix in (layout.CHAINS, layout.HANDOVERS):
+        assert is_allowed("registry", put(prefix + OURS))
+        assert not is_allowed("registry", put(prefix + THEIRS))
+    assert not is_allowed("registry", put(f"{layout.AGENDAS}{layout.TABLES}"))
+    assert not is_allowed("registry", put(f"{layout.VOTES}alder:{layout.VOTE_SLOTS}/0"))
+    assert not is_allowed("registry", _transaction(Change({}, {AGENDA: None}), bytes(8)))
+
+
+@pytest.mark.parametrize(
+    ("steps", "may"),
+    [
+        ({ACCOUNT: (None, Group())}, True),
+        ({ACCOUNT: (Group(10, 2), Group(15, 2)), GRANT: (None, Transfer("a", 5))}, True),
+        ({ACCOUNT: (Group(10, 2), Group(15, 0)), GRANT: (None, Transfer("a", 5))}, False),
+        ({ACCOUNT: (Group(10, 2), Group(2, 2))}, False),
+        ({GRANT: (Transfer("a", 5), Transfer("a", 1))}, False),
+        ({RECORD: (None, Meter(300, (Entry(attempt(OURS)),)))}, False),
+        ({records.FLOOR: (0, 7)}, False),
+        ({records.TOTALS: (None, records.Totals())}, False),
+        ({records.payout_key(bytes(32)): (48, 0)}, False),
+        ({AGENDA: (None, b"")}, False),
+    ],
+)
+def test_the_office_only_grants(steps: dict[str, tuple[object, object]], may: bool) -> None:
+    assert is_allowed("office", step(steps)) == may
+
+
+async def test_the_office_restores_only_into_a_ledger_that_no_registry_has_used(
+    unshared: LocalLedger,
+) -> None:
+    async with (
+        Store(unshared.settings_of("office")) as office,
+        Store(unshared.settings_of("registry")) as registry,
+    ):
+        copy = {records.TOTALS: encode(records.Totals()), records.payout_key(bytes(32)): encode(9)}
+        await backup.restore(office, copy, [0])
+        await registry.put(f"{layout.STATEMENTS}registry:1", b"")
+        await unshared.serving(0, 1, 2)
+        with pytest.raises(Unavailable):
+            await office.put(records.payout_key(bytes(32)), encode(0))
+        await Accounts(office).grant("alder", 5, b"june")
+        await Codes(office).put({"ab": "alder"})
+        assert (await take_audit(office)).payouts == {bytes(32): 9}
 
 
 def test_a_small_call_cannot_ask_for_a_huge_reply() -> None:
     """Every replica would build it in memory, and again at each replay."""
-    read = _read("registry/handover")
+    read = _read(layout.HANDOVERS + OURS)
     assert is_allowed("registry", rpc.TxnRequest(success=[read]))
     assert not is_allowed("registry", rpc.TxnRequest(success=[read] * 1000))
     assert not is_allowed("registry", *[rpc.TxnRequest(failure=[read])] * 1000)
-    table = ["agenda", *map(str, range(100))]
-    assert is_allowed(
-        "registry", rpc.TxnRequest(success=[_read(f"registry/table/1/{each}") for each in table])
-    )
+    table = [AGENDA, *(f"{layout.STATEMENTS}group-{at}:1" for at in range(100))]
+    assert is_allowed("registry", rpc.TxnRequest(success=map(_read, table)))
 
 
 @pytest.fixture
@@ -134,7 +187,7 @@ async def office(ledger: LocalLedger) -> AsyncIterator[Store]:
 async def test_an_honest_store_never_batches_more_than_the_gate_allows(ledger: LocalLedger) -> None:
     await ledger.leader()
     async with Store(ledger.settings_of("registry")) as registry:
-        await asyncio.gather(*(registry.get("registry/handover") for _ in range(100)))
+        await asyncio.gather(*(registry.get(layout.HANDOVERS + OURS) for _ in range(100)))
 
 
 async def test_the_longest_record_and_the_most_recalls_pass(
@@ -175,7 +228,7 @@ async def unshared(tmp_path: Path) -> AsyncIterator[LocalLedger]:
 async def test_a_spoilt_record_is_spent_and_stops_nothing_else(
     unshared: LocalLedger, value: bytes
 ) -> None:
-    """The office writes it here, as a replica could."""
+    """A replica could write it."""
     async with Store(unshared.settings) as office:
         await office.commit(Change({}, {RECORD: value, DRAW: b"junk", records.TOKENS + "x": value}))
         async with Store(unshared.settings_of("gateway")) as gateway:
@@ -264,17 +317,69 @@ async def test_a_full_ledger_takes_no_token_and_can_still_fold(filled: LocalLedg
         assert (await take_audit(office)).folded.charged == charged
 
 
-@known_bug("N-gate-1", "Unavailable: the ledger has no majority")
 async def test_one_gateway_cannot_fill_the_ledger_for_the_others(filled: LocalLedger) -> None:
     async with Store(filled.settings_of("gateway")) as honest:
         await spend(honest, 1)
 
 
-def test_past_the_quota_the_registries_go_on_for_a_while() -> None:
-    agenda = put("registry/table/1/agenda")
-    assert is_allowed("registry", agenda, fullness=1.1)
-    assert not is_allowed("registry", agenda, fullness=1.3)
-    assert is_allowed("office", agenda, fullness=2)
+async def test_a_writer_has_no_more_room_after_a_restart_and_has_again_after_a_fold(
+    filled: LocalLedger,
+) -> None:
+    await asyncio.sleep(shares._SAVE_EVERY_S)
+    filled.kill(0, 1, 2)
+    filled.start(0, 1, 2)
+    await filled.serving(0, 1, 2)
+    async with Store(filled.settings_of("gateway", "-rogue")) as rogue:
+        # A gate forgets only what it had counted for history, which is less than one such batch.
+        batches = 0
+        with contextlib.suppress(Unavailable):
+            while batches < 10:
+                await spend(rogue, 250, epoch=1)
+                batches += 1
+        assert batches <= 3
+        async with Store(filled.settings) as keeper:
+            await Accounts(keeper).raise_floor(1)
+        await spend(rogue, 1000, epoch=1)
+
+
+def room_at(count: Shares, name: str, part: Any, now_s: float) -> bool:
+    with contextlib.suppress(PeerFault):
+        count.charge(name, shapes.read_batch(through_log([part])), now_s)
+        return True
+    return False
+
+
+def test_rewriting_takes_room_only_while_etcd_keeps_the_history(tmp_path: Path) -> None:
+    count = Shares(tmp_path / "shares", 10_000)
+    assert sum(room_at(count, OURS, put(AGENDA, 1000), 0) for _ in range(100)) == 9
+    assert room_at(count, THEIRS, put(AGENDA, 1000), 0)
+    assert not room_at(count, OURS, put(AGENDA, 1000), 240)
+    assert all(room_at(count, OURS, put(AGENDA, 1000), 400 + 60 * at) for at in range(1000))
+
+
+@pytest.mark.parametrize(("epoch", "is_folded"), [(4, False), (5, True), (10**9, False)])
+def test_records_that_no_fold_reaches_count_against_their_writer_alone(
+    tmp_path: Path, epoch: int, is_folded: bool
+) -> None:
+    count = Shares(tmp_path / "shares", 10_000)
+    count.retire(5)
+    draws = (put(f"{records.DRAWS}{epoch}/{at:064}", 900) for at in range(100))
+    assert sum(room_at(count, OURS, each, 0) for each in draws) == 9
+    count.retire(6)
+    later = (put(f"{records.DRAWS}6/{at:064}", 900) for at in range(100))
+    assert sum(room_at(count, OURS, each, 10**6) for each in later) == (9 if is_folded else 1)
+    assert room_at(count, THEIRS, put(DRAW), 10**6)
+
+
+@known_bug("L3", "on one replica's word alone")
+async def test_a_replica_cannot_erase_a_charge_through_its_own_etcd(unshared: LocalLedger) -> None:
+    """No gate stands there, and the other two apply whatever a member puts in the log."""
+    async with Store(unshared.settings_of("gateway")) as gateway:
+        await write_batch(gateway, [Debit(TOKEN, attempt(gateway.name), 300, 48)])
+        with Disk(unshared.replicas[0].folder).short_socket_path() as path:
+            async with grpc.aio.insecure_channel(f"unix:{path}") as etcd:
+                await rpc.KVStub(etcd).DeleteRange(rpc.DeleteRangeRequest(key=RECORD.encode()))
+        assert await gateway.get(RECORD), "on one replica's word alone"
 
 
 @known_bug("L3", "on the gateway's word alone")

@@ -12,13 +12,22 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
+from blindpair.ledger import layout
 from blindpair.ledger.connection import Replica, call_once
-from blindpair.ledger.credentials import REPLICA_NAME, Authority, Credentials, Holder, holder_in
+from blindpair.ledger.credentials import (
+    Authority,
+    Credentials,
+    Holder,
+    consent,
+    holder_in,
+    replica_name,
+)
 from blindpair.ledger.membership import CONFIG_FILE, Membership, Proof
+from blindpair.ledger.store import Store
 from blindpair.net.links import split_address
 from blindpair.protocol import amendments
 from blindpair.protocol.config import Config, Registry
-from blindpair.protocol.roster import Certificate, RosterVersion, sign_version
+from blindpair.protocol.roster import Certificate, RosterVersion, SignedRoster, sign_version
 from tests.support.ledger import PATIENCE_S, LocalLedger
 
 NEW_REGISTRY = Signer(bytes(32))
@@ -104,11 +113,11 @@ async def commits(ledger: LocalLedger, folder: str | Path, at: int = 0) -> bool:
 
 @contextlib.asynccontextmanager
 async def dialled(
-    address: str, folder: str | Path
+    ledger: LocalLedger, address: str, folder: str | Path
 ) -> AsyncIterator[tuple[asyncio.StreamReader, asyncio.StreamWriter]]:
     tls = Credentials(folder).among_replicas(server=False)
     reader, writer = await asyncio.open_connection(
-        *split_address(address), ssl=tls, server_hostname=REPLICA_NAME
+        *split_address(address), ssl=tls, server_hostname=replica_name(ledger.settings.replicas[0])
     )
     with contextlib.closing(writer):
         yield reader, writer
@@ -125,7 +134,7 @@ async def answers(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) ->
 async def open_ports(ledger: LocalLedger, folder: str | Path) -> list[bool]:
     found, addresses = [await commits(ledger, folder)], ledger.replicas[0].advertised
     for address in (addresses.supervisor, addresses.peers[0]):
-        async with dialled(address, folder) as link:
+        async with dialled(ledger, address, folder) as link:
             found.append(await answers(*link))
     return found
 
@@ -134,15 +143,32 @@ async def test_a_replica_that_only_the_office_approved_is_served_on_no_port(
     running: LocalLedger, tmp_path: Path
 ) -> None:
     seated = running.config.replicas[2]
-    for holder in (
-        holder_in(running.config, "ledger", "issuer", seated.client.encode()),
-        holder_in(running.config, "ledger", seated.operator, b"127.0.0.1:2"),
-        Holder.of("ledger", seated.operator, bytes(32), seated.client.encode()),
+    signers, stranger, place = running.signers, Signer.generate(), seated.client.encode()
+    for holder, signer in (
+        (holder_in(running.config, "ledger", "issuer", place), signers["issuer"]),
+        (holder_in(running.config, "ledger", seated.operator, b"127.0.0.1:2"), signers["keeper-2"]),
+        (Holder("ledger", seated.operator, stranger.public, place), stranger),
+        (holder_in(running.config, "ledger", seated.operator, place), stranger),
     ):
         papers, office = Credentials(tmp_path / "applicant"), Path(running.settings.credentials)
-        papers.install(Authority(office).certify_replica(papers.public_key(), holder, []))
+        signature = consent(signer, "ledger", key := papers.public_key())
+        papers.install(Authority(office).certify_replica(key, holder, signature, []))
         assert await open_ports(running, tmp_path / "applicant") == [False] * 3
     assert await open_ports(running, running.replicas[2].folder) == [True] * 3
+
+
+async def test_a_rewound_replica_serves_no_former_client(running: LocalLedger) -> None:
+    """No registry reaches it. It has only what one of them has left in the ledger."""
+    former, shown = running.settings_of("issuer").credentials, proof(running, NEW_REGISTRY)
+    assert shown.certificate
+    async with Store(running.settings) as store:
+        roster = SignedRoster(b"", shown.certificate, shown.chain)
+        await store.put(layout.HANDOVERS + "0" * 64, b"junk")
+        await store.put(layout.HANDOVERS + "1" * 64, encode(roster))
+    running.kill(0)
+    running.start(0)
+    await running.serving(0)
+    assert not await commits(running, former)
 
 
 async def test_running_replicas_follow_an_amendment_that_a_new_registry_shows_them(
@@ -150,7 +176,8 @@ async def test_running_replicas_follow_an_amendment_that_a_new_registry_shows_th
 ) -> None:
     new, leaver = tmp_path / "new", running.replicas[2].folder
     old = running.settings_of("registry").credentials
-    Authority(Path(running.settings.credentials)).admit_client(new, registry_of(amended(running)))
+    office, holder = Authority(Path(running.settings.credentials)), registry_of(amended(running))
+    office.admit_client(new, holder, running.signers["registry"])
 
     async def show(proof: Proof) -> None:
         for address in running.settings.replicas:
@@ -162,7 +189,7 @@ async def test_running_replicas_follow_an_amendment_that_a_new_registry_shows_th
     await show(proof(running))
     assert await commits(running, new)
     assert await commits(running, old)
-    async with dialled(running.replicas[0].advertised.peers[0], leaver) as link:
+    async with dialled(running, running.replicas[0].advertised.peers[0], leaver) as link:
         assert await answers(*link)
         await show(proof(running, NEW_REGISTRY))
         assert not await answers(*link)

@@ -15,7 +15,7 @@ from blindpair.base.codec import encode
 from blindpair.ledger import records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
-from blindpair.ledger.credentials import REPLICA_NAME, Credentials
+from blindpair.ledger.credentials import Credentials, replica_name
 from blindpair.ledger.meter import Attempt, Entry, Meter
 from blindpair.ledger.store import ABSENT, Change, Store, _transaction
 from blindpair.ops.sites import LEDGER_CLIENTS
@@ -31,7 +31,7 @@ async def dial(ledger: LocalLedger, role: str) -> AsyncIterator[Any]:
     papers = Credentials(Path(ledger.settings_of(role).credentials))
     files = (papers.trusted_replicas, papers.key, papers.certificate)
     tls = grpc.ssl_channel_credentials(*(path.read_bytes() for path in files))
-    options = [("grpc.ssl_target_name_override", REPLICA_NAME)]
+    options = [("grpc.ssl_target_name_override", replica_name(ledger.settings.replicas[0]))]
     await ledger.serving(0)
     async with grpc.aio.secure_channel(ledger.settings.replicas[0], tls, options) as channel:
         yield channel
@@ -110,7 +110,11 @@ async def test_no_client_finds_a_token_that_it_was_not_shown(
         ("status/gateway/{name}", "gateway"),
         (ACCOUNT, "issuer"),
         (DRAW, "issuer"),
-        ("registry/table/1/agenda", "registry"),
+        ("registry/agenda/1", "registry"),
+        ("registry/statement/registry:1", "registry"),
+        ("registry/statement/another:1", None),
+        ("registry/notice/{name}/0", "registry"),
+        (f"registry/notice/{0:064}/0", None),
         ("accounts/floor", None),
         ("accounts/totals", None),
         ("accounts/grant/ab", None),

@@ -23,7 +23,7 @@ from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.meter import Attempt, Debit, Meter, Refusal
 from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.store import ABSENT, Store, StoreSettings
+from blindpair.ledger.store import Store, StoreSettings
 from blindpair.model import catalogue, reference
 from blindpair.net.folder import Folder
 from blindpair.net.member import MemberSettings, make_member
@@ -35,6 +35,7 @@ from blindpair.protocol.notices import Conviction, Verdict
 from blindpair.protocol.privacy_pass import keyring
 from blindpair.protocol.roster import Publication
 from blindpair.registry import archive
+from blindpair.registry.pages import Pages
 from tests.support.apart import GROUPS, LENDERS, Apart, command
 from tests.support.monitoring import metrics_in_use
 from tests.support.network import blindpair
@@ -324,15 +325,15 @@ def test_an_evicted_volunteer_is_told_and_can_be_reinstated(apart: Apart) -> Non
 
 async def _convict(apart: Apart, person: str) -> bytes:
     """With two judges' own keys, straight into the registries' archive."""
-    office, key = Office(apart.root / "office"), Folder(apart.root / person).signer().public
+    key = Folder(apart.root / person).signer().public
     conviction, signed = Conviction(key, f"{apart.inviter(person)}/{person}", (), bytes(32)), []
     for folder in (apart.root / "alder" / "judge", apart.root / "cedar" / "judge"):
         files = {name: str(folder / name) for name in ("config", "credential")}
         judge = make_member(MemberSettings(dir=str(folder), **files), Role.JUDGE)
         signed.append(judge.attest(conviction))
-    async with office.store() as store:
+    async with _store(apart, "alder/registry") as store:
         verdict = encode(Verdict(conviction, (signed[0], signed[1])))
-        assert await store.compare_and_set(archive.PREFIX + "planted", ABSENT, verdict)
+        await Pages(store, archive.PREFIX, is_kept=bool).add([verdict])
     return key
 
 

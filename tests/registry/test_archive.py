@@ -37,15 +37,24 @@ from tests.support.waiting import eventually
 
 
 class Ledger:
-    def __init__(self, *notices: Notice) -> None:
-        self.values = {f"{PREFIX}{at}": encode(each) for at, each in enumerate(notices)}
+    """With `notices` on another registry's page."""
 
-    async def list(self, prefix: str) -> dict[str, Entry]:
+    name = "ours"
+
+    def __init__(self, *notices: Notice) -> None:
+        page = encode([encode(each) for each in notices])
+        self.values = {f"{PREFIX}theirs/0": page} if notices else {}
+
+    async def list(self, prefix: str, page_timeout_s: float) -> dict[str, Entry]:
         return {key: Entry(value, 1) for key, value in self.values.items()}
 
-    async def compare_and_set(self, key: str, version: int, value: bytes) -> None:
-        if (version == ABSENT) == (key not in self.values):
+    async def get(self, key: str) -> Entry | None:
+        return Entry(self.values[key], 1) if key in self.values else None
+
+    async def compare_and_set(self, key: str, version: int, value: bytes) -> bool:
+        if holds := (version == ABSENT) == (key not in self.values):
             self.values[key] = value
+        return holds
 
 
 class Town:
@@ -181,7 +190,7 @@ async def test_a_verdict_that_is_overwritten_in_the_ledger_is_put_back(tmp_path:
     for _ in range(2):
         ledger.values = dict.fromkeys(ledger.values, b"junk")
         await town.read(ledger)
-        assert list(ledger.values.values()) == [encode(verdict)]
+        assert list(ledger.values.values()) == [encode([encode(verdict)])]
 
 
 async def test_a_report_that_comes_before_its_roster_is_not_lost(tmp_path: Path) -> None:

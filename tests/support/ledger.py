@@ -79,14 +79,22 @@ class LocalLedger:
         self.found()
 
     def found(self) -> None:
-        found_ledger(Path(self.settings.credentials), self.replicas, self.config)
+        found_ledger(Path(self.settings.credentials), self.replicas, self.config, self.signers)
+        self._act_as_replica(0)
+
+    def _act_as_replica(self, index: int) -> None:
+        folder, seat = Path(self.settings.credentials), self.config.replicas[index]
+        holder = holder_in(self.config, "ledger", seat.operator, seat.client.encode())
+        Authority(folder).admit_client(folder, holder, self.signers[seat.operator])
 
     def settings_of(self, role: str, machine: str = "") -> StoreSettings:
-        """`settings` are the office's, which may do anything. Each role's group has its name."""
+        """`settings` have a replica's rights, and may do anything. A role's group has its name."""
         office = Path(self.settings.credentials)
         place = self.signers[role].public if role == "registry" else b""
         holder = OFFICE if role == "office" else holder_in(self.config, role, role, place)
-        Authority(office).admit_client(folder := office / f"{role}{machine}", holder)
+        Authority(office).admit_client(
+            folder := office / f"{role}{machine}", holder, self.signers.get(role)
+        )
         return StoreSettings(self.settings.replicas, str(folder))
 
     def __enter__(self) -> Self:
@@ -112,7 +120,9 @@ class LocalLedger:
         self.replicas = [replace(s, replicas=(a, b, c)) for s in self.replicas]
         self.settings = StoreSettings((a.client, b.client, c.client), self.settings.credentials)
         self.config = replace(self.config, replicas=self._seats(), previous=lineage(self.config))
-        equip_replica(Authority(Path(self.settings.credentials)), self.replicas[index], self.config)
+        authority = Authority(Path(self.settings.credentials))
+        equip_replica(authority, self.replicas[index], self.config, self.signers)
+        self._act_as_replica((index + 1) % 3)
         for each in self.replicas:
             write_atomically(Path(each.folder, CONFIG_FILE), encode(self.config))
 

@@ -38,12 +38,14 @@ from blindpair.ledger.reports import HourlyReport, post_report, read_reports
 from blindpair.ledger.store import Change, Entry, Store, _transaction
 from blindpair.ops.accounts import verdicts
 from blindpair.protocol.rotation import BALLOTS
+from blindpair.registry.pages import Pages
 from blindpair_lab.local.processes import Process
 from tests.support.ledger import LocalLedger
 
 CLIENTS = ("gateway", "issuer", "registry")
 _ROUND_CALLS = 100  # between two looks at the ledger
 _TOKENS = 12  # of the honest gateway's at a time, which the fuzzer has been shown
+_OTHERS = (f"{layout.STATEMENTS}other:0", f"{layout.VOTES}other:0/0")  # another registry's keys
 _GROUPS = ("alder", "birch")
 _NUMBERS = (0, 1, 2, 3, 4, 5, 48, 99, 300, -1, 2**31 - 1, 2**32 - 1, 2**62, 2**63 - 1, -(2**63))
 _METHODS = [
@@ -156,13 +158,13 @@ class Fuzzer:
     def _kind(self) -> layout.Kind:
         """Mostly one that the role may write, and for a gateway mostly a token."""
         kinds = [layout.KINDS[0]] * 6 + list(layout.KINDS)
-        own = [kind for kind in kinds if kind.writer == self._role]
+        own = [kind for kind in kinds if self._role in kind.writers]
         return self._random.choice(own if own and self._random.random() < 0.85 else kinds)
 
     def _key(self, kind: layout.Kind | None = None) -> bytes:
         random, kind = self._random, kind or self._kind()
         digest = random.randbytes(32).hex()
-        rests = ("", self._name, digest, "1/agenda", "1/0", "chain", f"registry/{digest}/{0:010}")
+        rests = ("", self._name, digest, "1", "registry:1", "registry:1/0", f"{self._name}/0")
         shaped = [kind.prefix + rest for rest in rests]
         sound = [key for key in shaped if layout.kind_of(key) == kind] or shaped
         taken = [key for key in self.state if key.startswith(kind.prefix)] or sound
@@ -217,12 +219,14 @@ def new_attempt(random: Random, number: int, mark: bytes) -> Attempt:
     return Attempt(number, mark + random.randbytes(meter.NONCE_BYTES), (a, b, c, d))
 
 
-def check_nothing_went_back(before: State, after: State, honest: dict[str, Store]) -> None:
+def check_nothing_went_back(
+    role: str, before: State, after: State, honest: dict[str, Store]
+) -> None:
     """In its own words, and not by the gate's rules. Only the fuzzer wrote between the two."""
     names = tuple(store.name for store in honest.values())
     for key, entry in before.items():
-        if key.startswith("registry/") or after.get(key) == entry:
-            continue  # Registries believe nothing there without signatures, and keep copies.
+        if after.get(key) == entry:
+            continue
         assert key in after, f"{key} has gone"
         old, new = entry.value, after[key].value
         if key.startswith(records.TOKENS):
@@ -236,11 +240,17 @@ def check_nothing_went_back(before: State, after: State, honest: dict[str, Store
                     assert later.debited >= earlier.debited, f"{key} lost a payout"
         elif key.startswith(records.GROUPS):
             first, last = records.decode_group(old), records.decode_group(new)
-            assert (last.granted, last.drawn >= first.drawn) == (first.granted, True), key
+            if role == "office":
+                assert (last.granted >= first.granted, last.drawn) == (True, first.drawn), key
+            else:
+                assert (last.granted, last.drawn >= first.drawn) == (first.granted, True), key
+        elif role == "office":
+            assert key.startswith(layout.CODES), f"{key} was overwritten"
         else:
-            own = (records.BATCHES, layout.REPORTS, BALLOTS, layout.COVER_DREW_AT)
+            own = (records.BATCHES, layout.REPORTS, BALLOTS, layout.COVER_DREW_AT, "registry/")
             assert key.startswith(own), f"{key} was overwritten"
-            assert not key.endswith(names), f"{key} is another machine's"
+            assert not any(name in key for name in names), f"{key} is another machine's"
+            assert not key.startswith(_OTHERS), f"{key} is another group's"
 
 
 async def _write_honestly(random: Random, honest: dict[str, Store], state: State) -> None:
@@ -258,6 +268,9 @@ async def _write_honestly(random: Random, honest: dict[str, Store], state: State
     await post_report(gateway, HourlyReport(0, 0, 0, 0, {}))
     await Accounts(issuer).draw(random.choice(_GROUPS), 2, random.randbytes(8), 0)
     await issuer.put(BALLOTS + issuer.name, b"ballot")
+    registry = honest["registry"]
+    await Pages(registry, layout.NOTICES, is_kept=bool).add([random.randbytes(8)])
+    await registry.put(layout.CHAINS + registry.name, b"chain")
 
 
 async def _read_everything(ledger: LocalLedger, honest: dict[str, Store]) -> None:
@@ -307,28 +320,29 @@ async def fuzz(ledger: LocalLedger, seed: int, calls: int) -> Counter[str]:
             role: await stack.enter_async_context(Store(ledger.settings_of(role)))
             for role in (*CLIENTS, "office")
         }
-        office = honest["office"]
+        office, keeper = honest["office"], await stack.enter_async_context(Store(ledger.settings))
+        await keeper.overwrite(dict.fromkeys(_OTHERS, b"signed"))
         for group in _GROUPS:
             await Accounts(office).grant(group, 10**12, b"")
         await Codes(office).put({"ab": "alder"})
         for role in (*CLIENTS, "office", "ledger"):
             fuzzer = Fuzzer(random, role, _papers(ledger, role).name())
             for _ in range(calls // _ROUND_CALLS):
-                if role in CLIENTS:
+                if role != "ledger":
                     await _write_honestly(random, honest, _sample(random, await office.list("")))
                 before = await office.list("")
                 fuzzer.state = _sample(random, before)
                 await _attack(ledger, role, fuzzer, tally)
                 assert all(each.alive for each in processes), f"the {role} ended a replica"
                 await _read_everything(ledger, honest)
-                # The office and the replicas keep the accounts, so only readers are held to it.
-                if role in CLIENTS:
-                    check_nothing_went_back(before, await office.list(""), honest)
+                # A replica has the log itself, so only readers are held to it.
+                if role != "ledger":
+                    check_nothing_went_back(role, before, await office.list(""), honest)
                     audit = await take_audit(office)
                     assert set(audit.violations()) <= {"more tokens are charged than were drawn"}
-        await office.commit(Change({}, {records.FLOOR: encode(1), records.TOTALS: None}))
+        await keeper.commit(Change({}, {records.FLOOR: encode(1), records.TOTALS: None}))
         with contextlib.suppress(BlindpairError):
-            await fold_retired_epoch(office)
+            await fold_retired_epoch(keeper)
     assert all(each.alive for each in processes)
     ledger.kill(0, 1, 2)  # Each now applies the whole log again.
     ledger.start(0, 1, 2)

@@ -17,7 +17,7 @@ from aetcd import rpc
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
-from blindpair.ledger import rights
+from blindpair.ledger import layout, records, rights
 from blindpair.ledger.connection import (
     CALL_TIMEOUT_S,
     GATE_SERVICE,
@@ -29,15 +29,19 @@ from blindpair.ledger.connection import (
     empty_batch,
 )
 from blindpair.ledger.credentials import Credentials, Holder, holder_of, name_of
-from blindpair.ledger.membership import Membership, decode_proof
+from blindpair.ledger.membership import Membership, Proof, decode_proof
 from blindpair.ledger.replica.comparison import Standing
 from blindpair.ledger.replica.etcd import Disk, quota_bytes
 from blindpair.ledger.replica.peer_gate import guarding_peers
-from blindpair.ledger.replica.settings import Settings
+from blindpair.ledger.replica.settings import REPLICA_COUNT, Settings
 from blindpair.ledger.replica.witness import Witnesses, decode_question
 from blindpair.ledger.rights import Caller
+from blindpair.ledger.shapes import Part
+from blindpair.ledger.shares import Shares
+from blindpair.ledger.store import payload, span_of
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
+from blindpair.protocol.roster import decode_signed_roster
 
 _SERVER_OPTIONS = (
     ("grpc.so_reuseport", 0),
@@ -45,12 +49,13 @@ _SERVER_OPTIONS = (
     ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # Clients ping to find dead links.
 )
 _LOOK_EVERY_S = 0.25
+_WALK_TIMEOUT_S = 60.0  # A caller sets its own, and most set a second.
 _LOG_EVERY_S = 60.0  # for each caller that is refused
 
 
 class _Call(NamedTuple):
     request: Any  # the type of its message
-    check: Callable[[Caller, Any, float], None]  # raises `PeerFault`
+    check: Callable[[Caller, Any], list[Part] | None]  # raises `PeerFault`
     timeout_s: float = CALL_TIMEOUT_S
 
 
@@ -67,7 +72,7 @@ def _touches_data(request: Any) -> bool:
 _SERVICES = {
     "etcdserverpb.KV": {
         "Txn": _Call(rpc.TxnRequest, rights.check_batch),
-        "Range": _Call(rpc.RangeRequest, rights.check_listing),
+        "Range": _Call(rpc.RangeRequest, rights.check_listing, _WALK_TIMEOUT_S),
     },
     "etcdserverpb.Maintenance": {
         "Status": _Call(rpc.StatusRequest, rights.check_upkeep),
@@ -95,16 +100,20 @@ async def guarding(
     identity = credentials.key.read_bytes(), credentials.certificate.read_bytes()
     callers = credentials.trusted_callers.read_bytes()
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)
+    shares = Shares(Disk(settings.folder).root / "shares", quota_bytes() // REPLICA_COUNT)
     with Disk(settings.folder).short_socket_path() as path:
         async with grpc.aio.insecure_channel(f"unix:{path}", REDIAL_OPTIONS) as etcd:
             witnesses = Witnesses(etcd, others, standing.outvote)
-            gate = _Gate(etcd, membership, standing, witnesses)
+            gate = _Gate(etcd, membership, shares, standing, witnesses)
             server = grpc.aio.server(options=_SERVER_OPTIONS)
             server.add_generic_rpc_handlers(gate.handlers())
             server.add_secure_port(settings.listen.client, tls)
             await server.start()
             try:
-                async with guarding_peers(settings, membership), background(gate.keep_current()):
+                async with (
+                    guarding_peers(settings, membership),
+                    background(gate.keep_current(), shares.keep_saved()),
+                ):
                     yield membership
             finally:
                 await server.stop(None)
@@ -113,11 +122,16 @@ async def guarding(
 
 class _Gate:
     def __init__(
-        self, etcd: Any, membership: Membership, standing: Standing, witnesses: Witnesses
+        self,
+        etcd: Any,
+        membership: Membership,
+        shares: Shares,
+        standing: Standing,
+        witnesses: Witnesses,
     ) -> None:
-        self._etcd, self._membership = etcd, membership
+        self._etcd, self._membership, self._shares = etcd, membership, shares
         self._standing, self._witnesses = standing, witnesses
-        self._fullness = 0.0
+        self._knows_members = False
         self._quiet_until_s: dict[Holder, float] = {}
 
     def handlers(self) -> list[Any]:
@@ -138,13 +152,40 @@ class _Gate:
         return [grpc.method_handlers_generic_handler(*each) for each in services.items()]
 
     async def keep_current(self) -> None:
-        status = rpc.MaintenanceStub(self._etcd).Status
         while True:
             self._membership.reread()
-            with contextlib.suppress(Unavailable):
-                reply = await call_once(status, rpc.StatusRequest())
-                self._fullness = reply.dbSizeInUse / quota_bytes()
+            with contextlib.suppress(Unavailable, PeerFault):
+                floor = await self._look(rpc.RangeRequest(key=records.FLOOR.encode()))
+                self._shares.retire(records.number(payload(floor[0].value) if floor else None))
             await asyncio.sleep(_LOOK_EVERY_S)
+
+    async def _learn_members(self) -> None:
+        """Our folder may be an old copy, which names members who have left. The registries keep a
+        roster of the latest amendment in the ledger, and a proof speaks for itself."""
+        is_sound = self._standing.is_open
+        await call_once(rpc.KVStub(self._etcd).Txn, empty_batch())  # Then our copy is current.
+        first, end = span_of(layout.HANDOVERS)
+        while found := await self._look(rpc.RangeRequest(key=first, range_end=end, limit=1)):
+            first = found[0].key + b"\0"
+            with contextlib.suppress(BlindpairError):
+                signed = decode_signed_roster(payload(found[0].value))
+                if signed.chain:
+                    self._membership.take(Proof(signed.chain, signed.certificate))
+        self._knows_members |= is_sound
+
+    async def _look(self, request: Any) -> Any:
+        request.serializable = True
+        return (await call_once(rpc.KVStub(self._etcd).Range, request)).kvs
+
+    async def _caller(self, holder: Holder, name: str) -> Caller:
+        """Nobody can delete a statement, and without one there is no roster to ask by."""
+        if holder.role != "office":
+            return Caller(holder, name)
+        first, end = span_of(layout.STATEMENTS)
+        request = rpc.RangeRequest(key=first, range_end=end, limit=1, keys_only=True)
+        with contextlib.suppress(Unavailable):
+            return Caller(holder, name, is_ledger_new=not await self._look(request))
+        return Caller(holder, name)
 
     async def _amend(self, request: bytes, context: Any) -> bytes:
         """Any holder of a certificate may call it: a proof speaks for itself."""
@@ -175,10 +216,16 @@ class _Gate:
         request.DiscardUnknownFields()
         (certificate,) = context.auth_context()["x509_pem_cert"]
         holder = holder_of(certificate)
+        if holder.role != "ledger" and not self._knows_members:  # Replicas make the majority.
+            try:
+                await self._learn_members()
+            except Unavailable:
+                await context.abort(grpc.StatusCode.UNAVAILABLE)
         try:
             if not self._membership.admits(holder):
                 raise PeerFault("the configuration does not give its group that role")
-            call.check(Caller(holder, name_of(certificate)), request, self._fullness)
+            caller = await self._caller(holder, name_of(certificate))
+            self._shares.charge(caller.name, call.check(caller, request) or (), time.monotonic())
         except PeerFault as fault:
             self._note_refusal(holder, str(fault))
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
@@ -194,7 +241,8 @@ class _Gate:
             with self._while_sound(needs_data=needs_data):
                 return bytes(await call_once(upstream, message.SerializeToString(), timeout_s))
 
-        if not needs_data:
+        # A count only plans a reading, and may take longer than a witness waits.
+        if not needs_data or getattr(request, "count_only", False):
             return await send(request)
         if isinstance(request, rpc.RangeRequest):
             return await self._witnesses.confirm_listing(request, send)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger.connection import Replica, call_once
-from blindpair.ledger.credentials import REPLICA_NAME, Credentials
+from blindpair.ledger.credentials import Credentials, replica_name
 from blindpair.ledger.membership import Membership
 from blindpair.ledger.replica import recovery
 from blindpair.ledger.replica.comparison import Standing, fingerprints
@@ -145,9 +145,9 @@ class Peers:
 
     async def peer_urls(self) -> Sequence[str]:
         """The members according to a replica that has no leader, and so serves only its peers."""
-        addresses = [address for each in self._others.values() for address in each.peers]
+        ports = [(at, address) for at, each in self._others.items() for address in each.peers]
         request = b"GET /members HTTP/1.0\r\n\r\n"
-        for reply in await asyncio.gather(*(self._fetch(each, request) for each in addresses)):
+        for reply in await asyncio.gather(*(self._fetch(*each, request) for each in ports)):
             with contextlib.suppress(msgspec.DecodeError):
                 members = msgspec.json.decode(reply.partition(b"\r\n\r\n")[2], type=list[_Member])
                 return [member.peer_urls[0] for member in members]
@@ -155,16 +155,16 @@ class Peers:
 
     async def _report(self, index: int) -> Report | None:
         with contextlib.suppress(PeerFault):
-            return recovery.decode_report(await self._fetch(self._others[index].supervisor))
+            return recovery.decode_report(await self._fetch(index, self._others[index].supervisor))
         return None
 
-    async def _fetch(self, address: str, request: bytes = b"") -> bytes:
+    async def _fetch(self, index: int, address: str, request: bytes = b"") -> bytes:
         """All that came in time. Its decoder says if it is whole: etcd's close may never show."""
-        reply = b""
+        reply, name = b"", replica_name(self._others[index].client)
         with contextlib.suppress(OSError):
             async with asyncio.timeout(_TIMEOUT_S):
                 reader, writer = await asyncio.open_connection(
-                    *split_address(address), ssl=self._tls, server_hostname=REPLICA_NAME
+                    *split_address(address), ssl=self._tls, server_hostname=name
                 )
                 with contextlib.closing(writer):
                     writer.write(request)

@@ -27,7 +27,8 @@ def propose(folder: Folder, out: Annotated[Path, typer.Option()], changes: Chang
     ours = group.GroupFolder(folder)
     chain = amendments.own_chain(folder) or asyncio.run(ours.roster()).signed.chain
     amendment = amendments.propose(ours.config, chain, changes or [])
-    typer.echo("\n".join(amendments.examine(ours.config, amendment)))
+    floor = ours.bundle().token_key_floor
+    typer.echo("\n".join(amendments.examine(ours.config, amendment, restored_floor=floor)))
     amendments.write(out, amendment)
 
 
@@ -41,7 +42,8 @@ def sign(
     from blindpair.ops import amendments, group
 
     amendment, ours = amendments.read(file), group.GroupFolder(folder)
-    typer.echo("\n".join(amendments.examine(ours.config, amendment, ours.application)))
+    floor = ours.bundle().token_key_floor
+    typer.echo("\n".join(amendments.examine(ours.config, amendment, ours.application, floor)))
     if yes or typer.confirm("Sign it?", abort=True):
         amendments.write(file, amendments.sign_once(amendment, folder))
 

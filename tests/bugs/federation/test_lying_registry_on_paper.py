@@ -104,8 +104,12 @@ def test_one_registry_cannot_make_hosts_of_machines_that_nobody_can_reach() -> N
     assert not dead, f"{dead} of {len(pairs)} pairs cannot work"
 
 
-@known_bug("F8", r"1 == 1 and \{<RosterVersion>\} != ")
-def test_a_wiped_registry_beside_a_liar_signs_no_second_roster_of_one_version() -> None:
+@pytest.mark.parametrize("is_saved_late", [False, True])
+def test_a_wiped_registry_beside_a_liar_signs_no_second_roster_of_one_version(
+    is_saved_late: bool,
+) -> None:
+    """A signature leaves a registry only in its statement, which the gate lets no other change
+    (`ledger/test_gate.py`). But the write may be under way while its writer is wiped."""
     chamber = Chamber(4)
     while not all(each.reveal for each in chamber.statements):
         chamber.now_s += 0.3
@@ -117,12 +121,19 @@ def test_a_wiped_registry_beside_a_liar_signs_no_second_roster_of_one_version() 
     reveals = agendas.reveals_for(chamber.config, opening, (s.reveal for s in chamber.statements))
 
     def signs(index: int, draw: int) -> object:
-        chamber.agenda = Agenda(opening, reveals[draw:])  # The liar hides what the others sign.
+        chamber.agenda = Agenda(opening, reveals[draw:])
         partial = chamber.think(index).statement.partial
+        chamber.say(index)
         return partial and partial.version
 
+    earlier = chamber.statements[2]
     first = {signs(1, 0), signs(2, 0)}
     chamber.agreements[2] = chamber.seat(2, Memory())
+    if is_saved_late:  # Its next compare-and-set then fails, and it reads again.
+        late, chamber.statements[2] = chamber.statements[2], earlier
+        chamber.agenda = Agenda(opening, reveals[1:])
+        chamber.think(2)
+        chamber.statements[2] = late
     second = {signs(2, 1), signs(3, 1)}
     # With the liar's signature, each set of two is a majority.
     assert not (len(first) == len(second) == 1 and first != second and None not in first | second)

@@ -1,6 +1,7 @@
 """SECURITY promises protection against any one group. These are on paper, with the real enrolment
 check, draw and committees."""
 
+import itertools
 import os
 import random
 
@@ -178,7 +179,7 @@ def settled(federation: Federation) -> tuple[Attendance, int]:
 
 @known_bug("F7", "made-up volunteers have the draw repeated")
 def test_a_groups_made_up_volunteers_cannot_have_the_draw_repeated_at_will() -> None:
-    """Machines keep 32 epochs, so a question's roster could be gone before its dispute is heard."""
+    """It gains by drawing until it likes the pairs."""
     federation = Federation().populate(100)
     attendance, began_s = settled(federation)
     assert not attendance.wants_new_epoch(attendance.directory.newest, began_s + 2)
@@ -187,6 +188,26 @@ def test_a_groups_made_up_volunteers_cannot_have_the_draw_repeated_at_will() -> 
         attendance.join(machine.key, federation.enrolment(machine))
     is_wanted = attendance.wants_new_epoch(attendance.directory.newest, began_s + 2)
     assert not is_wanted, "made-up volunteers have the draw repeated"
+
+
+def test_repeated_draws_drop_no_roster_before_its_disputes_are_over() -> None:
+    """Machines keep 32 epochs. A group has a reason for a new one ready at every moment."""
+    federation = Federation().populate(8)
+    attendance, began_s = settled(federation)
+    directory, listing = attendance.directory, federation.listing()
+    for at in range(30):
+        machine = federation.add(Role.VOLUNTEER, f"gate/made-up{at}")
+        attendance.join(machine.key, federation.enrolment(machine))
+    starts_s = [began_s]
+    for now_s in range(began_s, began_s + 600):
+        if attendance.wants_new_epoch(directory.newest, now_s):
+            starts_s.append(now_s)
+            later = replace(listing, epoch=len(starts_s), starts_at_s=now_s)
+            directory.add_roster(federation.sign(later))
+            directory.forget(now_s)
+        for epoch, ended_s in enumerate(starts_s[1:], 1):
+            assert epoch in directory.rosters or now_s - ended_s >= 180, f"epoch {epoch} is gone"
+    assert max(later - earlier for earlier, later in itertools.pairwise(starts_s)) <= 30
 
 
 @known_bug("N-trust-3", "one judge has stopped the service")

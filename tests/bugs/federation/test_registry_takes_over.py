@@ -24,6 +24,7 @@ from blindpair.protocol.enrolment import enrol, invite
 from blindpair.protocol.notices import Accusation, Complaint, attest
 from blindpair.protocol.roster import Machine
 from blindpair.registry import archive
+from blindpair.registry.pages import Pages
 from blindpair_lab.cheating.colluders import Coalition, Ring
 from blindpair_lab.local.network import launch
 from blindpair_lab.local.office import group_signer
@@ -43,11 +44,10 @@ def made_up_complaint(group: Signer, name: str, victim: bytes, ago_s: int) -> Co
 
 async def plant(store: Store, complaint: Complaint) -> None:
     """The liar tries again if the ledger is slow, so that every complaint is surely there."""
-    key = archive.PREFIX + os.urandom(32).hex()
     async with asyncio.timeout(60):
         while True:
             with contextlib.suppress(Unavailable):
-                await store.put(key, encode(complaint))
+                await Pages(store, archive.PREFIX, is_kept=bool).add([encode(complaint)])
                 return
             await asyncio.sleep(1)
 

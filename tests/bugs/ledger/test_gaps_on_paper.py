@@ -3,7 +3,8 @@
 import contextlib
 import hashlib
 import shutil
-from collections.abc import Mapping
+import time
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import cast
 
@@ -12,9 +13,10 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
-from blindpair.ledger import backup, records
+from blindpair.base.errors import BadInput
+from blindpair.ledger import backup, records, spans
 from blindpair.ledger.connection import GATE_SERVICE, Replica
-from blindpair.ledger.credentials import Credentials, holder_of
+from blindpair.ledger.credentials import Authority, Credentials, consent, holder_of
 from blindpair.ledger.membership import Membership
 from blindpair.ledger.meter import Attempt, Debit, apply
 from blindpair.ledger.records import TokenId
@@ -23,7 +25,7 @@ from blindpair.ops import amendments
 from blindpair.ops.accounts import Treasurer
 from blindpair.ops.office import Office
 from blindpair.protocol.amendments import extend
-from tests.support.apart import GROUPS, Apart
+from tests.support.apart import GROUPS, Apart, command
 from tests.support.backup_at_size import COMMITTEE, LENGTH
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
@@ -36,13 +38,17 @@ class PaperStore:
 
     def __init__(self) -> None:
         self.values: dict[str, bytes] = {}
-        self.longest_range = 0
+        self.longest_range = self.walked = 0
 
     async def revision(self) -> int:
         return 1
 
     async def overwrite(self, values: Mapping[str, bytes]) -> None:
         self.values |= values
+
+    async def count(self, first: bytes, end: bytes, _timeout_s: float) -> int:
+        self.walked += (count := sum(first <= key.encode() < end for key in self.values))
+        return count
 
     async def between(self, first: bytes, end: bytes, *_: float) -> dict[str, Entry]:
         low, high = first.decode("latin-1"), end.decode("latin-1")
@@ -51,9 +57,7 @@ class PaperStore:
         return found
 
 
-@pytest.mark.parametrize(
-    "epoch", [0, pytest.param(77, marks=known_bug("L4", "one range held 12000 tokens"))]
-)
+@pytest.mark.parametrize("epoch", [0, 77])
 async def test_a_backup_reads_short_ranges_wherever_a_gateway_has_written(epoch: int) -> None:
     """The gate admits a record under any key number. etcd walks all of a range for each page."""
     store, attempt = PaperStore(), Attempt(1, bytes(8), COMMITTEE)
@@ -64,31 +68,62 @@ async def test_a_backup_reads_short_ranges_wherever_a_gateway_has_written(epoch:
     assert store.longest_range < CROWD / 20, f"one range held {store.longest_range} tokens"
 
 
-@known_bug("L15", "the restored ledger honours the amended key")
-async def test_a_restore_voids_a_key_of_an_amendment_that_the_office_missed(tmp_path: Path) -> None:
-    """The backup is older than the amendment, so it holds no token spent under that key."""
+@pytest.mark.parametrize(
+    "name",
+    [lambda at: f"0/{at:064x}", lambda at: f"{at + 9}/{0:064}"],
+    ids=["one bucket", "an epoch each"],
+)
+async def test_a_backup_reads_no_long_range_whatever_the_keys_share(
+    name: Callable[[int], str], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(spans, "_MOST_IN_A_BUCKET", 300)
+    monkeypatch.setattr(spans, "_MOST_ELSEWHERE", 300)
+    store, count = PaperStore(), 1500
+    await store.overwrite({records.TOKENS + name(at): b"spoilt" for at in range(count)})
+    assert (await backup.add_up(cast(Store, store))).charged == count
+    assert store.longest_range <= 300
+    assert store.walked < 70 * count
+
+
+@pytest.mark.parametrize("ahead", [0, 1000, 5000, 2 * 10**9])
+async def test_a_restore_voids_a_key_of_an_amendment_that_the_office_missed(
+    tmp_path: Path, ahead: int
+) -> None:
+    """The backup is older than the amendment, so it holds no token spent under that key. Its
+    proposer runs changed code. Either no group signs it, or the restore is above it."""
     apart = Apart(tmp_path)
     for group, roles in GROUPS.items():
         apart.apply(group, roles)
     apart.found()
+    apart.accept("alder")
     office, new = Office(tmp_path / "office"), PaperStore()
     copy = await Treasurer(office, cast(Store, PaperStore())).back_up()
-    changes = ["token_key_floor=4000000000"]
-    later = amendments.propose(office.config, extend(None, office.config, {}), changes).config
-    for group in GROUPS:
-        (tmp_path / group / "config").write_bytes(encode(later))
+    changes = [f"token_key_floor={int(time.time()) + ahead}"]
+    later = amendments.propose(office.config, extend(None, office.config, {}), changes)
+    amendments.write(file := tmp_path / "amendment", later)
+    try:
+        command("amendment", "sign", file, "--dir", tmp_path / "alder", "--yes")
+    except BadInput as refusal:
+        assert ahead > 1000 and "too high" in str(refusal)  # noqa: PT017, PT018
+        return
     office.issue(replace(office.bundle(), is_ledger_closed=True))
     await Treasurer(office, cast(Store, new)).restore(copy)
     floor = records.number(new.values[records.FLOOR])
-    assert floor > later.rules.token_key_floor, "the restored ledger honours the amended key"
+    assert floor > later.config.rules.token_key_floor, "the restored ledger honours the amended key"
 
 
-@known_bug("L9", "a second key is admitted")
 def test_the_office_alone_cannot_give_a_members_rights_to_another_key(tmp_path: Path) -> None:
+    """It has the signature that the group gave for its own key."""
     with LocalLedger(tmp_path) as ledger:
         membership = Membership(Path(ledger.replicas[0].folder))
-        papers = (Credentials(ledger.settings_of("gateway", at).credentials) for at in "12")
-        own, second = (holder_of(each.certificate.read_bytes()) for each in papers)
+        papers = Credentials(ledger.settings_of("gateway").credentials)
+        own = holder_of(papers.certificate.read_bytes())
+        signature = consent(ledger.signers["gateway"], "gateway", papers.public_key())
+        office, key = (
+            Authority(Path(ledger.settings.credentials)),
+            Credentials(tmp_path).public_key(),
+        )
+        second = holder_of(office.certify_client(key, own, signature).certificate)
         assert membership.admits(own)
         assert not membership.admits(second), "a second key is admitted"
 
@@ -104,26 +139,48 @@ def test_a_rewound_replica_admits_no_former_member(tmp_path: Path) -> None:
         assert not Membership(rewound).admits(former), "the rewound replica admits a former one"
 
 
-@known_bug("L9", "the caller took a former replica's word")
 async def test_a_former_replica_cannot_answer_calls_that_are_diverted_to_it(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    async def answer(*_: object) -> bytes:
-        return b"forged"
-
     with LocalLedger(tmp_path) as ledger:
-        former = Credentials(ledger.replicas[2].folder)
+        former, seat = Credentials(ledger.replicas[2].folder), ledger.settings.replicas[2]
         ledger.replace(2)
         caller = Credentials(ledger.settings_of("registry").credentials)
     monkeypatch.chdir(tmp_path)  # A socket's path must be short.
+    assert await is_believed(former, caller, seat)  # as it was while it had the seat
+    for seat in ledger.settings.replicas:
+        assert not await is_believed(former, caller, seat), (
+            "the caller took a former replica's word"
+        )
+
+
+@known_bug("L9", "the caller took the office's word")
+async def test_the_office_cannot_answer_calls_that_are_diverted_to_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """gRPC lets a caller check a server's authority and name, and not the group's signature."""
+    with LocalLedger(tmp_path) as ledger:
+        holder = holder_of(Credentials(ledger.replicas[2].folder).certificate.read_bytes())
+        office, papers = Authority(Path(ledger.settings.credentials)), Credentials(tmp_path)
+        papers.install(office.certify_replica(papers.public_key(), holder, b"", []))
+        caller = Credentials(ledger.settings_of("registry").credentials)
+    monkeypatch.chdir(tmp_path)
+    seat = ledger.settings.replicas[2]
+    assert not await is_believed(papers, caller, seat), "the caller took the office's word"
+
+
+async def is_believed(impostor: Credentials, caller: Credentials, seat: str) -> bool:
+    async def answer(*_: object) -> bytes:
+        return b"forged"
+
     methods = {"Amend": grpc.unary_unary_rpc_method_handler(answer)}
     server = grpc.aio.server(handlers=[grpc.method_handlers_generic_handler(GATE_SERVICE, methods)])
-    papers = [(former.key.read_bytes(), former.certificate.read_bytes())]
+    papers = [(impostor.key.read_bytes(), impostor.certificate.read_bytes())]
     server.add_secure_port("unix:diverted", grpc.ssl_server_credentials(papers))
     await server.start()
-    replica, heard = Replica("unix:diverted", caller), None
+    replica, heard = Replica("unix:diverted", caller, seat), None
     with contextlib.suppress(grpc.aio.AioRpcError):
         heard = await replica.amend(encode(None))
     await replica.close()
     await server.stop(None)
-    assert heard is None, "the caller took a former replica's word"
+    return heard is not None

@@ -71,6 +71,7 @@ async def test_an_office_on_a_home_line_can_take_a_backup(ledger: LocalLedger) -
             await write_batch(store, [Debit(each, attempt(1), 300, 300) for each in tokens])
     async with contextlib.AsyncExitStack() as stack:
         lines = [await stack.enter_async_context(line(a, 10)) for a in ledger.settings.replicas]
-        async with Store(StoreSettings(tuple(lines), ledger.settings.credentials)) as office:
+        slow = StoreSettings(tuple(lines), ledger.settings_of("office").credentials)
+        async with Store(slow, ledger.settings.replicas) as office:
             await office.revision()
             await backup.copy_accounts(office)
