@@ -233,8 +233,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
 - [N-ledger-4](bug-n-ledger-4-a-fold-that-crawled.md): after a large `token_key_floor`, nothing was folded again. Fixed.
-- [G2](bug-g2-spent-tokens.md): spent tokens closed a gateway, and forged its anonymity set. **Partly fixed.**
-- [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. **Partly fixed.**
+- [G2](bug-g2-spent-tokens.md): spent tokens closed a gateway, and forged its anonymity set. **Fixed.**
+- [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. **Fixed.**
 - [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shut a registry's door. Fixed.
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
 - [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shuts a registry's door. **Open.**

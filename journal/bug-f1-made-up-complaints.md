@@ -23,6 +23,8 @@ Rosters, chains, votes, agendas and ballots are checked by their signatures, and
 
 **An independent review** followed every route by which a notice reaches a registry, and found none that skips the check of standing.
 
-**Still open**, and expected to fail: both tests in `bugs/gateway/test_believed.py`, on a made-up recall and on made-up figures.
+**Made-up figures** no longer hide another gateway's failures: the status page holds each gateway's own report to the limits too (`bugs/gateway/test_believed.py`). A liar can still hide its own, skew the totals, or raise a false alarm.
+
+**Still open**, and expected to fail in that file: a made-up recall. To check recalls alone would gain nothing, since the same gateway can write a made-up later attempt into the record. Both need the holder's signature on each attempt's number, checked at the gate, which was not built.
 
 **A flood through the ledger.** A registry read every notice there before its first vote, and a liar could write any number. Each registry now has 32 pages of 256 notices ([N-gate-1](bug-n-gate-1-filling-the-ledger.md)), so a liar can add 8 MB and 8,192 checks to a start, and as much again in upheld verdicts. `registry/test_flood.py` shows it.

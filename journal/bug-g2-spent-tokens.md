@@ -10,7 +10,8 @@
 
 **Cost.** The anonymity set lags by one more batch. A gateway remembers up to 100,000 tokens.
 
-**What remains.** Each spent token still holds four seats for one batch, eight times at each start of each gateway and then once in ten minutes. By arithmetic, to hold four seats all the time takes 400 tokens.
-`tests/bugs/gateway/test_remainders.py::test_a_token_that_the_ledger_has_just_refused_holds_no_seats` is expected to fail.
+**Second fix.** Each of those eight still held four seats for a batch. Now a token that has one strike takes its seats only once the ledger has counted the attempt.
+Test: `tests/bugs/gateway/test_remainders.py::test_a_token_that_the_ledger_has_just_refused_holds_no_seats`.
+An honest retry on such a token may find a member full. A gateway's first sight of a spent token still holds seats for one batch, since only the ledger can tell.
 
-**An independent review** read the fix, and found no hole. It ran no new attack on it.
+**An independent review** read the first fix, and found no hole. It ran no new attack on it.

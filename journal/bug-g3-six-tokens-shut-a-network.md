@@ -10,7 +10,7 @@
 
 **Cost.** A member that always gives one of those excuses is rested for only 10 s at a time.
 
-**What remains.** A token still rests one member twice for 10 s.
-`tests/bugs/gateway/test_remainders.py::test_one_token_cannot_have_an_honest_host_rested` is expected to fail. It brings about one such rest.
+**Second fix.** One token could still rest a member twice. Now only a token's first attempt counts towards that circuit, so a rest of 10 s costs three credit tokens.
+A member that gives such excuses only to retries is not rested, and each token avoids it by its own count. Test: `tests/bugs/gateway/test_remainders.py::test_one_token_cannot_have_an_honest_host_rested`.
 
 **An independent review** found that the shorter rest let one member use up a token with such excuses, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)).

@@ -7,6 +7,7 @@ attempt.py    one committee's work on one sealed question, and the output on whi
 admission.py  the concurrency limit, and the rule for slow pairs
 pace.py       how fast the pairs are, which admission goes by
 batch.py      what leaves on a batch boundary: new attempts, and every write to the ledger
+handover.py   how fast output leaves, and the receipts that say so
 health.py     volunteers' heartbeats, seats and circuit breakers
 disputes.py   the proof that a gateway passes on when someone has lied
 messages.py   what a server and the core say to each other

@@ -183,7 +183,7 @@ def _pace_between(first: tuple[int, float], last: tuple[int, float]) -> float:
 
 
 class Attempt:
-    """It holds its members' seats from its creation until `end`.
+    """It holds its members' seats from `take_seats` until `end`.
 
     Four counts of output tokens govern what a client gets. `output.count` have been produced,
     `allowed` are debited, and `sent` have left. `limit` is the most that ever will: at first the
@@ -239,8 +239,10 @@ class Attempt:
         # Since the last output. It is counted in batches, so our own pauses are nobody's silence.
         self.idle_s = 0.0
         self._delivered_at_s = [now_s, now_s]
+
+    def take_seats(self) -> None:
         for seat in Seat:
-            members[seat].seats[self.manifest] = (seat, self.length)
+            self.members[seat].seats[self.manifest] = (seat, self.length)
 
     @property
     def tokens_left(self) -> int:

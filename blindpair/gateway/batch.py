@@ -200,9 +200,8 @@ class Accounts:
         decided: list[tuple[Attempt, meter.Refusal | None]] = []
         for (attempt, write), result in zip(batch, results, strict=True):
             if isinstance(write, Settle):
-                if write._replace(receipt=b"") == _next_write(
-                    attempt
-                ):  # or else it has been forgotten meanwhile
+                is_current = write._replace(receipt=b"") == _next_write(attempt)
+                if is_current:  # or else it has been forgotten meanwhile
                     del self.open[attempt]
             elif isinstance(result, Meter):
                 attempt.allowed = result.entries[-1].debited

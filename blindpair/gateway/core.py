@@ -335,6 +335,8 @@ class Core:
             self.admission.count_start()
         self._queued[attempt.token.handle] = self.attempts[attempt.manifest] = attempt
         self.in_flight[attempt] = None
+        if not self._strikes.has_any(attempt.token.handle):
+            attempt.take_seats()
         earlier = self._newest.get(attempt.token.handle)
         attempt.follows_a_move = earlier is not None and (earlier.is_slow or earlier.follows_a_move)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
@@ -404,7 +406,9 @@ class Core:
             couple = attempt.couple(seat, ended.suspect)
             self.health.note_failure(couple, _POINTS[ended.outcome], now_s)
         elif attempt.state is State.RUNNING and ended.outcome in _A_CLIENT_CAN_CAUSE:
-            self.health.note_doubt(member, now_s)
+            # A token has one say in that. On its retries, its own setbacks protect it.
+            if attempt.ordinal == 1:
+                self.health.note_doubt(member, now_s)
         elif attempt.state is State.RUNNING:
             self.health.note_failure([member], health.QUIT, now_s)
         is_unsound = ended.outcome is Outcome.BAD_ENVELOPE
@@ -481,6 +485,10 @@ class Core:
             if attempt.gathered_at_s < self.queue.gathered_at_s:
                 attempt.gathered_at_s = self.queue.gathered_at_s
                 self.attempts.move_to_end(attempt.manifest)
+        if list(map(self.health.volunteers.get, attempt.seats)) != attempt.members:
+            self._fail(attempt, Ending.MEMBER_LOST, now_s)  # while it held no seat there
+            return
+        attempt.take_seats()
         attempt.state = State.RUNNING
         self.queue.count_start(attempt, now_s)
         for member, seat in attempt.seats.items():

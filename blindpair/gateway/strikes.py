@@ -2,7 +2,8 @@
 
 A spent token's signature stays good for weeks, and only the ledger can tell that it is spent. Until
 that answers, a submission holds four seats and counts as load.
-So a token may do that only so often.
+So once a token has a strike, its submissions hold no seats until the ledger has counted them, and
+it may queue only so often.
 """
 
 from collections import OrderedDict
@@ -31,6 +32,9 @@ class Strikes:
         self._records[handle] = _Record(earlier.strikes + 1 if earlier else 1, reason, now_s)
         if len(self._records) > MAX_TOKENS:
             self._records.popitem(last=False)
+
+    def has_any(self, handle: bytes) -> bool:
+        return handle in self._records
 
     def bar(self, handle: bytes, now_s: float) -> Reason | None:
         """The last reason for which it was refused, if it is not to be queued now."""

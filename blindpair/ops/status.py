@@ -236,12 +236,19 @@ def assess_answers(status: Status, reports: Sequence[HourlyReport]) -> None:
     for kind, share in _TOLERABLE.items():
         if totals[kind] > share * sum(totals.values()):
             status.problems[kind] = f"Over {share:.1%} of the last hour's questions were {kind}."
+        # Nobody checks a gateway's figures, so they must not be able to dilute another's.
+        elif any(getattr(each, kind) > share * _questions(each) for each in reports):
+            status.problems[kind] = f"At one gateway, over {share:.1%} of questions were {kind}."
     within = sum((Counter(each.answered_within_s) for each in reports), Counter[int]())
     for name, share in (("median_answer_s", 0.5), ("p99_answer_s", 0.99)):
         # A quantile is known only if the slower answers are enough to outweigh the rounding.
         is_known = (1 - share) * totals["answered"] >= STEP * len(reports)
         enough = (limit_s for limit_s in within if within[limit_s] >= share * totals["answered"])
         status.figures[name] = min(enough, default=None) if is_known else None
+
+
+def _questions(report: HourlyReport) -> int:
+    return report.answered + report.refused + report.failed
 
 
 def own_replica(ours: group.GroupFolder) -> Store:

@@ -311,7 +311,7 @@ def _ask_under_faults(
     meters = {token.digest: meter for token, meter in world.ledger.meters.items()}
     for person in world.people:
         meter = meters.get(person.request.credit.token.id)
-        assert person.took_s < world.rules.deadline_s
+        assert person.is_punctual(world.rules)
         assert not (meter and person.is_refused)
         if Accepted() in person.events:
             assert person.is_answered or isinstance(person.request.error, Failed)

@@ -18,7 +18,6 @@ def test_a_recall_for_an_attempt_that_was_never_made_ends_no_answer() -> None:
     assert len(person.attempts) == 1, "a made-up recall forced a retry"
 
 
-@known_bug("F1", "made-up figures hid the failures")
 def test_one_gateways_figures_do_not_hide_that_another_fails_every_question() -> None:
     def problems(*reports: HourlyReport) -> dict[str, str]:
         assess_answers(status := Status("test"), reports)

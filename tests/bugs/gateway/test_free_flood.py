@@ -12,8 +12,9 @@ import pytest
 from blindpair.client.attempt import Attempt, Query
 from blindpair.client.shortlist import Choice
 from blindpair.gateway.strikes import BARRED_S, MOST_STRIKES
+from blindpair.ledger.records import TokenId
 from blindpair.protocol.assignment import Committee
-from blindpair.protocol.polls import Offer, Poll, Submit
+from blindpair.protocol.polls import Offer, Poll, Reason, Submit
 from blindpair.protocol.privacy_pass import Credit
 from tests.support.rehearsal import STEP_S, Rehearsal
 from tests.support.stand_ins import round_trip_ms_for
@@ -108,3 +109,15 @@ def test_a_token_that_comes_to_nothing_is_queued_once_in_ten_minutes(left_s: int
         queued.append(len(world.core.in_flight))
         world.run(3)
     assert sum(queued) == MOST_STRIKES + 1
+
+
+def test_an_attempt_that_held_no_seats_is_not_started_on_a_member_that_has_gone() -> None:
+    world = Rehearsal(volunteers=24)
+    person = world.ask(16)
+    world.core._strikes.note(TokenId(0, person.request.credit.token.id).handle, Reason.STALE, 0)
+    world.run_until(lambda: world.core.in_flight)
+    assert not any(each.seats for each in world.core.health.volunteers.values())
+    world.kill(world.committee_of(person)[0])
+    world.finish()
+    assert person.is_answered
+    assert person.took_s < 10

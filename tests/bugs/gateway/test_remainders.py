@@ -16,7 +16,6 @@ from tests.bugs.gateway.test_free_flood import spent_tokens, submit
 from tests.bugs.outside.test_lost_answers import amend
 from tests.gateway.test_setbacks import wrong_tags
 from tests.gateway.test_waste import meter_of
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Rehearsal, issuer_key, midway
 from tests.support.tokens import mint
 
@@ -74,7 +73,6 @@ def test_an_answer_outlives_every_pair_of_its_epoch(change: str) -> None:
     assert person.is_answered, person.request.error
 
 
-@known_bug("G2", "a spent token holds 4 seats")
 def test_a_token_that_the_ledger_has_just_refused_holds_no_seats() -> None:
     world, held = Rehearsal(), []
     [credit] = spent_tokens(world, 1)
@@ -86,7 +84,6 @@ def test_a_token_that_the_ledger_has_just_refused_holds_no_seats() -> None:
     assert not held[1], f"a spent token holds {held[1]} seats again"
 
 
-@known_bug("G3", r"an honest host was rested for \d\d\.\d+ s")
 def test_one_token_cannot_have_an_honest_host_rested() -> None:
     world, credit = Rehearsal(), mint(issuer_key())
     committee, rested_s = world.draw_committee(), 0.0
