@@ -12,6 +12,9 @@ Those that ask the same at once draw by one secret, and so name the same committ
 - The first fix wrote the shortlist to a file, named by two bytes of a hash of the words. An independent review judged that worse than the bug. Whoever searched the device could confirm a guess at the question, and read which committees had heard it.
   The file outlived its ten minutes if the device was switched off, as one may be in a hurry, and backups would keep it. The bug gave a colluding gateway three more draws for each run that a person chose to make.
 - No other file would do. A client that can tell the same words from others by its disk alone can be copied, and run on a guess.
+- A secret that is derived, and so needs no trace, was considered. From the words alone, a gateway could test guesses at them. With the member's code, an issuer could find who had asked a question that colluders read.
+  A key on the device avoids both, but the page has nowhere to keep one, and the next epoch draws other committees from any secret.
+- To carry the count across a change of model would leave a charged token with no committee for ten minutes, since the old ones cannot run the new model.
 - Keeping the shortlist with the refused token, or for the whole wallet, writes nothing of the question. But it shows a gateway which questions are one person's, lets it steer them all to one committee, and shuts the wallet for minutes once the epoch is gone.
 
 **Tests.** `test_asking_again_after_a_free_refusal...` and `test_runs_of_ask_share_three_committees...`, with real processes, in `tests/bugs/clients/test_credit.py`. `test_processes_that_ask_at_once...` in `tests/client/test_question.py`.

@@ -13,4 +13,4 @@ Tests and the outside check had required every ask to end within 90 s of its sen
 
 **Cost.** A session for one question has about 143 polls in place of 98, which relays and gateways must carry. An ask can take 133 s in all.
 
-**Not changed.** Three asks in the outside check had read all their tokens, and ran out of time in the padding. They still fail, since an asker who did not ask again would show a gateway where the padding begins (S3).
+**Not changed.** Three asks in the outside check had read all their tokens, and ran out of time in the padding: one by this bug, and two that had been set aside. Such an ask still fails, since an asker who did not ask again would show a gateway where the padding begins (S3).

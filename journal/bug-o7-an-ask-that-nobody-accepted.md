@@ -6,9 +6,11 @@ At e15d0f4 there were 18. One had been charged without hearing of it, so its sec
 **Cause.** If the gateway changed while a submission was undecided, the request counted as charged, and swallowed every refusal. Yet it asked as a newcomer, with less and less time (`client/request.py`).
 
 **Fix.** Such a request is now *in doubt*. It asks with its whole deadline, and if there is no room it submits as a retry, which admits no token. If it had been charged, it is served.
-Otherwise the ledger says so, by the new reason 31, and it asks as a newcomer until 25 s. With no word from any gateway it ends at 45 s. It ends as `Unconfirmed`, with a hint, and the next try has the same token.
+Otherwise the ledger says so, by the new reason 31, and it goes on asking as a newcomer. After 45 s it ends as `Unconfirmed`, with a hint, and the next try has the same token.
 
-**Tests.** `test_a_request_that_nobody_accepted_is_told_when_to_come_back`, and the first five in `tests/gateway/test_acceptance.py`.
+**Tried first.** Ending at 25 s once the ledger had spoken. After a power cut in the outside check, two asks ended so, a second before there was room.
+
+**Tests.** `test_a_request_that_nobody_accepted_is_told_when_to_come_back`, and the first six in `tests/gateway/test_acceptance.py`.
 
 **Cost.** A new reason. An ask that was charged without hearing so, and reaches no gateway, ends after 45 s in place of 88.
 

@@ -215,8 +215,9 @@ class Request:
                 self.stop(f"the answer did not finish within {self._rules.deadline_s:.0f} s")
             return
         # Whoever may have paid waits for longer.
-        is_unpaid = self.is_free or (self._was_found_uncharged and not self._submitted)
-        if now_s >= (self._admit_by_s if is_unpaid and not self._is_bound else self._accept_by_s):
+        if now_s >= (
+            self._admit_by_s if self.is_free and not self._is_bound else self._accept_by_s
+        ):
             self.stop("no gateway confirmed that it took the question")
 
     def stop(self, reason: str) -> None:

@@ -70,10 +70,19 @@ def test_one_that_was_not_charged_gains_nothing_and_keeps_its_token() -> None:
     person, other = lose_the_decision(world, is_charged=False)
     world.finish()
     assert isinstance(person.request.error, Unconfirmed)
-    assert person.took_s <= 26
+    assert person.is_punctual(world.rules)
     assert not world.ledger.meters
     reopen(other)
     person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+def test_it_is_accepted_if_room_comes_in_time() -> None:
+    world = Rehearsal(gateways=2)
+    person, other = lose_the_decision(world, is_charged=False)
+    world.run(30)
+    reopen(other)
     world.finish()
     assert person.is_answered, person.request.error
 

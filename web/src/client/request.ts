@@ -166,8 +166,7 @@ export class Request {
       return;
     }
     // Whoever may have paid waits for longer.
-    const isUnpaid = this.isFree || (this.#wasFoundUncharged && !this.#submitted);
-    if (nowS >= (isUnpaid && !this.#isBound ? this.#admitByS : this.#acceptByS)) {
+    if (nowS >= (this.isFree && !this.#isBound ? this.#admitByS : this.#acceptByS)) {
       this.stop("no gateway confirmed that it took the question");
     }
   }
