@@ -6,7 +6,10 @@
 
 **Cause.** `volunteer/capacity.py` reckons 23 MB a seat, where a usual one peaks at 33. The leak came from `gc.freeze()`, which put each shift's node beyond the collector.
 
-**Fix.** A node unfreezes as it ends, and the command collects between shifts. It costs one collection at each pause. Larger figures for a seat would lower every volunteer's capacity, and were not tried.
+**Fix.** A node unfreezes as it ends, and the command collects between shifts. It costs one collection at each pause.
+
+**Tried, and not kept.** Giving every freed array over 128 kB straight back to the system cost 28% more processor time. It lowered the peak only from 735 to 650 MB of 600, and from 271 to 231 of 200.
+The peak is about 166 MB, and 27 more for each seat. To reckon so would cut the default capacity from 36 to 23, and leave no seat at all in the guide's 200 MB. That was not tried.
 
 **Tests.** `tests/bugs/disputes/test_limits_and_proofs.py::test_a_volunteer_that_pauses_keeps_nothing_of_its_shift` passes. `tests/bugs/disputes/test_memory.py` is an expected failure.
 

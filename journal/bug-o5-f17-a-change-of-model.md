@@ -48,7 +48,8 @@ The time runs from when it has the amendment's files and has adopted any earlier
 - Its thread could not be stopped. A volunteer that was restarting could not exit until it had finished, so few were in service.
 
 **Fix.** Recording calls `pause()` at points of its own (`base/pauses.py`). There `volunteer/preparing.py` rests, or stops if nobody waits for the result.
-Preparing takes what the answers leave, and at least 18% of what is lent. Meanwhile the volunteer offers newcomers three quarters of its seats, and retries all of them.
+Preparing takes what the answers leave, and at least 18% of what is lent. Once those that were under way have ended, it takes at least a third. Meanwhile the volunteer offers newcomers two thirds of its seats, and retries all of them.
+With 18% throughout, the amendment took 57 and 68 s in the outside check, which allows 75.
 
 **Tests.** `test_preparing_a_model_leaves_answers_their_processor_time`, where answers kept 25% of their pace and now keep over 80%, and `tests/volunteer/test_change_of_model.py`.
 

@@ -20,7 +20,7 @@ USUAL_ANSWER_TOKENS = 300
 _USUAL_JOB = Job(640, USUAL_ANSWER_TOKENS)
 
 _MOST_SPARE_SEATS = 24
-_SHARE_WHILE_PREPARING = 0.75  # of the seats: less than the share of the processor that is left
+PREPARING_SHARE = 1 / 3  # of the processor while a model is prepared, and so of the seats
 
 # For a usual request on `tiny`. A full machine slows its requests, so these are the rates at which
 # they still end well within the deadline (journal/the-target-again.md).
@@ -186,7 +186,7 @@ class Advertiser:
 
         def offer(capacity: int, used: Counter[Channel]) -> int:
             if self.preparations:
-                capacity = math.ceil(capacity * _SHARE_WHILE_PREPARING)
+                capacity = capacity - int(capacity * PREPARING_SHARE)
             # Rounded up, so that the last free seat is not stranded; negative while overdrawn.
             return max(0, used[gateway] + math.ceil((capacity - used.total()) / sharers))
 

@@ -127,11 +127,12 @@ class Volunteer:
         self._advertiser.by_model[model] = capacity
 
     @contextlib.contextmanager
-    def preparing(self) -> Iterator[None]:
-        """Preparing a model comes after the answers under way, but before newcomers."""
+    def preparing(self) -> Iterator[Callable[[], bool]]:
+        """Offers fewer seats. Gives a test, for any thread, of whether earlier work goes on."""
+        earlier = list(self._requests)
         self._advertiser.preparations += 1
         try:
-            yield
+            yield lambda: any(each in self._requests for each in earlier)
         finally:
             self._advertiser.preparations -= 1
 

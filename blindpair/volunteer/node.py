@@ -8,7 +8,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from blindpair.base.errors import BadInput, ModelFault
 from blindpair.base.pauses import pausing
@@ -112,18 +112,15 @@ class Node:
             is_ahead = config.version > in_force and self.member.follower.ready_version >= in_force
             return is_ahead or self.core.open_requests > 0
 
-        def get_ready() -> Capacity:
-            with (
-                _WARMING_UP,
-                _without_collecting(),
-                pausing(Pacer(self._settings.cores, can_wait, unwanted.is_set).rest),
-            ):
+        def get_ready(has_earlier_work: Callable[[], bool]) -> Capacity:
+            pacer = Pacer(self._settings.cores, can_wait, has_earlier_work, unwanted.is_set)
+            with _WARMING_UP, _without_collecting(), pausing(pacer.rest):
                 warm_up(model)
                 return self._settings.capacity(model)
 
         try:
-            with self.core.preparing():
-                capacity = await asyncio.to_thread(get_ready)
+            with self.core.preparing() as has_earlier_work:
+                capacity = await asyncio.to_thread(get_ready, has_earlier_work)
         finally:
             unwanted.set()  # or the thread would hold up the next amendment, and our exit
         self.core.limit_to(model.digest, capacity)

@@ -1,13 +1,16 @@
-"""Preparing a model beside the answers under way, which have the first claim on the processor."""
+"""Preparing a model beside the answers. Those that were under way have the first claim on the
+processor, then comes preparing, and then whatever is taken on meanwhile.
+"""
 
 import time
 from collections.abc import Callable
 
+from blindpair.volunteer.capacity import PREPARING_SHARE
 from blindpair.volunteer.limits import Budget
 
 _MOST_CORES = 0.4  # since it shares the interpreter with the frames
 _MOST_SHARE = 0.85  # of what is lent, with the answers: near all of it, the throttle stops frames
-_LEAST_SHARE = 0.18  # which it takes even from answers, or they could put it off for ever
+_LEAST_SHARE = 0.18  # which it takes even from earlier answers, or they could put it off for ever
 _SLICE_S = 0.004  # the longest that it usually keeps the interpreter from the frames
 _LOOK_EVERY_S = 0.5
 
@@ -20,9 +23,14 @@ class Pacer:
     """Make it, and call `rest`, in the thread that prepares."""
 
     def __init__(
-        self, lent_cores: float, can_wait: Callable[[], bool], is_unwanted: Callable[[], bool]
+        self,
+        lent_cores: float,
+        can_wait: Callable[[], bool],
+        has_earlier_work: Callable[[], bool],
+        is_unwanted: Callable[[], bool],
     ) -> None:
-        self._lent_cores, self._can_wait, self._is_unwanted = lent_cores, can_wait, is_unwanted
+        self._lent_cores, self._can_wait = lent_cores, can_wait
+        self._has_earlier_work, self._is_unwanted = has_earlier_work, is_unwanted
         self._budget = Budget(1, time.monotonic)  # so waiting for the interpreter counts as rest
         self._due_s = self._looked_at_s = time.monotonic()
         self._used_s = time.thread_time()
@@ -46,4 +54,5 @@ class Pacer:
             before_s, self._served_s = self._served_s, time.process_time() - self._used_s
             self._serving_cores, self._looked_at_s = (self._served_s - before_s) / over_s, now_s
         left = _MOST_SHARE * self._lent_cores - self._serving_cores
-        return min(_MOST_CORES, max(_LEAST_SHARE * self._lent_cores, left))
+        share = _LEAST_SHARE if self._has_earlier_work() else PREPARING_SHARE
+        return min(_MOST_CORES, max(share * self._lent_cores, left))

@@ -75,6 +75,18 @@ def test_while_it_prepares_it_offers_fewer_seats_and_takes_every_retry() -> None
         assert len(host.core.hosting()) == 2 * SEATS
 
 
+def test_only_what_was_under_way_comes_before_preparing() -> None:
+    rig = Rig()
+    earlier = rig.ask()
+    rig.until(rig.member(Seat.HOST_A).core.hosting)
+    with rig.member(Seat.HOST_A).core.preparing() as has_earlier_work:
+        later = rig.ask(length=300)
+        assert has_earlier_work()
+        rig.until(earlier.has_ended)
+        assert not later.has_ended()
+        assert not has_earlier_work()
+
+
 @pytest.mark.parametrize("is_forgotten", [False, True])
 def test_a_later_epoch_runs_the_earlier_model_while_one_of_its_own_is_kept(
     is_forgotten: bool,
