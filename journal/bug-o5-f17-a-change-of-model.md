@@ -25,6 +25,7 @@ An independent review read the fix, and found no hole. The outside check then fo
 **Cause.** A volunteer cut its seats to the new model's as soon as it had prepared it, and counted every request against those.
 
 **Fix.** It advertises the seats of the model in force, and weighs each request that it holds by that request's own model.
+Its advert does so too. Before that, the old model's answers kept nearly every newcomer out for 20 s after the change.
 
 **Test.** `test_a_model_that_is_not_in_force_takes_no_seats`, now with a real volunteer's core, before and after the amendment takes effect. Without the fix it advertises 1 seat of 4, and takes 2 requests of 8.
 

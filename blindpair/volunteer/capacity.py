@@ -173,27 +173,37 @@ class Advertiser:
         self._sent[gateway] = advert, self._clock.real_s()
         return [advert]
 
+    def _weight(self, request: Request) -> float:
+        """In seats. Were a cheaper model's last answers to fill one each, a dearer model could
+        serve nobody until they had all ended."""
+        own = self.by_model.get(request.terms.model, self._most)
+        return min(1.0, self.capacity.hosting / own.hosting) if own.hosting else 1.0
+
     def _advertise(self, gateway: Channel) -> AdvertisedCapacity:
         if self._closes_at_s < math.inf:
             return AdvertisedCapacity(self._nonces.current, 0, 0, is_leaving=True)
         linked = {each.key for each in self._watch.channels(Peer.GATEWAY)}
         sharers = len({gateway.key, *linked - self.standing_by})
         hosted, dealt, tokens = Counter[Channel](), Counter[Channel](), Counter[Channel]()
+        hosted_load = dealt_load = 0.0
         for request in self._requests:
             (hosted if request.seat.is_host else dealt)[request.gateway] += 1
             if request.seat.is_host:
                 tokens[request.gateway] += request.terms.job.answer_length
+                hosted_load += self._weight(request)
+            else:
+                dealt_load += self._weight(request)
 
-        def offer(capacity: int, used: Counter[Channel]) -> int:
+        def offer(capacity: int, used: Counter[Channel], load: float) -> int:
             if self.preparations:
                 capacity = capacity - int(capacity * PREPARING_SHARE)
             # Rounded up, so that the last free seat is not stranded; negative while overdrawn.
-            return max(0, used[gateway] + math.ceil((capacity - used.total()) / sharers))
+            return max(0, used[gateway] + math.ceil((capacity - round(load)) / sharers))
 
         return AdvertisedCapacity(
             self._nonces.current,
-            offer(self.capacity.hosting, hosted),
-            offer(self.capacity.dealing, dealt),
+            offer(self.capacity.hosting, hosted, hosted_load),
+            offer(self.capacity.dealing, dealt, dealt_load),
             self._watch.round_trip_ms(),
-            tokens=offer(self.capacity.tokens, tokens) if self.capacity.tokens else None,
+            tokens=offer(most, tokens, tokens.total()) if (most := self.capacity.tokens) else None,
         )

@@ -14,6 +14,7 @@ from blindpair.mpc.replay import warm_up
 from blindpair.protocol.config import with_model
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, Outcome
 from blindpair.protocol.envelopes import Seat
+from blindpair.volunteer.capacity import Capacity
 from blindpair.volunteer.node import Node, Settings
 from blindpair.volunteer.preparing import Unwanted
 from tests.support.amending import amended, roster_under
@@ -85,6 +86,20 @@ def test_only_what_was_under_way_comes_before_preparing() -> None:
         rig.until(earlier.has_ended)
         assert not later.has_ended()
         assert not has_earlier_work()
+
+
+@pytest.mark.parametrize(("held", "free"), [(1, 1), (SEATS - 1, 0)])
+def test_a_cheaper_models_answers_count_for_less_in_the_advert(held: int, free: int) -> None:
+    rig, model = Rig(), catalogue.load("dictionary")
+    host, federation = rig.member(Seat.HOST_A), rig.federation
+    host.core.limit_to(model.digest, Capacity(1, 1))
+    rules = with_model(federation.config.rules, model)
+    later, chain = amended(federation.config, federation.groups.values(), rules=rules)
+    rig.directory.add_roster(roster_under(later, chain, rig.roster.listing, federation.registries))
+    for _ in range(held):
+        rig.release(rig.seal(length=300), Seat.HOST_A)
+    rig.wait(ADVERTISE_EVERY_S)
+    assert rig.adverts[rig.gateways[0], host.key].hosting == held + free
 
 
 @pytest.mark.parametrize("is_forgotten", [False, True])
