@@ -118,9 +118,11 @@ async def test_runs_of_ask_share_three_committees_and_hold_up_no_other_question(
 
     async def run(prompt: str, trick: str) -> int:
         fisher.tricks = (trick,)
-        asker = await asyncio.create_subprocess_exec(*COMMAND, "ask", f"--dir={tmp_path}", prompt)
+        options = (f"--dir={tmp_path}", f"--seed={next(seeds)}")
+        asker = await asyncio.create_subprocess_exec(*COMMAND, "ask", *options, prompt)
         return await asker.wait()
 
+    seeds = iter(range(5))  # or else a run would go on with the one that failed before it
     for stage.epoch, trick, code in (
         (1, "says BUSY", 75),
         (2, "forces retries", 1),
