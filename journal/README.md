@@ -195,7 +195,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
 - [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. Fixed.
-- [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. **Partly fixed.**
+- [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. Fixed.
 - [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker.
 - [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. Fixed.
 - [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
@@ -245,7 +245,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [F5](bug-f5-one-invitation-many-links.md): one invitation held any number of links. Fixed.
 - [L10](bug-l10-one-key-ended-the-issuers.md): one issuer ended or hung the others. Fixed.
 - [C6](bug-c6-one-relay-crashed-the-page.md): one relay crashed the page. Fixed.
-- [D7](bug-d7-one-frame.md): one frame freezes a host. **Open.**
+- [D7](bug-d7-one-frame.md): one frame freezes a host. Fixed.
 - [F15, C17](bug-f15-c17-loopback-urls.md): a gateway could make relays call their own loopback. Fixed.
 - [L7](bug-l7-replacing-a-replica.md): replacing a replica by amendment stops the ledger. **Open.**
 - [L8](bug-l8-one-replica-gone.md): with one replica gone, a restart stops the ledger, and two remedies failed. **Partly fixed.**
@@ -255,7 +255,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [F13](bug-f13-a-mistyped-relay.md): a mistyped relay ended every registry and mirror. Fixed.
 - [C8](bug-c8-errors-that-waited.md): `serve` and `ask` sat on errors. Fixed.
 - [C15](bug-c15-a-replayed-chain.md): a replayed chain of amendments stopped a client. Fixed.
-- [G10](bug-g10-one-volunteers-flood.md): one volunteer can take 1.6 cores of a gateway. **Open.**
+- [G10](bug-g10-one-volunteers-flood.md): one volunteer can take 1.6 cores of a gateway. Fixed.
 - [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly fixed.**
 - [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. **Fixed.**
 - [F16](bug-f16-steps-of-the-guides.md): steps of the guides failed, and a role could read its group's key. Fixed, but for a gap.

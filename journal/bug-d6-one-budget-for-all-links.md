@@ -6,11 +6,12 @@
 
 **Fix.** A link rests only for the bytes that it brought, at its even share of the line. While the processor's budget is in debt, every link also rests for the time that its message took.
 
-**What remains.** The time spent in decrypting a flood is not charged to its link, and a flood that fills the real line stalls a host as any outage does. Both give only stalls, which are no quarrel.
-`tests/bugs/disputes/test_remainders_of_limits.py::test_the_time_that_a_flood_takes_is_charged_to_its_own_link` is expected to fail. It shows the uncharged time, at a made-up cost for each frame. No test fills a real line.
+At first that time left out decrypting and copying, so a flood still ran up a debt for which the partner rested. A link now counts them itself.
 
-**Tests.** `bugs/disputes/test_provoked.py`, and three in `volunteer/test_limits.py`.
+**Limits.** A flood that fills the real line stalls a host as any outage does, and a stall is no quarrel. No test fills a real line.
+
+**Tests.** `bugs/disputes/test_provoked.py`, three in `volunteer/test_limits.py`, and two in `bugs/disputes/test_remainders_of_limits.py`. Of those, one charges a made-up cost, and one measures a real link.
 
 **Cost.** A burst can pass the download limit by about one message for each link.
 
-**An independent review** read the budgets, and found no way from a flood to a deliberate complaint.
+**An independent review** read the budgets of the first fix, and found no way from a flood to a deliberate complaint.

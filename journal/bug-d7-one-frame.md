@@ -1,11 +1,11 @@
-# D7: one frame freezes a host
+# D7: one frame froze a host
 
-**Open.** Not reached.
+**How it showed.** A partner's lawful frame of 64 MB took a host 4.8 s and 379 MB, and the link was kept.
 
-**How it shows.** A partner's lawful frame of 64 MB took a host 4.8 s and 379 MB, and the link was kept.
+**Cause.** Nothing limited a frame's lists of dropped attempts and offered digests.
 
-**Cause.** Nothing limits a frame's lists of dropped attempts and offered digests.
+**Fix.** A frame that is longer than our own words and the longest lists is refused before it is decoded. Each list is bounded by what the most seats could need. Either is the partner's fault, and costs it the link.
 
-**Suggested fix.** Refuse a frame much longer than our own before decoding it, and bound both lists, for the sender too.
+**Tests.** Two in `tests/bugs/disputes/test_provoked.py`: that frame, and the longest that an honest host could send.
 
-**Test.** `tests/bugs/disputes/test_provoked.py::test_one_frame_of_a_partners_neither_freezes_a_host_nor_takes_its_memory`, an expected failure.
+**Cost.** None. A host still reads the 64 MB once before it refuses them.

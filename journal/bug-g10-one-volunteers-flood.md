@@ -1,9 +1,13 @@
-# G10: one volunteer can take 1.6 cores of a gateway
+# G10: one volunteer could take 1.6 cores of a gateway
 
 **Showed.** By the measured cost of small messages, at the rate that a link is allowed. The effect on polls was not measured.
 
-**Cause.** `gateway/server.py` limits bytes, but checks a signature for each message of 110 bytes, even of an unknown attempt.
+**Cause.** `gateway/server.py` limited bytes, but checked a signature for each message of 110 bytes, even of an unknown attempt.
 
-**Test.** `tests/bugs/gateway/test_volunteer_cost.py`.
+**Fix.** A link also pays for each message, each token and each signature that has to be checked. An honest bundle has one signature.
 
-**Open.** Not reached. Suggested: charge a link's limit for each signature, or drop the link at the first bad one and allow one for each bundle.
+**Test.** `tests/bugs/gateway/test_volunteer_cost.py`, with forged messages, ones signed apart, ones signed together, and the longest. Each takes under a fifth of a core.
+
+**Cost.** A volunteer can send one gateway about 2,000 messages a second. A host sends about one for each attempt.
+
+**Limits.** The limit is for each link, so many volunteers together can still ask for more.

@@ -4,10 +4,18 @@ A server does the checks that need no state, so that they can be spread over sev
 It numbers its own polls and links.
 """
 
+from collections.abc import Sequence
+
 from blindpair.base.codec import Bytes32, Count, Message, encode
 from blindpair.mpc.transcript import Transcript
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Tokens
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import GatewayStatus, Poll
+
+# Against a link's limit. With these, no mix of messages takes much over a tenth of a core.
+_MESSAGE_FRAMES = 1.0
+_SIGNATURE_FRAMES = 4.0
+_TOKEN_FRAMES = 1 / 32
 
 
 class Delivery(Message, tag="delivery"):
@@ -32,6 +40,19 @@ def verified(volunteer: bytes, message: FromVolunteer) -> Report:
     ):
         prints = proof.fingerprints()
     return Delivery(message.manifest, message.index, message.sealed, prints, encode(message))
+
+
+def cost_in_frames(said: Sequence[FromVolunteer], reports: Sequence[Report]) -> float:
+    """Of verifying a bundle. An honest one has a single signature, which is checked once."""
+    cost, last_good = len(said) * _MESSAGE_FRAMES, None
+    for message, report in zip(said, reports, strict=True):
+        if isinstance(message, Tokens) and isinstance(report, Delivery):
+            good = None if report.fingerprints is None else message.signature
+            if good is None or good != last_good:
+                cost += _SIGNATURE_FRAMES
+            cost += len(message.sealed) // SEALED_TOKEN_BYTES * _TOKEN_FRAMES
+            last_good = good
+    return cost
 
 
 class Ping(Message, tag="ping"):

@@ -186,7 +186,9 @@ class Server:
             await rate_limit.pay_for(frame)
             await self._core_keeps_up.wait()  # meanwhile TCP holds the volunteer up
             said = decode_from_volunteer(frame)
-            self._tell(messages.Heard(number, [verified(link.peer, each) for each in said]))
+            reports = [verified(link.peer, each) for each in said]
+            self._tell(messages.Heard(number, reports))
+            await rate_limit.pay(messages.cost_in_frames(said, reports))
 
 
 def _attend(visit: _Visit, message: messages.Admit | messages.Post | messages.Dismiss) -> None:

@@ -14,8 +14,10 @@ import hmac
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import Annotated
 
 import numpy as np
+from msgspec import Meta
 
 from blindpair.base.codec import Bytes32, Bytes64, Decoder, Message, encode
 from blindpair.base.errors import ClientFault, DealerFault, PartnerFault
@@ -132,10 +134,10 @@ _IDLES_A_PASS = 8  # fewer than a token has exchanges
 
 class Frame(Message):
     words: bytes  # the openings of the pass under way
-    notes: tuple[bytes, ...]  # this round's message for each check
+    notes: Annotated[tuple[bytes, ...], Meta(max_length=MAX_SEATS)]  # this round's, for each check
     signature: Bytes64 | None  # with commitments: on the statements that hold them
-    offered: tuple[SignedDigest, ...]
-    dropped: tuple[Bytes32, ...]
+    offered: Annotated[tuple[SignedDigest, ...], Meta(max_length=CHUNKS_AHEAD * MAX_SEATS)]
+    dropped: Annotated[tuple[Bytes32, ...], Meta(max_length=MAX_SEATS)]
 
 
 decode_frame: Decoder[Frame] = Decoder(Frame, PartnerFault)
@@ -151,6 +153,7 @@ class Round(enum.IntEnum):
 
 
 _NOTE_BYTES = (COIN_BYTES, SUMS_BYTES, 32, 64)
+_MOST_BESIDES_WORDS = MAX_SEATS * (max(_NOTE_BYTES) + 1024)  # a seat's offers and drop take less
 
 
 class Host:
@@ -247,6 +250,8 @@ class Host:
         if (mine := self._sent) is None or self._is_broken:
             raise ValueError("send this exchange's frame first, and nothing after a fault")
         self._is_broken = True  # until the exchange is complete
+        if len(data) > len(mine.words) + _MOST_BESIDES_WORDS:
+            raise PartnerFault("the partner's frame is too long for this exchange")
         theirs = decode_frame(data)
         if _sizes(theirs) != _sizes(mine):
             raise PartnerFault("the partner's frame does not fit this exchange")

@@ -14,6 +14,7 @@ import math
 import socket
 import ssl
 import sys
+import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import Self, TypeVar
@@ -72,6 +73,9 @@ class Link:
     """
 
     source = 0  # of a link that we accepted: the same for all of one caller's addresses
+
+    reading_s = 0.0
+    """The time that has gone on decrypting and copying what it brought. Its reader may reset it."""
 
     def __init__(self, connection: ssl.SSLSocket, peer: bytes, slots: SlotScheduler | None) -> None:
         self.peer = peer
@@ -140,8 +144,10 @@ class Link:
         if size > max_bytes:
             raise self._fail(PeerFault("the frame is too large"))
         await self._fill(_HEADER_BYTES + size, deadline_s)
+        started_s = time.monotonic()
         frame = bytes(memoryview(self._held)[_HEADER_BYTES : _HEADER_BYTES + size])
         del self._held[: _HEADER_BYTES + size]
+        self.reading_s += time.monotonic() - started_s
         traffic.count(size)
         return frame
 
@@ -212,6 +218,7 @@ class Link:
         if self._arrival is None or self._arrival.done():
             self._watcher.remove_reader(self._descriptor)
             return
+        started_s = time.monotonic()
         try:
             for _ in range(_RECORDS_A_TURN):
                 if not (record := self._connection.read(_RECORD_BYTES)):
@@ -225,6 +232,7 @@ class Link:
             self._may_be_amid_record = True
         except OSError:
             self._abort()
+        self.reading_s += time.monotonic() - started_s
         if len(self._held) >= self._wanted_bytes:
             self._wake()
         else:
@@ -329,8 +337,11 @@ class RateLimit:
         self._paid_until_s = -math.inf
 
     async def pay_for(self, frame: bytes) -> None:
-        now_s = asyncio.get_running_loop().time()
-        cost_s = (1 + len(frame) / self._BYTES_PER_FRAME) / FRAMES_PER_S
+        await self.pay(1 + len(frame) / self._BYTES_PER_FRAME)
+
+    async def pay(self, frames: float) -> None:
+        """For work that is worth so many frames."""
+        now_s, cost_s = asyncio.get_running_loop().time(), frames / FRAMES_PER_S
         self._paid_until_s = max(self._paid_until_s, now_s - self._BURST_S) + cost_s
         if self._paid_until_s > now_s:
             await asyncio.sleep(self._paid_until_s - now_s)

@@ -178,7 +178,8 @@ class Switchboard:
             received.inc(len(data))
             started_at_s = time.monotonic()
             self._hand_over(channel, data)
-            took_s = time.monotonic() - started_at_s
+            took_s = link.reading_s + time.monotonic() - started_at_s
+            link.reading_s = 0.0
             rest_s = self._throttle.rest_after_reading(channel.peer, len(data), took_s)
             del data  # otherwise every dealer's link would keep its last megabyte
             # Buffered messages are read without yielding, so a flood would starve other links.

@@ -15,7 +15,7 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.mpc import host as engine
-from blindpair.mpc.dealer import Chunk
+from blindpair.mpc.dealer import Chunk, SignedDigest
 from blindpair.mpc.transcript import Transcript
 from blindpair.protocol.committee_messages import MAX_CHUNK_BYTES, SILENCE_S, Frame, Preprocessing
 from blindpair.protocol.dispatch import Dispute, TokenConflict, Tokens
@@ -24,7 +24,6 @@ from blindpair.volunteer import node as volunteer
 from blindpair.volunteer.channels import Channel, Peer
 from blindpair.volunteer.switchboard import _MAX_BYTES
 from tests.support.committee import LiveCommittee
-from tests.support.known_bugs import known_bug
 from tests.support.rig import Rig
 from tests.support.waiting import eventually
 
@@ -78,9 +77,8 @@ def test_a_dealer_cannot_make_two_honest_hosts_accuse_each_other(
     asyncio.run(play())
 
 
-@known_bug("D7", "MB; link kept")
 def test_one_frame_of_a_partners_neither_freezes_a_host_nor_takes_its_memory() -> None:
-    """`dropped` has no limit. The frame is lawful, so it can be sent again and again."""
+    """`dropped` once had no limit. The frame was lawful, so it could be sent again and again."""
     rig = Rig()
     host, partner = rig.member(Seat.HOST_A), Channel(Peer.HOST_B, rig.member(Seat.HOST_B).key)
     noise = os.urandom(32 * (_MAX_BYTES[partner.peer] // 34 - 10))
@@ -98,3 +96,12 @@ def test_one_frame_of_a_partners_neither_freezes_a_host_nor_takes_its_memory() -
     said = f"{took_s:.1f} s and {peak_mb:.0f} MB; link kept: {partner in host.ends}"
     assert took_s < SILENCE_S / 3, said
     assert peak_mb < 200, said  # the guide asks for 200 MB in all
+
+
+def test_the_longest_lists_of_an_honest_frame_are_within_the_limit() -> None:
+    seats, name = engine.MAX_SEATS, bytes(32)
+    offered = (SignedDigest(name, 2**16, name, bytes(64)),) * (engine.CHUNKS_AHEAD * seats)
+    notes = (bytes(max(engine._NOTE_BYTES)),) * seats
+    frame = engine.Frame(b"", notes, bytes(64), offered, (name,) * seats)
+    assert engine.decode_frame(encode(frame)) == frame
+    assert len(encode(frame)) + 8 <= engine._MOST_BESIDES_WORDS

@@ -1,6 +1,8 @@
-"""What the fixes for lost verdicts and for floods leave open. No link is real."""
+"""What the first fixes for lost verdicts and for floods left open."""
 
+import asyncio
 import contextlib
+import time
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
@@ -10,13 +12,14 @@ import pytest
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
+from blindpair.base.signing import Signer
 from blindpair.gateway.node import Gateway
 from blindpair.net import follower
+from blindpair.net.links import MAX_FRAME_BYTES, Link, Links
 from blindpair.net.member import MemberSettings, make_member
 from blindpair.protocol.config import Role
 from blindpair.volunteer import switchboard
 from blindpair.volunteer.channels import Channel, Peer
-from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal
 from tests.volunteer.test_limits import Machine
 
@@ -49,9 +52,7 @@ async def test_a_gateway_keeps_a_canarys_verdict_until_a_registry_is_back(
     assert verdict in gateway._member.follower._untold.values(), "no verdict is left to tell"
 
 
-@pytest.mark.parametrize(
-    "stage", ["handling", pytest.param("decrypting", marks=known_bug("D6", "the partner rests"))]
-)
+@pytest.mark.parametrize("stage", ["handling", "decrypting"])
 async def test_the_time_that_a_flood_takes_is_charged_to_its_own_link(
     stage: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -61,13 +62,14 @@ async def test_the_time_that_a_flood_takes_is_charged_to_its_own_link(
     async def receive(*_: object) -> bytes:
         if machine.now_s > 5:
             raise Unavailable("the flood is over")
-        machine.work(0.002 * (stage == "decrypting"))
+        machine.work(reading_s := 0.002 * (stage == "decrypting"))
+        link.reading_s += reading_s
         return bytes(100)
 
     async def sleep(time_s: float) -> None:
         machine.rest(time_s)
 
-    link: Any = SimpleNamespace(receive=receive)
+    link: Any = SimpleNamespace(receive=receive, reading_s=0.0)
     board = mock.Mock(_links={channel: link}, _throttle=machine.throttle)
     board._hand_over = lambda *_: machine.work(0.002 * (stage == "handling"))
     monkeypatch.setattr(switchboard, "time", SimpleNamespace(monotonic=lambda: machine.now_s))
@@ -76,3 +78,21 @@ async def test_the_time_that_a_flood_takes_is_charged_to_its_own_link(
         await switchboard.Switchboard._read(board, channel, link)
     rest_s = machine.throttle.rest_after_reading(Peer.HOST_A, 100)
     assert rest_s < 0.25, f"the partner rests {rest_s:.2f} s for the gateway's flood"
+
+
+async def test_a_real_link_counts_its_decrypting_and_not_its_waiting() -> None:
+    signer, frame = Signer.generate(), bytes(MAX_FRAME_BYTES)
+
+    async def flood(link: Link) -> None:
+        await asyncio.sleep(1)
+        for _ in range(25):
+            await link.send(frame)
+        await link.receive()
+
+    async with Links(signer).serve("127.0.0.1:0", flood) as port:
+        with await Links(Signer.generate()).dial(f"127.0.0.1:{port}", signer.public) as link:
+            started_s = time.monotonic()
+            for _ in range(25):
+                await link.receive()
+            # No processor decrypts 100 MB in 5 ms.
+            assert 0.005 < link.reading_s < time.monotonic() - started_s - 0.5
