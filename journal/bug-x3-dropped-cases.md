@@ -15,6 +15,7 @@ The outside check met the second at e15d0f4. Three judges with full disks droppe
 - A hearing uses no disk. A judge replays the exhibits as they arrive and keeps none, and the members show them to the seconder themselves. It reads its model once, as it prepares.
 - A canary waits for each of its judges separately, and is brought again until that judge has answered, for four minutes. A judge answers an unsound case too, and computes no more of a false alarm's answer than the hosts signed.
 - A group has at most three of a judge's 16 hearings, and one job at a time at its processor. Its failed charges count against all its names.
+- When there is no room, a hearing of over 10 s gives way to a case whose bringer has no worse a record. Otherwise a trickle of exhibits would hold a place for ten minutes.
 
 **Not chosen.** Spooling to memory when the disk is full: one view of `small` has up to 1.2 GB.
 
@@ -23,4 +24,4 @@ The outside check met the second at e15d0f4. Three judges with full disks droppe
 **Cost.** New messages between members and judges. The members upload a convicting view twice.
 
 **Limits.** False alarms that outrun the judges for four minutes on end still cost some canaries their hearing. Each takes an attempt, and costs a judge only a run of the plain model.
-Six groups that trickle their exhibits can fill a judge's hearings for ten minutes, and three operators can fill their own group's. Neither was tried.
+Three operators of the accuser's own group, or six groups, can delay a hearing by about 10 s, and break off one that takes longer until they have the worse record. That was tried on the queue alone.

@@ -160,14 +160,12 @@ class Node:
         """A tag takes no turn, so no client can use up the turns of an honest host."""
         if isinstance(case.charge, TagCharge):
             return None if self._is_settled(case) else await self._hear(case, accuser, witness)
-        async with self._charges.take_turn(case.roster[case.bringer].operator) as turn:
-            if self._is_settled(case):
-                turn.was_upheld = True
-                return None
-            with self._heard.hearing(case, min(self._follower.directory.rosters)):
-                conviction = await self._hear(case, accuser, witness)
-            turn.was_upheld = conviction is not None
-            return conviction
+        with self._heard.hearing(case, min(self._follower.directory.rosters)):
+            async with self._charges.take_turn(case.roster[case.bringer].operator) as turn:
+                is_settled = self._is_settled(case)
+                conviction = None if is_settled else await self._hear(case, accuser, witness)
+                turn.was_upheld = is_settled or conviction is not None
+                return conviction
 
     def _is_settled(self, case: Case) -> bool:
         """A cheater that spoils a whole batch is tried once."""

@@ -2,8 +2,9 @@
 
 import asyncio
 import contextlib
+import math
 from collections import Counter, deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 
 from blindpair.base.errors import Unavailable
@@ -14,10 +15,13 @@ from blindpair.protocol.evidence import EVIDENCE_S, Witness
 HEARINGS_AT_ONCE = 16  # most of their time goes in waiting for exhibits
 HEARINGS_PER_GROUP = 3
 WAITING_PER_OPERATOR = 4
+SAFE_S = 10.0
+"""After this long a hearing may have to give way, or a trickle of exhibits could hold its place."""
 MEETING_S = 5.0
 """An accuser and its witness set out within moments of each other."""
 
 _FAILURES_KEPT = 1024
+_LOOK_EVERY_S = 1.0
 
 
 @dataclass(eq=False)
@@ -25,6 +29,8 @@ class Turn:
     operator: str  # of whoever brings the case
     has_come: asyncio.Event = field(default_factory=asyncio.Event)
     was_upheld: bool = False
+    limit: asyncio.Timeout | None = None  # of a hearing under way
+    started_at_s: float = math.inf
 
     @property
     def group(self) -> str:
@@ -50,8 +56,14 @@ class DisputeQueue:
         turn = self.join(operator)
         try:
             async with limited_to(EVIDENCE_S):
-                await turn.has_come.wait()
-            yield turn
+                while not turn.has_come.is_set():
+                    self._make_room_for(turn)
+                    with contextlib.suppress(Unavailable):
+                        async with limited_to(_LOOK_EVERY_S):
+                            await turn.has_come.wait()
+            async with limited_to(None) as turn.limit:
+                turn.started_at_s = asyncio.get_running_loop().time()
+                yield turn
         finally:
             self.leave(turn)
 
@@ -80,11 +92,29 @@ class DisputeQueue:
             if turn.operator not in self._hearing and busy[turn.group] < HEARINGS_PER_GROUP
         ]
         if free and len(self._hearing) < HEARINGS_AT_ONCE:
-            of_group, of_operator = Counter(map(group_of, self._failures)), Counter(self._failures)
-            turn = min(free, key=lambda each: (of_group[each.group], of_operator[each.operator]))
+            turn = min(free, key=self._ranking())
             self._waiting.remove(turn)
             self._hearing[turn.operator] = turn
             turn.has_come.set()
+
+    def _make_room_for(self, turn: Turn) -> None:
+        """Of the long hearings in its way, the worst placed ends, unless `turn` is placed worse."""
+        if turn.operator in self._hearing:
+            return
+        now_s, rank = asyncio.get_running_loop().time(), self._ranking()
+        busy, rivals = Counter(map(group_of, self._hearing)), list(self._hearing.values())
+        if busy[turn.group] >= HEARINGS_PER_GROUP:
+            rivals = [each for each in rivals if each.group == turn.group]
+        long = [each for each in rivals if now_s - each.started_at_s > SAFE_S]
+        worst = max(long, key=lambda each: (rank(each), busy[each.group]), default=None)
+        if worst and worst.limit and rank(worst) >= rank(turn):
+            worst.started_at_s = math.inf
+            worst.limit.reschedule(now_s)
+
+    def _ranking(self) -> Callable[[Turn], tuple[int, int]]:
+        """Lower is better."""
+        of_group, of_operator = Counter(map(group_of, self._failures)), Counter(self._failures)
+        return lambda turn: (of_group[turn.group], of_operator[turn.operator])
 
 
 @dataclass(repr=False)
@@ -130,9 +160,9 @@ class Witnesses:
 
 
 @contextlib.asynccontextmanager
-async def limited_to(limit_s: float) -> AsyncIterator[None]:
+async def limited_to(limit_s: float | None) -> AsyncIterator[asyncio.Timeout]:
     try:
-        async with asyncio.timeout(limit_s):
-            yield
+        async with asyncio.timeout(limit_s) as limit:
+            yield limit
     except TimeoutError:
         raise Unavailable("a party to the case took too long") from None

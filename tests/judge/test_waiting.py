@@ -1,7 +1,19 @@
+import asyncio
+import contextlib
+
 import pytest
 
 from blindpair.base.errors import Unavailable
-from blindpair.judge.waiting import HEARINGS_AT_ONCE, WAITING_PER_OPERATOR, DisputeQueue, Turn
+from blindpair.judge.waiting import (
+    HEARINGS_AT_ONCE,
+    SAFE_S,
+    WAITING_PER_OPERATOR,
+    DisputeQueue,
+    Turn,
+)
+from blindpair.net.member import background
+from blindpair.protocol.evidence import HEARING_S
+from tests.support.paper import now_s, on_paper
 
 
 def being_heard(turns: list[Turn]) -> list[Turn]:
@@ -42,3 +54,38 @@ def test_a_groups_false_charges_count_against_every_name_that_it_makes_up() -> N
     made_up, honest = queue.join("liars/second"), queue.join("honest/host")
     queue.leave(others[0])
     assert being_heard([made_up, honest]) == [honest]
+
+
+@pytest.mark.parametrize(
+    "liars",
+    [
+        [f"honest/liar{number}" for number in range(4)],
+        [f"group{number % 6}/liar{number}" for number in range(24)],
+    ],
+    ids=["of the honest host's group", "of six groups"],
+)
+def test_accusers_that_trickle_their_exhibits_keep_no_long_hearing_out(liars: list[str]) -> None:
+    """They come again whenever they are put out. The honest case needs five minutes on end."""
+    queue, waits = DisputeQueue(), list[float]()
+
+    async def trickle(operator: str) -> None:
+        while True:
+            with contextlib.suppress(Unavailable):
+                async with queue.take_turn(operator):
+                    await asyncio.sleep(HEARING_S)
+            await asyncio.sleep(1)
+
+    async def play() -> None:
+        async with background(*map(trickle, liars)):
+            await asyncio.sleep(1)
+            for _ in range(2):  # A member brings its case again, at least once.
+                came_at_s = now_s()
+                with contextlib.suppress(Unavailable):
+                    async with queue.take_turn("honest/host"):
+                        waits.append(now_s() - came_at_s)
+                        await asyncio.sleep(300)
+                    return
+            raise AssertionError("the honest case was never heard to its end")
+
+    on_paper(play())
+    assert max(waits) <= 2 * SAFE_S
