@@ -13,3 +13,6 @@ The fix for O6 made every node age epochs by the rosters' own dates, so a lie in
 **Tests.** `bugs/engine/test_long_evidence.py`, and in `bugs/disputes/test_escapes.py`, `test_a_witness_on_a_slow_line_is_heard`, which now demands the eviction, and `test_a_lie_in_a_committee_of_the_last_epoch_is_judged`.
 
 **Cost.** A format. Such a verdict can take longer than the 20 s after which the committee is suspended, so its three honest members are out until the verdict frees them.
+
+**Run.** In a trial on `small` with 8 volunteers, prompts of 312 bytes and answers of 16 tokens, the liar was evicted in 13.8 s, of which each judge took about 7.
+It had lied in a second attempt meanwhile. No judge hears a pair's second conflict, so its honest partner was suspended for that one. A usual answer's replay is several times as long, and was not run in a trial.
