@@ -119,6 +119,8 @@ def _capped(
 def _cap(rules: Rules, sizes: Collection[int], room: int, owners: int) -> int:
     # Among few, nobody can be under the cap, so allow twice an even share, up to a half.
     share = max(rules.operator_share, 2 / max(MEMBERS, owners))
+    if owners > len(sizes) > 0 and share * len(sizes) <= 1:
+        return max(1, min(*sizes, room // len(sizes)))  # so many are out that even shares must do
     cap = max(1, int(share * min(room, sum(sizes))))
     while cap > 1 and cap > share * (total := min(room, sum(min(size, cap) for size in sizes))):
         cap = max(1, int(share * total))

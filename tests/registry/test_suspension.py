@@ -16,7 +16,7 @@ from blindpair.registry.attendance import Attendance
 from blindpair.registry.stalls import DEALERS_PER_ACCUSER, separated, stallers
 from blindpair.registry.suspension import VERDICT_DUE_S, Cause, Suspensions
 from blindpair.registry.votes import Vote, _spent
-from tests.support.federation import JUDGES, Federation
+from tests.support.federation import JUDGES, LENDERS, Federation
 
 
 class Town:
@@ -357,3 +357,11 @@ def test_a_separated_pair_that_is_drawn_again_brings_only_a_few_more_draws() -> 
     town.hear(town.pair(), is_partner=True, is_deliberate=True)
     assert wants_new_epoch(town, epoch=3)
     assert not wants_new_epoch(town, epoch=9)
+
+
+def test_the_groups_that_are_left_keep_their_machines_though_most_have_fallen() -> None:
+    federation = Federation().populate(0)
+    for number in range(40):
+        federation.add(Role.VOLUNTEER, f"{LENDERS[number % 4]}/m{number}", address="x:1")
+    listing = federation.listing(spent=dict.fromkeys(LENDERS[4:12], 100))
+    assert (len(listing.pairs), len(listing.dealers)) == (20, 40)
