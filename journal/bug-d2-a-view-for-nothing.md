@@ -34,3 +34,4 @@ And being accused no longer uses up a machine's [say](bug-d9-quarrels.md#a-limit
 **Tests.** `test_a_host_whose_partner_has_forgotten_opens_no_view_for_free`, and `test_no_view_is_opened_by_a_conflict_that_may_be_void` in `registry/test_archive.py`.
 
 **Cost.** A conflict waits for the verdict on an earlier one that has both of its dealers, or one of its hosts with another partner. If none comes, it is not judged, though its lie was signed. That is part of what is left of D9.
+The simulator's seed 5163 showed it: a host's first conflict lost its accuser to a power cut, so its next, with another partner, was not judged. It was suspended 10 s after that lie, where it would have been evicted. The checker had demanded an eviction, and now takes a suspension in that case.

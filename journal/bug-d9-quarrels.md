@@ -56,6 +56,16 @@ Registries also tell the gateways whom they hold, and a gateway acts on a majori
 **Tests.** `bugs/disputes/test_coming_back.py`, `registry/test_suspension.py`, and `test_a_gateway_hears_of_a_suspension_without_the_ledger` with real registries.
 The checkers now count each liar's victims in each part, reckon the allowance as the registries do, and no longer excuse a ledger that is down.
 
+On real processes under load, a quarter of the volunteers lied in every second attempt, half of them without signing. Every answer was right. The time runs from a cheater's lie until it was out and had no more work.
+
+| Trial | Volunteers | Answers | Longest time | Honest machines suspended |
+|---|---|---|---|---|
+| One judge dead | 32 | 100 | 7.2 s | 5 |
+| One registry lying | 32 | 100 | 8.9 s | 6 |
+| On `small`, with answers of 24 tokens | 24 | 50 | 6.4 s | 4 |
+
+An earlier run of each of the first two failed the new checker, which was mistaken both times. It did not know that a lying host's own code accuses its partner, nor that a registry dates a conflict by its last tick.
+
 **Cost.** One machine can take five with it, where it was three.
 
 These figures are for an hour of the real draw and the real `Suspensions`, with 60 groups, about 2,400 machines and registries that agree. Each is the mean of three runs.

@@ -56,19 +56,23 @@ def _until_evicted_s(history: History, volunteer: Conduct, lies: list[Corruption
     if not heard:
         return None
     ends = [volunteer.evicted_at, volunteer.stopped_at, history.ended_at]
-    if _has_partner_lied(history, volunteer, heard[0]):
+    if _is_beyond_the_judges(history, volunteer, heard[0]):
         ends.append(volunteer.suspended_at)
     worked_at = (attempt.at for attempt in history.attempts_with(volunteer))
     out_at = max([min(at for at in ends if at is not None), *worked_at])
     return _counted_s(history, heard[0].at, out_at)
 
 
-def _has_partner_lied(history: History, liar: Conduct, lie: Corruption) -> bool:
-    """Judges hear only a pair's first conflict, and none once a host is evicted."""
+def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> bool:
+    """They hear only a host's first conflict, and none once its partner is evicted."""
     hosts = set(_committee(history, liar, lie)[:2])
     partners = (each for each in history.volunteers if each.keys & (hosts - liar.keys))
-    lies = (other for each in partners if each.signs_its_lies for other in each.corruptions)
-    return bool(hosts & liar.keys) and any(each.at <= lie.at + CHECKED_WITHIN_S for each in lies)
+    theirs = (other for each in partners if each.signs_its_lies for other in each.corruptions)
+    earlier = (_committee(history, liar, each) for each in liar.corruptions if each.at < lie.at)
+    return bool(hosts & liar.keys) and (
+        any(each.at <= lie.at + CHECKED_WITHIN_S for each in theirs)
+        or any(liar.keys.intersection(committee[:2]) for committee in earlier)
+    )
 
 
 def _until_suspended_s(history: History, liar: Conduct, lies: list[Corruption]) -> float:

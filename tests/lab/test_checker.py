@@ -541,6 +541,24 @@ def test_a_liar_may_stay_in_only_if_its_victim_has_had_its_say(has_accused: bool
     assert (check(history) == []) == has_accused
 
 
+@pytest.mark.parametrize(
+    ("earlier", "worked_at", "is_in_time"),
+    [("xefg", 21.0, True), ("xefg", 35.1, False), ("efxg", 21.0, False), ("", 21.0, False)],
+)
+def test_a_suspension_does_for_a_signed_lie_only_if_an_earlier_conflict_kept_it_from_the_judges(
+    earlier: str, worked_at: float, is_in_time: bool
+) -> None:
+    """Its lie at 1 s came to nothing, since e was killed. The one at 5 s was checked."""
+    lies = [Corruption(1.0, "m2")] if earlier else []
+    liar = replace(CHEATER, corruptions=[*lies, *CHEATER.corruptions], evicted_at=None)
+    liar = replace(liar, suspended_at=21.0, suspended_for="quarrel")
+    attempts = [Attempt(0.5, "m2", [*earlier]), Attempt(worked_at, "m3", [*"xhij"])]
+    volunteers = [liar, Conduct("e", frozenset("e"), [], None)]
+    history = replace(clean(), volunteers=volunteers, cover_attempts=attempts)
+    history.blows.append(Blow(1.5, Fault("kill", "host"), ["e"]))
+    assert (Kind.LATE_EXCLUSION not in {each.kind for each in check(history)}) == is_in_time
+
+
 def test_a_ledger_that_is_down_excuses_no_work_for_a_liar() -> None:
     later = [Attempt(50, "m3", [*"xced"])]
     history = replace(
