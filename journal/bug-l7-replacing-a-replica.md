@@ -1,9 +1,11 @@
-# L7: replacing a replica by amendment stops the ledger
+# L7: replacing a replica by amendment stopped the ledger
 
-**Showed.** At 58be72e, for 36 s with eight groups. It grows with the federation.
+**How it showed.** At 58be72e, for 36 s with eight groups. It grew with the federation.
 
-**Cause.** The leaver stops and a survivor restarts before the newcomer has a vote. The other survivor has the old addresses until its own turn (`ops/supervisor.py`).
+**Cause.** A replica learnt the newcomer's address only by restarting. So the leaver stopped and a survivor restarted before the newcomer had a vote, and the other survivor had the old addresses until its own turn.
+
+**Fix.** A running replica takes the others' addresses from the configuration in force, which its gate follows already. `blindpair run` no longer restarts it for them.
 
 **Test.** `test_the_ledger_serves_while_an_amendment_replaces_a_replica`, in `tests/bugs/ledger/test_whole_federation.py`.
 
-**Open.** Not reached. Suggested: a survivor restarts only when the other two commit without it, and the leaver runs until it is removed. Or a replica rereads the addresses without a restart.
+**Cost.** Editing the other replicas' addresses in `settings.toml` has no effect. If the leaver led, the ledger still pauses for one election.

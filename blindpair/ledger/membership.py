@@ -18,6 +18,7 @@ from blindpair.net.folder import read_file, write_if_room
 from blindpair.net.member import read_config
 from blindpair.protocol.amendments import Chain, open_chain
 from blindpair.protocol.config import Config
+from blindpair.protocol.config import Replica as Seat
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Certificate, check_certificate
 
@@ -59,6 +60,10 @@ class Membership:
     @property
     def versions(self) -> Versions:
         return Versions(self._in_force.version, self._latest.version)
+
+    @property
+    def seats(self) -> tuple[Seat, ...]:
+        return self._in_force.replicas
 
     def admits(self, holder: Holder) -> bool:
         return holder in self._holders or time.monotonic() < self._leaving_until_s.get(holder, 0)

@@ -37,6 +37,7 @@ async def run(settings: Settings) -> None:
         membership = await stack.enter_async_context(gate)
         await stack.enter_async_context(peers.publishing(lambda: supervisor.report, membership))
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(peers.follow(membership))
             tasks.create_task(supervisor.run())
             tasks.create_task(_fold_while_leading(settings, own))
 

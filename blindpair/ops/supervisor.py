@@ -13,8 +13,10 @@ import sys
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
 from prometheus_client import Gauge
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.client.mirror import Mirror
 from blindpair.ledger.accounts import Accounts
@@ -26,7 +28,7 @@ from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
 from blindpair.ops import founding, status
 from blindpair.ops.group import GroupFolder
-from blindpair.ops.sites import PORTS, SETTINGS_FILE
+from blindpair.ops.sites import PORTS, SETTINGS_FILE, module_of, read_settings
 from blindpair.protocol.rotation import due_key_epoch
 
 _LOOK_EVERY_S = 1.0
@@ -96,7 +98,7 @@ class Supervisor:
                     mirror.config = max(mirror.config, self._group.config, key=lambda c: c.version)
 
     async def _follow_replicas(self, mirror: Mirror) -> None:
-        """New addresses restart every role that uses the ledger, so the groups take turns."""
+        """New addresses restart the ledger's clients, so the groups take turns."""
         while True:
             known = mirror.config.replicas
             with contextlib.suppress(BadInput, OSError):  # The role itself will say what is wrong.
@@ -160,10 +162,19 @@ class Supervisor:
     def _inputs(self, role: str) -> list[bytes]:
         """What the role reads only as it starts."""
         folder, tls = self._group.path / role, self._group.record.tls
-        files = [folder / SETTINGS_FILE, Credentials(folder).certificate]
+        files = [Credentials(folder).certificate]
         if tls and "http" in PORTS[role]:
             files.append(Path(tls))
-        return list(map(_content, files))
+        settings = _own_seat if role == "ledger" else _content
+        return [settings(folder / SETTINGS_FILE), *map(_content, files)]
+
+
+def _own_seat(file: Path) -> bytes:
+    """A replica's settings without the others' addresses, which it follows as it runs."""
+    with contextlib.suppress(BadInput, OSError, IndexError):
+        saved = read_settings(file, module_of("ledger").Settings)
+        return encode(replace(saved, replicas=(saved.advertised,)))
+    return _content(file)
 
 
 def _content(file: Path) -> bytes:

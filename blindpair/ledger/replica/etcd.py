@@ -229,14 +229,15 @@ class Etcd:
         for name in (SOCKET, *PEER_SOCKETS):  # A killed etcd leaves them behind.
             (self._disk.sockets / name).unlink(missing_ok=True)
         credentials = Credentials(Path(self._settings.folder).absolute())
+        names = {url: f"replica-{index}" for index, url in enumerate(peer_urls)}
         flags = _FIXED_FLAGS | {
-            "name": self._name(self._peer_url()),
+            "name": names[self._peer_url()],
             "data-dir": self._disk.data.absolute(),
             "listen-client-urls": f"unix://{SOCKET}",
             "advertise-client-urls": f"https://{self._settings.advertised.client}",
             "listen-peer-urls": f"unix://{PEER_SOCKETS[self._disk.peer_port]}",
             "initial-advertise-peer-urls": self._peer_url(),
-            "initial-cluster": ",".join(f"{self._name(url)}={url}" for url in peer_urls),
+            "initial-cluster": ",".join(f"{names[url]}={url}" for url in peer_urls),
             "initial-cluster-state": state,
             "peer-cert-file": credentials.certificate,
             "peer-key-file": credentials.key,
@@ -250,7 +251,3 @@ class Etcd:
 
     def _peer_url(self) -> str:
         return self._settings.advertised.peer_urls()[self._disk.peer_port]
-
-    def _name(self, peer_url: str) -> str:
-        owners = [peer_url in each.peer_urls() for each in self._settings.replicas]
-        return f"replica-{owners.index(True)}"

@@ -22,7 +22,7 @@ from blindpair.ledger.replica.comparison import Standing, fingerprints
 from blindpair.ledger.replica.etcd import Disk, Etcd
 from blindpair.ledger.replica.peer_gate import caller_of
 from blindpair.ledger.replica.recovery import Past, Report, Reports, Step
-from blindpair.ledger.replica.settings import Settings
+from blindpair.ledger.replica.settings import Addresses, Settings
 from blindpair.net.links import split_address
 from blindpair.net.logs import Event, log
 
@@ -87,19 +87,38 @@ class Peers:
         self._settings = settings
         self._credentials = Credentials(settings.folder)
         self._tls = self._credentials.among_replicas(server=False)
-        self._others = dict(enumerate(settings.replicas))
-        del self._others[settings.index]
-        self.replicas = {
-            index: Replica(each.client, self._credentials) for index, each in self._others.items()
-        }
-        # The others commit only if both are there, so either will do to speak for them.
-        self.sponsor = self.replicas[min(self.replicas)]
+        self._others: dict[int, Addresses] = {}
+        self.replicas: dict[int, Replica] = {}
+        self._dialled: list[Replica] = []  # A call to a former one may still be under way.
+        self._seat(settings.replicas)
+
+    @property
+    def sponsor(self) -> Replica:
+        """The others commit only if both are there, so either will do to speak for them."""
+        return self.replicas[min(self.replicas)]
+
+    async def follow(self, membership: Membership) -> None:
+        """An amendment replaces a replica. To restart for that would leave the ledger one vote."""
+        while True:
+            seats = [
+                Addresses(each.client, each.supervisor, each.peers) for each in membership.seats
+            ]
+            if seats and seats[self._settings.index] == self._settings.advertised:
+                self._seat(seats)
+            await asyncio.sleep(_POLL_S)
+
+    def _seat(self, seats: Sequence[Addresses]) -> None:
+        for index, addresses in enumerate(seats):
+            if index != self._settings.index and addresses != self._others.get(index):
+                self._dialled.append(replica := Replica(addresses.client, self._credentials))
+                self._others = self._others | {index: addresses}
+                self.replicas = self.replicas | {index: replica}
 
     def witnesses(self) -> list[Replica]:
         return list(self.replicas.values())
 
     async def close(self) -> None:
-        for replica in self.replicas.values():
+        for replica in self._dialled:
             await replica.close()
 
     @contextlib.asynccontextmanager

@@ -16,7 +16,6 @@ from blindpair.ledger.store import Store, StoreSettings
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.office import Office
 from tests.support.apart import GROUPS, Apart
-from tests.support.known_bugs import known_bug
 from tests.support.waiting import wait_until
 
 
@@ -49,10 +48,8 @@ async def longest_outage_s(apart: Apart, addresses: tuple[str, ...], seconds: fl
         return max(longest_s, time.monotonic() - last_s)
 
 
-@known_bug("L7", r"assert [\d.]+ < 5\b")
 def test_the_ledger_serves_while_an_amendment_replaces_a_replica(apart: Apart) -> None:
-    """The leaver stops and the first group restarts in the same second, before the newcomer has a
-    vote. Recovery then needs the other survivor, which has the old addresses until its turn."""
+    """The leaver stops before the newcomer has a vote, so neither survivor may restart."""
     apart.apply("maple", "ledger")
     apart.office("admit", application := apart.root / "maple/maple.application")
     apart.accept("maple")
