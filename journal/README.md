@@ -227,7 +227,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 
 - [S4](bug-s4-an-amendment-that-cannot-be-used.md): an amendment that could not be used ended every volunteer for good. Fixed.
 - [L5](bug-l5-a-slow-start.md): a ledger that took over a minute to load never returned after a power cut. Fixed.
-- [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. **Partly fixed.**
+- [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. Fixed.
 - [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
 - [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger.
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.

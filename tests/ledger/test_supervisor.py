@@ -20,6 +20,7 @@ from blindpair.ledger.replica.etcd import find_etcd
 from blindpair.ledger.replica.wal import read_log
 from blindpair.ledger.store import Change, Store
 from blindpair_lab.local.processes import Process
+from tests.ledger.test_comparison import OFTEN_SNAPSHOTS
 from tests.support.ledger import PATIENCE_S, PLAIN_ETCD, SUPERVISED
 from tests.support.ledger_faults import EVERYONE, Rig, rigged
 
@@ -175,6 +176,24 @@ async def test_a_log_is_read_as_etcd_reads_it_up_to_any_damage(tmp_path: Path) -
     torn = read_log([segment.read_bytes().replace(b"landmark", bytes(8))], [])
     assert torn
     assert before.raftIndex <= torn.index < after.raftIndex
+
+
+async def test_no_sound_database_is_taken_for_a_damaged_one(tmp_path: Path) -> None:
+    """That would let a recovery pass over its log, if etcd failed to start for another reason."""
+    async with rigged(tmp_path, OFTEN_SNAPSHOTS) as rig:
+        async with Store(rig.ledger.settings) as store:
+            for number in range(150):  # deep trees, values of many pages, and deletions
+                write = {f"{number}/{each}": os.urandom(each**4) for each in range(12)}
+                await store.commit(Change({}, {**write, f"{number - 1}/3": None}))
+        rig.ledger.kill(A)
+        rig.ledger.start(A)
+        await rig.ledger.serving(*EVERYONE)
+    for disk in map(rig.disk, EVERYONE):
+        log = disk.log()
+        assert log
+        assert log.snapshot_at
+        assert disk.has_database_for(log)
+        assert not disk.is_replaced(log)
 
 
 async def test_a_replica_that_joined_by_snapshot_can_lead_a_recovery(tmp_path: Path) -> None:

@@ -10,15 +10,17 @@ That adds `HARSHER`. It needs root, since it gives each replica a small file sys
 import asyncio
 import contextlib
 import random
+import re
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 
 from blindpair.ledger.node import Addresses
+from blindpair.ledger.records import TokenId
 from blindpair.ledger.replica.etcd import Disk
 from blindpair.net.links import split_address
 from blindpair_lab.bench.ledger_load import Findings, Load, loaded
@@ -64,6 +66,15 @@ class Rig:
         """Flips one bit of `text`, wherever its database has it."""
         database = self.disk(index).data / "member/snap/db"
         database.write_bytes(database.read_bytes().replace(text, text[:-1] + bytes([text[-1] ^ 1])))
+
+    def rot(self, index: int, tokens: Iterable[TokenId]) -> None:
+        """Flips a bit in or near each token's record, in place, so also under a running etcd."""
+        with (self.disk(index).data / "member/snap/db").open("r+b", buffering=0) as database:
+            image = database.read()
+            for token in tokens:
+                for found in re.finditer(token.digest.hex().encode(), image):
+                    database.seek(at := found.end() + random.randrange(60))
+                    database.write(bytes([image[at] ^ 1]))
 
     @contextlib.contextmanager
     def full(self, *indexes: int) -> Iterator[None]:
@@ -197,6 +208,23 @@ async def some_killed_and_one_disk_spoilt(rig: Rig, load: Load) -> None:
         rig.ledger.start(victim)
 
 
+async def running_database_rots(rig: Rig, load: Load) -> None:
+    """Another replica may be away. The damaged one restarts at the end, which repairs it."""
+    rotten, other, _ = random.sample(EVERYONE, 3)
+    if random.random() < 0.5:
+        await rig.cut(other)
+    for _ in range(8):
+        await asyncio.sleep(0.5)
+        history = load.history
+        in_use = [*(history.offered - history.closed.keys()), *list(history.closed)[-20:]]
+        with contextlib.suppress(FileNotFoundError):  # It has been outvoted, and is copying.
+            rig.rot(rotten, in_use)
+    await rig.cut()
+    await progress(load)
+    rig.ledger.kill(rotten)
+    rig.ledger.start(rotten)
+
+
 async def disks_full(rig: Rig, _: Load) -> None:
     """Some replicas restart while there is no room. None needs help once there is."""
     with rig.full(*random.sample(EVERYONE, random.choice((1, 1, 2, 3)))):
@@ -218,7 +246,7 @@ FAULTS: list[Fault] = [
     two_restarted,
     restarts_during_recovery,
 ]
-HARSHER: list[Fault] = [some_killed_and_one_disk_spoilt, disks_full]
+HARSHER: list[Fault] = [some_killed_and_one_disk_spoilt, running_database_rots, disks_full]
 
 
 @contextlib.contextmanager

@@ -15,9 +15,10 @@ from pathlib import Path
 from blindpair.base.errors import BadInput
 from blindpair.ledger.connection import MAX_REQUEST_BYTES
 from blindpair.ledger.credentials import Credentials
+from blindpair.ledger.replica.database import applied_index
 from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.replica.settings import Settings
-from blindpair.ledger.replica.wal import DATABASE_HEAD, Log, is_database_whole, read_log
+from blindpair.ledger.replica.wal import Log, read_log
 from blindpair.net.folder import write_atomically
 
 SOCKET = "clients:0"  # etcd takes only a name of the form host:port, in its working folder
@@ -117,9 +118,13 @@ class Disk:
     def has_room(self) -> bool:
         return shutil.disk_usage(self.root).free >= _LEAST_ROOM_BYTES
 
-    def has_whole_database(self) -> bool:
+    def has_database_for(self, log: Log) -> bool:
+        """One that is whole, and that the log follows on from. It reads every page."""
+        if self._database.with_name(f"{log.snapshot_at:016x}.snap.db").exists():
+            return True  # The leader has sent it, and etcd has yet to put it in place.
         with contextlib.suppress(OSError), self._database.open("rb") as file:
-            return is_database_whole(file.read(DATABASE_HEAD.size), self._database.stat().st_size)
+            index = applied_index(functools.partial(os.pread, file.fileno()))
+            return index is not None and index >= log.snapshot_at
         return False
 
     def claim(self) -> None:

@@ -78,6 +78,7 @@ class _Comparison(NamedTuple):
 
 class _Member(msgspec.Struct):
     peer_urls: list[str] = msgspec.field(name="peerURLs")
+    is_learner: bool = msgspec.field(default=False, name="isLearner")
 
 
 class Peers:
@@ -145,31 +146,46 @@ class Peers:
         answers = await asyncio.gather(*map(self._report, self._others))
         return {index: each for index, each in zip(self._others, answers, strict=True) if each}
 
-    async def replace_member(self, last_port: int) -> tuple[Any, int]:
-        """Swap the member in our seat for a learner. Returns etcd's reply, and its peer port.
+    async def add_learner(self, last_port: int) -> tuple[Any, int, set[int]]:
+        """Returns etcd's reply, the learner's peer port, and the voter that is now in our seat.
 
-        That member is our own old self, or the replica that an amendment has put us in place of.
+        That is our own old self, or the replica that an amendment has put us in place of. It stays
+        while we copy, so that we can stand in for it if one of the others is lost meanwhile.
         """
         cluster, mine = self.sponsor.cluster, self._settings.advertised.peer_urls()
-        for member in (await call_once(cluster.MemberList, rpc.MemberListRequest())).members:
+        theirs = [url for each in self._others.values() for url in each.peer_urls()]
+        members, former = await self._members(), set()
+        for member in sorted(members, key=lambda each: not each.isLearner):
             if member.peerURLs[0] in mine:
                 last_port = mine.index(member.peerURLs[0])
-            if not any(member.peerURLs[0] in each.peer_urls() for each in self._others.values()):
+            if member.isLearner:  # It is left from an unfinished join: both others vote.
                 await call_once(cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member.ID))
+            elif member.peerURLs[0] not in theirs:
+                former.add(member.ID)
         request = rpc.MemberAddRequest(peerURLs=[mine[1 - last_port]], isLearner=True)
-        return await call_once(cluster.MemberAdd, request), 1 - last_port
+        return await call_once(cluster.MemberAdd, request), 1 - last_port, former
+
+    async def take_seat(self, learner: int, former: set[int]) -> None:
+        cluster = self.sponsor.cluster
+        for member in former.intersection(each.ID for each in await self._members()):
+            await call_once(cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member))
+        await self.promote(learner)
 
     async def promote(self, member: int) -> None:
         await call_once(self.sponsor.cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member))
 
-    async def peer_urls(self) -> Sequence[str]:
-        """The members according to a replica that has no leader, and so serves only its peers."""
+    async def _members(self) -> Sequence[Any]:
+        reply = await call_once(self.sponsor.cluster.MemberList, rpc.MemberListRequest())
+        return list(reply.members)
+
+    async def peer_urls(self) -> dict[str, bool]:
+        """The members, and whether each votes, according to a replica that has no leader."""
         ports = [(at, address) for at, each in self._others.items() for address in each.peers]
         request = b"GET /members HTTP/1.0\r\n\r\n"
         for reply in await asyncio.gather(*(self._fetch(*each, request) for each in ports)):
             with contextlib.suppress(msgspec.DecodeError):
                 members = msgspec.json.decode(reply.partition(b"\r\n\r\n")[2], type=list[_Member])
-                return [member.peer_urls[0] for member in members]
+                return {member.peer_urls[0]: not member.is_learner for member in members}
         raise Unavailable("no other replica is running")
 
     async def _report(self, index: int) -> Report | None:
@@ -227,12 +243,16 @@ class Supervisor:
     async def _draw_ticket(self) -> None:
         self.report = None
         disk = self._disk
-        is_ruined = self._will_not_start and not disk.has_whole_database()
-        found = None if is_ruined else await asyncio.to_thread(disk.log)
-        past = disk.past
+        found, past = await asyncio.to_thread(disk.log), disk.past
         if found and disk.is_replaced(found):
             # The other two had gone far beyond our log, and it has been a witness to nothing since.
             found, past = None, Past.HANDED_OVER
+        if (
+            found
+            and self._will_not_start
+            and not await asyncio.to_thread(disk.has_database_for, found)
+        ):
+            found = None
         log(Stopped(*(found.reach if found else (0, 0))))
         will_not_start = self._will_not_start or not disk.has_room()
         self.report = Report(os.urandom(32), found, past, will_not_start, disk.written_off)
@@ -295,8 +315,8 @@ class Supervisor:
             raise OSError(errno.ENOSPC, "our data may be sound, and lacks only room")
         mine = self._settings.advertised.peer_urls()
         deadline = time.monotonic() + self._patience_s
-        peer_urls: set[str] = set()
-        while peer_urls.isdisjoint(mine):
+        votes: dict[str, bool] = {}
+        while not any(map(votes.get, mine)):
             if time.monotonic() > deadline:
                 self._grow_patient()
                 return
@@ -304,10 +324,10 @@ class Supervisor:
                 return
             await asyncio.sleep(_PROBE_EVERY_S)
             with contextlib.suppress(Unavailable):
-                peer_urls = set(await self._peers.peer_urls())
+                votes = await self._peers.peer_urls()
         self._disk.set_aside()
-        self._disk.peer_port = int(mine[1] in peer_urls)
-        self._etcd.enter(sorted(peer_urls))
+        self._disk.peer_port = int(votes.get(mine[1], False))
+        self._etcd.enter(sorted(votes))
         await self._watch()
 
     async def _join_or_arbitrate(self) -> None:
@@ -350,7 +370,7 @@ class Supervisor:
 
     async def _join(self) -> None:
         self._disk.past = Past.HANDED_OVER
-        added, port = await self._peers.replace_member(self._disk.peer_port)
+        added, port, former = await self._peers.add_learner(self._disk.peer_port)
         self._disk.set_aside()
         self._disk.peer_port = port
         await self._peers.sponsor.commit_nothing()
@@ -362,13 +382,14 @@ class Supervisor:
         async def seek_promotion() -> None:
             """The one that we copied may have been damaged since it was compared."""
             nonlocal is_checked
-            if time.monotonic() > deadline:
+            reports = await self._reports()
+            if time.monotonic() > deadline or self._disk.written_off not in (None, *reports):
                 self._etcd.stop()
             elif is_checked:
-                await self._peers.promote(added.member.ID)
+                await self._peers.take_seat(added.member.ID, former)
             elif (index := (await self._own.status()).raftAppliedIndex) >= fresh_index:
                 self._pin_database(index)
-                others = _caught_up(self._settings.index, await self._reports())
+                others = _caught_up(self._settings.index, reports)
                 if not (is_checked := (await self._compare(others)).are_equal):
                     self._etcd.stop()
 
@@ -382,9 +403,9 @@ class Supervisor:
             if seek_promotion and not has_committed:
                 with contextlib.suppress(Unavailable):
                     await seek_promotion()
-            if await _commits(self._own):
+            if await _commits(self._own) and await self._is_pinned():
                 if not has_committed:
-                    await self._note_first_commit(is_checked=seek_promotion is not None)
+                    self._note_first_commit(is_checked=seek_promotion is not None)
                 if not standing.is_open or time.monotonic() > look_at_s:
                     with contextlib.suppress(Unavailable):
                         await self._check_database()
@@ -398,9 +419,14 @@ class Supervisor:
         elif standing.is_replaced:
             log(DatabaseReplaced())
 
-    async def _note_first_commit(self, *, is_checked: bool) -> None:
+    async def _is_pinned(self) -> bool:
+        """Up to its first commit, a plan's helper may be sent a database. None may afterwards."""
         if not self.standing.is_pinned:
-            self._pin_database((await self._own.status()).raftIndex)
+            with contextlib.suppress(Unavailable):
+                self._pin_database((await self._own.status()).raftIndex)
+        return self.standing.is_pinned
+
+    def _note_first_commit(self, *, is_checked: bool) -> None:
         self._disk.past = Past.UNKNOWN
         self._disk.written_off = None  # An operator's consent is good for one recovery.
         self._will_not_start, self._patience_s = False, _PLAN_PATIENCE_S

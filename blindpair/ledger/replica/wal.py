@@ -23,9 +23,6 @@ T = TypeVar("T")
 _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = range(1, 6)
 _MEMBERSHIP_ENTRY = 1
 _ADD_VOTER, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
-# From bbolt's db.go: the first page's magic number, the size of a page, and how many are in use.
-DATABASE_HEAD = struct.Struct("=16xI4xI28xQ")
-_DATABASE_MAGIC = 0xED0CDAED
 
 _Members = Annotated[frozenset[int], Meta(max_length=64)]
 
@@ -37,6 +34,7 @@ class Log(Message):
     # As of the last entry that this member knows to be committed.
     voters: _Members
     learners: _Members
+    snapshot_at: int = 0  # etcd needs a database that holds the entries up to this one
     copied_at: int = 0  # the last index as of which a leader sent it a whole database
 
     @property
@@ -53,14 +51,6 @@ def read_log(segments: Iterable[bytes], snapshots: Iterable[bytes]) -> Log | Non
             replay.take(kind, _Fields(data))
     usable = [each for each in map(_snapshot, snapshots) if each and replay.vouches_for(each)]
     return replay.finish(max(usable, key=lambda each: each.index, default=_NO_SNAPSHOT))
-
-
-def is_database_whole(head: bytes, size_bytes: int) -> bool:
-    """Whether a file of that size, which begins with `head`, can be etcd's database."""
-    if len(head) < DATABASE_HEAD.size:
-        return False
-    magic, page_bytes, pages = DATABASE_HEAD.unpack_from(head)
-    return bool(magic == _DATABASE_MAGIC and pages * page_bytes <= size_bytes)
 
 
 _NO_SNAPSHOT = Log(0, 0, 0, frozenset(), frozenset())
@@ -114,7 +104,7 @@ class _Replay:
         voters = frozenset(member for member, role in roles.items() if role == _ADD_VOTER)
         learners = frozenset(member for member, role in roles.items() if role == _ADD_LEARNER)
         reach = max(self.last, snapshot.reach)
-        found = Log(self.member, *reach, voters, learners, self.copied_at)
+        found = Log(self.member, *reach, voters, learners, snapshot.index, self.copied_at)
         return found if self.member and voters else None
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import mmap
 import signal
 import time
 from pathlib import Path
@@ -173,10 +174,7 @@ async def test_a_damaged_database_that_is_sent_while_the_third_is_away_is_not_co
         assert test_comparison.VALUE in (rig.disk(sound).data / "member/snap/db").read_bytes()
 
 
-@pytest.mark.parametrize(
-    "damage",
-    ["emptied", pytest.param("outdated", marks=known_bug("L6", "the ledger is still down"))],
-)
+@pytest.mark.parametrize("damage", ["emptied", "outdated", "holed"])
 async def test_a_database_that_is_behind_the_furthest_logs_snapshot_is_survived(
     tmp_path: Path, damage: str
 ) -> None:
@@ -194,6 +192,9 @@ async def test_a_database_that_is_behind_the_furthest_logs_snapshot_is_survived(
             await own.commit_nothing()  # So its log is the furthest, as a leader's usually is.
         await own.close()
         ledger.kill(leader)
+        if damage == "holed":  # Only its first pages are as they should be.
+            whole = databases[leader].read_bytes()
+            old[leader] = whole[: 2 * mmap.PAGESIZE].ljust(len(whole), b"\0")
         databases[leader].write_bytes(old[leader])
         ledger.start(*EVERYONE)
         assert await read_within(ledger, "charge", 40) == b"saved"
@@ -243,13 +244,10 @@ async def test_two_healthy_replicas_go_on_when_the_third_has_long_been_gone(
 
 
 @pytest.mark.parametrize("are_restarted", [False, True])
-@known_bug("L8", "the ledger is still down")
 async def test_a_write_off_works_if_the_replica_was_lost_while_another_rejoined(
     tmp_path: Path, are_restarted: bool
 ) -> None:
-    """A has given up its vote and its data, so the voters are B and C. Then C is lost for good.
-    Neither survivor is asking, so neither stops. If they are restarted, the plan has A stand in,
-    but in a learner's seat, so B never gets a second vote."""
+    """A has given up its data, and is only a learner. Then C is lost for good."""
     async with rigged(tmp_path) as rig:
         ledger = rig.ledger
         await save(ledger, "charge")
@@ -265,6 +263,29 @@ async def test_a_write_off_works_if_the_replica_was_lost_while_another_rejoined(
             ledger.kill(A, B)
             ledger.start(A, B)
         assert await read_within(ledger, "charge", 90) == b"saved"
+
+
+@known_bug("L8", "the ledger is still down")
+async def test_a_write_off_works_if_the_replica_was_lost_as_another_took_its_vote(
+    tmp_path: Path,
+) -> None:
+    """Between two entries, the voters are B and C alone. The patch makes that moment last."""
+    patch = """
+from blindpair.ledger.replica import supervisor
+async def stall(*_):
+    print("unseated", file=sys.stderr, flush=True)
+supervisor.Peers.promote = stall
+"""
+    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+        ledger = rig.ledger
+        await save(ledger, "charge")
+        ledger.kill(A)
+        ledger.start(A)
+        await test_comparison.logged(rig, A, "unseated")
+        ledger.kill(C)
+        write_off(ledger.replicas[A], C)
+        write_off(ledger.replicas[B], C)
+        assert await read_within(ledger, "charge", 30) == b"saved"
 
 
 @known_bug("L12", r"assert \[<Step\.RESUME")
