@@ -9,12 +9,12 @@ From then on the damaged one gave other versions to new values, so a compare-and
 
 **Fix.** No reply leaves a gate until a second replica's database says the same (`replica/witness.py`). With one bad disk, one of the two is sound.
 
-- The gate adds a *receipt* to each transaction that compares or writes: one more put, in both branches, which says which was taken.
+- Each transaction that compares or writes also stores its outcome: the gate adds a put to both branches.
 - So the revision counts entries of the log, whatever a database holds. Without that, a replica that had missed a write would have its stale read confirmed, by the other's history at its own lower revision.
-- The gate asks both others for the digest of what their history holds at that revision, for the receipts and for each key that was read. The first that matches will do.
+- The gate asks both others for the digest of what their history holds at that revision, for the outcomes and for each key that was read. The first that matches will do.
 - After a mismatch, all three look the same keys up. One that both others contradict stops, and copies them. The look every 5 s is gone.
 
-The gates ask, and not their clients: a client may read only its own keys, and would have to be shown the receipts.
+The gates ask, and not their clients: a client may read only its own keys, and would have to be shown the outcomes.
 
 **Tests.** `test_a_database_that_rots_while_it_runs_confirms_no_write_alone`, in `tests/bugs/ledger/test_recovery_gaps.py`, now keeps the third replica away, and so no longer depends on a race.
 `test_no_kind_of_reply_rests_on_a_damaged_database`, in `tests/ledger/test_comparison.py`, tries reads, listings, puts, deletes and bare comparisons.

@@ -278,6 +278,22 @@ async def test_no_kind_of_reply_rests_on_a_damaged_database(tmp_path: Path) -> N
         assert await attempt(lambda store: store.get("if absent"), A) is None
 
 
+async def test_a_witness_has_as_long_for_a_listing_as_its_caller_waits(tmp_path: Path) -> None:
+    """A pause stands for its walk of a crowded range."""
+    patch = """
+from blindpair.ledger.replica import witness
+testify = witness.Witnesses.testify
+async def slowly(self, question):
+    await asyncio.sleep(2 if b"crowded" in question.reads else 0)
+    return await testify(self, question)
+witness.Witnesses.testify = slowly
+"""
+    program = SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")
+    async with rigged(tmp_path, program) as rig, only(rig, A) as store:
+        await store.put("key", VALUE)
+        assert await store.first_key(b"crowded", b"z", timeout_s=10) == b"key"
+
+
 async def test_a_copy_is_no_witness_for_its_original(tmp_path: Path) -> None:
     """The supervisor of the copy is kept from noticing, so the gate alone must refuse."""
     patch = "from blindpair.ledger.replica import supervisor\nsupervisor._PROBE_EVERY_S = 600\n"

@@ -34,7 +34,7 @@ from blindpair.ledger.replica.comparison import Standing
 from blindpair.ledger.replica.etcd import Disk, quota_bytes
 from blindpair.ledger.replica.peer_gate import guarding_peers
 from blindpair.ledger.replica.settings import REPLICA_COUNT, Settings
-from blindpair.ledger.replica.witness import Witnesses, decode_question
+from blindpair.ledger.replica.witness import WALK_TIMEOUT_S, Witnesses, decode_question
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.shapes import Part
 from blindpair.ledger.shares import Shares
@@ -49,7 +49,6 @@ _SERVER_OPTIONS = (
     ("grpc.http2.min_ping_interval_without_data_ms", 1000),  # Clients ping to find dead links.
 )
 _LOOK_EVERY_S = 0.25
-_WALK_TIMEOUT_S = 60.0  # A caller sets its own, and most set a second.
 _LOG_EVERY_S = 60.0  # for each caller that is refused
 
 
@@ -72,7 +71,7 @@ def _touches_data(request: Any) -> bool:
 _SERVICES = {
     "etcdserverpb.KV": {
         "Txn": _Call(rpc.TxnRequest, rights.check_batch),
-        "Range": _Call(rpc.RangeRequest, rights.check_listing, _WALK_TIMEOUT_S),
+        "Range": _Call(rpc.RangeRequest, rights.check_listing, WALK_TIMEOUT_S),
     },
     "etcdserverpb.Maintenance": {
         "Status": _Call(rpc.StatusRequest, rights.check_upkeep),
@@ -230,7 +229,8 @@ class _Gate:
             self._note_refusal(holder, str(fault))
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
         try:
-            return await self._answer(upstream, request, call.timeout_s)
+            timeout_s = min(call.timeout_s, context.time_remaining() or call.timeout_s)
+            return await self._answer(upstream, request, timeout_s)
         except Unavailable:
             await context.abort(grpc.StatusCode.UNAVAILABLE)
 
@@ -245,7 +245,7 @@ class _Gate:
         if not needs_data or getattr(request, "count_only", False):
             return await send(request)
         if isinstance(request, rpc.RangeRequest):
-            return await self._witnesses.confirm_listing(request, send)
+            return await self._witnesses.confirm_listing(request, send, timeout_s)
         return await self._witnesses.confirm_batch(request, send)
 
     @contextlib.contextmanager

@@ -3,8 +3,8 @@
 etcd's log has checksums and its database has none. A damaged database gives wrong reads, and since
 a write compares what it replaces, it also applies writes that the others refuse, and the reverse.
 
-So the gate adds a receipt to each transaction that compares or writes: one more put, whichever way
-the comparison goes. The revision then counts entries of the log, and is the same on every replica
+So each transaction that compares or writes also stores its outcome: the gate adds a put to both of
+its branches. The revision then counts entries of the log, and is the same on every replica
 whatever its database holds. All that a reply says is now a claim about some keys at some revision,
 which a second replica looks up in its own history. With one bad disk, one of the two is sound.
 """
@@ -26,7 +26,9 @@ from blindpair.ledger.connection import CALL_TIMEOUT_S, Replica, call_once
 
 T = TypeVar("T")
 
-_RECEIPTS = b"\xff"  # No call may name a key that is not ASCII.
+WALK_TIMEOUT_S = 60.0  # for a listing. A caller sets its own, and most set a second.
+
+_OUTCOMES = b"\xff"  # No call may name a key that is not ASCII.
 _NONCE_BYTES = 8
 _READS_AT_ONCE = 2000  # etcd takes no longer transaction
 _FIRST_PAUSE_S = 0.001
@@ -59,19 +61,20 @@ class Witnesses:
 
     async def confirm_batch(self, batch: Any, send: Send) -> bytes:
         """The reply to a batch of a sound shape. `Unavailable` leaves its outcome unknown."""
-        receipts = _add_receipts(batch)
+        marked = _store_outcomes(batch)
         reply = rpc.TxnResponse.FromString(await send(batch))
-        await self._confirm(*_claims(batch, reply, receipts))
-        for index in receipts:
+        await self._confirm(*_claims(batch, reply, marked), CALL_TIMEOUT_S)
+        for index in marked:
             del reply.responses[index].response_txn.responses[-1]
         return bytes(reply.SerializeToString())
 
-    async def confirm_listing(self, listing: Any, send: Send) -> bytes:
+    async def confirm_listing(self, listing: Any, send: Send, patience_s: float) -> bytes:
+        """A witness walks the whole range again, so it has as long as the caller will wait."""
         page = rpc.RangeResponse.FromString(reply := await send(listing))
         if listing.revision <= 0:
             listing.revision = page.header.revision
         listing.serializable = True
-        await self._confirm([listing], [page])
+        await self._confirm([listing], [page], patience_s)
         return reply
 
     async def testify(self, question: Question) -> bytes:
@@ -80,11 +83,11 @@ class Witnesses:
             self._doubt(question)
         return found
 
-    async def _confirm(self, reads: Iterable[Any], pages: Iterable[Any]) -> None:
+    async def _confirm(self, reads: Iterable[Any], pages: Iterable[Any], timeout_s: float) -> None:
         asked = rpc.TxnRequest(success=[rpc.RequestOp(request_range=each) for each in reads])
         question = Question(asked.SerializeToString(), _digest(pages))
         # The slower one is left to finish, since that is how it would learn of its own damage.
-        answers = [self._start(_ask(other, question)) for other in self._others()]
+        answers = [self._start(_ask(other, question, timeout_s)) for other in self._others()]
         for answer in asyncio.as_completed(answers):
             if (found := await answer) == question.claim:
                 return
@@ -100,7 +103,9 @@ class Witnesses:
         """All three answer the same question, so no caller can have a sound one outvoted."""
         with contextlib.suppress(Unavailable):
             ours = await self._look_up(question)
-            theirs = await asyncio.gather(*(_ask(other, question) for other in self._others()))
+            theirs = await asyncio.gather(
+                *(_ask(other, question, WALK_TIMEOUT_S) for other in self._others())
+            )
             if len(theirs) > 1 and len(set(theirs)) == 1 and theirs[0] not in (None, ours):
                 self._outvoted()
 
@@ -117,7 +122,7 @@ class Witnesses:
         deadline = asyncio.get_running_loop().time() + CALL_TIMEOUT_S
         while asyncio.get_running_loop().time() < deadline:
             with contextlib.suppress(Unavailable):
-                return await call_once(self._history, request)
+                return await call_once(self._history, request, WALK_TIMEOUT_S)
             await asyncio.sleep(pause_s)
             pause_s *= 1.5
         raise Unavailable("this replica does not have that revision")
@@ -128,9 +133,9 @@ class Witnesses:
         return task
 
 
-async def _ask(other: Replica, question: Question) -> bytes | None:
+async def _ask(other: Replica, question: Question, timeout_s: float) -> bytes | None:
     with contextlib.suppress(Unavailable):
-        return bytes(await call_once(other.testify, encode(question)))
+        return bytes(await call_once(other.testify, encode(question), timeout_s))
     return None
 
 
@@ -147,22 +152,22 @@ def _read_question(question: Question) -> Sequence[Any]:
     return list(asked.success)
 
 
-def _add_receipts(batch: Any) -> set[int]:
-    """Returns the positions of the transactions that have one, as their last operation."""
+def _store_outcomes(batch: Any) -> set[int]:
+    """Returns the positions of the transactions that do, by their last operation."""
     nonce, marked = os.urandom(_NONCE_BYTES), set[int]()
     for index, part in enumerate(each.request_txn for each in batch.success):
         if part.compare or not all(each.HasField("request_range") for each in part.success):
-            key = _RECEIPTS + b"%d" % len(marked)
+            key = _OUTCOMES + b"%d" % len(marked)
             part.success.add(request_put=rpc.PutRequest(key=key, value=nonce + b"held"))
             part.failure.add(request_put=rpc.PutRequest(key=key, value=nonce + b"failed"))
             marked.add(index)
     return marked
 
 
-def _claims(batch: Any, reply: Any, receipts: set[int]) -> tuple[list[Any], list[Any]]:
+def _claims(batch: Any, reply: Any, marked: set[int]) -> tuple[list[Any], list[Any]]:
     """Reads of history, and the pages that they must give if the reply is true."""
     after = reply.header.revision
-    before = after - 1 if receipts else after
+    before = after - 1 if marked else after
     reads, pages, written = [], [], set()
     for index, (request, response) in enumerate(zip(batch.success, reply.responses, strict=True)):
         part, outcome = request.request_txn, response.response_txn
@@ -174,11 +179,11 @@ def _claims(batch: Any, reply: Any, receipts: set[int]) -> tuple[list[Any], list
                 pages.append(result.response_range)
             else:
                 written.add(operation.request_put.key or operation.request_delete_range.key)
-        if index in receipts:
-            receipt = operations[-1].request_put
-            reads.append(_read(receipt.key, after))
+        if index in marked:
+            put = operations[-1].request_put
+            reads.append(_read(put.key, after))
             pages.append(page := rpc.RangeResponse(count=1))
-            page.kvs.add(key=receipt.key, value=receipt.value, mod_revision=after)
+            page.kvs.add(key=put.key, value=put.value, mod_revision=after)
     return reads, pages
 
 
