@@ -229,7 +229,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L5](bug-l5-a-slow-start.md): a ledger that took over a minute to load never returned after a power cut. Fixed.
 - [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. Fixed.
 - [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
-- [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger.
+- [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger. **Partly fixed.**
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
 - [N-ledger-4](bug-n-ledger-4-a-fold-that-crawled.md): after a large `token_key_floor`, nothing was folded again. Fixed.

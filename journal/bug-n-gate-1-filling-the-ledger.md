@@ -18,4 +18,8 @@ An issuer could do the same with draws, and a registry with notices or votes, wh
 A gate that loses its disk forgets its count, which gives each writer that third again. One that restarts forgets the last five minutes' rewriting.
 A registry shares at most about 7,000 verdicts through the ledger, ahead of withdrawals and complaints. Beyond that they are on its disk only.
 
+**What remains.** The fold turns each machine that a record pays into a key that stays for good, and gives the gateway its room back. So made-up committees can still add gigabytes with each token key, and a backup reads the payouts as one range.
+No other writer is refused for it until a disk is full. Charging a gateway for each new machine was rejected: a lending group that keeps changing its keys would use up an honest gateway's room.
+`test_a_fold_leaves_nothing_of_made_up_committees` is expected to fail.
+
 **Not built.** A count in the ledger, raised by each write, would have made a gateway's slices wait for each other. Checking each token's signature at the gate would refuse honest gateways whenever a gate lagged behind a new key.

@@ -31,6 +31,7 @@ _OUTAGE_PATIENCE_S = 120.0  # so that a replica's restart does not waste a long 
 _FOLD_PATIENCE_S = 3600.0
 _PAUSE_S = 1.0
 _CROWDED_BUCKET = 16  # tokens; an epoch with fewer in its first bucket is read in one range
+_MOST_EPOCHS = 32  # to look at, since a gateway can make any number look crowded
 _KEYS_APART = 2  # The floor follows the keys in use, and an amendment can make them skip one.
 
 _KEYS_SINCE = 2**12  # far more than can have been elected since a floor was noted
@@ -123,7 +124,7 @@ async def _token_spans(store: Store, epochs: set[int]) -> list[Span]:
     """Short ranges that hold every token once. Crowded epochs are first looked for near `epochs`,
     and near those: to find them by counting, etcd would walk every key, and hold up writes."""
     cuts, seen = set(span_of(records.TOKENS)), set[int]()
-    while epochs:
+    while epochs and len(seen) < _MOST_EPOCHS:
         near = {each + step for each in epochs for step in range(-_KEYS_APART, _KEYS_APART + 1)}
         epochs = set()
         for epoch in sorted(near - seen):

@@ -371,6 +371,22 @@ def test_records_that_no_fold_reaches_count_against_their_writer_alone(
     assert room_at(count, THEIRS, put(DRAW), 10**6)
 
 
+@known_bug("N-gate-1", "400 made-up machines are on the books")
+async def test_a_fold_leaves_nothing_of_made_up_committees(unshared: LocalLedger) -> None:
+    """It gives their gateway its room back, and every later backup must read what is left."""
+    async with Store(unshared.settings_of("gateway")) as rogue, Store(unshared.settings) as keeper:
+        debits = []
+        for _ in range(100):
+            a, b, c, d, token = (os.urandom(32) for _ in range(5))
+            name = replace(attempt(rogue.name), committee=(a, b, c, d))
+            debits.append(Debit(TokenId(0, token), name, 300, 48))
+        await write_batch(rogue, debits)
+        await Accounts(keeper).raise_floor(1)
+        await fold_retired_epoch(keeper)
+        left = len(await keeper.list(records.PAYOUTS))
+    assert not left, f"{left} made-up machines are on the books"
+
+
 @known_bug("L3", "on one replica's word alone")
 async def test_a_replica_cannot_erase_a_charge_through_its_own_etcd(unshared: LocalLedger) -> None:
     """No gate stands there, and the other two apply whatever a member puts in the log."""

@@ -85,6 +85,14 @@ async def test_a_backup_reads_no_long_range_whatever_the_keys_share(
     assert store.walked < 70 * count
 
 
+async def test_a_few_records_cannot_make_a_backup_read_countless_ranges() -> None:
+    """Sixteen in an epoch's first bucket make it look crowded, and have the next ones looked at."""
+    store = PaperStore()
+    names = (f"{epoch}/{at:064}" for epoch in range(0, 200, 2) for at in range(16))
+    await store.overwrite({records.TOKENS + name: b"spoilt" for name in names})
+    assert len(await backup._token_spans(cast(Store, store), {0})) <= 20 * len(records.BUCKETS)
+
+
 @pytest.mark.parametrize("ahead", [0, 1000, 5000, 2 * 10**9])
 async def test_a_restore_voids_a_key_of_an_amendment_that_the_office_missed(
     tmp_path: Path, ahead: int
