@@ -62,7 +62,7 @@ On real processes under load, a quarter of the volunteers lied in every second a
 |---|---|---|---|---|
 | One judge dead | 32 | 100 | 7.2 s | 5 |
 | One registry lying | 32 | 100 | 8.9 s | 6 |
-| On `small`, with answers of 24 tokens | 24 | 50 | 6.4 s | 4 |
+| On `small`, with answers of 24 tokens | 24 | 50 | 7.3 s | 6 |
 
 An earlier run of each of the first two failed the new checker, which was mistaken both times. It did not know that a lying host's own code accuses its partner, nor that a registry dates a conflict by its last tick.
 
