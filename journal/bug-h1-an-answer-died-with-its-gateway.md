@@ -57,6 +57,10 @@ In 72 rehearsals for each count of deaths at random moments, with 16, 100 or 300
 A client with an accomplice host gets one more answer for each death of its gateway, and a dishonest gateway can have committees paid for eight allowances in place of two.
 **Tests:** `tests/gateway/test_receipts.py` and `tests/bugs/gateway/test_remainders.py`.
 
+The outside check's acts `unfetched,three-blows` were run once at 7f64fe6: of 544 asks, 200 were retried, none failed once accepted, and no token yielded too much or was charged twice.
+One second opinion was charged unconfirmed at the power cut (O7). The run broke off before the payouts were added up, since its tool for retiring keys failed.
+Of 300 new seeds of the simulator (93200000 to 93200299), none broke a rule of the accounts. In 93200253 an ask ran out of time among six volunteers, two of them cheats ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)).
+
 **What remains.** A fourth death at the worst moment uses the token up, which `test_receipts.py` has as an expected failure. Whether the last reply arrived cannot be known, so under a fixed bound some number of deaths always will.
 Saving the output itself in the ledger would end that, at 12 bytes an output token in every write. It was not built.
 

@@ -10,6 +10,7 @@ A token of any length was also spent by a member that always blamed the client's
 **Test.** `tests/gateway/test_setbacks.py`. Without the fix, 18 of the 21 cases of its first test fail.
 
 **Cost.** If all of a question's committees hold an avoided machine, the try fails at its deadline, and keeps its token. In a very small network, that can be an honest machine which lost its link three times during one answer.
+Seed 93200253 of the simulator seems to be such a try: one host left three attempts, another made up a dispute, and no further attempt was offered.
 
 **Second fix.** The count was one gateway's, and ended after 120 s or a restart. Each settled entry now keeps its worst setback, and the meter itself refuses such a committee, for committees of that epoch.
 The epoch keeps a small network's only pair from being avoided for ever. An attempt whose gateway dies before settling it leaves no setback.
