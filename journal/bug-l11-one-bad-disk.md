@@ -68,3 +68,16 @@ After the last change to the supervisor, no charge was lost or doubled, and no r
 
 It also ran the copy that is made while the third replica is away, which is told above.
 After the first attempt at that, 12 rounds with one disk spoilt (4,180 charges) and 5 with full disks (2,826) lost and doubled none.
+
+**With witnesses, and after the changes for L6, L7 and L8,** the faults ran again, with a new one that flips bits under a running etcd, half the time with another replica cut off.
+No charge was lost or doubled, and no round needed an operator. The machine was overloaded throughout.
+
+| Faults | Rounds | Charges | Slowest batch |
+|---|---|---|---|
+| The nine | 2 each | 4,569 | 11 s |
+| Some killed, and one disk spoilt | 8 | 2,658 | 11 s |
+| A running database rots | 4 | 1,819 | 12 s |
+| Disks full | 4 | 671 | 17 s |
+
+Just before the last change, 28 more rounds of the last three (10,428 charges) lost and doubled none either.
+A ledger had once failed to start under load, and left no logs. Here 68 of 68 were founded, so that is still unexplained.

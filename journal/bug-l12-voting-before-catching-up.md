@@ -6,5 +6,6 @@
 
 **Test.** `test_a_replica_with_an_old_log_is_not_started_as_a_voter`, in `tests/bugs/ledger/test_recovery_gaps.py`.
 
-**Open.** Not reached. Suggested: copy the furthest replica's files to the lagging one while both are stopped, and keep the old data until the two commit.
+**Open.** Not tried. Suggested: copy the furthest replica's files to the lagging one while both are stopped, and keep the old data until the two commit.
 Do not force a new cluster: until a learner caught up, one disk would hold everything.
+A copy must not then be [a witness for its original](bug-l11-one-bad-disk.md): today the helper keeps its own database, which is what shows that the furthest one is damaged.
