@@ -21,7 +21,7 @@ The two cases above now give two answers each, and the second is paid for: 600 m
 - A client that has its answer can get a second if the model changes, and so pass the length plus 128. No fix can keep both that bound and one charge: an honest client with 250 of 300 needs 300 more under the new model, and one half of a second opinion needs them with all 300.
 
 **Mended.** The first fix of [H1](bug-h1-an-answer-died-with-its-gateway.md) gave a second answer whenever a gateway died, and the outside check saw a token of 100 yield 235 and 230. Receipts have ended that:
-`tests/gateway/test_receipts.py::test_a_thief_keeps_to_the_length_and_128_whenever_its_gateway_dies`. Without them, 11 of its 24 cases fail. The act that showed 230, `second-tries`, also changes the model, and was not run again.
+`tests/gateway/test_receipts.py::test_a_thief_keeps_to_the_length_and_128_whenever_its_gateway_dies`. Without them, 11 of its 24 cases fail. The 230 came in the act `unfetched`, which was run again and showed no such token.
 
 Only binding a retry to its question would end these. By reading, reusing the prompt's mask would let a host of one attempt and a dealer of another read the prompt; a linear fingerprint does not bind, since the accomplice leaks its key; and commitments need 5 kB more in a poll. None was built.
 The prompt would not be enough either: a retry's input ends with the answer so far, where a cheat can put another question.
