@@ -357,7 +357,12 @@ class Player:
                 self._start_asker(seed, burst, self._setup.burst / 2)
         for after_s, below in plan.RETIREMENTS:
             self._wait_until(self._schedule.length_s + after_s)
-            subprocess.run([*RECORD, "retire", str(office), str(below)], check=True)
+            retiring = ["retire", office, below, *self._ledger_folders()]
+            subprocess.run([*RECORD, *map(str, retiring)], check=True)
+
+    def _ledger_folders(self) -> list[Path]:
+        """The replicas' own, with their certificates."""
+        return sorted(self._founded.glob("*/ledger"))
 
     def _start_asker(self, seed: int, span: Burst, rate: float, *options: str) -> None:
         self._wait_until(span.at_s)

@@ -287,16 +287,15 @@ def leads(office: Path, replica: str, at: float = 0.0) -> None:
 
 
 @app.command()
-def retire(office: Path, below: int) -> None:
+def retire(office: Path, below: int, ledger_folders: list[Path]) -> None:
     """Retires the token keys below that number, so that the ledger adds up the earnings."""
 
     async def raise_floor() -> None:
         """Only a replica may, and an amendment may have replaced one."""
-        replicas = Office(office).config.replicas
-        for keeper in replicas:
-            papers = str(office.parent / keeper.operator / "ledger")
+        replicas = tuple(each.client for each in Office(office).config.replicas)
+        for folder in ledger_folders:
             with contextlib.suppress(Unavailable):
-                async with Store(StoreSettings(tuple(r.client for r in replicas), papers)) as store:
+                async with Store(StoreSettings(replicas, str(folder))) as store:
                     return await Accounts(store).raise_floor(below)
         raise typer.Exit(1)
 

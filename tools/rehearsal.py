@@ -133,6 +133,10 @@ class _Player(Player):
             folders = self._founded, self._data / attack.name
             self._spawn(attack.name, [*RECORD, "attack", attack.name, *folders, *lasting])
 
+    def _ledger_folders(self) -> list[Path]:
+        """A restore gives the replicas new certificates."""
+        return sorted(self._data.parent.glob("*/*/ledger"))
+
     def _back_up(self, restore_at_s: float) -> None:
         """As a daily job would, but so often that it meets every step of the restore."""
         backing_up = ["backup", self._data / "accounts.backup", "--dir", self._data / "office"]
