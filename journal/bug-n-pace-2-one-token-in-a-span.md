@@ -6,6 +6,7 @@
 
 **Fix.** Up to four spans in a row that agree to within one token are taken as one. A span that differs by more starts afresh, so a real slowdown shows as soon as before.
 
-**Test.** The same test, in `tests/gateway/test_admission.py`, now with two of those seeds too. Eight other seeds passed, among them all four that had failed.
+**Test.** The last in `tests/gateway/test_slow_pairs.py`. The test of homes now runs two of those seeds too. With this fix alone, eight further seeds passed, among them all four that had failed.
+Since the deadline starts at acceptance, homes have a second or two more, and those two seeds pass without it.
 
 **Cost.** A change of under one token in a span takes 14 s to show in full.

@@ -169,3 +169,12 @@ def test_one_pause_is_no_slow_pace() -> None:
         pace.note(7 * second, second + 3 * (second > 13))
         paces_s.append(pace.sustained_s)
     assert set(paces_s) == {None, 1 / 7}
+
+
+def test_one_token_more_or_less_in_a_span_is_no_change_of_pace() -> None:
+    """Output comes every 0.25 s, so a span of 3.5 s holds 14 tokens or 15."""
+    pace, paces_s = Pace(0), []
+    for step in range(4, 240):
+        pace.note(int(step * 0.25 / 0.24), step * 0.25)
+        paces_s.append(pace.latest_s or 0)
+    assert paces_s[60:] == pytest.approx([0.24] * len(paces_s[60:]), rel=0.02)
