@@ -245,8 +245,6 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [C6](bug-c6-one-relay-crashed-the-page.md): one relay crashed the page. Fixed.
 - [D7](bug-d7-one-frame.md): one frame freezes a host. Fixed.
 - [F15, C17](bug-f15-c17-loopback-urls.md): a gateway could make relays call their own loopback. Fixed.
-- [L7](bug-l7-replacing-a-replica.md): replacing a replica by amendment stops the ledger. **Open.**
-- [F15, C17](bug-f15-c17-loopback-urls.md): a gateway could make relays call their own loopback. **Partly fixed.**
 - [L7](bug-l7-replacing-a-replica.md): replacing a replica by amendment stopped the ledger. Fixed.
 - [L8](bug-l8-one-replica-gone.md): with one replica gone, a restart stops the ledger, and two remedies failed. **Partly fixed.**
 - [L14](bug-l14-the-fold-stuck.md): records with many committees stopped the fold for ever. Fixed.

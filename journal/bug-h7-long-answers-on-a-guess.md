@@ -10,5 +10,7 @@ A gateway that has measured nothing keeps a long ask waiting for 15 s, and then 
 
 **Test.** `tests/bugs/gateway/test_long_answers.py`, one in `test_request.py` beside it, two in `tests/bugs/history/test_known_gateway.py`, and four in `tests/gateway/test_admission.py`.
 
+**What a measurement cannot show.** Pairs may slow down afterwards, and one short answer says little. That failed one long answer in 3,000 seeds (612493).
+
 **Cost.** Without cover, a new gateway refuses long answers until somebody asks for a shorter one. After a slow spell it refuses them until five faster attempts have ended.
 A slow machine and its client can bring that about on a quiet day, for five tokens. Usual answers are untouched, which leaves [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md).

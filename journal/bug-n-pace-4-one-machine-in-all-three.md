@@ -1,6 +1,6 @@
 # N-pace-4: one machine in all three committees strands a question (open)
 
-**Showed.** In 3 of 2,500 seeds, once [the simulator's excuses](bug-n-pace-3-any-fault-excused-every-failure.md) were gone. One volunteer was cut off from the gateways alone, or ended every attempt by a dispute that it never proved.
+**Showed.** In 4 of 2,500 seeds, once [the simulator's excuses](bug-n-pace-3-any-fault-excused-every-failure.md) were gone. One volunteer was cut off from the gateways alone, or ended every attempt by a dispute that it never proved.
 The roster kept it, and the answer failed although four sound volunteers stood idle.
 
 **Cause.** A question is shown to three committees, and gets another only when the roster breaks one up. They share no machine if the network has enough, but among five or six volunteers one can sit in all three.

@@ -11,4 +11,9 @@ An accepted request that waits for its retry now counts towards the load that ne
 
 **Test.** `tests/bugs/gateway/test_starvation.py`, the last but one in `tests/gateway/test_surge.py`, and `test_an_accepted_request_that_waits_for_its_retry_keeps_its_room` in `tests/gateway/test_admission.py`.
 
+**Figures.** In the rehearsal, seeds 1 to 16 lose none of 2,099 later asks, and nor do seeds 23 and 38 lose any. Of 600 asks, seed 16 had 323 answered, 264 refused and 13 failed, and now has 341, 259 and none.
+With three quarters taken it had 239 answered and has 237, and none fails.
+On real processes, with 8 volunteers on five cores and 2.5 asks a second, `starve-half` failed none of the 40 asks that were accepted from 15 s later. In all, 143 were answered, 155 refused, and 2 failed that had been asked around the moment of the starvation.
+Three quarters was not measured there.
+
 **Cost.** A client that loses its committee, and polls on without retrying, keeps a place, as it would have by running.
