@@ -40,6 +40,7 @@ from blindpair.model.reference import answer
 
 DEADLINE_S = 90
 ACCEPTANCE_S = 47  # 45 s, which a client looks at once a poll, and that poll may be late
+UNSEALED_S = 27  # 25 s, likewise
 EXCLUSION_S = 30
 VERDICT_DUE_S = 20
 LEAST_ALLOWANCE = 4
@@ -60,7 +61,7 @@ ROSTER_LAG_S = 5  # a gateway may show a client a removal before we read it from
 DROUGHT_S = 30  # without an answer to any new question; the longest bearable outage lasts 15 s
 NOTICE_S = 3  # the player looks for dead nodes every 2 s
 BACKUP_AGE_S = 15  # backups are made one after another, from this long before a restore
-RECOVERY_S = 15  # once there is a way again, to find it and read the prompt
+RECOVERY_S = 5  # after an outage: one of 15 s may fail nothing that had 20 s to spare
 START_S = 6  # a batch, the prompt, and the polls at either end
 MEMBERS = 4
 DOWNING = ("kill", "pause", "wipe", "rewind", "restart", "power")
@@ -263,6 +264,9 @@ def endings(record: Record) -> Iterator[str]:
         decided = accepted or ask.end
         if decided and (took_s := decided["at"] - ask.sent["at"]) > ACCEPTANCE_S:
             yield f"waiting: {ask.name} was neither accepted nor ended for {took_s:.1f} s"
+        limit_s = DEADLINE_S if ask.every("attempt") or ask.sent.get("again") else UNSEALED_S
+        if ask.end and (took_s := ask.end["at"] - ask.sent["at"]) > limit_s:
+            yield f"waiting: {ask.name} ended {took_s:.1f} s after it was sent"
         if ask.outcome == "refused" and (accepted or ask.every("piece")):
             yield f"refusal: {ask.name} was accepted first"
         if ask.outcome == "refused" and not ask.end["retry_after_s"] > 0:
@@ -575,8 +579,7 @@ def debits(record: Record) -> Iterator[str]:
 def closings(record: Record) -> Iterator[str]:
     for reading in record.of["ledger"]:
         for token, meter in meters_in(reading).items():
-            is_closed = meter and meter.is_closed and not meter.is_reopened_in(record.meters[token])
-            asks = record.asks_by_token.get(token, []) if is_closed else []
+            asks = record.asks_by_token.get(token, []) if meter and meter.is_closed else []
             for ask in (ask for ask in asks if ask.sent["at"] > reading["at"]):
                 if ask.first("accepted") or _has_news(ask):
                     yield f"yield: {ask.name} was served on a token that was closed"

@@ -37,8 +37,8 @@ def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
     """A token yields only what is debited and not given back, and nothing once it is closed.
 
     That is at most its allowance and what has been written off, and at most its length plus 128.
-    Only a change of model excuses more (H2). A closing is undone by a receipt that shows output
-    which never left, and all that the token has yielded must then fit that receipt.
+    Only a change of model excuses more (H2). By the known bug N-check-8, a receipt undoes a closing
+    if some output never left. All that the token has yielded must then fit that receipt.
     """
     got = len(record.text) + record.replay_tokens
     last = readings[-1].meters.get(record.token or "") if readings else None

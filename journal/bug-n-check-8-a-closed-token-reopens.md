@@ -1,0 +1,10 @@
+# N-check-8: a closed token can yield again
+
+**Showed.** An independent review of the checkers found that both had begun to excuse output from a record that was closed, if a receipt reopened it. The promise D2 says "nothing once closed".
+
+**Cause.** [The fix of N-meter-1](bug-n-meter-1-a-late-second-try.md) lets a retry undo a closing if some output never left the gateway. A gateway cannot tell a retry from another question.
+So whoever holds a token whose answer was left unfetched can spend the rest on any question, until its key is retired. The bound of its length plus 128 still holds.
+
+**Test.** `test_a_closed_token_yields_nothing_to_another_question`, in `tests/bugs/outside/test_costs_of_fixes.py`, is expected to fail. The outside check names every ask that is served on a closed token again, and has a planted fault for a reopened one. The trials' checker excuses it by this name.
+
+**Not fixed.** N-meter-1 was worse: it charged an honest question twice. Leaving such a record open would keep the promise's words, but would show the ledger which clients had fetched.
