@@ -54,13 +54,14 @@ With 18% throughout, the amendment took 57 and 68 s in the outside check, which 
 
 **Tests.** `test_preparing_a_model_leaves_answers_their_processor_time`, where answers kept 25% of their pace and now keep over 80%, and `tests/volunteer/test_change_of_model.py`.
 
-**The first case again.** The outside check's act `upgrade`, at `--cores 0.25 --rate 4 --burst 20`, once for each row. The last has 20 of the 49 volunteers taken away, as the whole schedule has by then.
+**The first case again.** The outside check's act `upgrade`, at `--cores 0.25 --rate 4 --burst 20`, once for each row. The third has 20 of the 49 volunteers taken away, as the whole schedule has by then.
 
 | | Volunteers | Answered | Refused | Accepted and failed | In force after | The checker |
 |---|---|---|---|---|---|---|
 | 112b46f | 49 | 278 | 270 | 0 | 44 s | nothing that was asked for 45 s was answered |
 | With 19% throughout, before O8's fix | 49 | 457 | 74 | 3, all halves of O8 | 69 s | those halves |
 | With both shares and O8's fix, before the advert weighed by model | 29 | 374 | 161 | 0 | 52 s | no finding |
+| As it is | 49 | 466 | 64 | 0 | 56 s | only that its own command to retire a key failed, which ffc7530 addresses |
 
 The refusals are not alike: the longer the dearer model is in force, the more are refused.
 
