@@ -19,11 +19,11 @@ from blindpair.model.model import Model
 from blindpair.model.tokenizer import ASCII, Alphabet
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, exchanges_per_token
 
-PROTOCOLS: tuple[int, ...] = (4,)
+PROTOCOLS: tuple[int, ...] = (5,)
 """A release that brings a new protocol keeps the one before it, so that machines can be upgraded
 one at a time. An amendment then moves the federation to the new one."""
 
-_FIRST_SAFE_PROTOCOL = 4
+_FIRST_SAFE_PROTOCOL = 5
 
 EPOCHS_PER_CONFIG = 2**20
 """Each configuration has epoch numbers of its own. So two sets of registries never sign the same
@@ -271,7 +271,7 @@ class Config(Message, cache_hash=True):
 
 
 _decode_config: Decoder[Config] = Decoder(Config, BadInput)
-_FOUND_AGAIN = "a federation of blindpair 0.2.0 or earlier is unsafe, and must be founded again"
+_FOUND_AGAIN = "a federation of blindpair 0.3.0 or earlier is unsafe, and must be founded again"
 
 
 def decode_config(data: bytes) -> Config:

@@ -25,7 +25,7 @@ def test_a_folder_of_the_unsafe_release_is_refused_with_the_reason(
     """Whether or not its configuration happens to fit today's format."""
     groups, rules = [["gate", bytes(32), ["gateway"]]], ["tiny", bytes(32)]
     old = ["old", [[bytes(32), "a:1", "gate"]], groups, rules, [], ["https://relay"], b""]
-    config = Federation(protocol_version=3).config if is_readable else old
+    config = Federation(protocol_version=4).config if is_readable else old
     (tmp_path / "config").write_bytes(encode(config))
-    with pytest.raises(BlindpairError, match=r"0\.2\.0 or earlier is unsafe"):
+    with pytest.raises(BlindpairError, match=r"0\.3\.0 or earlier is unsafe"):
         read_config(tmp_path / "config")

@@ -20,7 +20,7 @@ import { digest } from "../base/hashing.ts";
 import { Alphabet } from "../mpc/tokenizer.ts";
 import { hashOf, holds, latestRoot, type Root, type SignedRoot } from "./roots.ts";
 
-export const PROTOCOLS: readonly number[] = [4];
+export const PROTOCOLS: readonly number[] = [5];
 /** Each configuration has epoch numbers of its own, so a later epoch is never under an earlier one. */
 export const EPOCHS_PER_CONFIG = 2 ** 20;
 
