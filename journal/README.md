@@ -144,7 +144,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.**
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
 - [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.**
-- [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions.
+- [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Partly fixed.**
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.**
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40. Fixed.
 - [H6](bug-h6-one-clock-for-the-lab.md): a step of the wall clock failed any trial. Fixed.
@@ -189,6 +189,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D1, E1](bug-d1-false-coins.md): two dealers made honest hosts accuse each other. Fixed.
 - [D9, O9](bug-d9-quarrels.md): cheaters that signed nothing went on working. **Partly fixed.**
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Partly fixed.**
+- [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md): a convict that signed two lies takes its honest partner with it. **Open.**
+- [N-disputes-4](bug-n-disputes-4-a-quarrel-at-two-registries.md): with a lying registry's help, a conflict suspended only its honest parties. Fixed.
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.**
 - [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. **Partly fixed.**
 - [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first.

@@ -35,3 +35,5 @@ And being accused no longer uses up a machine's [say](bug-d9-quarrels.md#a-limit
 
 **Cost.** A conflict waits for the verdict on an earlier one that has both of its dealers, or one of its hosts with another partner. If none comes, it is not judged, though its lie was signed. That is part of what is left of D9.
 The simulator's seed 5163 showed it: a host's first conflict lost its accuser to a power cut, so its next, with another partner, was not judged. It was suspended 10 s after that lie, where it would have been evicted. The checker had demanded an eviction, and now takes a suspension in that case.
+
+**A third independent review** found no way, by reading, to open a view without answering for it.

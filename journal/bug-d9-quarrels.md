@@ -86,5 +86,23 @@ The attackers cause conflicts that nobody judges, beside dealers of the largest 
 Without the falling caps, the four groups that spent nearly all still read 12.1% to 13.3%. Shares near these are uncertain by about a third of a point. Twelve groups that made up only 200 machines each, and so were under their caps, went from 65.9% to 66.9%.
 One group stopped ten of ten federations of six lending groups, four of ten of seven, and none of eight or ten.
 
+**Another independent review** tried to frame, to escape and to return. It found [a gain through the caps](bug-n-disputes-1-quarrels-raise-a-share.md), [a dropped promise](bug-x7-suspended-for-being-slow.md), [a framing with a registry's help](bug-n-disputes-4-a-quarrel-at-two-registries.md), no way to return, and these:
+
+- A complaint against a machine that was out cost no say, and kept a late verdict from freeing it. So one machine could keep any number out. Such a complaint is now a quarrel like any other.
+- The registry was at fault in dating a conflict by its last tick, which gave judges less than their 20 s. It no longer does, and the checker again allows nothing for that.
+- The checker took a suspension in place of an eviction after an earlier lie of any age. That lie must now be within 30 s.
+
+The script for the table above was not kept. `blindpair odds --quarrels` plays the same attacks on other groups, without one large operator, and gives these:
+
+| Attacker | Honest machines out | Questions read, before and after |
+|---|---|---|
+| One group | 9% | 0.0%, 0.0% |
+| Two groups | 18% | 2.4%, 0.0% |
+| A tenth of the machines, spending half of them | 33% | 4.3%, 1.6% |
+| The same, spending all | 55% | 4.3%, 0.0% |
+| Four groups, spending half of their allowance | 19% | 12.4%, 3.5% |
+| Four groups that spend nothing, and 3% who spend all | 21% | 16.1%, 13.0% |
+| The same, with 40 machines a group | 21% | 3.4%, 3.0% |
+
 **Still open.** A cheater stays in, and is only kept apart from its victim, if other cheaters have just used up that victim's say. The victim's work ends within seconds of its first quarrel, so this is a short window, and each use of it costs an accomplice.
 No rule can close it. A host that ten dealers wrong at once sends what a host sends that slanders ten. A rule that puts out all ten lets each liar put out as many as it names. `test_two_cheaters_that_wrong_one_host_at_once_are_both_suspended` is the expected failure.

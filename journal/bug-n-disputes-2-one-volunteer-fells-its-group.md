@@ -18,3 +18,5 @@ So one volunteer can make four false complaints, and put out every honest machin
 **Still open.** Two volunteers can fell their group, one can fell another small group, and one group can stop a federation of six. `test_one_group_cannot_stop_a_federation_of_six` is the expected failure.
 A conflict without a verdict looks the same whichever host, or both dealers, caused it. So four groups that meet in enough of them must all fall, or the guilty one cheats on. That leaves two of six, and a committee needs four.
 We worked through two other rules on paper. Charging a group by its victims is as symmetric. Letting a spent group lose every quarrel, in place of falling, lets anyone cheat its machines freely for an hour.
+
+**Another independent review** read the rule for operators, and found nothing further.

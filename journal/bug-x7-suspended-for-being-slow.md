@@ -11,4 +11,15 @@ The checkers used to allow a suspension for stalls after any fault of any volunt
 
 **Tests.** `bugs/disputes/test_coming_back.py::test_a_machine_that_is_only_slow_with_three_partners_is_not_suspended`. The rules of points are in `registry/test_suspension.py`.
 
-**Cost.** A liar can fall silent instead of opening its commitment, and nobody can tell that from slowness. It alters no answer that way, but can now spoil attempts in every epoch, as one that crashes can. A false report of a stall earns its maker no points.
+**Cost.** A machine that stalls on purpose can now spoil attempts in every epoch, as one that crashes can. A false report of a stall earns its maker no points.
+
+## What an independent review found
+
+**The fix had dropped a promise:** that a liar which never signs is suspended at six points. A host could lie, see from its partner's opening that the check would fail, and fall silent, for ever.
+A complaint now says whether the partner fell silent, or hung up, just when its opening was due. The one with which such stalls reach six points is a quarrel. Its maker is suspended too, or three colluders could put out a partner for nothing.
+Silence at any other moment cannot depend on how the check will end, and still suspends nobody.
+
+A slow machine is suspended only if it stalls in that one exchange of a pass with three partners of different groups within the hour. Each colluder among its partners can stand in for one of those. `Accusation` has one more field.
+`bugs/disputes/test_quiet_cheaters.py` and `registry/test_suspension.py` have the tests.
+
+A host that only gives attempts up, as with the lab's trick `accusation`, corrupts nothing and draws no complaint. That was so before, and gateways deal with it.

@@ -184,6 +184,11 @@ class Host:
     def __len__(self) -> int:
         return len(self._attempts)
 
+    @property
+    def awaits_openings(self) -> bool:
+        """The partner has had ours, and so knows whether the checks will fail."""
+        return bool(self._sent and self._checking) and self._round is Round.OPENINGS
+
     def admit(self, model: Model, assignment: Assignment) -> Record:
         """The shell must keep within `seats`, and must never admit one manifest twice."""
         if assignment.manifest in self._attempts:

@@ -258,6 +258,9 @@ class Follower:
                 # Around an amendment, an honest registry may know of other groups than we do.
                 with contextlib.suppress(PeerFault):
                     self._take_notice(notice, session.link.peer)
+            if update.rumour:
+                self.directory.add_rumour(update.rumour, time.time(), session.link.peer)
+                self._announce()
             if update.suspended is not None:
                 self.directory.suspended[session.link.peer] = frozenset(update.suspended)
                 self._announce()

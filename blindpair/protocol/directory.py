@@ -44,6 +44,7 @@ class Directory:
         self.verdicts: dict[bytes, Verdict] = {}  # by the convict, oldest first; none lapses
         self.complaints: dict[tuple[int, bytes, bytes, bool], Complaint] = {}
         self.conflicts: dict[bytes, HeardConflict] = {}  # by manifest
+        self.rumours: dict[bytes, HeardConflict] = {}  # likewise; these open no view
         self.revocations: dict[str, Revocation] = {}  # by operator; none lapses
         self.suspended: dict[bytes, frozenset[bytes]] = {}  # by registry, on its own word
         self._by_operator: dict[str, list[Verdict]] = defaultdict(list)
@@ -99,7 +100,11 @@ class Directory:
             return self._add_complaint(notice, now_s)
         if isinstance(notice, Revocation):
             return self._add_revocation(notice)
-        return self._add_conflict(notice, now_s, sender)
+        return self._add_conflict(self.conflicts, notice, now_s, sender)
+
+    def add_rumour(self, notice: ConflictNotice, now_s: float, sender: bytes = b"") -> bool:
+        """A conflict for which a registry will suspend the committee. Whether it was news."""
+        return self._add_conflict(self.rumours, notice, now_s, sender)
 
     def uphold(self, verdict: Verdict) -> bool:
         """For a verdict that the caller knows to have held. Returns whether it was news."""
@@ -210,20 +215,23 @@ class Directory:
         self.revocations[revocation.operator] = revocation
         return True
 
-    def _add_conflict(self, notice: ConflictNotice, now_s: float, sender: bytes) -> bool:
+    def _add_conflict(
+        self, known: dict[bytes, HeardConflict], notice: ConflictNotice, now_s: float, sender: bytes
+    ) -> bool:
         """Any proof of one attempt will do, since each holds a lie. So the first is kept."""
         self._forget_conflicts(now_s)
-        heard = self.conflicts.get(notice.name) or HeardConflict(notice, now_s, frozenset())
+        heard = known.get(notice.name) or HeardConflict(notice, now_s, frozenset())
         if sender in heard.senders:
             return False
         check_notice(self.config, notice)
-        self.conflicts[notice.name] = HeardConflict(heard.notice, now_s, heard.senders | {sender})
+        known[notice.name] = HeardConflict(heard.notice, now_s, heard.senders | {sender})
         return True
 
     def _forget_conflicts(self, now_s: float) -> None:
-        for manifest, heard in list(self.conflicts.items()):
-            if now_s - heard.at_s > CONFLICT_KEPT_S:
-                del self.conflicts[manifest]
+        for known in (self.conflicts, self.rumours):
+            for manifest, heard in list(known.items()):
+                if now_s - heard.at_s > CONFLICT_KEPT_S:
+                    del known[manifest]
 
 
 def _maker_and_kind(complaint: Complaint) -> tuple[bytes, bool]:

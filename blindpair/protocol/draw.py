@@ -101,30 +101,38 @@ def _capped(
     """
     operators = Counter(machine.operator for machine in shuffled)
     groups = Counter(machine.group for machine in shuffled)
-    operator_cap = _cap(rules, operators.values(), room, len(operators))
-    full_cap = _cap(rules, groups.values(), room, len(groups.keys() | spent.keys()))
-    caps = {name: math.ceil(full_cap * (100 - spent.get(name, 0)) / 100) for name in groups}
+    operator_caps, caps = _caps(rules, operators, room, {}), _caps(rules, groups, room, spent)
     of_operator: Counter[str] = Counter()
     of_group: Counter[str] = Counter()
     kept = []
     for machine in shuffled:
         operator, group = machine.operator, machine.group
-        if of_operator[operator] < operator_cap and of_group[group] < caps[group]:
+        if of_operator[operator] < operator_caps[operator] and of_group[group] < caps[group]:
             of_operator[operator] += 1
             of_group[group] += 1
             kept.append(machine)
     return kept
 
 
-def _cap(rules: Rules, sizes: Collection[int], room: int, owners: int) -> int:
+def _caps(rules: Rules, sizes: Mapping[str, int], room: int, spent: Spent) -> dict[str, int]:
+    """Shares of the seats that are left. Or a coalition would gain all that its victims lose."""
+    left = {name: 100 - min(100, spent.get(name, 0)) for name in sizes}
+
+    def scaled(cap: int) -> dict[str, int]:
+        return {name: math.ceil(cap * percent / 100) for name, percent in left.items()}
+
+    def seats(cap: int) -> int:
+        return min(room, sum(min(sizes[name], most) for name, most in scaled(cap).items()))
+
     # Among few, nobody can be under the cap, so allow twice an even share, up to a half.
-    share = max(rules.operator_share, 2 / max(MEMBERS, owners))
-    if owners > len(sizes) > 0 and share * len(sizes) <= 1:
-        return max(1, min(*sizes, room // len(sizes)))  # so many are out that even shares must do
-    cap = max(1, int(share * min(room, sum(sizes))))
-    while cap > 1 and cap > share * (total := min(room, sum(min(size, cap) for size in sizes))):
+    share = max(rules.operator_share, 2 / max(MEMBERS, len(sizes.keys() | spent.keys())))
+    cap, all_left = max(1, int(share * min(room, sum(sizes.values())))), sum(left.values())
+    if spent and all_left and share * all_left <= 100:  # so much is spent that even shares must do
+        fullest = (100 * sizes[name] // percent for name, percent in left.items() if percent)
+        return scaled(max(1, min(*fullest, 100 * room // all_left)))
+    while cap > 1 and cap > share * (total := seats(cap)):
         cap = max(1, int(share * total))
-    return cap
+    return scaled(cap)
 
 
 def _regions(rules: Rules, machines: list[Machine]) -> dict[str, str]:

@@ -12,7 +12,7 @@ from blindpair.protocol.amendments import Chain
 from blindpair.protocol.directory import MAX_EPOCHS
 from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.launching import Endorsement
-from blindpair.protocol.notices import Notice
+from blindpair.protocol.notices import ConflictNotice, Notice
 from blindpair.protocol.roster import Certificate, SignedRoster
 
 MAX_REQUEST_BYTES = 2**17
@@ -82,6 +82,8 @@ class Update(Message, tag="update"):
     chain: Chain | None = None  # the latest amendment, so that the machine can prepare for it
     # Only to a gateway: whom this registry holds out. They replace all that it sent before.
     suspended: Annotated[tuple[Bytes32, ...], msgspec.Meta(max_length=MAX_SUSPENDED)] | None = None
+    # Only to its committee: a conflict that we hold against them, for the other registries to hear.
+    rumour: ConflictNotice | None = None
 
 
 Request = Join | Download | Newest | Upholding | Excluding | Heartbeat | Fetch | Report

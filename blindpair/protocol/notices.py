@@ -61,6 +61,7 @@ class Accusation(Message, tag="accusation"):
     accused: Bytes32
     is_partner: bool
     is_deliberate: bool  # it broke the protocol; otherwise it only fell silent
+    is_withheld: bool = False  # it fell silent just when the opening of its commitment was due
 
     @property
     def couple(self) -> frozenset[bytes]:

@@ -211,7 +211,11 @@ class Archive:
     def _take_conflict(self, notice: ConflictNotice, reporter: bytes) -> None:
         """Each starts a quarrel. Passing one on opens an honest host's view, so only a host's
         first is passed on, and only once the hosts must answer for it. A cheater thus exposes its
-        own first, and at worst its partner's. A host repeats its first until it is passed on."""
+        own first, and at worst its partner's. A host repeats its first until it is passed on.
+
+        The members hear a rumour of any that will suspend them, and tell the other registries.
+        Otherwise a cheater could tell just two, and a lying third second only its victims.
+        """
         terms, directory = notice.manifest.terms, self._directory
         roster, committee = directory.rosters.get(terms.epoch), terms.committee
         if roster is None or reporter not in committee.members:
@@ -220,6 +224,8 @@ class Archive:
         check_committee(roster, committee)
         members = [roster[key] for key in committee.members]
         is_answerable = self._suspensions.note_conflict(members, notice.name)
+        if self._suspensions.takes_all(notice.name) and directory.add_rumour(notice, time.time()):
+            self._announce()
         may_open = is_answerable and not any(map(directory.is_evicted, committee.hosts))
         firsts = self._first_conflicts.items()
         self._first_conflicts = {by: name for by, name in firsts if by[0] in directory.rosters}

@@ -1,6 +1,6 @@
 """One registry's own view: who is here, who should be removed, and whether to draw anew."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -48,11 +48,16 @@ class Presence:
 class Attendance:
     """Its clock stops while this registry does, so that its own pause makes nobody look silent."""
 
-    def __init__(self, directory: Directory, now_s: float) -> None:
+    def __init__(
+        self, directory: Directory, now_s: float, clock: Callable[[], float] = float
+    ) -> None:
+        """`clock` dates what comes between two ticks."""
         self.directory = directory
         self._config, self._rules = directory.config, directory.config.rules
         self._presences: dict[bytes, Presence] = {}
-        self.suspensions = Suspensions(directory)
+        self.suspensions = Suspensions(
+            directory, lambda: min(max(0.0, clock() - self._ticked_s), MAX_STEP_S)
+        )
         self.suspended: tuple[bytes, ...] = ()  # as we tell the gateways
         self._needed: set[bytes] = set()
         self.lying_mirrors: set[str] = set()  # their operators, by this registry's own watcher

@@ -98,7 +98,7 @@ class Node:
         self._settings, self._store, self._folder = settings, store, Folder(settings.dir)
         self._key, self._links = self._folder.signer().public, Links(self._folder.signer())
         self._directory, self._news = Directory(read_config(settings.config)), News()
-        self._attendance = Attendance(self._directory, time.monotonic())
+        self._attendance = Attendance(self._directory, time.monotonic(), time.monotonic)
         suspensions = self._attendance.suspensions
         self._archive = Archive(self._folder, store, suspensions, self._news.announce)
         self._upholder = Upholder(self._folder, store, self._directory, self._news.announce)

@@ -18,7 +18,7 @@ from blindpair.net.member import background
 from blindpair.protocol import heartbeat, launching
 from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.config import Role
-from blindpair.protocol.notices import Notice, Revocation
+from blindpair.protocol.notices import ConflictNotice, Notice, Revocation
 from blindpair.protocol.roster import Machine
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.catching_up import Exclusions
@@ -85,6 +85,7 @@ class Feed:
         self._suspended: tuple[bytes, ...] | None = None
         self._versions: dict[int, int] = {}
         self._told: set[bytes] = set()
+        self._rumoured: set[bytes] = set()
         self._chain: Chain | None = None
 
     def take(self) -> heartbeat.Update | None:
@@ -98,12 +99,21 @@ class Feed:
         notices = self._take_notices()
         chain = None if self._chain is self._directory.chain else self._directory.chain
         self._chain = self._directory.chain
-        suspended = self._take_suspended()
-        if not (certificates or notices or chain) and suspended is None:
+        suspended, rumour = self._take_suspended(), self._take_rumour()
+        if not (certificates or notices or chain or rumour) and suspended is None:
             return None
         is_mirror = self._machine.role is Role.MIRROR
         endorsements = self._endorsements() if is_mirror else ()
-        return heartbeat.Update(certificates, notices, endorsements, chain, suspended)
+        return heartbeat.Update(certificates, notices, endorsements, chain, suspended, rumour)
+
+    def _take_rumour(self) -> ConflictNotice | None:
+        self._rumoured &= self._directory.rumours.keys()
+        for name, heard in self._directory.rumours.items():
+            members = heard.notice.manifest.terms.committee.members
+            if self._machine.key in members and name not in self._rumoured:
+                self._rumoured.add(name)
+                return heard.notice
+        return None
 
     def _take_suspended(self) -> tuple[bytes, ...] | None:
         if self._machine.role is not Role.GATEWAY or self._suspended == self._attendance.suspended:
@@ -271,7 +281,7 @@ class Server:
             if machine.role is Role.VOLUNTEER:
                 rest_s = len(self._sessions) / UPDATES_PER_S
                 await _briefly(new_epoch, min(rest_s, due_s - clock.time()))
-            if not (update and update.notices):  # or else there may be more than one update holds
+            if not (update and (update.notices or update.rumour)):  # or else there may be more
                 await _briefly(changed, due_s - clock.time())
 
     async def _probe(self, presence: Presence) -> None:

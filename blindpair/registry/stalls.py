@@ -1,7 +1,8 @@
 """What follows from a host's word that a member sent nothing. There is no I/O here.
 
-A stall may be bad luck, so it never counts as cheating, and nothing follows from it beyond its own
+A stall may be bad luck, so it is not taken for cheating, and nothing follows from it beyond its own
 epoch. It parts the two. A machine that keeps stalling is taken for crashed, and sits the epoch out.
+But luck does not keep choosing the one moment at which silence hides a lie.
 """
 
 from collections import Counter, defaultdict
@@ -39,6 +40,18 @@ def separated(directory: Directory, epoch: int | None = None) -> set[frozenset[b
             stalls[accusation.accuser] += 1
             couples.add(accusation.couple)
     return couples
+
+
+def withholdings(directory: Directory) -> Iterator[Complaint]:
+    """The stalls that count as deliberate: those with which withheld openings reach six points."""
+    groups: dict[bytes, set[str]] = defaultdict(set)  # of the accusers, by the accused
+    complaints = directory.complaints.values()
+    withheld = (c for c in complaints if c.accusation.is_withheld and c.accusation.is_partner)
+    for complaint in sorted(withheld, key=lambda each: (each.accusation.at_s, each.name)):
+        accusers = groups[complaint.accusation.accused]
+        accusers.add(complaint.accuser.enrolment.machine.group)
+        if PARTNER_POINTS * len(accusers) >= POINTS_TO_REST:
+            yield complaint
 
 
 def resting(

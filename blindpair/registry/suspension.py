@@ -16,7 +16,7 @@ seats in the draw as it spends that, and all its machines once nothing is left.
 
 import enum
 from collections import Counter, defaultdict
-from collections.abc import Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from statistics import median_low
 from typing import Annotated
 
@@ -27,6 +27,7 @@ from blindpair.base.codec import Bytes32, Message
 from blindpair.protocol.config import Role, group_of
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Machine
+from blindpair.registry.stalls import withholdings
 
 VERDICT_DUE_S = 20.0  # time for a second judge, and still for the roster to change within 30 s
 QUARRELS_PER_MACHINE = 2
@@ -85,8 +86,8 @@ class Record(Message):
 class Suspensions:
     """Its times are the registry's own, since a complaint's date is its maker's word."""
 
-    def __init__(self, directory: Directory) -> None:
-        self.directory, self.now_s = directory, 0.0
+    def __init__(self, directory: Directory, since_tick_s: Callable[[], float] = float) -> None:
+        self.directory, self.now_s, self._since_tick_s = directory, 0.0, since_tick_s
         self.spent: dict[str, int] = {}  # of each group's allowance, in percent
         self._held: dict[bytes, Suspension] = {}
         self._conflicts: dict[bytes, OpenConflict] = {}  # by manifest, oldest first
@@ -117,8 +118,14 @@ class Suspensions:
             case = Case(manifest, (members[0].key, members[1].key))
             if self._is_decided(case):
                 return False
-            self._weigh(OpenConflict(case, tuple(members), self.now_s + VERDICT_DUE_S))
+            due_s = self.now_s + self._since_tick_s() + VERDICT_DUE_S
+            self._weigh(OpenConflict(case, tuple(members), due_s))
         return bool(self._conflicts[manifest].parties)
+
+    def takes_all(self, manifest: bytes) -> bool:
+        """Whether a whole committee must answer for that conflict. Each host has one such say."""
+        conflict = self._conflicts.get(manifest)
+        return conflict is not None and conflict.parties == conflict.members
 
     def tick(self, now_s: float, volunteers: Sequence[Machine]) -> dict[bytes, Cause]:
         """`volunteers` are those that have joined. Returns those that are newly suspended."""
@@ -161,14 +168,18 @@ class Suspensions:
     def _settle_complaints(self, volunteers: Sequence[Machine]) -> None:
         complaints = (c for c in self.directory.complaints.values() if c.accusation.is_deliberate)
         deliberate = {complaint.name: complaint.accusation for complaint in complaints}
+        deliberate |= {each.name: each.accusation for each in withholdings(self.directory)}
         self._taken &= deliberate.keys()
         for name, accusation in deliberate.items():
             if name in self._taken:
                 continue
             accuser, accused = map(self.directory.machine, (accusation.accuser, accusation.accused))
-            if accuser and accused and self._is_out(accused):
-                self._confirm(accused)
-            elif accuser and accused and self._has_say(accuser, Part.ACCUSER):
+            if (
+                accuser
+                and accused
+                and not self._stays_out(accused)
+                and self._has_say(accuser, Part.ACCUSER)
+            ):
                 if not self._has_say(accuser, Part.ACCUSER, self._pledged[accuser.key]):
                     continue  # until the verdicts are in
                 self._hold(accuser, Part.ACCUSER)
@@ -230,6 +241,11 @@ class Suspensions:
     def _is_out(self, machine: Machine) -> bool:
         return self.holds(machine) or self.directory.verdict_on(machine) is not None
 
+    def _stays_out(self, machine: Machine) -> bool:
+        """To keep out one whom a verdict may yet free costs a say, like any other quarrel."""
+        held = self._held.get(machine.key)
+        return self._is_out(machine) and not (held and held.case)
+
     def _fall_of(self, machine: Machine) -> Cause | None:
         if self.spent.get(machine.group, 0) >= 100:
             return Cause.GROUP
@@ -240,14 +256,10 @@ class Suspensions:
         new = Suspension(machine, Cause.QUARREL, until_s, case=case)
         held = self._held.get(machine.key, new)
         parts = tuple(dict.fromkeys((*held.parts, part)))
-        self._held[machine.key] = replace(held, parts=parts)
-        if held.case != case:
-            self._confirm(machine)
-
-    def _confirm(self, machine: Machine) -> None:
-        """It has more than one quarrel to answer for, so no one verdict frees it."""
-        if held := self._held.get(machine.key):
-            self._held[machine.key] = replace(held, case=None)
+        only_case = (
+            case if held.case == case else None
+        )  # No one verdict frees it from two quarrels.
+        self._held[machine.key] = replace(held, parts=parts, case=only_case)
 
     def _release(self) -> None:
         self._held = {

@@ -69,7 +69,7 @@ class Disputes:
         self._parts: dict[bytes, _Hosted | _Dealt] = {}
         self._hosted_until_s: dict[bytes, float] = {}  # of those that have ended
         self._dealt_until_s: dict[bytes, float] = {}
-        self._heard: set[bytes] = set()
+        self._reported: set[bytes] = set()
 
     def keep_hosted(self, request: Request, secrets: HostSecrets, record: Record) -> None:
         viewed = ViewedInput(secrets.input_key, secrets.masked_input)
@@ -123,16 +123,19 @@ class Disputes:
             self._take_objection(part, proof)
 
     def read_directory(self) -> None:
-        conflicts, own_key = self._directory.conflicts, self._context.signer.public
-        for manifest, heard in conflicts.items():
-            part = self._parts.get(manifest)
+        conflicts, rumours = self._directory.conflicts, self._directory.rumours
+        self._reported &= conflicts.keys() | rumours.keys()
+        for manifest, heard in (conflicts | rumours).items():
             # Any two hosts can name us as their dealer, but a host is named only if it signed.
-            is_ours = part or own_key in heard.notice.manifest.terms.committee.hosts
-            if is_ours and manifest not in self._heard:
+            is_host = self._context.signer.public in heard.notice.manifest.terms.committee.hosts
+            may_suspend_us = manifest in rumours and len(heard.senders) > 1
+            is_ours = manifest in self._parts or is_host or may_suspend_us
+            if is_ours and manifest not in self._reported:
+                self._reported.add(manifest)
                 self._context.outbox.report(heard.notice)
-            if part and self._directory.is_confirmed(heard):
+        for manifest, heard in conflicts.items():
+            if (part := self._parts.get(manifest)) and self._directory.is_confirmed(heard):
                 self._take_conflict(part, heard.notice)
-        self._heard = set(conflicts)
 
     def _take_objection(self, part: _Hosted | _Dealt, proof: BadTag) -> None:
         request, accused = part.request, proof.mismatch.side
@@ -208,7 +211,7 @@ class Complaints:
     def __init__(self, context: Context, own: Enrolment, unix_time: Callable[[], float]) -> None:
         self._context, self._directory = context, context.directory
         self._enrolment, self._unix_time = own, unix_time
-        self._stalls: dict[bytes, tuple[Terms, float]] = {}  # by the accused, with when to report
+        self._stalls: dict[bytes, tuple[Terms, bool, float]] = {}  # by the accused
 
     def of_misconduct(self, terms: Terms, accused: bytes) -> None:
         """We refuse the accused at once. The registries suspend it, and us with it."""
@@ -216,23 +219,31 @@ class Complaints:
         if self._directory.add_notice(complaint, self._unix_time()):
             self._context.outbox.report(complaint)
 
-    def of_stall(self, terms: Terms, accused: bytes) -> None:
+    def of_stall(self, terms: Terms, accused: bytes, *, is_withheld: bool) -> None:
         """This waits until the registries would have noticed a machine that has simply gone."""
         rules = self._directory.config.rules
         due_s = self._context.clock.now_s() + rules.silence_s + 2 * rules.heartbeat_s
-        self._stalls.setdefault(accused, (terms, due_s))
+        self._stalls.setdefault(accused, (terms, is_withheld, due_s))
 
     def tick(self) -> None:
-        for accused, (terms, due_s) in list(self._stalls.items()):
+        for accused, (terms, is_withheld, due_s) in list(self._stalls.items()):
             if due_s <= self._context.clock.now_s():
                 del self._stalls[accused]
                 if self._directory.is_serving(accused):
-                    complaint = self._complaint(terms, accused, is_deliberate=False)
+                    complaint = self._complaint(terms, accused, is_withheld=is_withheld)
                     self._context.outbox.report(complaint)
 
-    def _complaint(self, terms: Terms, accused: bytes, *, is_deliberate: bool) -> Complaint:
+    def _complaint(
+        self,
+        terms: Terms,
+        accused: bytes,
+        *,
+        is_deliberate: bool = False,
+        is_withheld: bool = False,
+    ) -> Complaint:
         signer, is_partner = self._context.signer, accused in terms.committee.hosts
+        at_s = int(self._unix_time())
         accusation = Accusation(
-            terms.epoch, int(self._unix_time()), signer.public, accused, is_partner, is_deliberate
+            terms.epoch, at_s, signer.public, accused, is_partner, is_deliberate, is_withheld
         )
         return Complaint(accusation, attest(signer, self._enrolment, accusation))

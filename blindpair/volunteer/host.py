@@ -204,11 +204,11 @@ class Hosting:
                 self._give_up(hosted, Outcome.MISBEHAVED, hosted.request.dealer_seat)
 
     def lose(self, channel: Channel, outcome: Outcome) -> None:
-        self.engines.pop(channel, None)
+        engine = self.engines.pop(channel, None)
         is_deliberate = outcome is Outcome.MISBEHAVED
         for hosted in list(self._hosted.values()):
             if channel == hosted.partner:
-                self._give_up(hosted, outcome, hosted.request.partner_seat)
+                self._give_up(hosted, outcome, hosted.request.partner_seat, engine)
             # A dealer that has sent nothing may just have closed an idle link, and dial again.
             elif channel == hosted.dealer and (hosted.has_met_dealer or is_deliberate):
                 self._give_up(hosted, outcome, hosted.request.dealer_seat)
@@ -216,7 +216,7 @@ class Hosting:
     def tick(self) -> None:
         for hosted in list(self._hosted.values()):
             if (suspect := hosted.late_member()) is not None:
-                self._give_up(hosted, Outcome.SILENT, suspect)
+                self._give_up(hosted, Outcome.SILENT, suspect, self.engines.get(hosted.partner))
 
     def _conclude(self, event: Event) -> None:
         """Blame is pursued even if the request has ended here, or a liar could sign and quit."""
@@ -238,12 +238,16 @@ class Hosting:
                 outbox.send(request.feed, Contradiction(request.id, event.signed_digests))
                 end(request, Outcome.CHUNKS_DIFFER)
 
-    def _give_up(self, hosted: Hosted, outcome: Outcome, suspect: Seat) -> None:
+    def _give_up(
+        self, hosted: Hosted, outcome: Outcome, suspect: Seat, engine: Host | None = None
+    ) -> None:
         terms = hosted.request.terms
         if outcome is Outcome.MISBEHAVED:
             self._complaints.of_misconduct(terms, terms.committee.members[suspect])
         elif outcome is Outcome.SILENT and hosted.has_stalled(suspect):
-            self._complaints.of_stall(terms, terms.committee.members[suspect])
+            accused = terms.committee.members[suspect]
+            is_withheld = suspect.is_host and engine is not None and engine.awaits_openings
+            self._complaints.of_stall(terms, accused, is_withheld=is_withheld)
         self._context.end(hosted.request, outcome, suspect)
 
     def _engine(self, partner: Channel) -> Host:

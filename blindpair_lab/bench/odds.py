@@ -18,7 +18,7 @@ from blindpair.base.signing import Signer
 from blindpair.client.shortlist import Shortlist
 from blindpair.protocol.assignment import HEARERS, MAX_COMMITTEES, Committee, View, panel
 from blindpair.protocol.config import Config, Registry, Role, Rules
-from blindpair.protocol.draw import draw
+from blindpair.protocol.draw import Spent, draw
 from blindpair.protocol.roster import (
     Certificate,
     Listing,
@@ -234,7 +234,7 @@ def draw_roster(coalition: Coalition, random: Random) -> Roster:
         operator = f"{honest[person % len(honest)]}/operator-{person}"
         machines.append(machine(operator, Role.VOLUNTEER, capacity))
     machines += [machine(group, Role.JUDGE) for group in size.judges]
-    return _signed(tuple(machines), random.randbytes(32))
+    return signed_roster(tuple(machines), random.randbytes(32))
 
 
 def _giants(coalition: Coalition) -> list[str]:
@@ -245,10 +245,12 @@ def _giants(coalition: Coalition) -> list[str]:
     return aliases + (list(map(coalition.giant, numbers)) if coalition.giant else [])
 
 
-def _signed(machines: tuple[Machine, ...], randomness: bytes) -> Roster:
+def signed_roster(
+    machines: tuple[Machine, ...], randomness: bytes, spent: Spent | None = None
+) -> Roster:
     registry, rules = Signer.generate(), Rules("", bytes(32))
     config = Config("odds", (Registry(registry.public, "", GROUP_NAMES[0]),), (), rules)
-    pairs, dealers = draw(rules, machines, randomness)
+    pairs, dealers = draw(rules, machines, randomness, (), spent)
     listing = encode(Listing(1, 0, 0, randomness, Publication(), machines, pairs, dealers))
     version = RosterVersion(1, 0, listing_digest(listing))
     signatures = ((0, sign_version(config, registry, version)),)

@@ -19,7 +19,6 @@ from blindpair_lab.trial.violations import Findings, Kind
 EXCLUSION_S = 30.0
 CHECKED_WITHIN_S = 3.0  # of a lie, unless something ends its attempt first
 VERDICT_DUE_S = 20.0
-TICK_S = 0.5  # a registry dates a conflict by its last tick, which was due a quarter second before
 QUARRELS_PER_MACHINE = 2
 LEAST_ALLOWANCE = 4
 _HARMLESS = ("cheat", "join", "leave", "starve")
@@ -68,7 +67,9 @@ def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> b
     hosts = set(_committee(history, liar, lie)[:2])
     partners = (each for each in history.volunteers if each.keys & (hosts - liar.keys))
     theirs = (other for each in partners if each.signs_its_lies for other in each.corruptions)
-    earlier = (_committee(history, liar, each) for each in liar.corruptions if each.at < lie.at)
+    # An older lie caused no conflict, or its teller would be out by now.
+    recent = (each for each in liar.corruptions if 0 < lie.at - each.at <= EXCLUSION_S)
+    earlier = (_committee(history, liar, each) for each in recent)
     return bool(hosts & liar.keys) and (
         any(each.at <= lie.at + CHECKED_WITHIN_S for each in theirs)
         or any(liar.keys.intersection(committee[:2]) for committee in earlier)
@@ -286,11 +287,10 @@ def _quarrels(history: History, party: Conduct) -> Iterator[_Quarrel]:
                 continue
             due_at = lie.at + VERDICT_DUE_S
             hosts = (each for each in history.volunteers if each.keys.intersection(committee[:2]))
-            convicts = [each for each in hosts if (each.evicted_at or math.inf) <= due_at - TICK_S]
-            from_at = due_at - TICK_S
+            convicts = [each for each in hosts if (each.evicted_at or math.inf) <= due_at]
             if not party.keys.intersection(committee[:2]):
                 if not convicts:
-                    yield _Quarrel(from_at, liar.name, "dealer", 2 * keys)
+                    yield _Quarrel(due_at, liar.name, "dealer", 2 * keys)
             # A verdict accounts for one lie.
             elif liar not in convicts or sum(each.at <= due_at for each in liar.corruptions) > 1:
-                yield _Quarrel(from_at, liar.name, "host", keys)
+                yield _Quarrel(due_at, liar.name, "host", keys)

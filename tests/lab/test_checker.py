@@ -465,6 +465,7 @@ TWICE = replace(CHEATER, corruptions=[Corruption(5.0, "m0"), Corruption(5.5, "m2
         (CHEATER, "b", 26.0, "quarrel", False),
         (TWICE, "b", 26.0, "quarrel", True),
         (TWICE, "b", 24.0, "quarrel", False),
+        (TWICE, "b", 24.9, "quarrel", False),
         (TWICE, "c", 26.0, "quarrel", False),
         (replace(CHEATER, evicted_at=30.0), "c", 26.0, "quarrel", True),
         (replace(CHEATER, evicted_at=30.0), "c", 24.0, "quarrel", False),
@@ -557,6 +558,17 @@ def test_a_suspension_does_for_a_signed_lie_only_if_an_earlier_conflict_kept_it_
     history = replace(clean(), volunteers=volunteers, cover_attempts=attempts)
     history.blows.append(Blow(1.5, Fault("kill", "host"), ["e"]))
     assert (Kind.LATE_EXCLUSION not in {each.kind for each in check(history)}) == is_in_time
+
+
+def test_an_earlier_lie_that_can_have_caused_no_conflict_spares_no_eviction() -> None:
+    liar = replace(CHEATER, corruptions=[Corruption(-40.0, "m2"), *CHEATER.corruptions])
+    liar = replace(liar, evicted_at=None, suspended_at=26.0, suspended_for="quarrel")
+    volunteers = [liar, Conduct("e", frozenset("e"), [], None)]
+    history = replace(
+        clean(), volunteers=volunteers, cover_attempts=[Attempt(-41, "m2", [*"xefg"])]
+    )
+    history.blows.append(Blow(-39.5, Fault("kill", "host"), ["e"]))
+    assert Kind.LATE_EXCLUSION in {each.kind for each in check(history)}
 
 
 def test_a_ledger_that_is_down_excuses_no_work_for_a_liar() -> None:

@@ -20,6 +20,7 @@ from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Roster
 from blindpair_lab.bench import odds
 from blindpair_lab.bench.odds import COALITIONS, MACHINES, SMALL_COALITIONS, Coalition, measure
+from blindpair_lab.bench.quarrels import Attack, Hour
 from blindpair_lab.cheating.fisher import OFFER, Fisher
 from tests.support.asking import MODEL
 from tests.support.tokens import mint
@@ -99,3 +100,10 @@ def test_a_gateway_that_plays_against_real_clients_reads_what_the_odds_say() -> 
     foretold = np.asarray(seats.reads(floods=False).any(axis=0))[:, 0].tolist()
     assert 10 < sum(foretold) < 50
     assert [is_fished(roster, credit, secret, reads) for secret in secrets] == foretold
+
+
+def test_one_group_that_quarrels_puts_honest_machines_out_and_reads_nothing() -> None:
+    attack = Attack("", groups=1, made_up=10, lenders=20, size=4)
+    harm = Hour(attack, Random(0)).play()
+    assert 0 < harm.honest_out < 0.5
+    assert harm.read_before == harm.read_after == 0

@@ -309,6 +309,22 @@ async def test_one_conflict_of_a_pair_reaches_its_whole_committee_and_nobody_els
     assert all(world.roster.is_serving(key(each)) for each in others)
 
 
+async def test_a_committee_hears_of_a_conflict_that_is_held_against_it_and_not_passed_on(
+    world: World,
+) -> None:
+    """Or a liar and its dealer could have the other two held at just the registries they choose."""
+    committee = draw_committee(world.roster, bytes(32))
+    dealer, notice = world.volunteer(committee.dealers[0]).follower, world.conflict(committee)
+    registry, session = next(iter(dealer._sessions.items()))
+    await session.ask(heartbeat.Report(notice))
+    members = [world.volunteer(member).follower.directory for member in committee.members]
+    await world.until(lambda: all(notice.name in each.rumours for each in members))
+    assert all(each.rumours[notice.name].senders == {registry.key} for each in members)
+    assert not any(each.conflicts for each in members)
+    others = [each for each in world.volunteers if key(each) not in committee.members]
+    assert not any(each.follower.directory.rumours for each in (world.gateway, *others))
+
+
 async def test_a_complaint_that_reaches_one_registry_suspends_its_maker_at_all(
     world: World,
 ) -> None:

@@ -17,6 +17,7 @@ from blindpair.registry.stalls import DEALERS_PER_ACCUSER, separated, stallers
 from blindpair.registry.suspension import VERDICT_DUE_S, Cause, Suspensions
 from blindpair.registry.votes import Vote, _spent
 from tests.support.federation import JUDGES, LENDERS, Federation
+from tests.support.known_bugs import known_bug
 
 
 class Town:
@@ -33,11 +34,20 @@ class Town:
         self._at_s = 0
 
     def complaint(
-        self, by: int, of: int, *, is_partner: bool, is_deliberate: bool = False, gap_s: int = 5
+        self,
+        by: int,
+        of: int,
+        *,
+        is_partner: bool,
+        is_deliberate: bool = False,
+        is_withheld: bool = False,
+        gap_s: int = 5,
     ) -> Complaint:
         self._at_s += gap_s
         accuser, accused = self.keys[by], self.keys[of]
-        accusation = Accusation(1, self._at_s, accuser, accused, is_partner, is_deliberate)
+        accusation = Accusation(
+            1, self._at_s, accuser, accused, is_partner, is_deliberate, is_withheld
+        )
         enrolment = self.federation.enrolment(self.volunteers[by])
         return Complaint(
             accusation, attest(self.federation.signers[accuser], enrolment, accusation)
@@ -220,9 +230,45 @@ def test_only_a_verdict_on_a_host_accounts_for_a_conflict() -> None:
 def test_a_verdict_frees_no_dealer_that_has_been_accused_meanwhile() -> None:
     town = Town()
     manifest = town.conflict(1, 2, 3, 4)
-    assert town.out(VERDICT_DUE_S) == town.accuse((9, 3)).out(VERDICT_DUE_S) == {1, 2, 3, 4}
+    assert town.out(VERDICT_DUE_S) == {1, 2, 3, 4}
+    assert town.accuse((9, 3), (10, 3)).out(VERDICT_DUE_S) == {1, 2, 3, 4, 9}
     town.evict(1, manifest)
-    assert town.out(VERDICT_DUE_S + 1) == {3}
+    assert town.out(VERDICT_DUE_S + 1) == {3, 9}
+
+
+def test_a_machine_that_has_had_its_say_keeps_nobody_out_whom_a_verdict_would_free() -> None:
+    town = Town().accuse((9, 10))
+    manifest = town.conflict(1, 2, 3, 4)
+    town.out(VERDICT_DUE_S)
+    town.accuse((9, 2), (9, 3), (9, 4)).out(VERDICT_DUE_S)
+    town.evict(1, manifest)
+    assert town.out(VERDICT_DUE_S + 1) == {9, 10}
+
+
+def test_judges_have_their_whole_time_though_a_conflict_comes_between_two_ticks() -> None:
+    town = Town()
+    attendance = Attendance(town.directory, 0, clock=lambda: 0.75)
+    attendance.suspensions.note_conflict(town.volunteers[1:5], bytes(32))
+    assert not any(attendance.tick(now_s) for now_s in range(1, int(VERDICT_DUE_S) + 1))
+    assert len(attendance.tick(VERDICT_DUE_S + 0.75)) == 4
+
+
+def test_a_host_that_withholds_its_opening_from_three_partners_is_suspended_with_the_last() -> None:
+    """Colluders can say so falsely, and must pay as for any other complaint."""
+    town = Town().hear(*against(1, 0, 40, 2), is_partner=True, is_withheld=True)  # two groups
+    town.hear((5, 1), is_partner=True).hear((6, 1), is_partner=False, is_withheld=True)
+    assert town.out() == set()
+    town.hear(*against(1, 3, 4), is_partner=True, is_withheld=True)
+    assert town.out() == town.out(3599) == {1, 3}
+
+
+@known_bug("N-disputes-3", "the convict's honest partner")
+def test_a_convict_that_signed_two_lies_takes_no_partner_with_it() -> None:
+    """The registries see the same if the partner told the second, so judges would have to say."""
+    town = Town()
+    first, _ = town.conflict(1, 2, 3, 4), town.conflict(1, 2, 5, 6)
+    town.evict(1, first)
+    assert not town.out(VERDICT_DUE_S), "the convict's honest partner is suspended"
 
 
 def test_a_convict_takes_only_one_of_its_past_partners_with_it() -> None:
@@ -365,3 +411,16 @@ def test_the_groups_that_are_left_keep_their_machines_though_most_have_fallen() 
         federation.add(Role.VOLUNTEER, f"{LENDERS[number % 4]}/m{number}", address="x:1")
     listing = federation.listing(spent=dict.fromkeys(LENDERS[4:12], 100))
     assert (len(listing.pairs), len(listing.dealers)) == (20, 40)
+
+
+@pytest.mark.parametrize("percent", [25, 50, 75])
+def test_a_coalition_gains_none_of_the_seats_that_its_victims_groups_lose(percent: int) -> None:
+    """Most groups are small, so three false complaints cost a large one most of its allowance."""
+    federation, large, theirs = Federation().populate(0), LENDERS[11:18], LENDERS[18:20]
+    for at, name in enumerate(LENDERS[:20]):
+        for number in range(4 if at < 11 else 60):
+            federation.add(Role.VOLUNTEER, f"{name}/m{number}", address="x:1")
+    listing = federation.listing(spent=dict.fromkeys(large, percent))
+    for seated in (listing.dealers, [host for pair in listing.pairs for host in pair]):
+        groups = [listing.machines[at].group for at in seated]
+        assert sum(group in theirs for group in groups) <= 0.2 * (len(groups) + 1)

@@ -202,6 +202,34 @@ def test_groups_gain_no_seats_by_trading_made_up_machines_for_honest_ones() -> N
     assert after <= before, f"their share of the dealers rose from {before:.0%} to {after:.0%}"
 
 
+@known_bug("N-disputes-1", "share of the dealers rose")
+def test_groups_gain_no_seats_by_what_their_accomplices_in_other_groups_do() -> None:
+    """Three groups of 13 are under their caps. Ten volunteers elsewhere take three each along."""
+    federation = Federation().populate(0)
+    others = [
+        federation.add(Role.VOLUNTEER, f"{LENDERS[n % 10]}/m{n}", address="x:1") for n in range(120)
+    ]
+    theirs = [
+        federation.add(Role.VOLUNTEER, f"{LENDERS[10 + n % 3]}/m{n}", address="x:1")
+        for n in range(39)
+    ]
+    theirs += others[:40:4]
+
+    def share(spent: dict[str, int] | None = None) -> float:
+        dealers = Roster(federation.config, federation.sign(federation.listing(1, spent))).dealers
+        return sum(machine.key in dealers for machine in theirs) / len(dealers)
+
+    before, directory = share(), Directory(federation.config)
+    directory.add_roster(federation.roster().signed)
+    suspensions = Suspensions(directory)
+    for at in range(0, 40, 4):
+        suspensions.note_conflict(others[at : at + 4], at.to_bytes(32))
+    suspensions.tick(VERDICT_DUE_S, list(dict.fromkeys([*others, *theirs])))
+    federation.machines = [each for each in federation.machines if not suspensions.holds(each)]
+    after = share(suspensions.spent)
+    assert after <= before, f"their share of the dealers rose from {before:.0%} to {after:.0%}"
+
+
 def test_a_cheater_is_suspended_though_an_accomplice_has_accused_its_victim() -> None:
     town = Town()
     victim, accomplice, cheater = town.volunteers[1:4]
