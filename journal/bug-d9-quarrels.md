@@ -92,7 +92,7 @@ One group stopped ten of ten federations of six lending groups, four of ten of s
 - The registry was at fault in dating a conflict by its last tick, which gave judges less than their 20 s. It no longer does, and the checker again allows nothing for that.
 - The checker took a suspension in place of an eviction after an earlier lie of any age. That lie must now be within 30 s.
 
-The script for the table above was not kept. `blindpair odds --quarrels` plays the same attacks on other groups, without one large operator, and gives these:
+The trial with a lying registry needed a patch that was not kept; the outside check's act `liars` has such a registry. Nor was the script for the table above. `blindpair odds --quarrels` plays the same attacks on other groups, without one large operator, and gives these:
 
 | Attacker | Honest machines out | Questions read, before and after |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 **Open.** It costs availability, and gives no wrong answer.
 
-**How it shows.** A host lies in two attempts before its verdict arrives. It is evicted for the first, and 20 s after the second its honest partner is suspended for an hour. A trial on `small` showed it, and so did the simulator's seed 501885.
+**How it shows.** A host lies in two attempts before its verdict arrives. It is evicted for the first, and 20 s after the second its honest partner is suspended for an hour. A trial on `small` showed it, and so did the simulator's seed 501885 at 7da1ca3.
 
 **Cause.** [N-check-6's fix](bug-n-check-6-two-cheaters-in-one-pair.md), by which a verdict accounts only for its own attempt. We keep that fix. Without it a signed lie goes free, and a cheater could always take its partner by a false complaint.
 
