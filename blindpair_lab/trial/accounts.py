@@ -9,7 +9,16 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from blindpair_lab.trial.history import Attempt, Books, Entry, History, Meter, Record, attempt_of
+from blindpair_lab.trial.history import (
+    Attempt,
+    Books,
+    Count,
+    Entry,
+    History,
+    Meter,
+    Record,
+    attempt_of,
+)
 from blindpair_lab.trial.violations import Findings, Kind
 from blindpair_lab.workloads.workload import Ask
 
@@ -17,7 +26,7 @@ SPARE_TOKENS = 128
 MAX_ATTEMPTS = 8
 MAX_DECLINED = 16
 COMMITTEE_SIZE = 4
-CLOSED_WITHIN_S = 125.0  # of the counting of its last attempt
+CLOSED_WITHIN_S = 125.0  # of when its gateway learns that its last attempt is counted
 _RECOVERS_WITHIN_S = 10.0
 _BUYS_NO_MORE = "the credit token buys no more"
 _LOSES_MEMORY = ("kill", "leave", "restart", "wipe", "rewind")
@@ -37,8 +46,8 @@ def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
     """A token yields only what is debited and not given back, and nothing once it is closed.
 
     That is at most its allowance and what has been written off, and at most its length plus 128.
-    Only a change of model excuses more (H2). By the known bug N-check-8, a receipt undoes a closing
-    if some output never left. All that the token has yielded must then fit that receipt.
+    Two known bugs are let pass: a change of model yields more (H2), and a receipt undoes a closing
+    (N-check-8). All that the token had yielded by then must fit that receipt.
     """
     got = len(record.text) + record.replay_tokens
     last = readings[-1].meters.get(record.token or "") if readings else None
@@ -58,19 +67,21 @@ def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
             yield Kind.OVERSPEND, f"{excess}, for a length of {meter.length}"
             return
         debited = sum(entry.yielded for entry in meter.entries) if meter else 0
-        if got > debited and sum(len(p.text) for p in pieces if p.at < books.from_at) > debited:
+        had = sum(len(p.text) for p in pieces if p.at < books.from_at)
+        if min(got, had) > debited:
             yield Kind.OVERSPEND if meter else Kind.LOST_CHARGE, "got output that was not debited"
             return
-        is_closed = meter is not None and meter.is_closed and not _is_reopened(meter, last)
+        is_closed = meter is not None and meter.is_closed and not _is_reopened(meter, last, had)
         if is_closed and any(r.pieces and r.sent_at > books.until_at for r in record.replays):
             yield Kind.OVERSPEND, "asked again once its token was closed, and got output"
             return
 
 
-def _is_reopened(closed: Meter, later: Meter | None) -> bool:
+def _is_reopened(closed: Meter, later: Meter | None, had: int = 0) -> bool:
     if later is None or len(later.entries) <= len(closed.entries):
         return False
-    return later.entries[len(closed.entries) - 1].sent < closed.entries[-1].sent
+    opened = later.entries[: len(closed.entries)]
+    return opened[-1].sent < closed.entries[-1].sent and had <= sum(it.yielded for it in opened)
 
 
 def _allowance(length: int) -> int:
@@ -263,10 +274,18 @@ def _is_left_open(history: History, record: Record) -> bool:
         newest = meter.entries[-1]
         attempt = attempt_of(newest, record)
         if attempt and (newest.status == "open" or attempt.start + newest.sent >= meter.length):
-            due_at = _closing_due_at(history, attempt, counts[-1].until_at)
+            due_at = _closing_due_at(history, attempt, _known_at(history, record, counts[-1]))
             if books.from_at > due_at:
                 return True
     return False
+
+
+def _known_at(history: History, record: Record, count: Count) -> float:
+    """A failing ledger can save a charge and lose its reply. The deadline begins at acceptance."""
+    outages = _ledger_outages(history)
+    ends = [until for since, until in outages if since <= count.until_at and count.from_at <= until]
+    latest_at = max(ends, default=-math.inf) + _RECOVERS_WITHIN_S
+    return max(count.until_at, min(record.accepted_at or 0, latest_at))
 
 
 def _closing_due_at(history: History, attempt: Attempt, counted_at: float) -> float:

@@ -310,6 +310,20 @@ def test_a_closing_may_be_undone_for_output_that_never_left() -> None:
     assert check(reopened(4)(clean())) == []
 
 
+@pytest.mark.parametrize(("sent", "is_excused"), [(4, True), (3, False)])
+def test_a_closed_token_yields_only_if_its_receipt_covers_all_that_it_gave_before(
+    sent: int, is_excused: bool
+) -> None:
+    """The new attempt's debit must not make up for a receipt that is too low."""
+    again = Replay(25, [Attempt(25, "m9", COMMITTEE)], [Piece(26, 0, "z")])
+    closed = Entry(2, SECOND.committee, 14, "settled", 14)
+    opened = Entry(2, SECOND.committee, 14, "settled", sent, 14 - sent)
+    later = first_token(entries=(FIRST, opened, Entry(3, (*COMMITTEE,), 16)), is_closed=False)
+    history = books(first_token(20, entries=(FIRST, closed)), later)(clean())
+    kinds = {each.kind for each in check(record(0, replays=[again])(history))}
+    assert (Kind.OVERSPEND not in kinds) == is_excused
+
+
 def test_a_token_is_spent_once_either_limit_is_reached() -> None:
     for waste, is_spent in ((52, False), (53, True)):
         junk = Entry(3, (*COMMITTEE,), 0, "settled", waste=waste)
@@ -369,6 +383,19 @@ def test_closing_is_put_off_only_by_an_outage_when_it_was_due(
     history, cut = never_closed(clean()), blow(from_at, "cut", "gateway", "g1")
     assert (check(replace(history, ledger_outages=[(from_at, from_at + 4)])) == []) == is_excused
     assert (check(replace(history, blows=[cut])) == []) == is_excused
+
+
+@pytest.mark.parametrize(
+    ("accepted_at", "outage", "is_excused"),
+    [(12, (5, 12), True), (12, (1, 5), False), (12, (11, 20), False), (10, (5, 20), False)],
+)
+def test_or_by_one_that_kept_its_gateway_from_learning_of_the_charge(
+    accepted_at: float, outage: tuple[float, float], is_excused: bool
+) -> None:
+    never_closed, _ = PLANTS["a record never closed"]
+    history = record(0, accepted_at=accepted_at)(never_closed(clean()))
+    kinds = {each.kind for each in check(replace(history, ledger_outages=[outage]))}
+    assert (Kind.LEAK not in kinds) == is_excused
 
 
 @pytest.mark.parametrize(("counted_at", "is_excused"), [(20, True), (140, False), (None, False)])
