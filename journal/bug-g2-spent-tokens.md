@@ -14,4 +14,4 @@
 Test: `tests/bugs/gateway/test_remainders.py::test_a_token_that_the_ledger_has_just_refused_holds_no_seats`.
 An honest retry on such a token may find a member full. A gateway's first sight of a spent token still holds seats for one batch, since only the ledger can tell.
 
-**An independent review** read the first fix, and found no hole. It ran no new attack on it.
+**An independent review** read the first fix, and another the second. They found no hole, and ran no new attack.

@@ -14,3 +14,4 @@
 A member that gives such excuses only to retries is not rested, and each token avoids it by its own count. Test: `tests/bugs/gateway/test_remainders.py::test_one_token_cannot_have_an_honest_host_rested`.
 
 **An independent review** found that the shorter rest let one member use up a token with such excuses, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)).
+Another read the second fix, and found no hole.

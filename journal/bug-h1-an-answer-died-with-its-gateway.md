@@ -66,3 +66,7 @@ Saving the output itself in the ledger would end that, at 12 bytes an output tok
 
 **An independent review** ran 3,000 more seeds (92400000 to 92402999) with the gate's and the quarrels' changes, the last 2,341 of them with the fix of N-credit-1. Two broke a rule: 92401917 by [X1](bug-x1-two-colluders.md), and 92400661 by [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md).
 In those 2,341, two questions that shared their token with no other were told that it bought no more. One met a gateway that spoilt tags, and the other is [N-credit-5](bug-n-credit-5-lossy-paths.md).
+
+**A review of the receipts** found that a debit which went unanswered, and landed after a later one, put its old receipt back. If the gateway then died, a token of 300 gave 600. The record now keeps the receipt with the higher serial:
+`tests/gateway/test_receipts.py::test_a_debit_that_lands_late_brings_no_old_receipt_back`. By reading, a slice of a batch goes on trying after another slice has failed; no run of real nodes has shown it.
+The review also found [N-credit-6](bug-n-credit-6-receipts-slow-output.md). And the ledger has little room to spare: since [L3](bug-l3-one-write-spoilt-the-ledger.md) it was measured at 7,800 writes a second on seven busy cores, where the target now needs about 7,200.

@@ -27,3 +27,4 @@ Only binding a retry to its question would end these. By reading, reusing the pr
 The prompt would not be enough either: a retry's input ends with the answer so far, where a cheat can put another question.
 
 **An independent review** found that the smaller spare let one bad host use up a short answer's token, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)). Two could ([N-credit-2](bug-n-credit-2-two-wrong-tags.md)).
+Another found one way past the receipts, [a debit that lands late](bug-h1-an-answer-died-with-its-gateway.md), and closed it.

@@ -29,7 +29,7 @@ Two gateways in one process wrote batches of 1,000 as fast as they could, to thr
 | in the three etcds | 80 µs | 97 µs |
 | in the gateway | 43 µs | 71 µs |
 
-The target load needs about 2,800.
+The target load needed about 2,800, and with [receipts](bug-h1-an-answer-died-with-its-gateway.md) needs about 7,200.
 
 **What remains.** Each has an expected failure in `ledger/test_gate.py`. No rule at the gate can end any of them.
 

@@ -8,3 +8,6 @@ So whoever holds a token whose answer was left unfetched can spend the rest on a
 **Test.** `test_a_closed_token_yields_nothing_to_another_question`, in `tests/bugs/outside/test_costs_of_fixes.py`, is expected to fail. The outside check names every ask that is served on a closed token again, and has a planted fault for a reopened one. The trials' checker excuses it by this name.
 
 **Not fixed.** N-meter-1 was worse: it charged an honest question twice. Leaving such a record open would keep the promise's words, but would show the ledger which clients had fetched.
+
+**Another independent review** found that the same fix keeps a whole answer's record from ever closing, if its client objects. That breaks the promise that a finished answer's record closes after 120 s, and is an expected failure in `tests/gateway/test_receipts.py`.
+A client that meets a wrong tag in its last reply cannot be told from one that claims so, and needs its token. The trials' checker now excuses a reopening only if the receipt covers all that the token had given.

@@ -10,7 +10,8 @@ A token of any length was also spent by a member that always blamed the client's
 **Test.** `tests/gateway/test_setbacks.py`. Without the fix, 18 of the 21 cases of its first test fail.
 
 **Cost.** If all of a question's committees hold an avoided machine, the try fails at its deadline, and keeps its token. In a very small network, that can be an honest machine which lost its link three times during one answer.
-Seed 93200253 of the simulator seems to be such a try: one host left three attempts, another made up a dispute, and no further attempt was offered.
+Seed 93200253 of the simulator is such a try, among six volunteers. The first committee was avoided once its host had left three attempts, and the other two shared a host that had made up a dispute.
+So each of the three held a cheat, much as in [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md). Receipts had no part in it.
 
 **Second fix.** The count was one gateway's, and ended after 120 s or a restart. Each settled entry now keeps its worst setback, and the meter itself refuses such a committee, for committees of that epoch.
 The epoch keeps a small network's only pair from being avoided for ever. An attempt whose gateway dies before settling it leaves no setback.

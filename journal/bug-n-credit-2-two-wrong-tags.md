@@ -13,3 +13,5 @@ A short answer now survives three wrong tags. To give output back on the judges'
 
 **What remains.** By arithmetic, a fourth wrong tag passes the limit on waste. So do two hosts that each sign a whole answer of junk, which the last test of `test_receipts.py` shows as an expected failure.
 To a gateway, each is an honest host whose partner reads the output to the client, so whatever forgives the one gives the other free answers.
+
+**An independent review** read the limit on a reply, and found no hole.

@@ -9,4 +9,7 @@ A lost reply also costs at most half of what is left of the spare ([N-credit-2](
 
 **Tests.** `tests/bugs/gateway/test_lossy_paths.py`, in which no token of 40 is used up now, and a vector that holds the page to the same moves.
 
-**Cost.** A client leaves its second dead gateway within 90 s one second later, its third two seconds later, and so on. Relays that all choose which gateway's polls to drop can still force moves.
+**Cost.** A client leaves its second dead gateway within 90 s one second later, its third two seconds later, and so on.
+
+**What remains.** An independent review had the relays drop each client's polls to its own gateway, and pass its probes. One such relay of two cost no attempt in nine rehearsals. Both together used the token up in all nine, which is an expected failure in the same file.
+To the client that is a row of dead gateways, and it must leave those. It could give its try up while the token still had attempts, but the next try would meet the same relays. That was not built.

@@ -9,7 +9,7 @@ An issuer could do the same with draws, and a registry with notices or votes, wh
 
 - We had thought that the gates must agree on a count. They need not: each lets a third through, and a store that is refused moves to the next replica, as it does after any failure.
 - What a write adds to the accounts counts until the floor passes its key number. A record that no fold will reach counts for good, against its writer alone.
-- A rewritten value counts for five minutes, since etcd keeps it for up to four. At the target load that is about a quarter of one gate's share.
+- A rewritten value counts for five minutes, since etcd keeps it for up to four. With receipts, a gateway that carries the whole target load so uses about 1 GB: two thirds of one gate's share, and under a quarter of all three.
 - A registry has a fixed number of keys, and uses them again: 16 tables, 4 slots for votes, 32 pages of notices and 32 of upheld verdicts (`registry/pages.py`). So nothing need be deleted, and no gate need learn of a deletion through another.
 
 **Tests.** In `ledger/test_gate.py`: `test_one_gateway_cannot_fill_the_ledger_for_the_others`, and those beside it on a restart, a fold, history and a registry's keys. `test_the_ledger_keeps_to_its_quota` still bounds the disk.

@@ -9,7 +9,7 @@ A retry brings the signature, so its gateway opens the receipt and gives back wh
 An attempt that its client objected to no longer closes its record.
 
 We had argued that three rules cannot all hold: the record does not show whether the client fetched; a finished answer's record closes after 120 s; a closed token yields nothing.
-The argument took it that what a record does not show, it cannot hold. But note how the promises must now be read: an answer is *finished* once it has been handed over, and `is_closed` alone no longer tells.
+The argument took it that what a record does not show, it cannot hold. But it stands all the same, and the third rule is now broken: [N-check-8](bug-n-check-8-a-closed-token-reopens.md).
 
 **Tests.** `tests/gateway/test_waste.py::test_a_client_that_was_away_for_three_minutes_continues_on_its_token`, `tests/gateway/test_receipts.py`, and the second toy of `tests/ledger/test_meter.py`.
 
@@ -19,3 +19,10 @@ The argument took it that what a record does not show, it cannot hold. But note 
 
 **What remains.** If the one reply that ends an answer is lost, and the client then stays away for two minutes, its gateway has sent everything and the record closes.
 A last acknowledgement would mend that, but any client could withhold it, and no record would then have to close. `test_receipts.py` has it as an expected failure.
+
+**An independent review** found no way to tell from the ledger whether a client had fetched, unless it retries. A new test shows that for a token that has lost output, too, with some of the ledger's replies lost.
+By reading, no pad is used twice, since each attempt has a random nonce and counts its receipts, and an issuer cannot make the signature without its salt.
+It found a further remainder, now an expected failure. A committee finishes while its client is away, and that is waste. So an answer of 300 whose client missed most of three tries was charged again, and by arithmetic two suffice if it fetched nothing.
+
+Seed 6224 of the simulator reported a record that was never closed, and the checker was wrong. The ledger had saved the charge and lost its replies, so the answer was accepted later, and its record closed 120 s after that.
+The checker now counts from acceptance, but only if the ledger was failing when it saved the charge, and from at most 10 s after that outage.

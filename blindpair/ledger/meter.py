@@ -247,6 +247,8 @@ def _debit(meter: Meter, debit: Debit) -> Meter | Refusal:
     room = min(meter.balance, meter.pay_left)
     debited = max(newest.debited, min(debit.up_to, newest.debited + room))
     receipt = debit.receipt if debit.has_seen_record or not earlier else b""
+    # A write that went unanswered can land after a later one. A receipt begins with its serial.
+    receipt = max(receipt, newest.receipt)
     return replace(meter, entries=(*earlier, Entry(debit.attempt, debited, receipt=receipt)))
 
 

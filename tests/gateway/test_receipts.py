@@ -8,9 +8,13 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.client.request import State
+from blindpair.gateway.batch import Save
+from blindpair.gateway.core import Core
 from blindpair.ledger import layout, meter, receipts, records
 from blindpair.ledger.meter import SPARE_TOKENS, Debit, Entry, Meter, Settle, Status
-from blindpair.protocol.polls import Reply
+from blindpair.mpc.job import Side
+from blindpair.protocol.dispatch import TagMismatch
+from blindpair.protocol.polls import Poll, Reply
 from tests.gateway.test_setbacks import wrong_tags
 from tests.gateway.test_waste import (
     TOKEN,
@@ -23,6 +27,7 @@ from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Person, Rehearsal, midway
 
 SECRET = b"the token's signature"
+TOO_SLOW = known_bug("N-credit-6", "did not finish within")
 
 
 def restart(world: Rehearsal) -> None:
@@ -52,6 +57,37 @@ def test_no_two_receipts_look_alike_and_the_secret_is_not_saved() -> None:
     sealed = [write.receipt[4:] for _, batch in world.ledger.batches for write in batch]
     assert len(set(sealed)) == len(sealed) > 20
     assert person.request.credit.token.signature[:8] not in encode(meter_of(world))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_no_write_follows_the_polls_of_a_token_that_has_lost_output(seed: int) -> None:
+    """Its receipts then follow the polls in every batch, and stop rising while it is away."""
+
+    def story(share_lost: float) -> object:
+        world, faults, dice = Rehearsal(), Random(seed), Random(0)
+        person = midway(world)
+        restart(world)
+        world.run_until(lambda: len(meter_of(world).entries) == 2)
+        [attempt] = world.core.in_flight
+        person.alter_poll = lambda poll: Poll() if dice.random() < share_lost else poll
+        for _ in range(130):
+            world.ledger.loses_replies = faults.random() < 0.1
+            world.run(1)
+        assert attempt.handover._is_careful
+        assert (attempt.sent == 0) == (share_lost == 1)
+        return world.ledger.view()
+
+    assert story(0) == story(0.6) == story(1)
+
+
+def test_a_debit_that_lands_late_brings_no_old_receipt_back() -> None:
+    world = Rehearsal()
+    first = world.ask()
+    world.finish()
+    [late, *_] = (write for _, batch in world.ledger.batches for write in batch)
+    restart(world)
+    world.ledger.save([late], world.now_s)
+    assert not ask_on_the_token_of(world, first, 300).text, "it bought a second whole answer"
 
 
 def closed_at(sent: int) -> Meter:
@@ -90,13 +126,15 @@ def test_another_signature_on_the_same_token_writes_off_nothing() -> None:
 
 
 def test_the_largest_record_passes_the_gate() -> None:
-    most, setback = 2**32 - 1, meter.Setback(15, 9, 2**32 - 1)
+    """Or a gateway could make one up that gets another's whole batch refused."""
+    most = 2**32 - 1
+    setback = meter.Setback(most, most, most)
     attempt = meter.Attempt(most, bytes(meter.MARK_BYTES + meter.NONCE_BYTES), name(0).committee)
-    ran = Entry(attempt, 999, Status.SETTLED, 999, 999, bytes(16), bytes(16), setback)
+    ran = Entry(attempt, most, Status.SETTLED, most, most, bytes(16), bytes(16), setback)
     declined = Entry(attempt, 0, Status.DECLINED, setback=setback)
     entries = (ran,) * meter.MAX_ATTEMPTS + (declined,) * meter.MAX_DECLINED
     stamp_bytes = 8
-    size = len(encode(Meter(1023, entries))) + stamp_bytes
+    size = len(encode(Meter(most, entries))) + stamp_bytes
     assert size <= layout.most_bytes({records.token_key(TOKEN)})
 
 
@@ -240,6 +278,64 @@ def test_a_client_that_missed_only_the_last_reply_continues_three_minutes_later(
     person.is_cut_off, person.alter_reply = True, lambda reply: reply
     world.run(180)
     try_again(world, person)
+    assert person.is_answered, person.request.error
+
+
+@known_bug("N-meter-1", "buys no more")
+def test_a_client_that_is_away_in_each_of_three_tries_keeps_its_token() -> None:
+    """Each committee finishes without it, and that is more waste than a token is forgiven."""
+    world = Rehearsal()
+    person = world.ask()
+    for _ in range(3):
+        world.run_until(lambda: world.work[world.core])
+        world.run(1)
+        person.is_cut_off = True
+        world.run(180)
+        person.is_cut_off = False
+        person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@known_bug("N-check-8", "its record was never closed")
+def test_a_whole_answers_record_closes_though_its_client_objects() -> None:
+    world = Rehearsal()
+    person = world.ask()
+    world.finish()
+    mismatch = TagMismatch(person.attempts[0].manifest, Side.A, 0, b"", bytes(64))
+    world.core.poll(person.holder, Poll(objection=mismatch), world.now_s)
+    assert world.close(), "its record was never closed"
+
+
+@pytest.mark.parametrize("back_s", [74, pytest.param(82, marks=TOO_SLOW)])
+def test_a_client_that_comes_back_to_a_whole_answer_has_it_by_its_deadline(back_s: float) -> None:
+    world = Rehearsal()
+    world.set_pace(0.1)
+    person = world.ask()
+    world.run_until(lambda: person.text)
+    person.is_cut_off = True
+    world.run(back_s)
+    person.is_cut_off = False
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("deaths", [1, pytest.param(2, marks=TOO_SLOW)])
+def test_a_long_answer_outlives_its_gateways_while_a_write_takes_a_second(deaths: int) -> None:
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.03)
+    world.measure()
+    save, slow = world._save, list[tuple[float, Core, Save]]()
+    world._save = lambda core, batch: slow.append((world.now_s + 1, core, batch))  # type: ignore[assignment, method-assign]
+    person = world.ask(1000)
+    while not person.request.is_over:
+        world.run(STEP_S)
+        while slow and slow[0][0] <= world.now_s:
+            save(*slow.pop(0)[1:])
+            world.carry_out(world.core)
+        if world.now_s - person.asked_at_s in (8, 25)[:deaths]:
+            restart(world)
+    assert len(person.attempts) > deaths
     assert person.is_answered, person.request.error
 
 

@@ -202,7 +202,7 @@ async def test_a_token_offered_to_two_gateways_is_sold_once(
 async def test_the_rest_of_a_balance_continues_at_another_gateway(store: Store) -> None:
     token, lost, stopped = new_token(), new_attempt(1), new_attempt(2)
     last = new_attempt(3, OTHER_COMMITTEE)
-    assert await allowed(store, Debit(token, lost, 300, 1, is_retry=True)) == [Refusal.SUPERSEDED]
+    assert await allowed(store, Debit(token, lost, 300, 1, is_retry=True)) == [Refusal.UNCHARGED]
     assert await allowed(store, Debit(token, lost, 300, 200)) == [200]
     assert await allowed(store, Debit(token, new_attempt(9), 229, 1)) == [Refusal.SHORT]
     assert await allowed(store, Debit(token, new_attempt(9), 429, 1)) == [Refusal.SPENT]

@@ -2,8 +2,11 @@
 
 from random import Random
 
+import pytest
+
 from blindpair.client.request import State
 from blindpair.client.session import Route
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Person, Rehearsal
 
 
@@ -23,3 +26,25 @@ def test_a_token_outlasts_relays_that_all_spoil_one_poll_in_two() -> None:
     world.finish()
     spent = sum(each.request.state is State.SPENT for each in people)
     assert not spent, f"{spent} of 40 tokens were used up"
+
+
+@pytest.mark.parametrize("bad", [1, pytest.param(2, marks=known_bug("N-credit-5", "buys no more"))])
+def test_a_token_outlasts_relays_that_drive_its_client_from_each_gateway(bad: int) -> None:
+    world = Rehearsal(volunteers=24, seats=8, gateways=2)
+    world.set_pace(0.15)
+    person, reaches = world.ask(), world._reaches
+    gateway, since_s = person.session.route.gateway, world.now_s
+
+    def is_let_through(person: Person, route: Route) -> bool:
+        nonlocal gateway, since_s
+        if gateway != person.session.route.gateway:
+            gateway, since_s = person.session.route.gateway, world.now_s
+        is_due = route.gateway == gateway and world.now_s >= since_s + 5
+        if is_due and route.relay in world.relays[:bad]:
+            person.session.failed(route)
+            return False
+        return reaches(person, route)
+
+    world._reaches = is_let_through  # type: ignore[method-assign]
+    world.finish()
+    assert person.is_answered or person.request.state is State.FAILED, person.request.error

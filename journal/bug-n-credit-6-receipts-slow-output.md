@@ -1,0 +1,22 @@
+# N-credit-6: receipts slow output down, so that an answer can miss its deadline (open)
+
+**Showed.** A test cut a client off for 82 s, and had it fetch its whole answer in time. With receipts it failed, and its workload was eased. An independent review put the first workload back.
+A client that is back 76 s after acceptance still gets its 300 output tokens, and one that is back after 78 s does not. These are the seconds that an answer takes from a committee that makes 33 output tokens a second, on a made-up clock, before receipts and with them:
+
+| Length | A write takes | No gateway dies | One dies after 8 s | Another after 25 s |
+|---|---|---|---|---|
+| 300 | no time | 11, 11 | 14, 16 | 14, 16 |
+| 300 | 1 s | 13, 14 | 17, 25 | 17, 25 |
+| 500 | 1 s | 19, 24 | 23, 39 | 23, 59 |
+| 1,000 | no time | 32, 32 | 35, 35 | 38, 39 |
+| 1,000 | 1 s | 34, 44 | 38, 75 | 43, out of time |
+
+At 8 output tokens a second, an answer of 300 took at most 5 s longer. An outage of the ledger for 15 s cost at most 15 s, as before.
+
+**Cause.** The second fix of [H1](bug-h1-an-answer-died-with-its-gateway.md). A gateway sends no more than its saved receipt allows, and each rise takes a batch, a write and a poll.
+The rise is 85, and only 28 or 15 once one or two gateways have died. Admission does not allow for that.
+
+**Why it is open.** Whatever a receipt allows is lost if the gateway dies. A larger rise would meet the deadline, but the next death would use the token up, whereas a try that runs out of time keeps it.
+Writes may not follow the polls, so they cannot hurry for a client that has come back. To renew every receipt in every batch would nearly treble the ledger's load.
+
+**Tests.** Two expected failures in `tests/gateway/test_receipts.py`.
