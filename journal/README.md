@@ -214,7 +214,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hung for 88 s, and got no hint. **Partly fixed.**
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks failed with no hint. Fixed.
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock failed with no hint. Fixed.
-- [O8](bug-o8-half-a-second-opinion.md): a second opinion was admitted and charged by halves. Fixed.
+- [O8](bug-o8-half-a-second-opinion.md): a second opinion was admitted and charged by halves. **Partly fixed.**
 - [H7, K(f)](bug-h7-long-answers-on-a-guess.md): long answers are accepted on a guess, charged, and fail with no fault. Fixed.
 - [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md): an answer was moved to slower pairs, and missed its deadline. Fixed.
 - [G4](bug-g4-a-gateway-that-cannot-serve.md): clients never left a gateway that had lost its volunteers or registries. Fixed.

@@ -13,3 +13,5 @@ A relay that is first with a roster moves nobody, unless the gateway stays behin
 **Tests.** `test_an_answer_goes_on_if_its_gateway_alone_has_lost_the_volunteers`, `test_clients_leave_a_gateway_that_alone_has_lost_the_registries`, and the last three in `tests/gateway/test_acceptance.py`.
 
 **Cost.** While no gateway can serve, each session sends a probe beside each poll. Hosts of half the pairs can send everyone to the next gateway, by falling silent at one, where they could already stop it serving.
+
+**An independent review** read it in both clients, and found no new way to mark one. It ran no new attack.

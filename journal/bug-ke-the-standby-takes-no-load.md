@@ -10,3 +10,5 @@ A session that was told of a quiet day still prefers the open ones, since it nee
 **Tests.** `test_the_clients_of_a_dead_gateway_go_to_the_one_that_stands_by`, and `test_only_on_a_busy_day_do_a_lost_gateways_clients_go_to_the_standby`, which the page has too.
 
 **Cost.** A client that alone is driven off its gateway is alone at the standby, as it always was where one gateway is open. That helps only someone who also sees its relay's traffic, and a gateway with that view can mark a client anyway.
+
+**An independent review** read it in both clients. One relay cannot drive a client to the standby, since probes go by the next relay. Relays that could do so together could already fail the open gateways' probes in turn. It ran no new attack.

@@ -10,3 +10,7 @@ One that has the new roster gets `Unavailable` from `Keyring.current` (`protocol
 **Fix.** Both are now refusals with a hint, in both clients. The token goes back to the wallet, which drops it once its own roster has retired the key. So a gateway that is behind, or lies, no longer destroys it.
 
 **Cost.** None. Two tests that had expected `BadToken` for an unknown key now expect the refusal.
+
+**An independent review** found that the new refusal was not final. A gateway that was behind refused a key that it had yet to hear of, and then charged for a relay's copy of the same submission.
+Anyone can show such a token, so these refusals are still not remembered. A gateway begins a new run when the token keys change, and a run takes no key that it did not begin with.
+The test is `test_a_token_that_was_refused_as_unknown_is_not_charged_once_its_key_is_known`.

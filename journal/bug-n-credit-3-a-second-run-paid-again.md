@@ -16,3 +16,4 @@
 `tests/bugs/clients/test_handing_over.py::test_a_second_run_pays_nothing_whatever_became_of_the_first` is expected to fail. It has a process that was killed, and one that does not reply in time.
 
 **An independent review** read the fix, and found no hole. It ran no new attack on it.
+A second review found that `serve` still drew a new seed for a repeated request without one, and so paid again. It now asks as `ask` does (`test_a_request_without_a_seed_takes_that_of_a_failed_one`).

@@ -16,3 +16,6 @@ A gateway that does not know the model says `OLD_EPOCH`, which costs no token.
 **Tests.** `test_an_answer_outlives_every_pair_of_its_epoch`, `test_an_answer_outlives_a_last_roster_of_its_model_that_has_no_committee`, `test_a_later_epoch_runs_the_earlier_model...`, `test_judges_convict_a_cheater_on_the_model_before_its_epochs`, and a conversation in `vectors.json`.
 
 **Cost.** A change of protocol: a manifest's epoch no longer settles its model.
+
+**An independent review** found that this refusal was not remembered. A gateway that learnt of the earlier model's roster later then charged for a relay's copy. It is now remembered like any other (`test_nor_is_one_that_was_refused_for_its_model_once_that_is_known`).
+On paper it found no way to a mixed answer, or to a lie that judges could have heard before and now cannot.

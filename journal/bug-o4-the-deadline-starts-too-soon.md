@@ -14,3 +14,6 @@ Tests and the outside check had required every ask to end within 90 s of its sen
 **Cost.** A session for one question has about 143 polls in place of 98, which relays and gateways must carry. An ask can take 133 s in all.
 
 **Not changed.** Three asks in the outside check had read all their tokens, and ran out of time in the padding: one by this bug, and two that had been set aside. Such an ask still fails, since an asker who did not ask again would show a gateway where the padding begins (S3).
+
+**An independent review** found that the page still asked its reader to stay for two minutes, though a session now lasts up to 151 s. It now says three.
+The old wording, "gives up after 88 s", was measured from sending. That no longer holds, and cannot while an ask that is accepted late has its whole deadline.

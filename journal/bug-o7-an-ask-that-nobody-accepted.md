@@ -17,3 +17,8 @@ Otherwise the ledger says so, by the new reason 31, and it goes on asking as a n
 **What remains.** That ending is not a free refusal, and `test_an_ask_whose_decision_was_lost_is_refused_for_free` is expected to fail.
 The first gateway may only be frozen, or a relay may hold a copy of the submission, so the token can be charged after the ledger has said that it was not.
 To call it free needs a write that bars the earlier submission, and so a record for a token that has paid nothing. That was not built.
+
+**An independent review** played 1,493 short rehearsals with random faults and replayed polls. No refused token was charged, and no question met a fourth committee.
+But in about one in a hundred, the first gateway came back and charged after the ledger had said no, and the ask went unserved. Both clients now ask the ledger once more, after 30 s (`test_it_is_served_if_the_lost_gateway_comes_back_and_charges`).
+It worked through that write, and did not build it either. A bar inside the token's record would itself be a record, and would fix the length and the count of attempts for whatever was asked next.
+A sound one needs a key of its own for each token, which every first debit reads, and which the gate, the quotas, compaction and backups all know.

@@ -4,10 +4,16 @@
 
 **Cause.** The two requests were admitted separately. One busy reply ended one, and so the question, though the other was charged (`client/question.py`).
 
-**Fix.** In both clients, neither half is sealed until both have an offer, and neither is refused while the other may be charged. Once one is accepted, the other names it, and the gateway admits that one as it would a retry.
+**Fix.** In both clients, neither half is sealed until both have an offer, and neither is refused while the other may be charged. Once one is accepted, the other shows a digest of its token's signature, and the gateway admits that one as it would a retry.
 Only a newcomer that passed admission by itself may bring another in, and only one, which may need no more than it did. The ask counts as accepted, and its deadline starts, when both halves are.
 
-**Tests.** `test_a_second_opinion_is_answered_or_refused_as_a_whole`, and three in `tests/gateway/test_acceptance.py`.
+**Tests.** `test_a_second_opinion_is_answered_or_refused_as_a_whole`, and six in `tests/gateway/test_acceptance.py`.
 
 **Cost.** A new field in an ask and a submission. It tells a gateway which two tokens are one question, which their alternate polls already showed. A gateway can pass its limit by one attempt for each that it has admitted.
-If the gateway is lost between the two acceptances, the second half is a newcomer at the next. After 45 s without room the ask ends with a hint, and a second try keeps the first half's output and token.
+
+**What remains.** If the gateway is lost between the two acceptances, the second half is a newcomer at the next. After 45 s without room the ask ends with a hint, and a second try keeps the first half's output and token.
+The same follows if the second half finds no committee. `test_a_second_opinion_is_whole_though_its_gateway_dies_between_the_halves` is expected to fail.
+A retry cannot be let bring another in: the next gateway does not know how its token was admitted, so each that came in could bring more without end. A mark in the record would show the ledger who asked for a second opinion.
+
+**An independent review** found three more ways to charge one half alone, and each has a test that failed. The second half had named the first's manifest, which a member of its committee knew, and could use first.
+The place was also lost if the second half lost a member while it was queued, or if the first had had to retry. The place now belongs to the first half's token, and then to the one token that takes it.

@@ -10,3 +10,5 @@ The random wait after a draw, which hides the asker from the issuer and is annou
 **Test.** `test_the_wait_for_an_issuer_counts_towards_the_deadline`. It had required an end within 90 s of the call, which O4 rules out. It now requires acceptance or a refusal within 26 s of the call, and the whole deadline after acceptance.
 
 **Cost.** If three issuers in a row are silent, the fourth is not reached in that try.
+
+**An independent review** noted, by reading, that the 20 s are for each draw. A roster that must be fetched first, or a second draw for a second opinion, can still put the refusal after 25 s.

@@ -13,7 +13,6 @@ import asyncio
 import contextlib
 import itertools
 import os
-import secrets
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
@@ -30,7 +29,6 @@ from blindpair.client.question import Question
 from blindpair.client.settings import WALLET_FILE, Settings
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.wallet import Wallet
-from blindpair.model.reference import SEED_BITS
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol.config import decode_config, model_card
@@ -106,11 +104,11 @@ class Client:
             self.idle()
             await asyncio.sleep(self.mirror.config.rules.poll_period_s)
 
-    async def seed_for(self, prompt: str) -> int:
-        """A new one, unless these words have a failed question that could go on with its credit."""
+    async def seed_for(self, prompt: str, new: int) -> int:
+        """`new`, unless these words have a failed question that could go on with its credit."""
         name = unfinished.seed_name(prompt)
         known = self._hand_over(name) or b"".join((await self.wallet.offered.take_over(name))[:1])
-        return int(known) if known else secrets.randbits(SEED_BITS)
+        return int(known) if known else new
 
     async def ask(
         self,

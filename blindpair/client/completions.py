@@ -83,6 +83,7 @@ class Completion:
         self.max_tokens = _usual_max_tokens(self.prompt) if wanted is None else wanted
         tokenizer.encode(self.prompt, self.max_tokens)
         self.seed = _field(fields, "seed", int, secrets.randbits(SEED_BITS))
+        self.has_own_seed = "seed" in fields
         self.temperature = _field(fields, "temperature", float, 1) if rules.has_temperature else 1
         self.is_streamed = _field(fields, "stream", bool, False)
         self.is_stopped = False

@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import secrets
 import signal
 import socket
 import sys
@@ -25,6 +26,7 @@ from blindpair.client import settings
 from blindpair.client.client import Client, connect
 from blindpair.client.events import Accepted, AnonymitySet, Attempting, Event, Reconnecting
 from blindpair.client.library import Note, Result, Wish
+from blindpair.model.reference import SEED_BITS
 from blindpair.net.logs import log_bug
 
 _POLLING = "polling"  # a folder with a locked file for each such process, named by its pid
@@ -63,7 +65,7 @@ class _Server:
         min_crowd, patience_s = options.pop("min_crowd"), options.pop("patience_s")
         try:
             if wish.seed is None:
-                options["seed"] = await client.seed_for(wish.prompt)
+                options["seed"] = await client.seed_for(wish.prompt, secrets.randbits(SEED_BITS))
                 self._say(Note(f"The answer is that of --seed {options['seed']}"))
             if min_crowd:
                 await client.wait_for_anonymity_set(min_crowd, self._tell, patience_s)

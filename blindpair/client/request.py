@@ -36,12 +36,14 @@ from blindpair.protocol.polls import (
     SignedPoll,
     Stream,
     Submit,
+    companion_pass,
 )
 from blindpair.protocol.privacy_pass import Credit
 from blindpair.protocol.roster import Roster
 
 _MARGIN_POLLS = 2  # the time is looked at only once a poll, and that poll may be late
 _ADMISSION_POLLS = 25  # a request that no gateway has taken by then is refused
+_LAST_LOOK_POLLS = 30  # by then, a gateway that was lost for a while may have charged after all
 _RETRY_S = 10
 
 
@@ -262,7 +264,10 @@ class Request:
         self._offer = None
         # Both matter only while it is in doubt.
         self._tries_as_retry = False
-        self._was_found_uncharged = False
+        # When it may ask the ledger. Not often, since each time is a strike against its token.
+        self._looks_at_s = [now_s]
+        if self.is_free:
+            self._looks_at_s.append(now_s + _LAST_LOOK_POLLS * period_s)
 
     @property
     def _span_s(self) -> float:
@@ -278,8 +283,8 @@ class Request:
         is_paid = self.state is State.CHARGED
         left_s = int(self._finish_by_s - now_s if is_paid else self._span_s)
         is_retry = is_paid or self._tries_as_retry
-        first_half = None if is_retry or not self.other else self.other._accepted
-        beside = first_half.manifest if first_half else b""
+        first_half = self.other if self.other and self.other.state in _PAID else None
+        beside = companion_pass(first_half.credit.token) if first_half and not is_retry else b""
         # It goes with a submit too, since an offer may have come with the very output at fault.
         objection = self._accepted.objection if self._accepted else None
         if attempt := self._submitted:
@@ -386,23 +391,23 @@ class Request:
         self._submitted = None
         self._change(_Change.SUBMIT_REFUSED)
         if refusal.reason is Reason.UNCHARGED:
-            self._tries_as_retry, self._was_found_uncharged = False, True
+            self._tries_as_retry, self._looks_at_s = False, self._looks_at_s[1:]
         if choice is None or refusal.reason in (Reason.STALE, Reason.UNCHARGED):
             return
         has_newer_epoch = choice.roster.epoch < self._shortlist.roster.epoch
         is_outdated = refusal.reason is Reason.OLD_EPOCH and has_newer_epoch
         if refusal.reason >= Reason.MALFORMED and not is_token_shown:
-            self._find_no_room(Refused("the gateway would not make an offer", _RETRY_S))
+            self._find_no_room(Refused("the gateway would not make an offer", _RETRY_S), now_s)
         elif refusal.reason is Reason.TOKEN_EXPIRED and self.is_free:
             # One of us has yet to hear of a key. The wallet drops the token if our roster does.
-            self._find_no_room(Refused("the gateway has other token keys", _RETRY_S))
+            self._find_no_room(Refused("the gateway has other token keys", _RETRY_S), now_s)
         elif refusal.reason >= Reason.MALFORMED:
             spent = self._failure("the credit token buys no more")
             self._change(_Change.BAD_TOKEN, error_for(refusal) if self.is_free else spent)
         elif refusal.reason is Reason.UNAVAILABLE or is_outdated:
             self._step_down(choice, refusal, now_s)
         else:
-            self._find_no_room(error_for(refusal))
+            self._find_no_room(error_for(refusal), now_s)
 
     def _step_down(self, choice: Choice, refusal: Refusal, now_s: float) -> None:
         if refusal.removals:
@@ -413,12 +418,12 @@ class Request:
         self._place = choice.place + 1
         following = self._choose(now_s)
         if following and following.place in self._unavailable:
-            self._find_no_room(error_for(refusal))
+            self._find_no_room(error_for(refusal), now_s)
 
-    def _find_no_room(self, error: BlindpairError) -> None:
+    def _find_no_room(self, error: BlindpairError, now_s: float) -> None:
         if self.state is State.IN_DOUBT:
             # If it was charged it has a retry's precedence, and if not the ledger will say so.
-            self._tries_as_retry = not self._was_found_uncharged
+            self._tries_as_retry = any(now_s >= at_s for at_s in self._looks_at_s)
         if not self._is_bound:
             self._change(_Change.NO_ROOM, error)
 

@@ -16,7 +16,7 @@ from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import FINGERPRINT_BYTES
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, hidden_tokens
-from blindpair.protocol.polls import Ask, Refusal, Stream, Submit
+from blindpair.protocol.polls import Ask, Refusal, Stream, Submit, companion_pass
 
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
@@ -206,6 +206,8 @@ class Attempt:
         self.is_retry = submit.is_retry
         # A newcomer that was admitted on its own may bring one more, as its second opinion.
         self.may_bring_another = not (submit.is_retry or submit.beside)
+        self.companion_pass = companion_pass(submit.token)
+        self.companion: TokenId | None = None  # the one token that has come in by that
         self.left_s = submit.left_s
         self.queued_at_s = now_s
         self.gathered_at_s = math.inf  # its first boundary, which does not date its client's poll
@@ -302,8 +304,7 @@ class Attempt:
 
     def brings_in(self, ask: Ask) -> bool:
         """Such an ask has a say in the limit, so it may need no more than this one did."""
-        is_alike = ask.answer_length <= self.length and ask.left_s >= self.left_s
-        return bool(self.ordinal) and self.may_bring_another and is_alike
+        return ask.answer_length <= self.length and ask.left_s >= self.left_s
 
     def couple(self, seat: Seat, suspect: Seat | None) -> tuple[bytes, bytes]:
         """The two ends of the link on which `seat` had trouble. It can blame only its own links."""

@@ -44,7 +44,7 @@ from blindpair.protocol.evidence import Expose
 from blindpair.protocol.lengths import ANSWER_LENGTHS
 from blindpair.protocol.polls import Ask, GatewayStatus, Offer, Poll, Reason, Refusal, Reply, Submit
 from blindpair.protocol.privacy_pass import keyring
-from blindpair.protocol.roster import Removal
+from blindpair.protocol.roster import Publication, Removal
 
 MAX_IN_FLIGHT = 20_000
 MAX_REFUSALS = 50_000  # in one run
@@ -110,10 +110,14 @@ class Core:
         # By token's handle: the attempt that waits for a batch, and the last that left in one.
         self._queued: dict[bytes, Attempt] = {}
         self._newest: dict[bytes, Attempt] = {}
+        self._first_halves: dict[bytes, Attempt] = {}  # by companion pass: any may prove to be one
         self._refusals: dict[bytes, Refusal] = {}  # by manifest: all that this run has made
         # The run before is still honoured, so that no client sees it change while it submits.
         self._earlier_run = self._run
         self._earlier_refusals: dict[bytes, Refusal] = {}
+        # The token keys that each of the two runs began with.
+        self._publication: Publication | None = None
+        self._earlier_publication = Publication()
         self._strikes = Strikes()
         self._setbacks = Setbacks()
         self._lopsided: dict[Attempt, None] = {}  # One host's output is far ahead of the other's.
@@ -138,6 +142,7 @@ class Core:
 
     def poll(self, holder: bytes, poll: Poll, now_s: float) -> Reply:
         """The caller has checked that `holder` signed it."""
+        self._follow_token_keys()
         fetch, step = poll.fetch, poll.step
         if poll.objection:
             self._object(holder, poll.objection)
@@ -156,6 +161,25 @@ class Core:
             decision = self._ask(holder, step, attempt, now_s)
         names_earlier_run = isinstance(step, Submit) and step.run == self._earlier_run
         return Reply(stream, decision, self._earlier_run if names_earlier_run else self._run)
+
+    def _follow_token_keys(self) -> None:
+        """Anyone can show a token of an unknown key, so such refusals are not remembered.
+
+        They are final all the same, since a run takes no key that it did not begin with.
+        """
+        if not self._directory.rosters:
+            return
+        publication = self._directory.newest.listing.publication
+        if self._publication is None:
+            self._earlier_publication = publication
+        elif publication.token_keys != self._publication.token_keys:
+            self._begin_run()
+        self._publication = publication
+
+    def _begin_run(self) -> None:
+        self._earlier_refusals, self._refusals = self._refusals, {}
+        self._earlier_run, self._run = self._run, self._random.randbytes(polls.RUN_BYTES)
+        self._earlier_publication = self._publication or Publication()
 
     def _accepted(self, holder: bytes, manifest: bytes) -> Attempt | None:
         attempt = self.attempts.get(manifest)
@@ -195,7 +219,7 @@ class Core:
     def _vet(self, holder: bytes, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         """The committee's members, if it may have this attempt."""
         # The first half of a second opinion is paid for, and is of no use without the other.
-        if (first_half := self.attempts.get(ask.beside)) and first_half.brings_in(ask):
+        if (first_half := self._first_halves.get(ask.beside)) and first_half.brings_in(ask):
             ask = replace(ask, is_retry=True)
         refusal = self._refusal_for_any_committee(ask, now_s)
         members = refusal or self._committee_for(holder, ask, now_s)
@@ -277,28 +301,29 @@ class Core:
             return members
         nonce = self._mark + self._random.randbytes(meter.NONCE_BYTES)
         self._enqueue(Attempt(submit, token, nonce, members, now_s))
-        if (first_half := self.attempts.get(submit.beside)) and first_half.ordinal:
-            first_half.may_bring_another = False
+        if first_half := self._first_halves.get(submit.beside):
+            first_half.companion = first_half.companion or token
         return None
 
     def _verify(self, holder: bytes, submit: Submit) -> TokenId | Reason:
         terms = submit.question.manifest.terms
         if terms.epoch not in self._directory.rosters:
             return self._why_unknown(terms.epoch)
-        if not (config := self._directory.config_of_model(terms.model, terms.epoch)):
-            return Reason.OLD_EPOCH  # We may have forgotten it, which is not the token's fault.
         try:
-            submit.question.check(holder, config.rules.model_digest)
+            submit.question.check(holder, terms.model)
             check_job(job := terms.job)
         except ClientFault:
             return Reason.MALFORMED
         if job.answer_length > ANSWER_LENGTHS[-1] or job.input_length < PAD_MULTIPLE:
             return Reason.MALFORMED
+        key_id = submit.token.key_id
+        if submit.run == self._earlier_run and not keyring(self._earlier_publication).find(key_id):
+            return Reason.TOKEN_EXPIRED
         ring = keyring(self._directory.newest.listing.publication)
         try:
             return TokenId(ring.verify(submit.token, holder), submit.token.id)
         except ClientFault:
-            return Reason.TOKEN_FORGED if ring.find(submit.token.key_id) else Reason.TOKEN_EXPIRED
+            return Reason.TOKEN_FORGED if ring.find(key_id) else Reason.TOKEN_EXPIRED
 
     def _vet_question(
         self, token: TokenId, submit: Submit, now_s: float
@@ -310,8 +335,12 @@ class Core:
         if latest and submit.number <= latest.name.number:
             return self._refusal(Reason.STALE)
         terms = submit.question.manifest.terms
+        if not self._directory.config_of_model(terms.model, terms.epoch):
+            return self._refusal(Reason.OLD_EPOCH)  # We may have forgotten it, or not yet know it.
         length, left_s = terms.job.answer_length, submit.left_s
-        ask = Ask(terms.epoch, 0, terms.committee, length, left_s, submit.is_retry, submit.beside)
+        first_half = self._first_halves.get(submit.beside)
+        beside = submit.beside if first_half and first_half.companion in (None, token) else b""
+        ask = Ask(terms.epoch, 0, terms.committee, length, left_s, submit.is_retry, beside)
         members = self._vet(submit.question.manifest.holder, ask, now_s)
         if isinstance(members, Refusal) or all(map(Volunteer.honours, members, terms.nonces)):
             return members
@@ -323,8 +352,7 @@ class Core:
         To forget a refusal is to restart: no submission that names its run is taken again.
         """
         if len(self._refusals) >= MAX_REFUSALS:
-            self._earlier_refusals, self._refusals = self._refusals, {}
-            self._earlier_run, self._run = self._run, self._random.randbytes(polls.RUN_BYTES)
+            self._begin_run()
         self._refusals[manifest] = Refusal(refusal.reason, refusal.retry_after_s, refusal.fits)
 
     def _enqueue(self, attempt: Attempt) -> None:
@@ -480,6 +508,8 @@ class Core:
             if now_s - attempt.gathered_at_s > self._rules.acceptance_s:
                 self._fail(attempt, Ending.LATE, now_s)  # Its client has gone, and keeps the token.
                 return
+            if attempt.may_bring_another:
+                self._first_halves[attempt.companion_pass] = attempt
             # Its deadline starts now, and it is kept for as much longer as the ledger took.
             attempt.deadline_s += now_s - attempt.queued_at_s
             if attempt.gathered_at_s < self.queue.gathered_at_s:
@@ -551,6 +581,8 @@ class Core:
         while self.attempts and next(iter(self.attempts.values())).gathered_at_s < oldest_s:
             _, attempt = self.attempts.popitem(last=False)
             attempt.is_forgotten = True
+            if self._first_halves.get(attempt.companion_pass) is attempt:
+                del self._first_halves[attempt.companion_pass]
             self.accounts.settle(attempt, attempt.output.count)
             if self._newest.get(attempt.token.handle) is attempt:
                 del self._newest[attempt.token.handle]

@@ -17,6 +17,7 @@ import msgspec
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.errors import ClientFault, PeerFault
+from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol import bhttp, ohttp
 from blindpair.protocol.assignment import Committee
@@ -58,7 +59,7 @@ class Ask(Message, tag="ask"):
     answer_length: Count
     left_s: Count  # until the client's deadline, or all of it until the request is accepted
     is_retry: bool  # some gateway has accepted an attempt on this token, or may have
-    beside: _OptionalId = b""  # the accepted attempt to which this is the second opinion
+    beside: _OptionalId = b""  # see `companion_pass`
 
 
 class Submit(Message, tag="submit"):
@@ -73,6 +74,14 @@ class Submit(Message, tag="submit"):
     # and a relay could then have a copy of this charged.
     run: Annotated[bytes, msgspec.Meta(max_length=RUN_BYTES)] = b""
     beside: _OptionalId = b""
+
+
+def companion_pass(token: Token) -> bytes:
+    """By this the second half of a second opinion shows that `token` has paid for the first.
+
+    Only the token's holder and its gateways can make it: no committee or ledger sees a signature.
+    """
+    return digest("companion pass", token.signature)
 
 
 class Poll(Message):

@@ -114,6 +114,9 @@ class Script:
     def api(self) -> openai.AsyncOpenAI:
         return openai.AsyncOpenAI(base_url=self.url, api_key="unused", max_retries=0)
 
+    async def seed_for(self, prompt: str, new: int) -> int:
+        return 3 if prompt == "it failed" else new
+
     async def ask(
         self, prompt: str, *, seed: int, max_tokens: int, temperature: float
     ) -> AsyncIterator[Piece]:
@@ -336,3 +339,9 @@ _VALUES = st.recursive(
 def test_any_body_is_an_order_or_bad_input(body: bytes, is_chat: bool) -> None:
     with contextlib.suppress(BadInput):
         assert Completion(body, RULES, 0, is_chat=is_chat).max_tokens > 0
+
+
+async def test_a_request_without_a_seed_takes_that_of_a_failed_one(script: Script) -> None:
+    """The client knows of those. With a new seed, a repeated request would pay again."""
+    await script.api.completions.create(model="tiny", prompt="it failed", max_tokens=8)
+    assert script.asked == [("it failed", 3, 8)]

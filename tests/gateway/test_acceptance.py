@@ -1,6 +1,7 @@
 """Between asking and being accepted: lost decisions, second opinions, and unfit gateways."""
 
 import os
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,10 +14,13 @@ from blindpair.client.session import Session
 from blindpair.client.shortlist import Shortlist
 from blindpair.gateway.core import Core
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.polls import Poll, Reason, Refusal
+from blindpair.protocol.polls import Poll, Reason, Refusal, companion_pass
+from blindpair.protocol.privacy_pass import IssuerKey
+from blindpair.protocol.roster import Publication
 from tests.gateway.test_new_model import begin
 from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Person, Rehearsal, midway
+from tests.support.tokens import mint
 
 
 def close_to_newcomers(core: Core) -> None:
@@ -84,6 +88,17 @@ def test_it_is_accepted_if_room_comes_in_time() -> None:
     world.run(30)
     reopen(other)
     world.finish()
+    assert person.is_answered, person.request.error
+
+
+def test_it_is_served_if_the_lost_gateway_comes_back_and_charges() -> None:
+    world = Rehearsal(gateways=2)
+    person, _ = lose_the_decision(world, is_charged=False)
+    world.run(15)
+    assert Reason.UNCHARGED in [getattr(each.decision, "reason", 0) for each in person.replies]
+    world.down.clear()
+    world.finish()
+    assert len(world.ledger.meters) == 1
     assert person.is_answered, person.request.error
 
 
@@ -163,7 +178,8 @@ def test_one_admission_brings_in_one_more_like_it_and_that_one_none() -> None:
     close_to_newcomers(world.core)
 
     def follow(leader: Person, tokens: int = 300, left_s: int = 88) -> Person:
-        person, said = world.ask(tokens), {"beside": leader.attempts[-1].manifest, "left_s": left_s}
+        beside = companion_pass(leader.request.credit.token)
+        person, said = world.ask(tokens), {"beside": beside, "left_s": left_s}
         person.alter_poll = lambda poll: replace(poll, step=replace(poll.step, **said))  # type: ignore[type-var]
         world.run_until(lambda: person.request.is_over or person.text)
         return person
@@ -221,3 +237,104 @@ def test_a_relay_that_is_first_with_a_roster_moves_nobody_and_has_nobody_refused
     world.finish()
     assert person.is_answered, person.request.error
     assert world.core_of(person) is ours
+
+
+def test_a_member_of_the_first_committee_cannot_take_the_second_opinions_place() -> None:
+    """It knows the first half's manifest and holder key, and has a credit token of its own."""
+    world = Rehearsal(volunteers=40)
+    _, (first, second) = ask_twice(world)
+    second.alter_poll = lambda poll: Poll() if poll.fetch else poll
+    world.run_until(lambda: world.sent)
+    close_to_newcomers(world.core)
+    for known in (first.attempts[-1].manifest, first.holder):
+        thief = world.ask()
+        thief.alter_poll = lambda poll: replace(poll, step=replace(poll.step, beside=known))  # type: ignore[type-var]  # noqa: B023
+        world.run_until(lambda: thief.request.is_over or thief.text)  # noqa: B023
+        assert thief.is_refused
+    second.alter_poll = lambda poll: poll
+    world.finish()
+    assert second.is_answered, second.request.error
+
+
+def test_the_second_opinion_keeps_its_place_if_it_loses_a_member_in_the_queue() -> None:
+    world = Rehearsal(volunteers=40)
+    _, (_, second) = ask_twice(world)
+    second.alter_poll = lambda poll: Poll() if poll.fetch and not world.ledger.meters else poll
+    world.run_until(lambda: world.core.in_flight)
+    close_to_newcomers(world.core)
+    world.run_until(lambda: len(world.core.in_flight) == 2)
+    world.core.lose(world.committee_of(second)[0].key, world.now_s)
+    world.finish()
+    assert second.is_answered, second.request.error
+
+
+def test_it_keeps_its_place_if_the_first_has_had_to_retry() -> None:
+    world = Rehearsal(volunteers=40)
+    _, (first, second) = ask_twice(world)
+    second.alter_poll = lambda poll: Poll() if poll.fetch else poll
+    world.run_until(lambda: world.sent)
+    close_to_newcomers(world.core)
+    world.core.lose(world.committee_of(first)[0].key, world.now_s)
+    world.run_until(lambda: len(first.text) > 50)
+    assert len(first.attempts) == 2
+    second.alter_poll = lambda poll: poll
+    world.finish()
+    assert second.is_answered, second.request.error
+
+
+@known_bug("O8", "1 charged, and told: .*no gateway confirmed")
+def test_a_second_opinion_is_whole_though_its_gateway_dies_between_the_halves() -> None:
+    world = Rehearsal(volunteers=40, gateways=2)
+    _, (first, second) = ask_twice(world)
+    lost, other = world.cores.values()
+    close_to_newcomers(other)
+    second.alter_poll = lambda poll: Poll() if poll.fetch and lost not in world.down else poll
+    world.run_until(lambda: first.text)
+    world.down.add(lost)
+    world.finish()
+    told = second.request.error
+    assert second.is_answered, f"{len(world.ledger.meters)} charged, and told: {told}"
+
+
+def test_a_token_that_was_refused_as_unknown_is_not_charged_once_its_key_is_known() -> None:
+    """A relay keeps the submission until the gateway has caught up with the registries."""
+    world, newer = Rehearsal(), IssuerKey.generate()
+    person = world.ask(credit=mint(newer))
+    world.finish()
+    assert person.is_refused
+    keys = (*world.federation.publication.token_keys, newer.public.encoded)
+    world.federation.publication = Publication(keys)
+    world.directory.add_roster(world.federation.roster(2).signed)
+    world.run(2)
+    for _, poll in person.said:
+        world.say(poll)
+    world.finish()
+    assert not world.ledger.meters, "the client was told that it was refused, and is charged"
+    again = world.ask(credit=person.request.credit)
+    world.finish()
+    assert again.is_answered, again.request.error
+
+
+def test_a_new_token_key_puts_no_submission_in_doubt() -> None:
+    world = Rehearsal()
+    person = world.ask()
+    world.run_until(lambda: person.attempts)
+    keys = (*world.federation.publication.token_keys, IssuerKey.generate().public.encoded)
+    world.federation.publication = Publication(keys)
+    world.directory.add_roster(world.federation.roster(2).signed)
+    close_to_newcomers(world.core)
+    world.finish()
+    assert person.is_refused, person.request.error
+
+
+def test_nor_is_one_that_was_refused_for_its_model_once_that_is_known() -> None:
+    """A gateway that has just restarted may get the newest roster before the earlier ones."""
+    world = Rehearsal()
+    person = world.ask()
+    with mock.patch.object(world.directory, "config_of_model", return_value=None):
+        world.finish()
+    assert person.is_refused
+    for _, poll in person.said:
+        world.say(poll)
+    world.finish()
+    assert not world.ledger.meters, "the client was told that it was refused, and is charged"

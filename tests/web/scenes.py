@@ -233,6 +233,10 @@ def _restart(scene: Scene) -> None:
     scene.turn(lambda: Reply(None, Refusal(Reason.BUSY, 5), b"another"))
 
 
+def _wait(scene: Scene) -> None:
+    scene.now_s += 25
+
+
 def _silence(scene: Scene) -> None:
     while not scene.question.requests[scene.opinion].is_over:
         scene.now_s += 11
@@ -353,6 +357,10 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     yield (
         "the ledger has no charge for it",
         [*doubt, uncharged, busy, _silence, again, busy, finish],
+    )
+    yield (
+        "the ledger is asked once more, and no more",
+        [*doubt, uncharged, busy, _wait, busy, offer, uncharged, busy, busy],
     )
     yield "one of two opinions is refused, and another try", [_half_an_opinion]
     wrong_tag = _LIES["alters the last byte of a tag"]

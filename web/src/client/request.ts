@@ -9,13 +9,13 @@
  * Nothing here depends on where the padding begins, so no poll can show the answer's true length.
  */
 
-import { type Bytes, equalBytes, fromHex, type Id } from "../base/bytes.ts";
+import { type Bytes, equalBytes, type Id } from "../base/bytes.ts";
 import { type BlindpairError, expected, Refused } from "../base/errors.ts";
 import { Signer } from "../base/signing.ts";
 import type { Query } from "../mpc/asker.ts";
 import { acceptanceS } from "../protocol/config.ts";
 import type { Offer, Poll, Refusal, Reply, SignedPoll, Stream } from "../protocol/polls.ts";
-import { certificateOf, Reason, signPoll } from "../protocol/polls.ts";
+import { certificateOf, companionPass, Reason, signPoll } from "../protocol/polls.ts";
 import { SECRET_BYTES } from "../protocol/question.ts";
 import type { Roster } from "../protocol/roster.ts";
 import type { Credit } from "../protocol/tokens.ts";
@@ -25,6 +25,7 @@ import { avoids, type Choice, type Shortlist } from "./shortlist.ts";
 
 const MARGIN_POLLS = 2; // the time is looked at only once a poll, and that poll may be late
 const ADMISSION_POLLS = 25; // a request that no gateway has taken by then is refused
+const LAST_LOOK_POLLS = 30; // by then, a gateway that was lost for a while may have charged after all
 const RETRY_S = 10;
 
 type State =
@@ -102,7 +103,8 @@ export class Request {
   #finishByS = 0;
   // Both matter only while it is in doubt.
   #triesAsRetry = false;
-  #wasFoundUncharged = false;
+  // When it may ask the ledger. Not often, since each time is a strike against its token.
+  #looksAtS: number[] = [];
   turn = 0; // rises whenever earlier polls' decisions cease to matter
   state: State = "unspent";
   hasLeft = false; // for a committee, in this try
@@ -216,7 +218,9 @@ export class Request {
 
   #begin(nowS: number): void {
     this.error = this.#offer = null;
-    this.hasLeft = this.#triesAsRetry = this.#wasFoundUncharged = false;
+    this.hasLeft = this.#triesAsRetry = false;
+    this.#looksAtS = [nowS];
+    if (this.isFree) this.#looksAtS.push(nowS + LAST_LOOK_POLLS * this.#rules.pollPeriodS);
     this.turn++;
     this.#admitByS = nowS + ADMISSION_POLLS * this.#rules.pollPeriodS;
     this.#acceptByS = nowS + acceptanceS(this.#rules);
@@ -227,9 +231,10 @@ export class Request {
   #urgency(nowS: number) {
     const isPaid = this.state === "charged";
     const isRetry = isPaid || this.#triesAsRetry;
-    const firstHalf = isRetry || !this.other ? null : this.other.#accepted;
+    const firstHalf = this.other && PAID.includes(this.other.state) ? this.other : null;
+    const beside = firstHalf && !isRetry ? companionPass(firstHalf.credit.token) : new Uint8Array();
     const leftS = Math.floor(isPaid ? this.#finishByS - nowS : this.#spanS);
-    return { leftS, isRetry, beside: fromHex(firstHalf?.manifest ?? "") };
+    return { leftS, isRetry, beside };
   }
 
   async #submit(attempt: Attempt, nowS: number): Promise<Poll | null> {
@@ -358,23 +363,23 @@ export class Request {
     this.#withdraw();
     if (refusal.reason === Reason.UNCHARGED) {
       this.#triesAsRetry = false;
-      this.#wasFoundUncharged = true;
+      this.#looksAtS.shift();
       return;
     }
     if (!choice || refusal.reason === Reason.STALE) return;
     const hasNewerEpoch = choice.roster.epoch < this.#occasion.shortlist.roster.epoch;
     const isOutdated = refusal.reason === Reason.OLD_EPOCH && hasNewerEpoch;
     if (refusal.reason >= Reason.MALFORMED && !isTokenShown) {
-      this.#findNoRoom(new Refused("the gateway would not make an offer", RETRY_S));
+      this.#findNoRoom(new Refused("the gateway would not make an offer", RETRY_S), nowS);
     } else if (refusal.reason === Reason.TOKEN_EXPIRED && this.isFree) {
       // One of us has yet to hear of a key. The wallet drops the token if our roster does.
-      this.#findNoRoom(new Refused("the gateway has other token keys", RETRY_S));
+      this.#findNoRoom(new Refused("the gateway has other token keys", RETRY_S), nowS);
     } else if (refusal.reason >= Reason.MALFORMED) {
       const spent = this.#failure("the credit token buys no more");
       this.#change("badToken", this.isFree ? errorFor(refusal) : spent);
     } else if (refusal.reason === Reason.UNAVAILABLE || isOutdated) {
       this.#stepDown(choice, refusal, nowS);
-    } else this.#findNoRoom(errorFor(refusal));
+    } else this.#findNoRoom(errorFor(refusal), nowS);
   }
 
   #stepDown(choice: Choice, refusal: Refusal, nowS: number): void {
@@ -388,12 +393,13 @@ export class Request {
     else this.#unavailable.clear();
     this.#place = choice.place + 1;
     const following = this.#choose(nowS);
-    if (following && this.#unavailable.has(following.place)) this.#findNoRoom(errorFor(refusal));
+    if (following && this.#unavailable.has(following.place))
+      this.#findNoRoom(errorFor(refusal), nowS);
   }
 
-  #findNoRoom(error: BlindpairError): void {
+  #findNoRoom(error: BlindpairError, nowS: number): void {
     // If it was charged it has a retry's precedence, and if not the ledger will say so.
-    if (this.state === "in_doubt") this.#triesAsRetry = !this.#wasFoundUncharged;
+    if (this.state === "in_doubt") this.#triesAsRetry = this.#looksAtS.some((atS) => nowS >= atS);
     if (!this.#isBound) this.#change("noRoom", error);
   }
 

@@ -5,6 +5,7 @@ import type { Of } from "../base/codec.ts";
 import * as wire from "../base/codec.ts";
 import { bytes, count, flag, id, message, oneOf, optional, tuple } from "../base/codec.ts";
 import { PeerFault } from "../base/errors.ts";
+import { digest } from "../base/hashing.ts";
 import type { Signer } from "../base/signing.ts";
 import { decodeResponse, encodePost } from "./bhttp.ts";
 import { Committee } from "./committees.ts";
@@ -29,7 +30,7 @@ export const Ask = message({
   answerLength: count,
   leftS: count,
   isRetry: flag,
-  beside: bytes(0, 32), // the accepted attempt to which this is the second opinion
+  beside: bytes(0, 32), // see `companionPass`
 });
 
 /** An attempt. Its `number` is higher than that of any earlier one on this token. */
@@ -43,6 +44,14 @@ export const Submit = message({
   run: bytes(0, 8), // the offer's, while a refusal would be free
   beside: bytes(0, 32),
 });
+
+/**
+ * By this the second half of a second opinion shows that `token` has paid for the first.
+ * Only the token's holder and its gateways can make it: no committee or ledger sees a signature.
+ */
+export function companionPass(token: Token): Bytes {
+  return digest("companion pass", token.signature);
+}
 
 /** Our signed word that this sealed token, as it came from that host, has a bad tag. */
 export const TagMismatch = message({

@@ -121,7 +121,7 @@ export const en = {
   hideHint:
     "Hide, or the Esc key, blanks the page until you press Show. It also goes blank if you switch away, or don’t touch it for two minutes. Anyone can press Show.",
   stayHint:
-    "If it is safe to, keep this page open and in view for two minutes after you ask. That hides when your answer ended.",
+    "If it is safe to, keep this page open and in view for three minutes after you ask. That hides when your answer ended.",
   copyTitle: "Trusting this page",
   copyHint:
     "The file from your group checks this page every time, before you type anything. Always start from that file. A website that looks like this page is a fake, and could read what you type.",

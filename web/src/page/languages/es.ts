@@ -125,7 +125,7 @@ export const es: Phrases = {
   hideHint:
     "Ocultar, o la tecla Esc, deja la página en blanco hasta que pulses Mostrar. También queda en blanco si cambias de ventana o no la tocas en dos minutos. Cualquiera puede pulsar Mostrar.",
   stayHint:
-    "Si no corres peligro, deja esta página abierta y a la vista dos minutos después de preguntar. Así no se sabe cuándo terminó tu respuesta.",
+    "Si no corres peligro, deja esta página abierta y a la vista tres minutos después de preguntar. Así no se sabe cuándo terminó tu respuesta.",
   copyTitle: "Confiar en esta página",
   copyHint:
     "El archivo de tu grupo comprueba esta página cada vez, antes de que escribas nada. Entra siempre desde ese archivo. Un sitio web que se parezca a esta página es falso y podría leer lo que escribes.",
