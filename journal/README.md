@@ -200,10 +200,11 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. Fixed.
 - [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. Fixed.
 - [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker.
-- [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. Fixed.
+- [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. **Partly fixed.**
 - [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
 - [D15b](bug-d15b-padded-round-hashes.md): padded round hashes are no proof. Fixed.
-- [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. Fixed.
+- [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. **Partly fixed.**
+- [N-evidence-1](bug-n-evidence-1-a-lie-held-back.md): a liar that holds its conflict back is only suspended. **Open.**
 
 ### Accepted requests that fail, and refusals that are not made
 

@@ -11,3 +11,5 @@ At first a gateway kept a canary's verdict in memory alone, and lost it in a res
 In `bugs/disputes/test_remainders_of_limits.py`, a gateway's restart, and in `judge/test_node.py`, the loss of its disk.
 
 **Cost.** One message to each registry for each of a judge's verdicts, at each new link.
+
+**An independent review** read the last fix for a way round it, and for an honest party that it refuses. It found neither.

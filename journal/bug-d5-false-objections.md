@@ -18,3 +18,5 @@ Two more ways to the same end turned up, and are closed:
 The first cases are in `bugs/disputes/test_escapes.py` and `bugs/disputes/test_limits_and_proofs.py`.
 
 **Cost.** A new message. A host keeps the input key and masked input of up to 1,024 ended attempts, for 150 s from their start. It no longer keeps its own seed.
+
+**An independent review** read `TagCharge` for a way to frame a host, or to give one judge two views, and found none. A liar can still [wait until the messages have gone](bug-n-evidence-1-a-lie-held-back.md).

@@ -15,3 +15,5 @@ At first that time left out decrypting and copying, so a flood still ran up a de
 **Cost.** A burst can pass the download limit by about one message for each link.
 
 **An independent review** read the budgets of the first fix, and found no way from a flood to a deliberate complaint.
+
+**An independent review** read the last fix for a way round it, and for an honest party that it refuses. It found neither.

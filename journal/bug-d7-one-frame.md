@@ -9,3 +9,5 @@
 **Tests.** Two in `tests/bugs/disputes/test_provoked.py`: that frame, and the longest that an honest host could send.
 
 **Cost.** None. A host still reads the 64 MB once before it refuses them.
+
+**An independent review** read the bounds, and found that no honest frame can pass them on any model, since both hosts send words of one length.

@@ -16,3 +16,6 @@ The fix for O6 made every node age epochs by the rosters' own dates, so a lie in
 
 **Run.** In a trial on `small` with 8 volunteers, prompts of 312 bytes and answers of 16 tokens, the liar was evicted in 13.8 s, of which each judge took about 7.
 It had lied in a second attempt meanwhile. No judge hears a pair's second conflict, so its honest partner was suspended for that one. A usual answer's replay is several times as long, and was not run in a trial.
+
+**Still open.** An independent review counts that cost as a bug. On `small`, the accuser's two uploads for a lie at the end of a usual answer take over 30 s at the default 100 Mbit/s.
+The suspension still stops the liar within 30 s, and a longer wait would not. `bugs/disputes/test_slow_verdicts.py` has the expected failure.

@@ -25,9 +25,11 @@ A TLS caller that never reads a 500 kB reply now costs 142 kB, and it cost 1,452
 
 **A second fix.** With long headers a connection still cost up to 0.7 MB, so one address could take some 3 GB. Behind nginx, four addresses that read slowly could take all of the relay's places for nginx's one address.
 
-- A request has at most 32 headers of 512 bytes.
+- A request's headers have at most 12 kB in all, counted together with those of the request before it.
 - All requests and replies under way share 128 MB. Beyond that, the oldest exchange of the address that holds most is cut off. No address has a lower limit of its own, which would shut out those behind a phone network's.
 - nginx takes a roster from the relay at once, and keeps it on disk for a slow reader. It allows a caller 128 such downloads, and counts an IPv6 /48 as one caller. No test covers the /48.
 
 The last three tests of `bugs/federation/test_http_ports.py` show it, and `interop/test_nginx.py::test_slow_readers_behind_nginx_hold_none_of_the_relays_connections`.
-The cost is that a request with a longer header, such as a cookie of 512 bytes, gets status 400. Neither client sends cookies.
+
+**An independent review** found that this fix at first allowed only 32 headers of 512 bytes. A browser that opens a mirror's page brings the cookies of the group's other websites, and got status 400.
+A header may again have 2 kB, and a request 48. See `net/test_http.py::test_a_browser_may_bring_the_cookies_of_a_groups_own_website`.

@@ -13,3 +13,5 @@ The door of every port for links now counts an IPv6 /48 as one address too.
 `test_a_stranger_that_asks_without_end_delays_no_other_address` and `test_a_member_that_never_reads_its_files_keeps_nobody_from_theirs`.
 
 **Cost.** Strangers behind one address download one at a time.
+
+**An independent review** read the last fix for a way round it, and for an honest party that it refuses. It found neither.

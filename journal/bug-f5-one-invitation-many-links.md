@@ -10,3 +10,5 @@ Two honest machines that claim one address would then oust each other by turns. 
 **Tests.** In `tests/bugs/federation/test_registry_port.py`: `test_an_invitation_for_one_machine_holds_one_link` and `test_two_machines_at_one_address_do_not_oust_each_other_by_turns`.
 
 **Cost.** A machine that returns with its old key, while a registry still holds its successor's link, waits 30 s more.
+
+**An independent review** read the last fix for a way round it, and for an honest party that it refuses. It found neither.

@@ -11,3 +11,5 @@
 **Cost.** A volunteer can send one gateway about 2,000 messages a second. A host sends about one for each attempt.
 
 **Limits.** The limit is for each link, so many volunteers together can still ask for more.
+
+**An independent review** read the last fix for a way round it, and for an honest party that it refuses. It found neither.

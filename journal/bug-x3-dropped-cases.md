@@ -23,5 +23,17 @@ The outside check met the second at e15d0f4. Three judges with full disks droppe
 
 **Cost.** New messages between members and judges. The members upload a convicting view twice.
 
-**Limits.** False alarms that outrun the judges for four minutes on end still cost some canaries their hearing. Each takes an attempt, and costs a judge only a run of the plain model.
-Three operators of the accuser's own group, or six groups, can delay a hearing by about 10 s, and break off one that takes longer until they have the worse record. That was tried on the queue alone.
+**An independent review** found four more ways to lose a true case, or a judge. All are fixed, and each test fails without its fix.
+
+- Members gave a case up 25 s after its first failure, even if it had only waited for its turn or given way. On paper, honest hosts lost cases with no attacker, once hearings took 100 s. The 25 s now run afresh after any call of 8 s or more.
+  So a lying judge or accuser can make a witness upload again and again, for up to 13 minutes.
+- A judge kept the first four findings of one accuser and witness, and refused the rest. Two judges could each hold four others, and neither would second the other's. Those with the lowest digests now stay.
+- If a party's link broke just after a conviction, the judge could not send it to a colleague, and refused it as heard already. With the second judge down, the liar went unconvicted. Both parties now come again, and a charge that was upheld is heard again.
+- A full disk ended any node that fetched an unshipped model or a page. It now uses what it fetched, from memory. A registry needs a page on disk, so it waits for room, but only for a new page.
+
+The tests are in `bugs/disputes/test_dropped_cases.py`, `judge/test_node.py` and `net/test_files.py`.
+
+**Still open.** Each has an expected failure in the first of those files.
+
+- False alarms that outrun the judges for four minutes on end cost some canaries their hearing. Each takes an attempt, and costs a judge only a run of the plain model. A gateway cannot tell them from true ones, and cannot keep all.
+- False accusers that fill a group's three places, or all 16, can break off any hearing of over 10 s. Real operators soon have the worse record, but fresh names of the accuser's own group never do. The liar is then only suspended, with its committee. That was tried on the queue alone.

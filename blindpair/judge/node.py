@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 from asyncio.staggered import staggered_race
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 from weakref import WeakValueDictionary
@@ -78,6 +78,7 @@ class _Finding:
     case: Case
     conviction: Conviction
     parties: frozenset[bytes]
+    is_dropped: asyncio.Event = field(default_factory=asyncio.Event)
 
 
 class Node:
@@ -160,7 +161,9 @@ class Node:
         """A tag takes no turn, so no client can use up the turns of an honest host."""
         if isinstance(case.charge, TagCharge):
             return None if self._is_settled(case) else await self._hear(case, accuser, witness)
-        with self._heard.hearing(case, min(self._follower.directory.rosters)):
+        # The parties may have lost their links to us before we could send them to a colleague.
+        is_open = any(each.case.charge == case.charge for each in self._findings)
+        with self._heard.hearing(case, min(self._follower.directory.rosters), is_open):
             async with self._charges.take_turn(case.roster[case.bringer].operator) as turn:
                 is_settled = self._is_settled(case)
                 conviction = None if is_settled else await self._hear(case, accuser, witness)
@@ -199,21 +202,39 @@ class Node:
     async def _conclude(self, case: Case, conviction: Conviction, *parties: Link) -> Verdict | None:
         """None once the machine is convicted anyway, as when a colleague has come to us first."""
         finding = _Finding(case, conviction, frozenset(party.peer for party in parties))
-        if sum(each.parties == finding.parties for each in self._findings) >= _MOST_UNSECONDED:
-            raise Unavailable("these parties have enough cases open")
+        self._make_room_for(finding)
         self._findings.append(finding)
         referring = asyncio.create_task(self._keep_referring(finding, parties))
         settling = asyncio.create_task(
             self._follower.until(lambda: conviction.key in self._follower.directory.verdicts)
         )
+        tasks = (referring, settling, asyncio.create_task(finding.is_dropped.wait()))
         try:
             async with limited_to(evidence.HEARING_S):
-                await asyncio.wait([referring, settling], return_when=asyncio.FIRST_COMPLETED)
+                await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if not (referring.done() or settling.done()):
+                raise Unavailable("these parties have enough cases open")
             return referring.result() if referring.done() else None
         finally:
+            self._drop(finding)
+            for task in tasks:
+                task.cancel()
+
+    def _make_room_for(self, finding: _Finding) -> None:
+        """Those with the lowest digests stay, or two judges could each keep different ones."""
+        rivals = [each for each in self._findings if each.parties == finding.parties]
+        if earlier := [each for each in rivals if each.case.charge == finding.case.charge]:
+            self._drop(earlier[0])
+        elif len(rivals) >= _MOST_UNSECONDED:
+            last = max(*rivals, finding, key=lambda each: each.conviction.evidence_digest)
+            if last is finding:
+                raise Unavailable("these parties have enough cases open")
+            self._drop(last)
+
+    def _drop(self, finding: _Finding) -> None:
+        if not finding.is_dropped.is_set():
+            finding.is_dropped.set()
             self._findings.remove(finding)
-            referring.cancel()
-            settling.cancel()
 
     async def _keep_referring(self, finding: _Finding, parties: tuple[Link, ...]) -> Verdict:
         async def ask(colleague: bytes) -> Verdict:
@@ -326,10 +347,17 @@ def _narrowed(finding: _Finding, spared: tuple[bytes, ...]) -> Conviction:
     )
 
 
-def _tell(parties: Iterable[Link], word: bytes) -> None:
+def _tell(parties: Collection[Link], word: bytes) -> None:
+    """If one has lost its link, so does the other, and they come again together."""
+    is_one_lost = False
     for party in set(parties):
-        with contextlib.suppress(Unavailable):
+        try:
             party.post(word)
+        except Unavailable:
+            is_one_lost = True
+    if is_one_lost:
+        for party in parties:
+            party.close()
 
 
 async def run(settings: Settings) -> None:

@@ -51,18 +51,18 @@ def _check_manifest(manifest: Manifest, roster: Roster) -> None:
 
 
 class Heard:
-    """Who has had a hearing on which attempt. A replay is dear, so nobody gets two."""
+    """Who has had a hearing on which attempt. A replay is dear, so no false charge gets two."""
 
     def __init__(self) -> None:
         self._epochs: dict[tuple[bytes, bytes], int] = {}  # by manifest and bringer
 
     @contextlib.contextmanager
-    def hearing(self, case: Case, oldest_epoch: int) -> Iterator[None]:
+    def hearing(self, case: Case, oldest_epoch: int, is_upheld: bool = False) -> Iterator[None]:
         """No case is heard without its epoch's roster, so older hearings can be forgotten."""
         if case.roster.epoch < oldest_epoch:
             raise Unavailable("the request is too old to judge")
         self._epochs = {name: at for name, at in self._epochs.items() if at >= oldest_epoch}
-        if (name := (case.charge.manifest.id(), case.bringer)) in self._epochs:
+        if (name := (case.charge.manifest.id(), case.bringer)) in self._epochs and not is_upheld:
             raise PeerFault("this charge has been heard")
         self._epochs[name] = case.roster.epoch
         try:

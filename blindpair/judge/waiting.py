@@ -145,14 +145,15 @@ class Witnesses:
                 await seat.is_called.wait()
             await seat.is_dismissed.wait()
         finally:
-            del self._seats[name]
+            if not seat.is_called.is_set():
+                del self._seats[name]
 
     @contextlib.asynccontextmanager
     async def call(self, witness: Witness, dealer: bytes) -> AsyncIterator[Link]:
         async with limited_to(MEETING_S), self._arrival:
             await self._arrival.wait_for(lambda: (witness, dealer) in self._seats)
-            seat = self._seats[witness, dealer]
-        seat.is_called.set()
+            seat = self._seats.pop((witness, dealer))  # One link serves one hearing.
+            seat.is_called.set()
         try:
             yield seat.link
         finally:

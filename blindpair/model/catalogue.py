@@ -41,8 +41,13 @@ def read(name: str) -> bytes:
     return save(load(name))
 
 
-def find(digest: bytes, folder: Path) -> Model:
-    """The model that a federation's configuration names: a shipped one, or one kept in `folder`."""
+def find(digest: bytes, folder: Path, fetched: bytes | None = None) -> Model:
+    """The model that a federation's configuration names: a shipped one, or one kept in `folder`.
+
+    `fetched` is its file, if the caller has that in memory.
+    """
+    if fetched and hashlib.sha256(fetched).digest() == digest:
+        return _parse(fetched)
     shipped = {pinned: _SHIPPED_FOLDER / (name + SUFFIX) for name, pinned in SHIPPED.items()}
     path = shipped.get(digest.hex(), folder / FILES / digest.hex())
     if not path.is_file():

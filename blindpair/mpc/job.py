@@ -7,9 +7,9 @@ from blindpair.base.errors import ClientFault
 from blindpair.model.model import Model
 from blindpair.model.tokenizer import CONTEXT_TOKENS, PAD_MULTIPLE
 
-ENGINE_VERSION = 14
-"""Raise it with any change to the preprocessing, or to a host's shares, round_hashes or sealed
-tokens. Across versions, a replay differs from what an honest host signed.
+ENGINE_VERSION = 15
+"""Raise it with any change to the preprocessing, or to a host's shares, round hashes, sealed
+tokens or signatures. Across versions, a replay differs from what an honest host signed.
 """
 
 EXCHANGES_PER_TOKEN = 9

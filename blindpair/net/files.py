@@ -22,21 +22,23 @@ class Files:
     """A node's own, each under its hash. Another process may add one while the node runs."""
 
     def __init__(self, folder: Path) -> None:
-        self._folder = Folder(folder / catalogue.FILES).path
+        self._folder = folder / catalogue.FILES
 
     def add(self, content: bytes) -> None:
-        write_atomically(self._folder / hashlib.sha256(content).hexdigest(), content)
+        write_atomically(Folder(self._folder).path / hashlib.sha256(content).hexdigest(), content)
 
     def get(self, digest: bytes) -> bytes | None:
         """A file's name is not believed, so a damaged one is fetched again."""
-        path = self._folder / digest.hex()
-        content = path.read_bytes() if path.exists() else b""
+        content = b""
+        with contextlib.suppress(OSError):
+            content = (self._folder / digest.hex()).read_bytes()
         return content if hashlib.sha256(content).digest() == digest else None
 
     async def model(self, config: Config, links: Links) -> Model:
+        fetched = None
         if (digest := config.rules.model_digest).hex() not in catalogue.SHIPPED.values():
-            await self._fetch(digest, config, links)
-        return model_to_run(config.rules, self._folder.parent)
+            fetched = await self._fetch(digest, config, links)
+        return model_to_run(config.rules, self._folder.parent, fetched)
 
     async def page(self, config: Config, links: Links) -> bytes:
         return launching.render_page(await self._fetch(config.page, config, links), config)
@@ -50,7 +52,8 @@ class Files:
                     link.post(encode(heartbeat.Download(digest)))
                     content = await link.receive(max_bytes=heartbeat.MAX_FILE_BYTES)
                 if hashlib.sha256(content).digest() == digest:
-                    await asyncio.to_thread(self.add, content)
-                    continue
+                    with contextlib.suppress(OSError):  # A full disk costs only our copy.
+                        await asyncio.to_thread(self.add, content)
+                    break
             await asyncio.sleep(_RETRY_S)
         return content

@@ -68,8 +68,9 @@ def read_file(path: str | Path) -> bytes:
 
 
 def add_page(folder: Path, page: bytes) -> None:
-    name = f"{hashlib.sha256(page).hexdigest()}.html"
-    write_atomically(Folder(folder / "pages").path / name, page)
+    path = Folder(folder / "pages").path / f"{hashlib.sha256(page).hexdigest()}.html"
+    if not (path.exists() and path.read_bytes() == page):
+        write_atomically(path, page)
 
 
 class Pages:

@@ -18,9 +18,9 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from http import HTTPStatus
-from typing import cast
+from typing import Any, cast
 
-from aiohttp import web
+from aiohttp import EMPTY_PAYLOAD, StreamReader, web
 from aiohttp.http import HttpProcessingError
 
 from blindpair.base.errors import BadInput, PeerFault, Refused, Unavailable
@@ -40,8 +40,9 @@ _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST",
     "Access-Control-Max-Age": "7200",
 }
-_HEADER_LINE_MAX_BYTES = 512
-_HEADERS_MAX = 32
+_HEADER_LINE_MAX_BYTES = 2048  # A browser brings the cookies of a group's other websites.
+_HEADERS_MAX = 48
+_HEAD_MAX_BYTES = 12 * 1024  # of a request's headers, with those of the request before it
 _UNAVAILABLE_RETRY_S = 2.0
 _PIECE_BYTES = 16 * 1024  # as much as a TLS record holds
 _WRITING_BYTES = 128 * 1024  # what the transports keep of a reply that is written in pieces
@@ -194,19 +195,32 @@ class _Holdings:
 class _OneAtATime(web.RequestHandler):
     """Drops a caller whose requests pile up unanswered. No browser, relay or proxy of ours does so.
 
-    aiohttp would queue 32, which can hold megabytes, and has no setting for this. `test_http.py`
-    fails if an upgrade moves these private names.
+    aiohttp would queue 32, which can hold megabytes. It has no setting for this, nor for the size
+    of all headers together. `test_http.py` fails if an upgrade moves these private names.
     """
 
-    __slots__ = ()
+    __slots__ = ("_body", "_head_bytes")
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._body: StreamReader = EMPTY_PAYLOAD  # of the latest request
+        self._head_bytes = 0
 
     @property
     def requests_waiting(self) -> int:
         return len(self._messages)
 
     def data_received(self, data: bytes) -> None:
+        count, body_bytes = self._request_count, self._body.total_bytes
         super().data_received(data)
-        if self.requests_waiting > 1 and self.transport:
+        size = len(data) - (self._body.total_bytes - body_bytes)
+        if has_begun := self._request_count > count:
+            self._body = self._messages[-1][1]
+            size -= self._body.total_bytes
+        is_too_long = self._head_bytes + size > _HEAD_MAX_BYTES
+        # We cannot tell how much of this belongs to the next request.
+        self._head_bytes = size if has_begun else self._head_bytes + size
+        if (self.requests_waiting > 1 or is_too_long) and self.transport:
             self.transport.abort()
         elif isinstance(self._manager, _Server):
             self._manager.hold(self, len(data))

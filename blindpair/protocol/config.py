@@ -138,10 +138,10 @@ def require_engine(rules: Rules) -> None:
         )
 
 
-def model_to_run(rules: Rules, folder: Path) -> Model:
+def model_to_run(rules: Rules, folder: Path, fetched: bytes | None = None) -> Model:
     """For a volunteer or a judge, which must compute the very same shares as all the others."""
     require_engine(rules)
-    model = catalogue.find(rules.model_digest, folder)
+    model = catalogue.find(rules.model_digest, folder, fetched)
     if with_model(rules, model) != rules:  # Clients would spell its answers wrongly.
         raise ModelFault("the federation's rules misdescribe its model")
     return model

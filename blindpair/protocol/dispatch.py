@@ -136,6 +136,8 @@ class Tokens(Message, tag="tokens"):
             raise PeerFault("the host did not sign these tokens for this attempt")
         if self.index >= terms.job.answer_length or len(encode(self)) > MAX_PROOF_PART_BYTES:
             raise PeerFault("no judge could take these tokens")
+        if len(self.fingerprints()) != len(self.by_index()) * FINGERPRINT_BYTES:
+            raise PeerFault("the host did not sign a fingerprint for each token")
 
     def by_index(self) -> dict[int, bytes]:
         """Each whole sealed token."""

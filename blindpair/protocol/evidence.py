@@ -39,7 +39,7 @@ PATIENCE_S = 8.0
 """If a judge has brought about no verdict in this long, the next of its panel is asked as well."""
 
 INSIST_S = 25.0
-"""A submission that a sitting judge did not see through is brought again for this long."""
+"""A submission that a sitting judge turns away is brought again for this long."""
 
 KEPT_S = 180.0
 """And for this long while no judge can be reached, with `HEARING_S` more if it needs a replay."""

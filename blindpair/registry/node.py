@@ -228,8 +228,12 @@ class Node:
         await files.model(config, self._links)
         if not config.page:
             return b""
-        add_page(self._folder.path, page := await files.page(config, self._links))
-        return hashlib.sha256(page).digest()
+        page = await files.page(config, self._links)
+        while True:  # The watcher would call a page that our disk lacks a mirror's lie.
+            with contextlib.suppress(OSError):
+                add_page(self._folder.path, page)
+                return hashlib.sha256(page).digest()
+            await asyncio.sleep(TICK_S)
 
     def _publish(self, chain: Chain, signed: SignedRoster) -> None:
         version = signed.certificate.version

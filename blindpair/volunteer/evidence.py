@@ -178,18 +178,23 @@ class _Suit:
             self._go_to(colleague)
 
     async def _insist(self, judge: bytes) -> None:
-        """The time runs from the first call that a sitting judge did not see through."""
+        """The time runs from the first call that a sitting judge did not see through.
+
+        It runs afresh after a long call, which had to wait for its turn, or to give way.
+        """
         lane = self._lanes.setdefault((judge, *self._lane), asyncio.Semaphore(_CALLS_PER_LANE))
         until_s = math.inf
         while time.monotonic() < until_s:
             call = JudgeCall(self._member, judge)
-            with contextlib.suppress(BlindpairError):
-                async with lane:
+            async with lane:
+                started_at_s = time.monotonic()
+                with contextlib.suppress(BlindpairError):
                     await self._present(judge, call)
-                return
+                    return
             if self._is_settled():
                 return
-            until_s = min(until_s, time.monotonic() + INSIST_S) if call.was_present else math.inf
+            was_turned_away = call.was_present and time.monotonic() - started_at_s < PATIENCE_S
+            until_s = min(until_s, time.monotonic() + INSIST_S) if was_turned_away else math.inf
             await asyncio.sleep(_SUBMIT_AGAIN_S)
 
     async def _present(self, judge: bytes, call: JudgeCall) -> None:

@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import pytest
@@ -12,6 +13,8 @@ import pytest
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
 from blindpair.gateway.node import Gateway
+from blindpair.judge import node as judge_node
+from blindpair.judge.standing import Case
 from blindpair.judge.waiting import MEETING_S
 from blindpair.model import catalogue
 from blindpair.mpc.job import Side
@@ -277,3 +280,57 @@ async def test_a_caller_without_a_case_gets_nothing(live: LiveCommittee) -> None
         await asyncio.gather(
             *map(call, [b"nonsense", bytes(2**20), encode(Witness(bytes(32), Side.A))])
         )
+
+
+async def test_a_liar_gains_nothing_if_two_judges_each_hold_other_lies_of_its(
+    live: LiveCommittee, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each has as many cases open as it keeps, as when the seconder has been away for a while."""
+    monkeypatch.setattr("blindpair.volunteer.evidence.PATIENCE_S", 0.5)
+    committee, most = live.committee(), judge_node._MOST_UNSECONDED
+    liar = live.nodes[committee.hosts[Side.B]].member.signer
+    first, second = (live.judges[key] for key in panel(live.roster, committee, View.HOST_B))
+    askings = [live.ask(length=1) for _ in range(2 * most)]
+    await eventually(lambda: all(asking.is_answered() for asking in askings))
+    shares = {first: askings[:most], second: askings[most:]}
+    are_full, honest = asyncio.Event(), judge_node.Node._try
+
+    async def try_own_first(node: judge_node.Node, case: Case, accuser: Link) -> None:
+        if not are_full.is_set() and case.charge.manifest.id() not in (a.id for a in shares[node]):
+            raise Unavailable("the link broke")
+        await honest(node, case, accuser)
+
+    monkeypatch.setattr(judge_node.Node, "_try", try_own_first)
+    for asking in askings:
+        lie = Tokens.signed(liar, asking.id, 0, bytes(SEALED_TOKEN_BYTES))
+        for member in committee.members:
+            live.tell(member, Dispute(asking.id, bad_tag(asking, Side.B, lie)))
+    await eventually(lambda: len(first._findings) == len(second._findings) == most)
+    are_full.set()
+    # One is enough, since it tells the registries.
+    held = [node.member.follower.directory.verdicts for node in (first, second)]
+    await eventually(lambda: any(liar.public in each for each in held), 30)
+
+
+@pytest.mark.parametrize("party", [0, 1], ids=["accuser", "witness"])
+async def test_a_link_that_breaks_after_a_conviction_frees_nobody(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, party: int
+) -> None:
+    """The second judge is dead, so only the first can send the parties to the third."""
+    honest, broken = judge_node.Node._conclude, list[Link]()
+
+    async def conclude(node: judge_node.Node, case: Case, conviction: Any, *parties: Link) -> Any:
+        if not broken:
+            broken.append(parties[party])
+            parties[party].close()
+        return await honest(node, case, conviction, *parties)
+
+    monkeypatch.setattr(judge_node.Node, "_conclude", conclude)
+    async with LiveCommittee(tmp_path, AMPLE_JUDGES).running() as live:
+        committee = live.committee()
+        first, second, _ = panel(live.roster, committee, View.HOST_A)
+        await live.kill(second)
+        liar = committee.hosts[0]
+        live.orders[liar] = Orders(1, (Trick.OPENING,))
+        live.ask(length=2)
+        await eventually(lambda: liar in live.judges[first].member.follower.directory.verdicts, 30)

@@ -665,3 +665,14 @@ def test_nothing_spliced_from_an_honest_bundle_frames_its_signer() -> None:
             Dossier(charge, true.viewed, true.received, true.seed, true.preprocessing).rule()
             is None
         )
+
+
+def test_tokens_that_were_signed_with_no_fingerprints_frame_nobody(disputed: Disputed) -> None:
+    """An honest host of engine 14 signed just this: its transcript's digest, and nothing more."""
+    rig, asking, found = disputed
+    true, tokens = found[Side.A], tokens_at(asking, Side.A, 0)
+    host = rig.federation.signers[asking.committee.hosts[Side.A]]
+    older = Tokens.signed(host, asking.id, 0, tokens.sealed, os.urandom(32))
+    charge = replace(true.charge, tokens=older)
+    with pytest.raises(PeerFault):
+        Dossier(charge, true.viewed, true.received, true.seed, true.preprocessing).rule()

@@ -129,6 +129,18 @@ async def test_errors_arrive_typed(port: int) -> None:
         await post(port, body=bytes(101))
 
 
+async def test_a_browser_may_bring_the_cookies_of_a_groups_own_website(port: int) -> None:
+    """It sends them unasked when it opens a mirror's page. Proxies add headers of their own."""
+    headers = ("Cookie: " + "c" * 1500, *(f"X-{at}: {'y' * 100}" for at in range(36)))
+    request = raw_post("/echo", TYPE, b"x", *headers)
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    with contextlib.closing(writer):
+        for _ in range(10):
+            writer.write(request)
+            assert b" 200 " in await reader.readuntil(b"\r\n\r\n")
+            await reader.readexactly(1)
+
+
 async def test_browsers_may_call_and_may_not_cache(port: int) -> None:
     status, head = await exchange(port, b"OPTIONS /echo HTTP/1.1\r\nHost: x\r\n\r\n")
     assert status == 204
@@ -185,7 +197,7 @@ async def test_one_address_has_a_limit_of_its_own() -> None:
 
 
 async def test_a_caller_whose_requests_pile_up_is_dropped(port: int) -> None:
-    """Each may hold 16 kB of headers, and aiohttp would keep 32 for a caller that never reads."""
+    """Each may hold 12 kB of headers, and aiohttp would keep 32 for a caller that never reads."""
     request = b"GET /large HTTP/1.1\r\nHost: x\r\n\r\n"
     reader, writer = await asyncio.open_connection("127.0.0.1", port)
     with contextlib.closing(writer):

@@ -3,33 +3,51 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import os
 from pathlib import Path
 from unittest import mock
 
 import pytest
 
+from blindpair.base.errors import Unavailable
 from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.node import Gateway
 from blindpair.judge import node as judge
 from blindpair.judge.standing import Case
-from blindpair.judge.waiting import DisputeQueue
+from blindpair.judge.waiting import HEARINGS_PER_GROUP, DisputeQueue
+from blindpair.mpc.job import Side
+from blindpair.mpc.transcript import Transcript
+from blindpair.net.member import background
 from blindpair.protocol.assignment import View, panel
 from blindpair.protocol.config import Role
+from blindpair.protocol.dispatch import TokenConflict
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.evidence import HostCharge
+from blindpair.protocol.evidence import HEARING_S as LONGEST_HEARING_S
+from blindpair.protocol.evidence import KEPT_S, HostCharge
+from blindpair.volunteer import evidence
 from blindpair_lab.cheating.orders import Orders, Trick
-from tests.judge.test_rulings import play
+from tests.judge.test_rulings import (
+    culprits,
+    forward,
+    play,
+    signed_by_b,
+    tokens_at,
+)
 from tests.support.asking import MODEL
 from tests.support.committee import LiveCommittee
 from tests.support.federation import LENDERS
+from tests.support.known_bugs import known_bug
 from tests.support.paper import on_paper
 from tests.support.waiting import eventually
 
 HEARING_S = 1.0
 
 
-@pytest.mark.parametrize("false_alarms", [4, 5, 8, 100])
+@pytest.mark.parametrize(
+    "false_alarms",
+    [4, 5, 8, 100, pytest.param(250, marks=known_bug("X3", "true canary was dropped after"))],
+)
 def test_false_alarms_crowd_out_no_canary(false_alarms: int) -> None:
     """Any client may expose its own answer. Five fill a judge's queue, and eight the gateway's."""
     *false, true = canaries = [mock.Mock() for _ in range(false_alarms + 1)]
@@ -113,12 +131,79 @@ def test_made_up_operators_take_no_further_places_at_a_judge(tmp_path: Path, nam
         heard.append(case.bringer)
         await asyncio.sleep(HEARING_S)
 
-    async def bring() -> None:
+    async def bring_all() -> None:
         cases = [Case(court.charge, roster, key) for key in (*liars, honest)]
         turns = (court.node._take_turn(case, mock.Mock(), mock.Mock()) for case in cases)
         await asyncio.gather(*turns, return_exceptions=True)
 
     with mock.patch.object(court.node, "_hear", hear):
-        on_paper(bring())
+        on_paper(bring_all())
     ahead = heard.index(honest)
     assert ahead <= 3, f"the honest host waited behind {ahead} cases of one group"
+
+
+async def bring(queue: DisputeQueue, operator: str, hearing_s: float) -> bool:
+    """Whether a real member's case, which takes that long, is heard to its end."""
+    heard = asyncio.Event()
+
+    async def present(_: bytes, call: mock.Mock) -> None:
+        call.was_present = True
+        async with queue.take_turn(operator) as turn:
+            await asyncio.sleep(hearing_s)
+            turn.was_upheld = True
+        heard.set()
+
+    suit = mock.Mock(_lanes={}, _lane=(), _present=present, _is_settled=lambda: False)
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(KEPT_S + LONGEST_HEARING_S):
+            await evidence._Suit._insist(suit, b"judge")
+    return heard.is_set()
+
+
+@pytest.mark.parametrize(
+    "operators",
+    [["gate/host"] * 3, [f"gate/host{at}" for at in range(HEARINGS_PER_GROUP + 1)]],
+    ids=["of one operator", "of one group"],
+)
+def test_honest_hosts_keep_their_cases_while_a_judge_hears_others(operators: list[str]) -> None:
+    """On `small`, replays that share a judge's processor take a minute or two."""
+
+    async def all_at_once() -> None:
+        queue = DisputeQueue()
+        heard = await asyncio.gather(*(bring(queue, each, 100) for each in operators))
+        assert all(heard), f"{heard.count(False)} true cases were given up"
+
+    on_paper(all_at_once(), evidence)
+
+
+@known_bug("X3", "never heard to its end")
+def test_false_accusers_of_its_own_group_cannot_break_off_a_long_hearing_for_good() -> None:
+    """Each comes under a fresh name, whose record is better than that of the case it breaks off."""
+    queue = DisputeQueue()
+
+    async def trickle(place: int) -> None:
+        for number in itertools.count():
+            with contextlib.suppress(Unavailable):
+                async with queue.take_turn(f"gate/liar-{place}-{number}"):
+                    await asyncio.sleep(KEPT_S)
+
+    async def contend() -> None:
+        async with background(*map(trickle, range(HEARINGS_PER_GROUP))):
+            assert await bring(queue, "gate/host", 60), "the true case was never heard to its end"
+
+    on_paper(contend(), evidence)
+
+
+@known_bug("N-evidence-1", "its partner has no record")
+def test_a_lie_that_is_signed_once_the_record_has_gone_is_convicted_or_opens_no_view() -> None:
+    rig, asking = play()
+    for _ in range(rig.member(Seat.HOST_A).core._disputes._seats + 1):
+        rig.until(rig.ask(length=1).has_ended)
+    rig.wait(0.5)
+    of_a, of_b = (tokens_at(asking, side, 0) for side in Side)
+    lie = signed_by_b(rig, asking, 0, of_b.sealed, Transcript((b"false",)))
+    forward(rig, asking, TokenConflict((of_a, lie)))
+    rig.pass_on()
+    if rig.member(Seat.DEALER_B).submissions:
+        assert rig.member(Seat.HOST_A).submissions, "a view opens, and its partner has no record"
+        assert asking.committee.hosts[Side.B] in culprits(rig, asking)

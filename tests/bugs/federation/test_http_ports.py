@@ -112,18 +112,21 @@ async def test_one_address_cannot_take_a_small_servers_memory() -> None:
     assert most_mb < 200, f"one address can take {most_mb} MB"
 
 
-async def test_the_longest_headers_that_pass_cost_little() -> None:
+@pytest.mark.parametrize("before", [b"", b"GET / HTTP/1.1\r\nHost: x\r\n\r\n"])
+@pytest.mark.parametrize("size", [http._HEAD_MAX_BYTES - 100, 90_000])
+async def test_the_longest_headers_that_pass_cost_little(before: bytes, size: int) -> None:
     allow_many_files()
-    line = b"x" * (http._HEADER_LINE_MAX_BYTES - 10)
-    headers = b"".join(b"A%d: %s\r\n" % (number, line) for number in range(http._HEADERS_MAX))
+    line = b"x" * (size // 46 - 7)
+    headers = b"".join(b"A%d: %s\r\n" % (number, line) for number in range(46))
     callers, loop = 500, asyncio.get_running_loop()
     async with http.serve("127.0.0.1", 0, []) as port:
         with contextlib.ExitStack() as stack:
             tracemalloc.start()
             stack.callback(tracemalloc.stop)
             for _ in range(callers):
-                caller = await connect(stack, port)
-                await loop.sock_sendall(caller, b"GET / HTTP/1.1\r\n" + headers)
+                with contextlib.suppress(ConnectionError):
+                    caller = await connect(stack, port)
+                    await loop.sock_sendall(caller, before + b"GET / HTTP/1.1\r\n" + headers)
             await asyncio.sleep(1)
             held, _ = tracemalloc.get_traced_memory()
     assert held * http.Limits().per_source // callers // 10**6 < 200

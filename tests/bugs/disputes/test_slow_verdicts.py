@@ -1,0 +1,30 @@
+"""A signed lie should cost nobody but the liar, however long its view takes to reach a judge."""
+
+from itertools import chain
+from unittest import mock
+
+import pytest
+
+from blindpair.model import catalogue
+from blindpair.mpc.job import Job, Side
+from blindpair.mpc.replay import step_sizes
+from blindpair.mpc.schedule import engine_for
+from tests.registry.test_suspension import Town
+from tests.support.known_bugs import known_bug
+
+UPLOAD_BYTES_PER_S = 100e6 / 8  # a volunteer's default
+
+
+@pytest.mark.parametrize(
+    "name", ["tiny", pytest.param("small", marks=known_bug("D8", "3 honest machines are out"))]
+)
+def test_no_honest_member_is_suspended_while_its_evidence_is_on_its_way(name: str) -> None:
+    """The lie ends a usual answer. Only the accuser's uploads are counted, and no replay."""
+    model, job = catalogue.load(name), Job(640, 300)
+    steps = sum(map(len, engine_for(model).chunks(job)))
+    last = mock.Mock(statement=mock.Mock(side=Side.A, step=steps - 1))
+    took_s = 2 * sum(chain(*step_sizes(model, job, last))) / UPLOAD_BYTES_PER_S
+    town = Town()
+    town.conflict(1, 2, 3, 4)
+    honest = town.out(took_s) - {1}
+    assert not honest, f"{len(honest)} honest machines are out after {took_s:.0f} s"
