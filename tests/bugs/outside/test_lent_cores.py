@@ -11,12 +11,13 @@ from blindpair.protocol.committee_messages import SILENCE_S
 from blindpair.protocol.config import with_model
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S, Outcome
 from blindpair.protocol.envelopes import Seat
-from blindpair.volunteer.capacity import seats_for
+from blindpair.volunteer.capacity import Capacity, seats_for
 from blindpair.volunteer.channels import TICK_S, Peer
 from blindpair.volunteer.host import PREPROCESSING_S
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.node import Node, Settings
 from tests.support.amending import amended, roster_under
+from tests.support.known_bugs import known_bug
 from tests.support.rig import SEATS, Rig
 
 
@@ -63,3 +64,20 @@ def test_a_model_that_is_not_in_force_takes_no_seats(is_in_force: bool) -> None:
     rig.wait(TICK_S)
     assert len(host.core.hosting()) == seats_for(SEATS)
     assert asking.report(Seat.HOST_A) == (Outcome.FULL, None)
+
+
+@known_bug("N-check-9", "offers . more seats")
+def test_a_volunteer_that_is_full_of_a_dearer_models_answers_offers_no_seats() -> None:
+    """The model in force is the cheaper one."""
+    rig, model = Rig(), catalogue.load("dictionary")
+    host, federation = rig.member(Seat.HOST_A), rig.federation
+    host.core.limit_to(federation.config.rules.model_digest, Capacity(1, 1))
+    rules = with_model(federation.config.rules, model)
+    later, chain = amended(federation.config, federation.groups.values(), rules=rules)
+    rig.directory.add_roster(roster_under(later, chain, rig.roster.listing, federation.registries))
+    for _ in range(seats_for(1) + 1):
+        rig.release(asking := rig.seal(length=300), Seat.HOST_A)
+    rig.wait(ADVERTISE_EVERY_S)
+    assert asking.report(Seat.HOST_A) == (Outcome.FULL, None)
+    free = rig.adverts[rig.gateways[0], host.key].hosting - len(host.core.hosting())
+    assert free <= 0, f"it turns requests away, and offers {free} more seats"
