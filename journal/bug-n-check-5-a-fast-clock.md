@@ -9,3 +9,5 @@
 **Fix.** Whatever is unavailable before an ask sends anything is now a refusal with a hint, in the same words (`client/client.py`). The page already told its reader to check the clock and try again.
 
 **Cost.** `serve` answers 429 there in place of 503, and `ask` exits with 75.
+
+**An independent review** read the fix, and found no hole. It ran no new attack.

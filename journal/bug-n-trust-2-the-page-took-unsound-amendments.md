@@ -10,3 +10,5 @@ A first fix still took a padded chain, and a root whose lists of keys were not i
 **Tests.** The cases "all signed for ..." in `support/amending.py`, which both languages run, and `bugs/clients/test_page_chains.py`, which gives the page and Python the same chain.
 
 **Cost.** The page checks every signature of the chain twice when it opens, and again after each amendment. It had checked only the new ones.
+
+**An independent review** read the second fix beside Python's checks, and found no chain that they would judge differently. It ran no new attack.

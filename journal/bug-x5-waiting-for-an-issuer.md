@@ -11,4 +11,5 @@ The random wait after a draw, which hides the asker from the issuer and is annou
 
 **Cost.** If three issuers in a row are silent, the fourth is not reached in that try.
 
-**An independent review** noted, by reading, that the 20 s are for each draw. A roster that must be fetched first, or a second draw for a second opinion, can still put the refusal after 25 s.
+**An independent review** found that the 20 s were for each draw, so a slow roster or a second opinion's second draw put the refusal at 33 or 36 s. They now count from the call (`test_so_do_the_wait_for_a_roster_and_a_second_draw`).
+The page, which draws before it asks, still allows 20 s for each draw.

@@ -93,8 +93,8 @@ class _Asker(Wallet):
         self._replays: dict[object, Credit] = {}
         self._taken: dict[object, list[Credit]] = {}
 
-    async def take(self, roster: Roster) -> Credit:
-        credit = self._replays.get(asyncio.current_task()) or await super().take(roster)
+    async def take(self, roster: Roster, waited_s: float = 0) -> Credit:
+        credit = self._replays.get(asyncio.current_task()) or await super().take(roster, waited_s)
         self._taken[asyncio.current_task()].append(credit)
         return credit
 

@@ -145,7 +145,7 @@ class Client:
         question = self._question_for(query, shortlist, opinions)
         try:
             with _as_refusal():
-                taken = await self._take_credits(question.credits_needed)
+                taken = await self._take_credits(question.credits_needed, asked_at_s)
             question.begin(taken, max(asked_at_s, self.wallet.held_back_until_s))
             async with contextlib.aclosing(self._follow(question, on_progress)) as pieces:
                 async for piece in pieces:
@@ -235,11 +235,12 @@ class Client:
             poller.carry(request, on_change)
         return poller
 
-    async def _take_credits(self, count: int) -> list[Credit]:
+    async def _take_credits(self, count: int, asked_at_s: float) -> list[Credit]:
         async with contextlib.AsyncExitStack() as undo:
             taken = []
             for _ in range(count):
-                taken.append(await self.wallet.take(self.mirror.roster))
+                waited_s = time.monotonic() - max(asked_at_s, self.wallet.held_back_until_s)
+                taken.append(await self.wallet.take(self.mirror.roster, waited_s))
                 undo.push_async_callback(self.wallet.give_back, taken[-1])
             undo.pop_all()
         return taken

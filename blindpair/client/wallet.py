@@ -139,12 +139,15 @@ class Wallet:
             if not _unexpired(self._purse.read(), _keyring(roster)).credits:
                 raise
 
-    async def take(self, roster: Roster) -> Credit:
-        """The oldest token, which no other caller gets. Draws only if there is none."""
+    async def take(self, roster: Roster, waited_s: float = 0) -> Credit:
+        """The oldest token, which no other caller gets. Draws only if there is none.
+
+        `waited_s` is how much of its time the question has used already.
+        """
         # A round repeats only if others took all that it had just bought.
         while not (credit := await self._pop(_keyring(roster))):
             try:
-                async with asyncio.timeout(_DRAW_WITHIN_S):
+                async with asyncio.timeout(_DRAW_WITHIN_S - waited_s):
                     await self.draw_up_to(roster, 1)
             except TimeoutError:  # The draw stays pending, for the next try.
                 raise Refused("no issuer gave us tokens in time", _ISSUER_TIMEOUT_S) from None
@@ -152,7 +155,7 @@ class Wallet:
                 wait_s = random.SystemRandom().uniform(0, WAIT_AFTER_DRAW_MAX_S)
                 self._on_wait(wait_s)
                 await asyncio.sleep(wait_s)
-                self.held_back_until_s = time.monotonic()
+                self.held_back_until_s, waited_s = time.monotonic(), 0
         return credit
 
     async def restock(self, mirror: Mirror) -> None:

@@ -113,8 +113,8 @@ class Program:
         notes, manifests = self._notes, CoverManifests(Layout(self.root))
 
         class NotedWallet(Wallet):
-            async def take(self, roster: Roster) -> Credit:
-                credit = await super().take(roster)
+            async def take(self, roster: Roster, waited_s: float = 0) -> Credit:
+                credit = await super().take(roster, waited_s)
                 notes.note_cover_token(credit.token.id)
                 return credit
 

@@ -37,8 +37,8 @@ class _OneToken(Wallet):
 
     credit: Credit | None = None
 
-    async def take(self, roster: Roster) -> Credit:
-        self.credit = self.credit or await super().take(roster)
+    async def take(self, roster: Roster, waited_s: float = 0) -> Credit:
+        self.credit = self.credit or await super().take(roster, waited_s)
         return self.credit
 
     async def give_back(self, credit: Credit) -> None:

@@ -82,3 +82,28 @@ def test_the_wait_for_an_issuer_counts_towards_the_deadline(draw_s: int, is_acce
         mock.patch.object(poller.Poller, "_post", post),
     ):
         on_paper(play(), client, poller, unix_s=NOW_S)
+
+
+@pytest.mark.parametrize(("roster_s", "opinions"), [(15, 1), (0, 2)])
+def test_so_do_the_wait_for_a_roster_and_a_second_draw(roster_s: int, opinions: int) -> None:
+    """Each draw takes 18 s, and gives one token, as it does for a group that is nearly out."""
+    world, wallet = World(), Wallet("code", mock.Mock())
+    mirror = mock.Mock(roster=world.roster, config=world.config)
+    mirror.require_fresh = lambda: asyncio.sleep(roster_s)
+
+    async def draw(*_: object) -> None:
+        await asyncio.sleep(18)
+        await wallet.give_back(mint(world.issuer_key))
+
+    async def play() -> None:
+        async with client.Client(mirror, wallet, mock.Mock()) as asker:
+            with pytest.raises(Refused):
+                await anext(asker.ask("why", seed=1, max_tokens=16, second_opinion=opinions > 1))
+            refused_at_s = now_s()
+        assert refused_at_s <= 26, f"it was refused {refused_at_s:.0f} s after it was asked"
+
+    with (
+        mock.patch.object(wallet, "draw_up_to", draw),
+        mock.patch.object(poller.Poller, "_post", mock.AsyncMock(return_value=None)),
+    ):
+        on_paper(play(), client, poller, unix_s=NOW_S)
