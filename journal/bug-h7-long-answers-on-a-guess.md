@@ -10,7 +10,8 @@ A gateway that has measured nothing keeps a long ask waiting for 15 s, and then 
 
 **Test.** `tests/bugs/gateway/test_long_answers.py`, one in `test_request.py` beside it, two in `tests/bugs/history/test_known_gateway.py`, and four in `tests/gateway/test_admission.py`.
 
-**What a measurement cannot show.** Pairs may slow down afterwards, and one short answer says little. That failed one long answer in 3,000 seeds (612493).
+**What a measurement cannot show.** Seed 612493 admitted long answers on a spurt of 16 tokens, at twice the pair's lasting speed. Since an independent review, a pace that was seen for less than a span counts one and a half times, and `test_a_spurt_of_16_tokens...` shows it.
+So a gateway that has seen only very short answers admits shorter long ones. The pairs that were measured may still be faster than the others, which is part of [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md).
 
 **Cost.** Without cover, a new gateway refuses long answers until somebody asks for a shorter one. After a slow spell it refuses them until five faster attempts have ended.
-A slow machine and its client can bring that about on a quiet day, for five tokens. Usual answers are untouched, which leaves [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md).
+A slow machine and its client can bring that about on a quiet day, for five tokens. While its attempts run, it can [bar usual answers too](bug-n-pace-6-one-dealer-slows-the-median.md).

@@ -4,8 +4,10 @@
 
 **Cause.** Newcomers and retries had both been waiting, and came in together. Retries have spare seats, but too few for all of them at once.
 
-**Fix.** A gateway that is asked for a retry while it lacks its volunteers or the ledger keeps newcomers waiting for the next 4 s. Anyone can pose as a retry, but only at a gateway that cannot serve anyway.
+**Fix.** A gateway that is asked for a retry while it hears no pair, or lacks the ledger, keeps newcomers waiting for the next 4 s. Anyone can pose as a retry, but only at a gateway that cannot serve anyway.
 
-**Test.** The last in `tests/gateway/test_surge.py`.
+An independent review found that at first it was enough to hear under half of the pairs. Then anyone, with no token, could keep newcomers from the rest for as long as that lasted.
+
+**Tests.** `test_no_newcomer_takes_the_seat_of_a_retry...` and `test_nobody_keeps_newcomers_waiting...`, in `tests/gateway/test_surge.py`.
 
 **Cost.** Newcomers start up to 4 s later after an outage. A standby that takes over a dead gateway's clients could serve all along, so there the spare seats are still all that retries have.

@@ -36,7 +36,10 @@ Its advert does so too. Before that, the old model's answers kept nearly every n
 **Showed.** A registry that restarted after 200 s adopted the amendment at 500 s.
 
 **Fix.** It notes in its folder since when it has waited, and for which version. It waits for no machine that is draining.
-The time runs from when it has the amendment's files and has adopted any earlier one that it was waiting for. A registry that loses the note, or whose clock goes back past it, counts afresh.
+The time runs from when it has the amendment's files. A registry that loses the note, or whose clock goes back past it, counts afresh.
+
+An independent review found that one volunteer could still hold an amendment for ten minutes, if it came during the wait for another. Its wait now runs meanwhile, from when it is heard of.
+The wait was also the whole five minutes, which left the roster no time. It is now 285 s. The last test in `tests/bugs/outside/test_change_of_model.py` shows both.
 
 **Tests.** `test_a_registry_adopts_an_amendment_within_five_minutes[restarted]`, `test_no_amendment_waits_for_a_machine_that_is_leaving`.
 

@@ -9,7 +9,7 @@ Newcomers kept asking for 25 s each, and so came in as a herd when the circuits 
 **Fix.** A slow first token is a pair's fault only if it takes twice as long as the load explains. Computing counts as fixed only for one attempt on each pair.
 An accepted request that waits for its retry now counts towards the load that newcomers meet, while its client asks and it could finish. Before, they took the room that it had been set aside to make.
 
-**Test.** `tests/bugs/gateway/test_starvation.py`, the last but one in `tests/gateway/test_surge.py`, and `test_an_accepted_request_that_waits_for_its_retry_keeps_its_room` in `tests/gateway/test_admission.py`.
+**Test.** `tests/bugs/gateway/test_starvation.py`, `test_nor_for_a_slow_prompt...` in `tests/gateway/test_surge.py`, and `test_an_accepted_request_that_waits_for_its_retry_keeps_its_room` in `tests/gateway/test_admission.py`.
 
 **Figures.** In the rehearsal, seeds 1 to 16 lose none of 2,099 later asks, and nor do seeds 23 and 38 lose any. Of 600 asks, seed 16 had 323 answered, 264 refused and 13 failed, and now has 341, 259 and none.
 With three quarters taken it had 239 answered and has 237, and none fails.

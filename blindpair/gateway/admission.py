@@ -63,7 +63,7 @@ class Admission:
         nothing vouches but a measurement, which the first answer of any length gives.
         """
         load = self.load + self._owed
-        if load >= self.limit:
+        if load >= self.limit or (self.paces.is_belied and load >= self._unhindered):
             return Reason.BUSY, 0
         fits = self.longest_answer(left_s)
         if tokens > fits:

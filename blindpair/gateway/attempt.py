@@ -25,6 +25,7 @@ _SILENCE_COUNTS_S = 5.0  # by then, a member would have reported a neighbour tha
 _GONE_AFTER_S = 5.0  # without a poll
 _SPAN_S = 3.5  # a pace is measured over at least this long
 _SPANS_JOINED = 4
+_GLIMPSE_MARGIN = 1.5  # on a pace that was seen for less than a span, and may be a spurt
 
 _decode_tokens: Decoder[Tokens] = Decoder(Tokens)
 
@@ -155,7 +156,7 @@ class Pace:
         if self.latest_s or not self._marks:
             return self.latest_s
         if self._last[1] > self._marks[0][1]:
-            return _pace_between(self._marks[0], self._last)
+            return _GLIMPSE_MARGIN * _pace_between(self._marks[0], self._last)
         return _pace_between((0, since_s), self._last) if since_s else None
 
     def note(self, count: int, at_s: float) -> None:

@@ -139,8 +139,9 @@ class Queue:
 class Accounts:
     """The attempts whose meters may need another write.
 
-    A batch does not wait for the answer to the one before, or a slow ledger would cost an attempt
-    its own write and a second boundary too. A token is in one of those under way at most.
+    While the ledger is slow, a batch does not wait for the answer to the one before, or an attempt
+    would lose a second boundary too. A token is in one of those under way at most. When a prompt
+    ledger falls silent, nothing follows, so that newcomers can still be refused for free.
     """
 
     def __init__(self, random: Random, batch_s: float, deadline_s: float) -> None:
@@ -149,6 +150,8 @@ class Accounts:
         self.open: dict[Attempt, None] = {}  # oldest first
         self._renewing: dict[Attempt, None] = {}  # whose receipts may have to rise, even once ended
         self._under_way: deque[list[tuple[Attempt, Write]]] = deque()  # oldest first
+        self._overdue = 0  # of those, which have outlasted a boundary
+        self._is_slow = False  # The last batch was answered, and was overdue.
         # Counted in batches, so that a pause of our own is not taken for an outage.
         self._unanswered_s = -batch_s
 
@@ -158,10 +161,11 @@ class Accounts:
 
     @property
     def may_write(self) -> bool:
-        return len(self._under_way) < _MOST_UNDER_WAY
+        return len(self._under_way) < (_MOST_UNDER_WAY if self._is_slow else 1)
 
     def tick(self) -> None:
         self._unanswered_s += self.batch_s
+        self._overdue = len(self._under_way)
 
     def settle(self, attempt: Attempt, most: int) -> None:
         """It will never send more than `most`. If it is yet to be counted, it is open already."""
@@ -194,6 +198,8 @@ class Accounts:
     ) -> list[tuple[Attempt, meter.Refusal | None]]:
         """The attempts that were debited or refused. `None` if the ledger did not answer."""
         batch = self._under_way.popleft()
+        self._is_slow = results is not None and self._overdue > 0
+        self._overdue = max(0, self._overdue - 1)
         if results is None:
             return []
         self._unanswered_s = -self.batch_s

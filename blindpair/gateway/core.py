@@ -126,7 +126,7 @@ class Core:
         # What a poll sets off waits for the boundary. If it left at once, a member who also
         # watched clients' links could pick out the one that had polled just then.
         self._deferred: list[Effect] = []
-        self._lacks_pairs = True
+        self._hears_no_pair = True
         self._retries_first_until_s = 0.0
         self.status = GatewayStatus()
         self.totals = Totals()
@@ -146,7 +146,7 @@ class Core:
         fetch, step = poll.fetch, poll.step
         if poll.objection:
             self._object(holder, poll.objection)
-        if step and step.is_retry and (self._lacks_pairs or self.accounts.lacks_ledger):
+        if step and step.is_retry and (self._hears_no_pair or self.accounts.lacks_ledger):
             self._retries_first_until_s = now_s + _RETRIES_FIRST_S
         decision: Offer | Refusal | None = None
         if isinstance(step, Submit):
@@ -476,9 +476,10 @@ class Core:
         seats = sum(min(a.heartbeat.hosting, b.heartbeat.hosting) for a, b in pairs)
         is_busy = 2 * len(self.in_flight) >= min(self.admission.limit, seats)
         epoch = max(self._directory.rosters, default=0)
-        self._lacks_pairs = not epoch or 2 * health.count_heard(pairs, now_s) < len(listed)
+        heard = health.count_heard(pairs, now_s)
+        self._hears_no_pair, lacks_pairs = not heard, not epoch or 2 * heard < len(listed)
         self.status = GatewayStatus(
-            self.queue.usual_size, is_busy, self.accounts.lacks_ledger, epoch, self._lacks_pairs
+            self.queue.usual_size, is_busy, self.accounts.lacks_ledger, epoch, lacks_pairs
         )
 
     def _write_batch(self) -> None:

@@ -69,6 +69,7 @@ class Paces:
         self.seen: Estimate | None = None
         self.is_guessed = True
         self.is_silent = False  # Most pairs have stopped, so `usual` is only for how long.
+        self.is_belied = False  # `usual` is a guess, yet most pairs stalled before any measurement.
         self._guessed_s = 0.0
         self._prompt_tokens = _MOST_PROMPT_TOKENS
         self._measurements: dict[Hosts, _Measurement] = {}
@@ -83,6 +84,7 @@ class Paces:
         self._rules = rules
 
     def note_end(self, attempt: Attempt) -> None:
+        self.is_belied &= attempt.tokens_left > 0
         token_s = attempt.pace.seen_s(None if attempt.tokens_left else attempt.gathered_at_s) or 0.0
         if token_s > 0 and attempt.model == self._rules.model_digest:
             self._ended.append(_Measurement(token_s, fmean(self._loads), 0))
@@ -141,6 +143,9 @@ class Paces:
 
         self.is_guessed = usual is guess
         self.is_silent = silence_s > 0
+        stuck = (some for hosts, some in by_pair.items() if hosts not in self._flowing)
+        stalls = sum(any(each.is_stalled for each in some) for some in stuck)
+        self.is_belied = self.is_guessed and (self.is_belied or 2 * stalls > len(pairs))
         self._guessed_s = guess.token_s
         self.usual = Estimate(guess.token_s) if self.is_guessed else estimate(usual)
         alike = (each.pace.latest_s for each in running if each.model == self._rules.model_digest)

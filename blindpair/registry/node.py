@@ -37,7 +37,8 @@ from blindpair.registry.upholding import Upholder
 from blindpair.registry.watcher import Watcher
 
 TICK_S = 0.25
-PREPARATION_S = 300.0  # for machines to fetch a new model and record its scripts
+# For machines to fetch a new model and record its scripts. A roster then follows within 5 minutes.
+PREPARATION_S = 285.0
 _WAIT_FILE = "waiting.json"  # for which version, and since when
 
 SERVING = Gauge("blindpair_roster_serving", "Machines on the roster and not removed", ["role"])
@@ -162,7 +163,9 @@ class Node:
                     config, chain = await self._latest(config.version)
                     next_hash = await self._prepare(config, config.version)
                 page_hash, due_s = next_hash, time.monotonic() + await self._patience_s(config)
-                while time.monotonic() < due_s and not await self._may_move_to(config):  # noqa: ASYNC110
+                while time.monotonic() < due_s and not await self._may_move_to(config):
+                    if (latest := self._directory.latest).version > config.version:
+                        await self._patience_s(latest)  # Its own wait runs meanwhile.
                     await asyncio.sleep(TICK_S)
 
     async def _patience_s(self, config: Config) -> float:

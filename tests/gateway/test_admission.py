@@ -165,6 +165,50 @@ def test_a_usual_answer_is_not_admitted_where_every_pair_is_far_slower_than_it_s
     assert person.is_answered or person.is_refused, person.request.error
 
 
+@known_bug("N-pace-1", "did not finish within")
+def test_nor_is_a_long_one_where_the_only_pair_that_was_measured_is_the_fastest() -> None:
+    world = Rehearsal()
+    world.set_pace(0.25)
+    committee = world.draw_committee()
+    for key in committee.members:
+        world.volunteers[key].pace_s = 0.1
+    world.ask(100, committee=committee)
+    world.finish()
+    world.volunteers[committee.hosts[0]].seats = 0
+    world.run(2)
+    person = world.ask(400)
+    world.finish()
+    assert person.is_answered or person.is_refused, person.request.error
+
+
+def test_a_spurt_of_16_tokens_admits_no_answer_that_needs_that_pace_throughout() -> None:
+    """As the simulator's seed 612493."""
+    world = Rehearsal()
+    world.set_pace(0.125)
+    world.ask(16)
+    world.finish()
+    world.set_pace(0.25)
+    person = world.ask(400)
+    world.finish()
+    assert isinstance(person.request.error, TooLong)
+
+
+@known_bug("N-pace-6", "only an answer of up to|the network is busy")
+def test_one_slow_dealer_and_five_tokens_close_a_quiet_gateway_to_nobody() -> None:
+    """Its client names it beside a sixth of the 24 pairs, and one more."""
+    world = Rehearsal(volunteers=48, seats=20)
+    dealer = world.volunteers[world.draw_committee().dealers[0]]
+    dealer.pace_s = 1.0
+    drawn = (world.draw_committee() for _ in range(500))
+    by_pair = {each.hosts: each for each in drawn if dealer.key in each.dealers}
+    for committee in list(by_pair.values())[:5]:
+        world.ask(committee=committee)
+    world.run(20)
+    person = world.ask()
+    world.run(60)
+    assert person.is_answered, person.request.error
+
+
 @pytest.mark.parametrize(
     ("waiting", "are_present", "has_room"), [(9, True, True), (10, True, False), (10, False, True)]
 )

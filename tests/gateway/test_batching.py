@@ -92,10 +92,8 @@ def test_nothing_goes_to_a_volunteer_before_the_ledger_has_counted_the_attempt()
     [save] = core.take_effects()
     assert isinstance(save, Save)
     core.tick(world.now_s + 2 * batch_s)
-    assert core.take_effects() == [Save([], [])]
-    core.tick(world.now_s + 3 * batch_s)
     assert core.take_effects() == []
-    core.saved(world.ledger.save(save.writes, world.now_s), world.now_s + 3 * batch_s)
+    core.saved(world.ledger.save(save.writes, world.now_s), world.now_s + 2 * batch_s)
     assert [type(effect) for effect in core.take_effects()] == [Send] * len(Seat)
 
 
@@ -170,8 +168,8 @@ def waits_for_a_start_s(write_s: float) -> list[float]:
     world, slow = Rehearsal(seats=20), list[tuple[float, Save]]()
     save = world._save
     world._save = lambda _, batch: slow.append((world.now_s + write_s, batch))  # type: ignore[assignment, method-assign]
-    for step in range(200):
-        if step % 5 == 0 and step < 150:
+    for step in range(-18, 200):  # A first write shows that the ledger is slow, and not gone.
+        if step % 5 == 0 and 0 <= step < 150:
             world.ask(16)
         world.run(STEP_S)
         while slow and slow[0][0] <= world.now_s:
@@ -192,3 +190,17 @@ def test_however_slow_the_ledger_a_start_waits_for_one_boundary_and_its_own_debi
 @known_bug("G9", r"assert 2\.25 <= 2")
 def test_a_committee_starts_within_2_s_though_a_write_takes_longer_than_half_a_second() -> None:
     assert max(waits_for_a_start_s(0.75)) <= 2
+
+
+@pytest.mark.parametrize("steps", range(6))
+def test_whoever_asks_a_second_after_the_ledger_fell_silent_is_refused(steps: int) -> None:
+    """A second batch took such a question along, which left its charge in doubt."""
+    world = Rehearsal()
+    world.run(3 + steps * STEP_S)
+    unanswered = list[Save]()
+    world._save = lambda _, batch: unanswered.append(batch)  # type: ignore[assignment, method-assign]
+    world.run(1)
+    person = world.ask(16)
+    world.run(30)
+    assert person.is_refused
+    assert unanswered == [Save([], [])]

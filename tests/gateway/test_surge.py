@@ -334,3 +334,36 @@ def test_no_newcomer_takes_the_seat_of_a_retry_that_waited_for_its_gateway_to_re
     world.finish()
     assert first.is_answered
     assert any(person.is_answered for person in newcomers)
+
+
+def test_a_network_that_is_starved_from_its_start_stops_taking_questions() -> None:
+    """No prompt was ever read, so nothing was measured, and it took 111 that all failed."""
+    world = SharedProcessor(volunteers=8, seats=30)
+    world.tokens_per_s = 30
+    for _ in range(110):
+        world.ask()
+        world.ask()
+        world.run(1)
+    later = [each for each in world.people if each.asked_at_s > 22 and Accepted() in each.events]
+    assert len(later) <= len(world.roster.pairs) + 1
+    world.tokens_per_s = 1400
+    world.finish()
+    world.run(30)
+    crowd = [world.ask() for _ in range(20)]
+    world.finish()
+    assert all(person.is_answered for person in crowd)
+
+
+def test_nobody_keeps_newcomers_waiting_by_asking_for_retries_where_some_pair_can_serve() -> None:
+    """It takes no token. Most pairs are away, and the roster has yet to say so."""
+    world = Rehearsal(volunteers=24)
+    committee = world.draw_committee()
+    for key in world.volunteers.keys() - committee.members:
+        world.kill(world.volunteers[key])
+    pose = Poll(None, Ask(world.roster.epoch, 0, committee, 16, 88, is_retry=True))
+    world.run(3)
+    newcomer = world.ask(16, committee=committee)
+    for _ in range(30):
+        world.core.poll(bytes(32), pose, world.now_s)
+        world.run(1)
+    assert newcomer.is_answered

@@ -121,3 +121,42 @@ def test_a_registry_adopts_an_amendment_within_five_minutes(
         on_paper(play(), registry)
     took_s = adopted_at_s[later.version]
     assert took_s <= 301, f"adopted {took_s:.0f} s after it was known"
+
+
+def test_so_it_does_one_that_comes_while_it_waits_for_another(tmp_path: Path) -> None:
+    """That took ten minutes. The roster needs some seconds too, so five must not all be spent."""
+    federation = Federation()
+    first, first_chain = amended(federation.config, federation.groups.values())
+    second, chain = amended(first, federation.groups.values(), first_chain)
+    (tmp_path / "config").write_bytes(encode(federation.config))
+    folder, config = str(tmp_path / "registry"), str(tmp_path / "config")
+    settings = registry.Settings(
+        dir=folder, config=config, listen="", publication="", store=mock.Mock()
+    )
+    adopted_at_s: dict[int, float] = {}
+
+    def seat(config: Config, *_: object) -> mock.Mock:
+        adopted_at_s.setdefault(config.version, now_s())
+        return mock.Mock(run=lambda *_: asyncio.Event().wait())
+
+    async def play() -> None:
+        node = registry.Node(settings, mock.Mock())
+        node._directory.add_chain(first_chain)
+        async with background(node._keep_seat()):
+            await asyncio.sleep(20)
+            node._directory.add_chain(chain)
+            await asyncio.sleep(700)
+
+    with (
+        mock.patch.object(registry, "Seat", seat),
+        mock.patch.object(registry, "CatchingUp", return_value=mock.AsyncMock()),
+        mock.patch.multiple(
+            registry.Node,
+            _first_seat=mock.AsyncMock(return_value=(federation.config, None)),
+            _prepare=mock.AsyncMock(return_value=b""),
+            _may_move_to=mock.AsyncMock(return_value=False),
+        ),
+    ):
+        on_paper(play(), registry)
+    assert adopted_at_s[first.version] <= 290
+    assert adopted_at_s[second.version] - 20 <= 290
