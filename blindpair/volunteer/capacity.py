@@ -174,10 +174,9 @@ class Advertiser:
         return [advert]
 
     def _weight(self, request: Request) -> float:
-        """In seats. Were a cheaper model's last answers to fill one each, a dearer model could
-        serve nobody until they had all ended."""
+        """In seats of the model in force, just as `has_room_for` weighs it."""
         own = self.by_model.get(request.terms.model, self._most)
-        return min(1.0, self.capacity.hosting / own.hosting) if own.hosting else 1.0
+        return self.capacity.hosting / own.hosting if own.hosting else 1.0
 
     def _advertise(self, gateway: Channel) -> AdvertisedCapacity:
         if self._closes_at_s < math.inf:

@@ -17,7 +17,6 @@ from blindpair.volunteer.host import PREPROCESSING_S
 from blindpair.volunteer.limits import Throttle
 from blindpair.volunteer.node import Node, Settings
 from tests.support.amending import amended, roster_under
-from tests.support.known_bugs import known_bug
 from tests.support.rig import SEATS, Rig
 
 
@@ -66,7 +65,6 @@ def test_a_model_that_is_not_in_force_takes_no_seats(is_in_force: bool) -> None:
     assert asking.report(Seat.HOST_A) == (Outcome.FULL, None)
 
 
-@known_bug("N-check-9", "offers . more seats")
 def test_a_volunteer_that_is_full_of_a_dearer_models_answers_offers_no_seats() -> None:
     """The model in force is the cheaper one."""
     rig, model = Rig(), catalogue.load("dictionary")
