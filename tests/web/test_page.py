@@ -11,6 +11,7 @@ from playwright.async_api import Browser, Route, expect
 
 from blindpair.client.session import BUSY_DAY_BATCH
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.store import Store, StoreSettings
 from blindpair.protocol.config import IDENTITY_SIDE
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
@@ -319,7 +320,9 @@ async def test_a_wrong_code_no_credit_and_no_network_are_each_said(visit: Visit)
         await expect(visit.page.get_by_role("alert")).to_contain_text(words)
 
     office, group = LocalOffice(visit.network.layout.office), GROUP_NAMES[-2]
-    async with office.store() as store:
+    issuer = min(visit.network.layout.nodes.glob("issuer*"))  # Only an issuer may draw.
+    replicas = tuple(each.client for each in office.config.replicas)
+    async with Store(StoreSettings(replicas, str(issuer))) as store:
         await Accounts(store).draw(group, await Accounts(store).balance(group), bytes(32), 0)
     await is_answered("AAAA-BBBB", "know that code")
     assert not await visit.accessibility_findings()
