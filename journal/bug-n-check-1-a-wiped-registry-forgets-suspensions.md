@@ -26,3 +26,5 @@ A registry that has reached no majority in 30 s votes with what it has. Stalls a
 **An independent review** found no way for one lying registry alone to add a suspension or an eviction. But its answer could hold 22 million entries and be malformed at the end.
 Each reading took 1.8 s of the event loop and 1.6 GB, and the registry asked again half a second later, for ever. Every list in an answer is now bounded (`registry/test_catching_up.py`).
 By reading, a liar can also second one honest registry that is mistaken about a mirror. A third that restarts then makes a majority, and the eviction lasts until operators delete its files.
+
+**In the outside check again,** at c2b7ba7, a suspended machine was listed for 4 s, and got no work. One registry had been lying at the time of the conflict, and never logged the suspension. While a second restarted, its one vote of three was enough to list the machine. No disk was lost.
