@@ -108,8 +108,10 @@ async def webkit(home: Path) -> AsyncIterator[Driver]:
         screen = await stack.enter_async_context(_running(home, "Xvfb", "-displayfd", "1"))
         assert screen.stdout
         display = f"DISPLAY=:{int(await screen.stdout.readline())}"
+        # Without a graphics card, WebKit's painting threads now and then crash in Mesa's stand-in.
+        painting = "WEBKIT_SKIA_ENABLE_CPU_RENDERING=1"
         await stack.enter_async_context(
-            _running(home, "env", display, "WebKitWebDriver", f"--port={port}")
+            _running(home, "env", display, painting, "WebKitWebDriver", f"--port={port}")
         )
         http = await stack.enter_async_context(aiohttp.ClientSession(f"http://127.0.0.1:{port}"))
 
