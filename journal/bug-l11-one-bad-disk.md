@@ -51,7 +51,24 @@ In `tests/ledger/test_comparison.py`, `test_a_copy_is_no_witness_for_its_origina
 **Cost.** A replica that has missed over 5,000 entries may copy the ledger twice, and needs both others for that. If one of them is away, the ledger waits for it or for a write-off, where it used to serve.
 Each join has the other two hash twice.
 
-**What is assumed.** One bad disk at a time. In a recovery, the helper may copy the furthest replica unchecked, but only if the third's disk is no better: empty, older still, full, or written off.
+**What is assumed.** One bad disk at a time. In a recovery, the helper may copy the furthest replica unchecked, but only if another disk is the bad one: lost, rewound, or written off.
+
+## Three more ways to copy the damage
+
+**An independent review** ran each with one damaged database. In each, a copy was the witness for its original, and the damaged value was served.
+
+| How it showed | Fix |
+|---|---|
+| The only sound replica had a full disk. So the plan's helper was the third, which lagged and was sent the damaged database | Unless a disk is lost, the helper is one that can catch up from the log, even if it must wait for room |
+| A founder stalled before its first commit, as behind a firewall. It was later sent the leader's database, which it took for its own | A founder's database counts as its own from the founding |
+| A replica that is sent a database acknowledges entries until its supervisor looks. The leader took a snapshot among those, and all restarted. The sound replica was now behind that snapshot, and its database was overwritten | The copy reports the index that it was sent. If the helper has that, the furthest replica drops its latest snapshots, and so sends entries. If its log does not reach back, it waits for operators |
+
+**Tests,** in `tests/ledger/test_comparison.py`: `test_a_full_disk_does_not_let_a_damaged_database_be_copied`, `test_a_founder_that_is_sent_a_damaged_database_does_not_vouch_for_it` and `test_entries_that_a_copy_helped_to_commit_cost_no_sound_database`.
+The last stalls the supervisor, whose half second is otherwise seldom hit by a snapshot.
+
+**Cost.** With one disk full and another replica far behind or still joining, a recovery waits for room or for a write-off.
+
+The review also found that "far behind" can be very little. A restarted etcd has no entries from before its last snapshot, so an arbiter that just missed one is sent a database, and operators must decide. So must they if the third was still joining.
 
 ## The faults again
 

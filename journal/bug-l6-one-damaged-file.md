@@ -23,3 +23,7 @@ Now, once etcd has failed to start, `replica/database.py` walks every page, deco
 
 We spoilt a real database 120 times, by a zeroed page or sector, a page of noise or flipped bits. etcd failed on 88, and the walk missed 3, all of flipped bits.
 With two more checks it missed none of the 53 on which etcd failed in 120 further trials of flipped bits. It is not proved complete, so the runbook keeps its remedy for a replica that fails at every start.
+
+**A second independent review** flipped one bit of the index that a database says it has applied. etcd started, voted and skipped every entry, so it never counted as failed, and the ledger stayed down with no word in any log.
+Now a replica that did not commit, and whose database is over 1,000 entries ahead of its log, counts as the lost disk. That takes one failed plan, of a minute.
+The test is `test_a_database_that_claims_to_be_far_ahead_of_its_log_is_survived`, in `tests/ledger/test_comparison.py`.

@@ -9,3 +9,7 @@
 **Test.** `test_the_ledger_serves_while_an_amendment_replaces_a_replica`, in `tests/bugs/ledger/test_whole_federation.py`.
 
 **Cost.** Editing the other replicas' addresses in `settings.toml` has no effect. If the leaver led, the ledger still pauses for one election.
+
+**An independent review's** random faults replaced one replica while another was rejoining, and the ledger stayed down. Every plan had the successor stand in, though no voter had its address.
+A replica now reports that it found no seat, and the next plan has the joiner stand in for its old self. That takes one failed plan, of a minute.
+The test is `test_an_amendment_may_replace_a_replica_while_another_rejoins`, in `tests/bugs/ledger/test_recovery_gaps.py`.

@@ -22,3 +22,4 @@ The open cases' tests are expected failures in `tests/bugs/ledger/test_recovery_
 **Cost.** If both survivors were rewound to before they first served, a write-off now founds an empty ledger. The runbook already forbids a write-off when two have lost their data.
 
 **An independent review** read the founding by two, and found no way for a replica that has served to take part with its own disk.
+A second read the new order of a join. No voter is removed but by its own replica or its successor, after both others have committed, and no cluster is forced.

@@ -337,3 +337,114 @@ supervisor.Supervisor._join = join_when_told
         await logged(rig, joiner, "wait_for_operator")
         said = rig.disk(joiner).root.with_name("log").read_text()
         assert "Serving" not in said.partition("compared")[2]
+
+
+async def pass_entries(rig: Rig, index: int, count: int) -> None:
+    own = Replica(rig.ledger.settings.replicas[index], Credentials(rig.ledger.settings.credentials))
+    async with asyncio.timeout(2 * PATIENCE_S):
+        while count > 0:
+            calls = (own.commit_nothing() for _ in range(min(count, 50)))
+            replies = await asyncio.gather(*calls, return_exceptions=True)
+            count -= sum(not isinstance(each, Unavailable) for each in replies)
+    await own.close()
+
+
+def patched(patch: str) -> str:
+    return OFTEN_SNAPSHOTS.replace("asyncio.run(", patch + "asyncio.run(")
+
+
+async def assert_damage_wins_no_vote(rig: Rig, sound: int, third: int) -> None:
+    """Only `sound` has the true value, and `third` is too far behind to have an opinion."""
+    log = Path(rig.ledger.replicas[third].folder, "log")
+    async with asyncio.timeout(PATIENCE_S):
+        while "wait_for_operator" not in log.read_text():  # noqa: ASYNC240
+            await assert_no_damage_is_served(rig)
+    assert VALUE in (rig.disk(sound).data / "member/snap/db").read_bytes()
+
+
+async def assert_no_damage_is_served(rig: Rig) -> None:
+    found = await asyncio.gather(*(read(rig, i) for i in EVERYONE), return_exceptions=True)
+    assert all(each == VALUE or isinstance(each, Unavailable) for each in found), found
+
+
+async def test_a_full_disk_does_not_let_a_damaged_database_be_copied(tmp_path: Path) -> None:
+    """The sound replica has no room, and the third would be sent the damaged one's database."""
+    patch = "etcd.Disk.has_room = lambda self: not self.root.with_name('full').exists()\n"
+    async with rigged(tmp_path, patched(patch)) as rig:
+        await save(rig)
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        await pass_entries(rig, A, 300)
+        rig.ledger.kill(A, B)
+        damaged, sound = sorted((A, B), key=lambda i: rig.disk(i).log().reach, reverse=True)  # type: ignore[union-attr]
+        rig.misspell(damaged, VALUE)
+        rig.disk(sound).root.with_name("full").touch()
+        rig.ledger.start(*EVERYONE)
+        await assert_damage_wins_no_vote(rig, sound, C)
+
+
+async def test_a_founder_that_is_sent_a_damaged_database_does_not_vouch_for_it(
+    tmp_path: Path,
+) -> None:
+    """It agreed to found the ledger, and then stalled before its first commit."""
+    patch = """
+from blindpair.ledger.replica import supervisor
+found = supervisor.Supervisor._found
+async def found_when_told(self):
+    while settings.index == 2 and not self._disk.root.with_name("go").exists():
+        await asyncio.sleep(0.1)
+    await found(self)
+supervisor.Supervisor._found = found_when_told
+"""
+    async with rigged(tmp_path, patched(patch), serving=(A, B)) as rig:
+        await save(rig)
+        await pass_entries(rig, A, 6000)  # etcd keeps 5,000 for stragglers.
+        await spoil(rig, leader := await rig.ledger.leader())
+        rig.disk(C).root.with_name("go").touch()
+        await assert_damage_wins_no_vote(rig, A + B - leader, C)
+
+
+@pytest.mark.parametrize("reaches_back", [True, False])
+async def test_entries_that_a_copy_helped_to_commit_cost_no_sound_database(
+    tmp_path: Path, reaches_back: bool
+) -> None:
+    """A copy acknowledges entries until its supervisor looks, and the leader takes a snapshot among
+    them. After a restart, it would send its damaged database to the only sound replica."""
+    patch = """
+from blindpair.ledger.replica import supervisor
+commits = supervisor._commits
+async def when_told(replica):
+    while etcd.Disk(settings.folder).root.with_name("stall").exists():
+        await asyncio.sleep(0.1)
+    return await commits(replica)
+supervisor._commits = when_told
+"""
+    if not reaches_back:  # as if etcd had deleted the older part of its log
+        patch += "etcd.Disk.reach_back_to = lambda self, log: self.log().reaches_back_to(log)\n"
+    async with rigged(tmp_path, patched(patch)) as rig:
+        await save(rig)
+        (stall := rig.disk((await rig.ledger.leader() + 1) % 3).root.with_name("stall")).touch()
+        lagging, leader, sound = await leave_one_behind(rig)
+        await spoil(rig, leader)
+        rig.ledger.kill(sound)
+        await heal_until_sent_a_database(rig, lagging)
+        await pass_entries(rig, leader, 110)
+        await asyncio.sleep(1)
+        rig.ledger.kill(lagging, leader)
+        stall.unlink()
+        rig.ledger.start(*EVERYONE)
+        await assert_damage_wins_no_vote(rig, sound, lagging if reaches_back else leader)
+
+
+async def test_a_database_that_claims_to_be_far_ahead_of_its_log_is_survived(
+    tmp_path: Path,
+) -> None:
+    """After one flipped bit etcd starts and votes, and never applies another entry."""
+    patch = "from blindpair.ledger.replica import supervisor\nsupervisor._PLAN_PATIENCE_S = 15\n"
+    async with rigged(tmp_path, patched(patch)) as rig:
+        await save(rig)
+        rig.ledger.kill(*EVERYONE)
+        furthest = max(EVERYONE, key=lambda index: rig.disk(index).log().reach)  # type: ignore[union-attr]
+        rig.misspell(furthest, b"consistent_index\0\0\0")
+        rig.ledger.start(*EVERYONE)
+        await assert_all_sound(rig)

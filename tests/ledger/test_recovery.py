@@ -37,6 +37,11 @@ def steps(*given_reports: Report | None) -> list[Step]:
     return [recovery.next_step(index, reports) for index in reports]
 
 
+def snapshotted(report: Report) -> Report:
+    assert report.log
+    return replace(report, log=replace(report.log, snapshot_at=8, snapshot_term=2))
+
+
 def without_first(report: Report) -> Report:
     return replace(report, written_off=0)
 
@@ -67,6 +72,14 @@ PLANS = {
     "no second disk is given up": (
         (disk(1, 2, 9), replace(disk(2, 2, 9), will_not_start=True), BLANK),
         [RESUME, WAIT, STAND_IN],
+    ),
+    "a helper that keeps its database, though it must wait for room": (
+        (snapshotted(disk(1, 2, 9)), replace(disk(2, 2, 8), will_not_start=True), disk(3, 2, 7)),
+        [RESUME, RESUME, WAIT],
+    ),
+    "and no copy in its place during a join": (
+        (disk(1, 2, 9), replace(disk(2, 2, 8), will_not_start=True), JOINING),
+        [RESUME, RESUME, WAIT],
     ),
     "two wiped": ((disk(1, 2, 9), BLANK, BLANK), [OPERATOR] * 3),
     "two back at founding": ((disk(1, 2, 9), NEW, NEW), [OPERATOR] * 3),

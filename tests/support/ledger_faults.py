@@ -97,7 +97,9 @@ _LITTER = ("previous", "*.tmp", ".*")
 
 
 @contextlib.asynccontextmanager
-async def rigged(folder: Path, program: str = SUPERVISED) -> AsyncIterator[Rig]:
+async def rigged(
+    folder: Path, program: str = SUPERVISED, serving: Iterable[int] = EVERYONE
+) -> AsyncIterator[Rig]:
     wire = await Helper.start("blindpair_lab.local.wire")
     try:
         with LocalLedger(folder, program, forwarded=True) as ledger:
@@ -105,7 +107,7 @@ async def rigged(folder: Path, program: str = SUPERVISED) -> AsyncIterator[Rig]:
                 for ports in zip(_ports(each.advertised), _ports(each.listen), strict=True):
                     await wire.call(Forward(str(each.index), *ports))
             ledger.start(*EVERYONE)
-            await ledger.serving(*EVERYONE)
+            await ledger.serving(*serving)
             yield Rig(ledger, wire)
     finally:
         await wire.stop()

@@ -28,11 +28,12 @@ _BRANCH, _LEAF = 1, 2
 _REVISION = re.compile(rb".{8}_.{8}t?", re.DOTALL)
 
 
-def applied_index(read: Read) -> int | None:
-    """The last entry of the log that it holds, or None if it is not whole."""
+def applied_index(read: Read, *, reads_all: bool) -> int | None:
+    """The last entry of the log that it holds, or None if what was read of it is not whole."""
     try:
         tree = _Tree(read)
-        buckets = {name: _checked(name, tree.bucket(value)) for name, value in tree.top()}
+        chosen = ((name, value) for name, value in tree.top() if reads_all or name == b"meta")
+        buckets = {name: _checked(name, tree.bucket(value)) for name, value in chosen}
         return int.from_bytes(buckets.get(b"meta", {}).get(b"consistent_index", b""), "big")
     except (ValueError, OverflowError, RecursionError, DecodeError, struct.error):
         return None

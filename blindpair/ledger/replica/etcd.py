@@ -32,6 +32,7 @@ _TOOLS = Path(__file__).parents[3] / ".tools"  # where `make install` puts one
 # Earlier releases of 3.5 can corrupt data when killed, and 3.6 lays out its disk differently.
 _LOWEST_PATCH = {(3, 4): 23, (3, 5): 7}
 _LEAST_ROOM_BYTES = 16 << 20
+_MOST_AHEAD = 1000  # entries by which a database may pass its log. Our probes soon fill such a gap.
 _TETHER = Path(__file__).with_name("tether.py")
 _ENVIRONMENT = {"GOMAXPROCS": "4"}  # And no ETCD_* or proxy variable that could override a flag.
 _FIXED_FLAGS = {
@@ -108,11 +109,28 @@ class Disk:
     def log(self) -> Log | None:
         if self._is_foreign():
             return None
-        segments = sorted(self.data.glob("member/wal/*.wal"))
-        snapshots = list(self.data.glob("member/snap/*.snap"))
+        snapshots = self._snapshots()
         # etcd would make a new database, which looks whole and lacks all that came before.
         if snapshots and not (self._database.exists() and self._database.stat().st_size):
             return None
+        return self._log_after(snapshots)
+
+    def reach_back_to(self, other: Log) -> bool:
+        """Drops our latest snapshots, if etcd can then start and send `other` all that it lacks."""
+        snapshots = self._snapshots()
+        for kept in range(len(snapshots), -1, -1):
+            log = self._log_after(snapshots[:kept])
+            if log and log.snapshot_at >= log.copied_at and log.reaches_back_to(other):
+                for file in reversed(snapshots[kept:]):
+                    file.unlink()
+                return True
+        return False
+
+    def _snapshots(self) -> list[Path]:
+        return sorted(self.data.glob("member/snap/*.snap"))
+
+    def _log_after(self, snapshots: Sequence[Path]) -> Log | None:
+        segments = sorted(self.data.glob("member/wal/*.wal"))
         return read_log(map(Path.read_bytes, segments), map(Path.read_bytes, snapshots))
 
     def has_room(self) -> bool:
@@ -122,10 +140,17 @@ class Disk:
         """One that is whole, and that the log follows on from. It reads every page."""
         if self._database.with_name(f"{log.snapshot_at:016x}.snap.db").exists():
             return True  # The leader has sent it, and etcd has yet to put it in place.
+        index = self._applied_index(reads_all=True)
+        return index is not None and log.snapshot_at <= index <= log.index + _MOST_AHEAD
+
+    def is_ahead_of(self, log: Log) -> bool:
+        """etcd starts from such a database, and then skips every entry as applied already."""
+        return (self._applied_index(reads_all=False) or 0) > log.index + _MOST_AHEAD
+
+    def _applied_index(self, *, reads_all: bool) -> int | None:
         with contextlib.suppress(OSError), self._database.open("rb") as file:
-            index = applied_index(functools.partial(os.pread, file.fileno()))
-            return index is not None and index >= log.snapshot_at
-        return False
+            return applied_index(functools.partial(os.pread, file.fileno()), reads_all=reads_all)
+        return None
 
     def claim(self) -> None:
         """Note which ledger `data` belongs to. Its log cannot tell, since every ledger at these
@@ -151,6 +176,11 @@ class Disk:
     def is_replaced(self, log: Log) -> bool:
         note = self._note(_DATABASE_NOTE)
         return note.isdecimal() and log.copied_at > int(note)
+
+    def was_sent_database(self) -> bool:
+        """Since it was pinned, if it is."""
+        log = self.log() if self._note(_DATABASE_NOTE) else None
+        return log is not None and self.is_replaced(log)
 
     def database_file(self) -> int | None:
         """It changes when the leader sends us its database."""

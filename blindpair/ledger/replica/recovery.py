@@ -41,6 +41,8 @@ class Report(Message):
     past: Past
     will_not_start: bool = False  # etcd gave up on this log the last time, or the disk is full
     written_off: int | None = None  # a replica that this one's operator says is gone for good
+    copied_at: int = 0  # It gave up its log, because it was sent a database as of this index.
+    is_new: bool = False  # It tried to stand in, and no voter had its address: it is a successor.
     agreed: Mapping[int, Bytes32] | None = None
     running: bool = False
     has_caught_up: bool = False  # so that its database can be compared
@@ -89,6 +91,18 @@ def should_stop(me: int, reports: Reports) -> bool:
     return _all_present(me, reports) and any(report.asking for report in reports.values())
 
 
+def log_to_spare(me: int, reports: Reports) -> Log | None:
+    """For a supervisor that resumes: the log of a helper that must keep its own database.
+
+    A committed entry is on two disks, so a helper that lacks our snapshot is the one bad disk,
+    and may copy ours. Except that a replica which was sent a database acknowledges entries until
+    its supervisor stops it. A sound helper may lack those.
+    """
+    copied_at = max(report.copied_at for report in reports.values())
+    logs = (report.log for index, report in reports.items() if index != me)
+    return next((log for log in logs if log and 0 < copied_at <= log.index), None)
+
+
 def _all_present(me: int, reports: Reports) -> bool:
     return all(i in reports or i == reports[me].written_off for i in range(REPLICA_COUNT))
 
@@ -108,9 +122,15 @@ def _plan(present: Reports) -> Mapping[int, Step]:
     if best is None or sum(_is_lost(each, logs[best]) for each in present.values()) > 1:
         return dict.fromkeys(present, Step.WAIT_FOR_OPERATOR)
     others = [index for index in present if index != best]
-    helper = max(others, key=lambda index: _fitness(present[index], logs[best]))
-    can_resume = _can_resume(present[helper], logs[best])
-    return {best: Step.RESUME, helper: Step.RESUME if can_resume else Step.STAND_IN}
+    # Unless one of the other disks is lost, the furthest may be the bad one. So a helper that keeps
+    # its own database comes first, even if it must wait for room.
+    sound = [index for index in others if not _is_lost(present[index], logs[best])]
+    level = [index for index in others if _is_level(present[index], logs[best])]
+    must_check = len(sound) == REPLICA_COUNT - 1 and bool(level)
+    helpers = level if must_check else others
+    helper = max(helpers, key=lambda index: _fitness(present[index], logs[best]))
+    resumes = must_check or _can_resume(present[helper], logs[best])
+    return {best: Step.RESUME, helper: Step.RESUME if resumes else Step.STAND_IN}
 
 
 def _never_served(report: Report) -> bool:
@@ -126,6 +146,11 @@ def _is_voter(report: Report, best: Log) -> bool:
     return report.log is not None and report.log.member in best.voters
 
 
+def _is_level(report: Report, best: Log) -> bool:
+    """It can catch up from the log alone."""
+    return report.log is not None and _is_voter(report, best) and best.reaches_back_to(report.log)
+
+
 def _can_resume(report: Report, best: Log) -> bool:
     return _is_voter(report, best) and not report.will_not_start
 
@@ -133,5 +158,5 @@ def _can_resume(report: Report, best: Log) -> bool:
 def _fitness(report: Report, best: Log) -> tuple[bool, bool, bool, tuple[int, int]]:
     """Standing in costs a disk, so it falls to one that is lost already, if its seat votes."""
     reach = report.log.reach if report.log else (0, 0)
-    has_vote = _is_voter(report, best) or len(best.voters) == REPLICA_COUNT
+    has_vote = _is_voter(report, best) or (len(best.voters) == REPLICA_COUNT and not report.is_new)
     return _can_resume(report, best), has_vote, _is_lost(report, best), reach

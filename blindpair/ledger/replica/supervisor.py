@@ -217,11 +217,13 @@ class Supervisor:
         self.standing = Standing(self._disk.database_file)
         self._etcd = Etcd(settings, self._disk)
         self._will_not_start = False
+        self._is_new = False
         self._patience_s = _PLAN_PATIENCE_S
         self._comparison: _Comparison | None = None
         self._checked_with: dict[int, bytes] = {}  # the others' tickets
         self._checked_at_s = 0.0
         self._logged: Step | None = None
+        self._decided_by: Reports = {}
         self.report: Report | None = None
 
     async def run(self) -> None:
@@ -244,9 +246,10 @@ class Supervisor:
         self.report = None
         disk = self._disk
         found, past = await asyncio.to_thread(disk.log), disk.past
+        copied_at = 0
         if found and disk.is_replaced(found):
             # The other two had gone far beyond our log, and it has been a witness to nothing since.
-            found, past = None, Past.HANDED_OVER
+            found, past, copied_at = None, Past.HANDED_OVER, found.copied_at
         if (
             found
             and self._will_not_start
@@ -255,7 +258,9 @@ class Supervisor:
             found = None
         log(Stopped(*(found.reach if found else (0, 0))))
         will_not_start = self._will_not_start or not disk.has_room()
-        self.report = Report(os.urandom(32), found, past, will_not_start, disk.written_off)
+        self.report = Report(
+            os.urandom(32), found, past, will_not_start, disk.written_off, copied_at, self._is_new
+        )
 
     async def _use_ticket(self) -> None:
         starts: dict[Step, Callable[[], Awaitable[None]]] = {
@@ -294,19 +299,25 @@ class Supervisor:
                 step = Step.WAIT_FOR_OPERATOR  # We could not tell which of them is damaged.
         if step is not self._logged:
             log(Decided(step))
-        self._logged = step
+        self._logged, self._decided_by = step, reports
         return step
 
     async def _found(self) -> None:
         self._etcd.found()
+        self._disk.pin_database(0)  # The other two can go on without us, so we may be sent theirs.
         await self._watch()
 
     async def _resume(self) -> None:
+        spared = recovery.log_to_spare(self._settings.index, self._decided_by)
+        if spared and not await asyncio.to_thread(self._disk.reach_back_to, spared):
+            log(Decided(Step.WAIT_FOR_OPERATOR))
+            return
+        assert self.report
+        is_ahead = self.report.log is not None and self._disk.is_ahead_of(self.report.log)
         self._disk.unpin_database()
         self._etcd.resume()
         await self._watch()
-        assert self.report
-        has_failed = not self.report.has_caught_up and not self._etcd.alive
+        has_failed = not self.report.has_caught_up and (is_ahead or not self._etcd.alive)
         self._will_not_start = has_failed and self._disk.has_room()
 
     async def _stand_in(self) -> None:
@@ -325,6 +336,7 @@ class Supervisor:
             await asyncio.sleep(_PROBE_EVERY_S)
             with contextlib.suppress(Unavailable):
                 votes = await self._peers.peer_urls()
+                self._is_new = not any(map(votes.get, mine))
         self._disk.set_aside()
         self._disk.peer_port = int(votes.get(mine[1], False))
         self._etcd.enter(sorted(votes))
@@ -422,14 +434,22 @@ class Supervisor:
     async def _is_pinned(self) -> bool:
         """Up to its first commit, a plan's helper may be sent a database. None may afterwards."""
         if not self.standing.is_pinned:
-            with contextlib.suppress(Unavailable):
-                self._pin_database((await self._own.status()).raftIndex)
+            try:
+                index = (await self._own.status()).raftIndex
+            except Unavailable:
+                return False
+            self.standing.pin()
+            if await asyncio.to_thread(self._disk.was_sent_database):
+                log(DatabaseReplaced())
+                raise Unavailable("our database is the leader's")
+            self._disk.pin_database(index)
         return self.standing.is_pinned
 
     def _note_first_commit(self, *, is_checked: bool) -> None:
         self._disk.past = Past.UNKNOWN
         self._disk.written_off = None  # An operator's consent is good for one recovery.
         self._will_not_start, self._patience_s = False, _PLAN_PATIENCE_S
+        self._is_new = False
         self._amend(has_caught_up=True)
         if is_checked:
             self._open()

@@ -36,11 +36,16 @@ class Log(Message):
     learners: _Members
     snapshot_at: int = 0  # etcd needs a database that holds the entries up to this one
     copied_at: int = 0  # the last index as of which a leader sent it a whole database
+    snapshot_term: int = 0
 
     @property
     def reach(self) -> tuple[int, int]:
         """Raft's order: a log that reaches further holds every committed entry of the other."""
         return self.term, self.index
+
+    def reaches_back_to(self, other: "Log") -> bool:
+        """If not, an etcd that starts from this log and leads sends the other its database."""
+        return other.reach >= (self.snapshot_term, self.snapshot_at)
 
 
 def read_log(segments: Iterable[bytes], snapshots: Iterable[bytes]) -> Log | None:
@@ -104,7 +109,9 @@ class _Replay:
         voters = frozenset(member for member, role in roles.items() if role == _ADD_VOTER)
         learners = frozenset(member for member, role in roles.items() if role == _ADD_LEARNER)
         reach = max(self.last, snapshot.reach)
-        found = Log(self.member, *reach, voters, learners, snapshot.index, self.copied_at)
+        found = Log(
+            self.member, *reach, voters, learners, snapshot.index, self.copied_at, snapshot.term
+        )
         return found if self.member and voters else None
 
 

@@ -288,6 +288,31 @@ supervisor.Peers.promote = stall
         assert await read_within(ledger, "charge", 30) == b"saved"
 
 
+async def test_an_amendment_may_replace_a_replica_while_another_rejoins(tmp_path: Path) -> None:
+    """The successor has no seat to stand in for, and the joiner still has its old one."""
+    patch = """
+from blindpair.ledger.replica import supervisor
+supervisor._PLAN_PATIENCE_S = 10
+take_seat = supervisor.Peers.take_seat
+async def stall(*arguments):
+    if settings.index:
+        return await take_seat(*arguments)
+    print("copied", file=sys.stderr, flush=True)
+supervisor.Peers.take_seat = stall
+"""
+    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+        ledger = rig.ledger
+        await save(ledger, "charge")
+        ledger.kill(A)
+        ledger.start(A)
+        await test_comparison.logged(rig, A, "copied")
+        ledger.kill(C)
+        ledger.replace(C)
+        ledger.start(C)
+        assert await read_within(ledger, "charge", 90) == b"saved"
+        await ledger.serving(*EVERYONE)
+
+
 @known_bug("L12", r"assert \[<Step\.RESUME")
 def test_a_replica_with_an_old_log_is_not_started_as_a_voter() -> None:
     """The letter of the rule. No saved entry was lost by it: only the furthest log can be
