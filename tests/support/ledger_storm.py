@@ -80,13 +80,14 @@ class Storm:
         assert least <= int(match[1]) <= self._tried[key], f"{key} is {value!r}, after {least}"
 
     async def blow(self) -> None:
-        """Six faults that overlap, and then all is healed."""
+        """Faults that overlap, and then all is healed."""
         rig, ledger, chance = self._rig, self._rig.ledger, self._chance
         bad = chance.choice(EVERYONE)
         damage = chance.choice(("wipe", "rewind", "tear", "rot", "rot", "replace"))
         with contextlib.suppress(shutil.Error):  # Its etcd may be moving a file.
             rig.back_up(bad)
-        for fault in chance.sample(("kill", "kill", "kill all", "pause", "cut", "heal"), 5) + [""]:
+        faults = chance.sample(("kill", "kill", "kill all", "pause", "cut", "heal"), 5)
+        for fault in (*faults, ""):
             ledger.send(signal.SIGCONT, *EVERYONE)
             victim = chance.choice(EVERYONE)
             if damage and (not fault or chance.random() < 0.3):
@@ -113,7 +114,7 @@ class Storm:
         try:
             await ledger.serving(*EVERYONE)
         except TimeoutError:
-            logs = (Path(each.folder, "log").read_text() for each in ledger.replicas)
+            logs = (Path(each.folder, "log").read_text() for each in ledger.replicas)  # noqa: ASYNC240
             if not any("wait_for_operator" in log.rpartition("Serving")[2] for log in logs):
                 raise
             self._say("write off", bad)

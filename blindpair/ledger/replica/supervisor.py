@@ -249,7 +249,8 @@ class Supervisor:
         copied_at = 0
         if found and disk.is_replaced(found):
             # The other two had gone far beyond our log, and it has been a witness to nothing since.
-            found, past, copied_at = None, Past.HANDED_OVER, found.copied_at
+            copied_at = found.copied_at
+            found, past = None, Past.HANDED_OVER
         if (
             found
             and self._will_not_start

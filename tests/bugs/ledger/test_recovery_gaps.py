@@ -288,6 +288,30 @@ supervisor.Peers.promote = stall
         assert await read_within(ledger, "charge", 30) == b"saved"
 
 
+@known_bug("L8", "the ledger is still down")
+async def test_a_write_off_works_if_the_replica_was_lost_while_a_newcomer_copied(
+    tmp_path: Path,
+) -> None:
+    """The voters are B, C and the leaver, whose seat has another address than the newcomer."""
+    patch = """
+from blindpair.ledger.replica import supervisor
+async def stall(*_):
+    print("copied", file=sys.stderr, flush=True)
+supervisor.Peers.take_seat = stall
+"""
+    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+        ledger = rig.ledger
+        await save(ledger, "charge")
+        ledger.kill(A)
+        ledger.replace(A)
+        ledger.start(A)
+        await test_comparison.logged(rig, A, "copied")
+        ledger.kill(C)
+        write_off(ledger.replicas[A], C)
+        write_off(ledger.replicas[B], C)
+        assert await read_within(ledger, "charge", 30) == b"saved"
+
+
 async def test_an_amendment_may_replace_a_replica_while_another_rejoins(tmp_path: Path) -> None:
     """The successor has no seat to stand in for, and the joiner still has its old one."""
     patch = """
