@@ -31,3 +31,14 @@ The gates ask, and not their clients: a client may read only its own keys, and w
 - A call takes one more round trip between replicas.
 - While one replica is away, a batch that touches a damaged key fails on both others. And the ledger pauses while either of them hashes its database for the one that returns.
 - A comparison that fails now makes a revision. So any role that counts revisions can tell that two writers met, though not at which key.
+
+**A second independent review** measured 0.3.0's first batch of fixes and this one in turn, four times for 10 s, on the same five cores. The machine was heavily overloaded, so trust only the ratios.
+
+| | Before | After |
+|---|---|---|
+| Writes a second, flat out | 2,454; 2,545; 1,255; 1,122 | 1,695; 1,427; 708; 1,171 |
+| The replicas' processor time for each, in ms | 0.44; 0.41; 0.68; 0.72 | 0.75; 0.72; 2.16; 1.01 |
+| One small write, median, in ms | 8; 7; 11; 7 | 14; 19; 16; 21 |
+
+So on busy cores the cost is about a third of the rate. The review found no reply that a sound witness confirms wrongly, but [three ways to make a copy the witness](bug-l11-one-bad-disk.md).
+400 listings with odd bounds, limits, revisions and deadlines stopped no replica. By reading: the outcomes use at most 2,048 keys, count towards their writer's share, and lie outside every range that a backup or a fold reads.
