@@ -19,3 +19,5 @@ Ignoring one group's newcomers would not help: it can hold a quarter of the pair
 
 **No roster is dropped early any more.** After 24 epochs within two deadlines, registries cut an epoch short only once it is a third of a deadline old. So 32 never fit into the time for which a dispute needs its roster (`test_repeated_draws_drop_no_roster...`).
 While a group keeps that up, a real loss waits up to 30 s for its new epoch. The draw can still be repeated.
+
+A second independent review checked the spacing on paper, and found no roster that is dropped early.

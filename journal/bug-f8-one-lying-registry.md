@@ -16,3 +16,5 @@ If its last write lands only after that reading, it now gives up what it has sig
 - Requiring two votes of three for an address would let the liar, with one registry that is cut off from the volunteers, thin the hosts to its friends. That trades an outage for a leak.
 
 A cure needs the agenda's steps checked at the gate, or an agenda for each registry, and a rule that leaves each registry out in turn after a failed epoch.
+
+A later independent review followed a reused table, and a replaced registry's keys, on paper, and found no second roster of one version.

@@ -21,3 +21,5 @@ Now no group signs, or accepts at founding, a floor more than 1,024 above both i
 Asking the registries at a restore was rejected: without a ledger, one that has restarted has no roster to show.
 
 **What it rests on.** The office's clock at the restore is not most of an hour behind the time at which the groups signed.
+
+**An independent review** found, on paper, no floor that the groups sign and a restore misses. For about an hour after a restore, a group that has not accepted the new bundle refuses to sign the next key's number. The runbook now has every group accept it.

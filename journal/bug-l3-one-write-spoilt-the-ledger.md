@@ -42,3 +42,5 @@ The target load needed about 2,800, and with [receipts](bug-h1-an-answer-died-wi
 **An independent review** looked for an honest step that the gate refuses, and for a step that lowers another gateway's charge or pay, and found neither.
 It found [N-ledger-1](bug-n-ledger-1-out-of-step.md), which comparing values makes far likelier, [N-ledger-2](bug-n-ledger-2-one-contested-token.md) and [N-ledger-3](bug-n-ledger-3-an-old-ballot.md).
 The quota's test in `test_one_bad_write.py` had come to be refused for its keys. It now writes what the gate allows, must reach the quota, and fails at 82 MB without the gate's limit.
+
+A second independent review held each of the office's writes against its narrowed rights, on paper, and found none that the gate refuses.

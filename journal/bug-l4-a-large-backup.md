@@ -32,3 +32,7 @@ No query finds such a crowd without walking it, and etcd holds up writes meanwhi
 On three real replicas and busy cores, 100,000 records under a far key number and 100,000 that shared 59 digits were added up in 129 s. There were 1,616 ranges, and the longest held 4,096.
 The search around the floor now ends after 32 epochs, since 16 records made any epoch look crowded, at 256 ranges each.
 The tests of crowded ranges are in `bugs/ledger/test_gaps_on_paper.py`.
+
+A second independent review found, on paper, that the cut ranges always cover each key once. But the registries' new pages came to the office 223 at a time.
+With four registries' pages full, as a flood of complaints makes them, a backup's reading failed on a real ledger behind a line of 10 Mbit/s. The gate now lists them 1 MB at a time for the office too. A limit of 6 MB still failed, on busy cores (`test_full_pages_reach_an_office_on_a_home_line_in_time`).
+The counts had also made the fold of an empty epoch take 1,536 calls, so that `test_the_fold_skips_the_numbers_that_an_amendment_left_out` ran out of time on busy cores. A sparse epoch is now folded as one range, which is cut like any other if it proves long.

@@ -31,3 +31,5 @@ A gateway keeps its rights for 180 s after it has lost its role.
 **An independent review** followed amendments, rival amendments and restores through the gate, on paper, and found no honest member shut out.
 
 **Still open**, and expected to fail: two tests in `bugs/ledger/test_gaps_on_paper.py`, one for each part of what remains.
+
+A later independent review read the groups' signatures on their keys, and the replicas' names, and found no further way in.

@@ -5,21 +5,30 @@ An issuer could do the same with draws, and a registry with notices or votes, wh
 
 **Cause.** Since [L3](bug-l3-one-write-spoilt-the-ledger.md) the gate enforced one quota for all. It checks each step, and cannot tell a made-up token from a real one.
 
-**Fix.** There is no common quota any more. Each writer has all of the former one, 4 GiB, to itself (`ledger/shares.py`), so an honest one is refused no sooner than before, and never for what another wrote.
+**Fix.** There is no common quota any more. Each writer has all of the former one, 4 GiB, to itself (`ledger/shares.py`), so while all three replicas are up an honest one is refused no sooner than before.
 
 - We had thought that the gates must agree on a count. They need not: each lets a third through, and a store that is refused moves to the next replica, as it does after any failure.
 - What a write adds to the accounts counts until the floor passes its key number. A record that no fold will reach counts for good, against its writer alone.
-- A rewritten value counts for five minutes, since etcd keeps it for up to four. With receipts, a gateway that carries the whole target load so uses about 1 GB: two thirds of one gate's share, and under a quarter of all three.
+- A rewritten value counts for five minutes, since etcd keeps it for up to four. With receipts, a gateway that carries the whole target load so uses up to 1.2 GB: 85% of one gate's share, and under a third of all three.
 - A registry has a fixed number of keys, and uses them again: 16 tables, 4 slots for votes, 32 pages of notices and 32 of upheld verdicts (`registry/pages.py`). So nothing need be deleted, and no gate need learn of a deletion through another.
 
 **Tests.** In `ledger/test_gate.py`: `test_one_gateway_cannot_fill_the_ledger_for_the_others`, and those beside it on a restart, a fold, history and a registry's keys. `test_the_ledger_keeps_to_its_quota` still bounds the disk.
 
 **Cost.** The ledger can grow by 4 GiB for each writer that cheats, so several together can fill a small disk. While one replica is down, a writer has two thirds of its room.
 A gate that loses its disk forgets its count, which gives each writer that third again. One that restarts forgets the last five minutes' rewriting.
-A registry shares at most about 7,000 verdicts through the ledger, ahead of withdrawals and complaints. Beyond that they are on its disk only.
+A registry shares at most 8,192 notices through the ledger: withdrawals first, then verdicts, then complaints. Verdicts have as many pages again, where about 7,000 fit, or 160 of the largest size. Beyond that they are on its disk only.
 
 **What remains.** The fold turns each machine that a record pays into a key that stays for good, and gives the gateway its room back. So made-up committees can still add gigabytes with each token key, and a backup reads the payouts as one range.
 No other writer is refused for it until a disk is full. Charging a gateway for each new machine was rejected: a lending group that keeps changing its keys would use up an honest gateway's room.
 `test_a_fold_leaves_nothing_of_made_up_committees` is expected to fail.
 
 **Not built.** A count in the ledger, raised by each write, would have made a gateway's slices wait for each other. Checking each token's signature at the gate would refuse honest gateways whenever a gate lagged behind a new key.
+
+**An independent review** counted what honest writers need. A token takes 387 bytes until its key is retired, and its 26 writes take 11 kB for up to six minutes.
+So one gateway can carry 300 answers a second beside 7.9 million tokens, or 4.2 million while a replica is down. At five questions a week, 40,000 people and the cover make 2.6 million in a key's life.
+The review found four holes. Each is fixed, and has a test in `ledger/test_gate.py` or `registry/test_flood.py` that failed before.
+
+- **A write that did not apply still counted, until its key was retired.** Any gateway can spoil another's slice twice by rewriting one record, and so could treble its count. The gate now gives the room back when etcd says that a write did not apply. A try that gets no answer still counts.
+- **One group could keep others' withdrawals out of the ledger**, which alone tells a wiped registry of them. It could aim its own at four pages, or fill all with verdicts on made-up volunteers. An item now goes on to the next page with room, and withdrawals come first.
+- **A flood of complaints could use up every honest registry's share**, and so stop the rosters, since each complaint rewrites a page. Pages are now written at 1 MB a second, a tenth of the share. In a flood, a verdict can reach the ledger some 16 s later; it is in force and on disk at once.
+- **An issuer whose draws had filled its share could not vote** for the key that would free it. A quarter of a share is now always left for writes outside the accounts, so a cheating writer can take 5 GiB for some minutes.

@@ -21,7 +21,7 @@ from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
 from blindpair.ledger.records import Totals
-from blindpair.ledger.spans import WALK_TIMEOUT_S, Span, short_spans
+from blindpair.ledger.spans import CROWDED_BUCKET, WALK_TIMEOUT_S, Span, short_spans
 from blindpair.ledger.store import Store, span_of
 
 T = TypeVar("T")
@@ -30,7 +30,6 @@ _PAGE_TIMEOUT_S = 20.0  # An office may be on a home line.
 _OUTAGE_PATIENCE_S = 120.0  # so that a replica's restart does not waste a long reading
 _FOLD_PATIENCE_S = 3600.0
 _PAUSE_S = 1.0
-_CROWDED_BUCKET = 16  # tokens; an epoch with fewer in its first bucket is read in one range
 _MOST_EPOCHS = 32  # to look at, since a gateway can make any number look crowded
 _KEYS_APART = 2  # The floor follows the keys in use, and an amendment can make them skip one.
 
@@ -130,7 +129,7 @@ async def _token_spans(store: Store, epochs: set[int]) -> list[Span]:
         for epoch in sorted(near - seen):
             buckets = [f"{records.TOKENS}{epoch}/{bucket}" for bucket in records.BUCKETS]
             count = partial(store.count, *span_of(buckets[0]), WALK_TIMEOUT_S)
-            if await _patiently(count) >= _CROWDED_BUCKET:
+            if await _patiently(count) >= CROWDED_BUCKET:
                 cuts.update(bucket.encode() for bucket in buckets)
                 epochs.add(epoch)
         seen |= near

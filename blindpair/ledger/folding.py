@@ -1,12 +1,11 @@
 """Bounded growth: the records of retired epochs are added into totals, and deleted."""
 
-import itertools
 from functools import partial
 
 from blindpair.base.codec import encode
 from blindpair.ledger import records
 from blindpair.ledger.audit import read_audit
-from blindpair.ledger.spans import WALK_TIMEOUT_S, short_spans
+from blindpair.ledger.spans import CROWDED_BUCKET, WALK_TIMEOUT_S, short_spans
 from blindpair.ledger.store import Store, Transaction, slices, span_of
 
 # A machine's key takes 32 bytes of a record, and its payout two of the 2,048 comparisons that etcd
@@ -25,14 +24,24 @@ async def fold_retired_epoch(store: Store) -> None:
     epoch = records.totals(totals).folded_below
     if epoch >= records.number(floor):
         return
-    for prefix, bucket in itertools.product((records.TOKENS, records.DRAWS), records.BUCKETS):
-        for span in await short_spans(store, *span_of(f"{prefix}{epoch}/{bucket}")):
+    for prefix in await _prefixes(store, epoch):
+        for span in await short_spans(store, *span_of(prefix)):
             entries = (await store.between(*span, await store.revision())).items()
             for keys in slices({key: entry.value for key, entry in entries}, _SLICE_BYTES):
                 if not await store.transact(partial(_fold, epoch, keys)):
                     return
     following = await _next_epoch(store, epoch, records.number(floor))
     await store.transact(partial(_fold, epoch, [], following=following))
+
+
+async def _prefixes(store: Store, epoch: int) -> list[str]:
+    """Together they cover the epoch's records. A sparse epoch is not worth 256 ranges."""
+    prefixes = []
+    for whole in (f"{records.TOKENS}{epoch}/", f"{records.DRAWS}{epoch}/"):
+        buckets = [whole + bucket for bucket in records.BUCKETS]
+        is_crowded = await store.count(*span_of(buckets[0]), WALK_TIMEOUT_S) >= CROWDED_BUCKET
+        prefixes += buckets if is_crowded else [whole]
+    return prefixes
 
 
 async def _next_epoch(store: Store, epoch: int, floor: int) -> int:

@@ -65,7 +65,8 @@ def check_listing(caller: Caller, request: Any) -> None:
     role = caller.holder.role
     _require(role in _KEEPERS or any(map(is_within, _SCANS[role])), "this role may not scan those")
     if kind := next((kind for kind in layout.KINDS if is_within(kind.prefix)), None):
-        most_bytes = layout.MOST_READ_BYTES if role in _KEEPERS else _LISTED_BYTES
+        are_many = role in _KEEPERS and kind.is_unbounded  # Each of those is small.
+        most_bytes = layout.MOST_READ_BYTES if are_many else _LISTED_BYTES
         most = max(1, most_bytes // kind.most_bytes)
         request.limit = request.limit if 0 < request.limit < most else most
 

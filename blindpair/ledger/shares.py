@@ -12,6 +12,7 @@ import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, PeerFault
@@ -28,6 +29,11 @@ _SAVE_EVERY_S = 5.0
 _decode_added: Decoder[dict[str, dict[int, int]]] = Decoder(dict[str, dict[int, int]], BadInput)
 
 
+class Cost(NamedTuple):
+    written: Counter[int]  # by minute
+    added: Counter[int]  # by epoch
+
+
 class Shares:
     """One gate's count, by the name of each writer's certificate. If its file is lost, each writer
     has one more share, and nobody less."""
@@ -41,24 +47,41 @@ class Shares:
             for name, added in _decode_added(read_file(file)).items():
                 self._added[name].update(added)
 
-    def charge(self, name: str, parts: Sequence[Part], now_s: float) -> None:
-        """Before etcd has the batch, since a caller can hang up and never hear that it applied."""
+    def charge(self, name: str, parts: Sequence[Part], now_s: float) -> list[Cost]:
+        """Before etcd has the batch, since a caller can hang up and never hear that it applied.
+
+        Returns the cost of each part, or nothing if they only read.
+        """
         steps = [part for part in parts if part.versions or part.writes]
         if not steps:
-            return
+            return []
         written, added, minute = self._written[name], self._added[name], int(now_s // 60)
         for past in [each for each in written if each < minute - _HISTORY_MINUTES]:
             del written[past]
-        if written.total() + added.total() >= self._share_bytes:
+        taken_bytes = added.total()
+        if not any(_is_unbounded(key) for part in steps for key in part.writes):
+            # An issuer must still vote, since only a new token key gives anyone room again.
+            taken_bytes = min(taken_bytes, self._share_bytes * 3 // 4)
+        if written.total() + taken_bytes >= self._share_bytes:
             raise PeerFault("this writer has used up its share of the ledger")
         written[minute] += len(steps) * _ENTRY_BYTES  # Even one that fails leaves a trace.
-        puts = ((part, key, value or b"") for part in steps for key, value in part.writes.items())
-        for part, key, value in puts:
-            size, growth = len(key) + len(value) + _ENTRY_BYTES, 0
-            if (kind := layout.kind_of(key)) and kind.is_unbounded:
-                growth = max(0, len(value) - len(part.values[key])) if key in part.values else size
-                added[self._epoch_of(key, added)] += growth
-            written[minute] += size - growth
+        costs = [Cost(Counter(), Counter()) for _ in parts]
+        for part, cost in zip(parts, costs, strict=True):
+            for key, value in part.writes.items():
+                size, growth = len(key) + len(value or b"") + _ENTRY_BYTES, 0
+                if _is_unbounded(key):
+                    before = part.values.get(key)
+                    growth = size if before is None else max(0, len(value or b"") - len(before))
+                    added[epoch := self._epoch_of(key, added)] += growth
+                    cost.added[epoch] += growth
+                cost.written[minute] += size - growth
+            written.update(cost.written)
+        return costs
+
+    def refund(self, name: str, cost: Cost) -> None:
+        """For a part that etcd did not apply. Another writer can bring that about at will."""
+        self._written[name] -= cost.written
+        self._added[name] -= cost.added
 
     def retire(self, floor: int) -> None:
         """The records below it are folded, which gives their writers the room back."""
@@ -81,3 +104,8 @@ class Shares:
         epoch = int(key.split("/")[2])
         has_place = epoch in added or len(added) < _MOST_EPOCHS
         return epoch if has_place and epoch >= self._floor else _FOR_GOOD
+
+
+def _is_unbounded(key: str) -> bool:
+    kind = layout.kind_of(key)
+    return kind is not None and kind.is_unbounded

@@ -12,6 +12,7 @@ from blindpair.ledger.store import Store
 Span = tuple[bytes, bytes]
 
 WALK_TIMEOUT_S = 60.0
+CROWDED_BUCKET = 16  # records; an epoch with fewer in its first bucket is taken as one range
 _MOST_IN_A_BUCKET = 1 << 15  # An honest one holds this many once its epoch has eight million.
 _MOST_ELSEWHERE = 1 << 12
 _LONGEST_KEY_BYTES = 100  # that a gateway or an issuer can write

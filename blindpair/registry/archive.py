@@ -115,8 +115,9 @@ class Archive:
 
     async def _save(self) -> None:
         directory, self._has_unsaved = self._directory, False
-        lasting: list[LastingNotice] = [*directory.verdicts.values()]
-        lasting += [*directory.revocations.values(), *directory.complaints.values()]
+        # One group can bring about any number of verdicts, and those have other pages too.
+        lasting: list[LastingNotice] = [*directory.revocations.values()]
+        lasting += [*directory.verdicts.values(), *directory.complaints.values()]
         try:
             await self._pages.add([encode(notice) for notice in lasting])
         except Unavailable:

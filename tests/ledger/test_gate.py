@@ -28,7 +28,7 @@ from blindpair.ledger.records import Group, TokenId, Transfer
 from blindpair.ledger.replica.etcd import Disk
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.shares import Shares
-from blindpair.ledger.store import Change, Store, _read, _transaction
+from blindpair.ledger.store import Change, Store, _Overtaken, _read, _transaction
 from blindpair.protocol.rotation import BALLOTS
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import SUPERVISED, LocalLedger
@@ -369,6 +369,34 @@ def test_records_that_no_fold_reaches_count_against_their_writer_alone(
     later = (put(f"{records.DRAWS}6/{at:064}", 900) for at in range(100))
     assert sum(room_at(count, OURS, each, 10**6) for each in later) == (9 if is_folded else 1)
     assert room_at(count, THEIRS, put(DRAW), 10**6)
+
+
+def test_an_issuer_whose_draws_fill_its_share_can_still_vote(tmp_path: Path) -> None:
+    """Only a new token key retires the old one, and so gives it room again."""
+    count = Shares(tmp_path / "shares", 10_000)
+    draws = ((put(f"{records.DRAWS}0/{at:064}", 900), 1000 * at) for at in range(99))
+    assert not all(room_at(count, OURS, *each) for each in draws)
+    assert sum(room_at(count, OURS, put(BALLOTS + OURS, 900), 10**6) for _ in range(99)) == 3
+    assert not room_at(count, OURS, put(DRAW), 10**7)
+
+
+async def test_a_write_that_another_has_spoilt_takes_no_room(tmp_path: Path) -> None:
+    """Any gateway can spoil a slice of another's, by rewriting one record that it knows."""
+    with LocalLedger(tmp_path, SMALL_QUOTA.replace("8 << 20", "1 << 20")) as ledger:
+        ledger.start(0, 1, 2)
+        await ledger.serving(0, 1, 2)
+        async with (
+            Store(ledger.settings_of("gateway")) as honest,
+            Store(ledger.settings_of("gateway", "-rogue")) as rogue,
+        ):
+            await write_batch(rogue, [Debit(TOKEN, attempt(rogue.name), 300, 48)])
+            record = encode(Meter(300, (Entry(attempt(honest.name)),)))
+            keys = [RECORD, *(records.token_key(TokenId(0, os.urandom(32))) for _ in range(127))]
+            change = Change(dict.fromkeys(keys, 0), dict.fromkeys(keys, record))
+            for _ in range(40):
+                with contextlib.suppress(_Overtaken):
+                    assert not await honest.commit(change)
+            await spend(honest, 1)
 
 
 @known_bug("N-gate-1", "400 made-up machines are on the books")

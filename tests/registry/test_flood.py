@@ -2,16 +2,24 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 from pathlib import Path
 from typing import cast
 
+import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Unavailable
+from blindpair.base.hashing import digest
+from blindpair.base.signing import Signer
 from blindpair.ledger import layout
+from blindpair.ledger.replica.etcd import quota_bytes
 from blindpair.ledger.store import Store
+from blindpair.protocol.directory import MAX_REVOCATIONS_PER_GROUP
+from blindpair.protocol.notices import revoke
+from blindpair.registry import archive
 from blindpair.registry.pages import Pages, read_all
 from tests.registry.test_archive import Ledger, Town
 from tests.support.ledger import LocalLedger
@@ -50,3 +58,54 @@ async def test_a_page_keeps_what_its_wiped_writer_has_forgotten_and_drops_what_h
     await wiped.read()
     await wiped.add([b"new"])
     assert set(await wiped.read()) == {*items, b"new"} - {b"7"}
+
+
+async def test_one_groups_withdrawals_keep_no_others_out_of_the_ledger() -> None:
+    """It chooses names that fall on four pages. Only the ledger tells a wiped registry of any."""
+    store, liar, honest = cast(Store, Ledger()), Signer.generate(), Signer.generate()
+    made_up = (encode(revoke(liar, f"liar/{at}")) for at in itertools.count())
+    aimed = (item for item in made_up if digest("ledger page", item)[0] % layout.PAGES < 4)
+    items = list(itertools.islice(aimed, MAX_REVOCATIONS_PER_GROUP))
+    items += [encode(revoke(honest, f"alder/{at}")) for at in range(200)]
+    await Pages(store, layout.NOTICES, is_kept=bool).add(items)
+    assert not len(set(items) - set(await read_all(store, layout.NOTICES)))
+
+
+async def test_one_groups_convictions_keep_no_withdrawal_out_of_the_ledger(tmp_path: Path) -> None:
+    """Nothing bounds them, and each grows with the machines that its operator has made up."""
+    town, ledger = Town(tmp_path), Ledger()
+    keeper, directory = town.start(ledger)
+    verdict = town.verdict()
+    for _ in range(256 * layout.PAGES):
+        conviction = replace(verdict.conviction, key=os.urandom(32))
+        directory.uphold(replace(verdict, conviction=conviction))
+    withdrawal = directory.revocations["alder/ann"] = revoke(Signer.generate(), "alder/ann")
+    await keeper._save()
+    is_saved = encode(withdrawal) in await read_all(cast(Store, ledger), layout.NOTICES)
+    assert is_saved
+
+
+async def test_a_flood_of_complaints_leaves_a_registry_room_for_its_rosters(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Each rewrites a whole page, and a gate counts that for six minutes."""
+    ledger, written_bytes, now_s = Ledger(), 0, 0.0
+    save = ledger.compare_and_set
+
+    async def counted(key: str, version: int, value: bytes) -> bool:
+        nonlocal written_bytes
+        written_bytes += len(value)
+        return await save(key, version, value)
+
+    async def sleep(for_s: float) -> None:
+        nonlocal now_s
+        now_s += for_s
+
+    monkeypatch.setattr(ledger, "compare_and_set", counted)
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    pages, items = Pages(cast(Store, ledger), layout.NOTICES, is_kept=bool), list[bytes]()
+    for count in (6000, *[50] * 20):
+        items += [os.urandom(900) for _ in range(count)]
+        await pages.add(items)
+        now_s += archive.WRITE_S
+    assert written_bytes / now_s * 360 < quota_bytes() / 10

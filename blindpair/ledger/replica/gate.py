@@ -224,15 +224,21 @@ class _Gate:
             if not self._membership.admits(holder):
                 raise PeerFault("the configuration does not give its group that role")
             caller = await self._caller(holder, name_of(certificate))
-            self._shares.charge(caller.name, call.check(caller, request) or (), time.monotonic())
+            parts = call.check(caller, request) or ()
+            costs = self._shares.charge(caller.name, parts, time.monotonic())
         except PeerFault as fault:
             self._note_refusal(holder, str(fault))
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
         try:
             timeout_s = min(call.timeout_s, context.time_remaining() or call.timeout_s)
-            return await self._answer(upstream, request, timeout_s)
+            reply = await self._answer(upstream, request, timeout_s)
         except Unavailable:
             await context.abort(grpc.StatusCode.UNAVAILABLE)
+        if costs:
+            for cost, each in zip(costs, rpc.TxnResponse.FromString(reply).responses, strict=True):
+                if not each.response_txn.succeeded:
+                    self._shares.refund(caller.name, cost)
+        return reply
 
     async def _answer(self, upstream: Any, request: Any, timeout_s: float) -> bytes:
         needs_data = _touches_data(request)

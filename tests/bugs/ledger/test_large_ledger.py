@@ -7,13 +7,15 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
+from aetcd import rpc
 
-from blindpair.ledger import backup, records
+from blindpair.ledger import backup, layout, records, rights
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.credentials import OFFICE
 from blindpair.ledger.meter import MAX_ATTEMPTS, Attempt, Debit
 from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import TokenId
-from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.store import Store, StoreSettings, span_of
 from blindpair.net.links import split_address
 from tests.support.ledger import LocalLedger
 
@@ -75,3 +77,13 @@ async def test_an_office_on_a_home_line_can_take_a_backup(ledger: LocalLedger) -
         async with Store(slow, ledger.settings.replicas) as office:
             await office.revision()
             await backup.copy_accounts(office)
+
+
+@pytest.mark.parametrize("prefix", [layout.NOTICES, layout.UPHELD, records.TOKENS])
+def test_full_pages_reach_an_office_on_a_home_line_in_time(prefix: str) -> None:
+    """A flood of complaints fills every registry's. The line of 10 Mbit/s has time to spare."""
+    first, end = span_of(prefix)
+    request = rpc.RangeRequest(key=first, range_end=end, limit=1000)
+    rights.check_listing(rights.Caller(OFFICE, ""), request)
+    (kind,) = (kind for kind in layout.KINDS if kind.prefix == prefix)
+    assert request.limit * kind.most_bytes * 8 / 10e6 < backup._PAGE_TIMEOUT_S / 2
