@@ -98,3 +98,7 @@ No charge was lost or doubled, and no round needed an operator. The machine was 
 
 Just before the last change, 28 more rounds of the last three (10,428 charges) lost and doubled none either.
 A ledger had once failed to start under load, and left no logs. Here 68 of 68 were founded, so that is still unexplained.
+
+**The review's own random faults,** `python -m tests.support.ledger_storm SECONDS SEED`, overlap kills, pauses and partitions with one disk wiped, rewound, torn, rotten or replaced, and check every reply. They fill no disk.
+Before its fixes, three runs gave no wrong reply, but each ended with the ledger down: two waited for operators over a rotten database, as told above, and one found [a hole in L7](bug-l7-replacing-a-replica.md). So the trial now follows the runbook when a replica asks for that.
+After them, seeds 3 and 4 ran for 230 s each, with 8,945 writes and 5,332 reads. None was lost, doubled, stale or damaged, and no operator was needed.
