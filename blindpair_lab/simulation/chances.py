@@ -1,7 +1,8 @@
 """Whether an ask could have been answered, given the faults that were played.
 
 An ask needs a way from its client through a relay to a gateway that has the ledger and a committee.
-It may fail only if no such way existed for long enough. No fault excuses anything by itself.
+It may fail only if no such way existed for long enough. What that still lets pass is listed in
+journal/bug-n-pace-3-any-fault-excused-every-failure.md.
 """
 
 import math
