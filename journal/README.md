@@ -275,3 +275,4 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-check-9](bug-n-check-9-seats-that-were-not-there.md): after a change to a cheaper model, volunteers offered seats that they then refused. Fixed.
 - [N-check-10](bug-n-check-10-a-half-without-a-committee.md): half of a second opinion can be left without a committee. **Open.**
 - [N-check-11](bug-n-check-11-two-outages.md): a long answer that meets two outages runs out of time. **Open.**
+- [N-check-12](bug-n-check-12-a-restore-voids-paid-answers.md): a restore voids the answers that were paid for and unfinished. **Open.**

@@ -6,9 +6,10 @@ from msgspec.structs import replace
 
 from blindpair.protocol.dispatch import Ended, Outcome
 from blindpair.protocol.polls import Reply
+from tests.bugs.outside.test_failures_without_a_hint import restored_roster
 from tests.gateway.test_receipts import restart
 from tests.support.known_bugs import known_bug
-from tests.support.rehearsal import Rehearsal
+from tests.support.rehearsal import Rehearsal, midway
 
 
 def spoil(reply: Reply) -> Reply:
@@ -48,5 +49,15 @@ def test_a_long_answer_under_load_outlives_its_gateways_death_and_then_a_power_c
         world.down.add(world.core)
         world.run(down_s)
         restart(world)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@known_bug("N-check-12", "buys no more")
+def test_a_paid_answer_outlives_a_restore_of_the_ledger() -> None:
+    world = Rehearsal()
+    person = midway(world)
+    world.directory.add_roster(restored_roster(world).signed)
+    restart(world)
     world.finish()
     assert person.is_answered, person.request.error
