@@ -36,3 +36,5 @@ The tests of crowded ranges are in `bugs/ledger/test_gaps_on_paper.py`.
 A second independent review found, on paper, that the cut ranges always cover each key once. But the registries' new pages came to the office 223 at a time.
 With four registries' pages full, as a flood of complaints makes them, a backup's reading failed on a real ledger behind a line of 10 Mbit/s. The gate now lists them 1 MB at a time for the office too. A limit of 6 MB still failed, on busy cores (`test_full_pages_reach_an_office_on_a_home_line_in_time`).
 The counts had also made the fold of an empty epoch take 1,536 calls, so that `test_the_fold_skips_the_numbers_that_an_amendment_left_out` ran out of time on busy cores. A sparse epoch is now folded as one range, which is cut like any other if it proves long.
+
+With these changes, a backup of 401,665 tokens was taken under load in 24 s, and restored with its accounts adding up. The run of 3 million was not repeated.
