@@ -28,3 +28,15 @@ Each reading took 1.8 s of the event loop and 1.6 GB, and the registry asked aga
 By reading, a liar can also second one honest registry that is mistaken about a mirror. A third that restarts then makes a majority, and the eviction lasts until operators delete its files.
 
 **In the outside check again,** at c2b7ba7, a suspended machine was listed for 4 s, and got no work. One registry had been lying at the time of the conflict, and never logged the suspension. While a second restarted, its one vote of three was enough to list the machine. No disk was lost.
+
+**A second fix.** A registry marks a suspension of its own once a signed roster shows it, and names those in its vote. Two such votes of four keep a machine off the listing, as for [a mirror](bug-n-check-2-an-evicted-mirror-returned.md).
+One of the two is honest, so a majority has suspended the machine, and its hour is not over. A liar alone keeps nobody out, and new machines are listed as before. The mark is on disk, and in the answers to a registry that starts.
+`registry/test_restarts.py` has the case of that check, on paper. The outside check was not repeated for it.
+
+**Two rules that we rejected.** Counting every suspension in a vote would let a cheater accuse a different victim at each registry, and a liar second them all.
+Adopting a suspension from the roster would keep a machine out after a verdict had freed it, since the roster tells neither the case nor the hour.
+
+**Its cost.** `Vote`, `Exclusions` and the suspensions file have new fields. A liar can keep a machine that was suspended out for as long as the last honest registry holds it, which is at most that registry's hour.
+
+**What it leaves.** One vote of three still lists a suspended machine that no roster has shown as such, because a new epoch left it out first. That is the second expected failure, in `registry/test_restarts.py`.
+The same goes for a cheater's new key, for the other machines of an operator that has fallen, and for any suspension while only one of those that vote holds it. Catching up is as it was.

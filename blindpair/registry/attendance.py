@@ -96,7 +96,7 @@ class Attendance:
                 del self._presences[key]
         machines = (presence.enrolment.machine for presence in self._presences.values())
         volunteers = [machine for machine in machines if machine.role is Role.VOLUNTEER]
-        causes = self.suspensions.tick(self._clock_s, volunteers)
+        causes = self.suspensions.tick(self._clock_s, volunteers, has_heard_all=self.has_heard_all)
         self.suspended = self._suspended() if self.suspensions.keys() else ()
         return causes
 
@@ -151,6 +151,7 @@ class Attendance:
             tuple(sorted((min(couple), max(couple)) for couple in separated(directory))),
             tuple(sorted(self.suspensions.spent.items())),
             tuple(sorted(self.evicted_mirrors)),
+            self.suspensions.signed(),
         )
 
     def changes(self, listing: Listing) -> Changes:

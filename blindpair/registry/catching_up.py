@@ -132,7 +132,9 @@ def agreed(config: Config, answers: Collection[Exclusions]) -> Exclusions:
 
 def _as_told_by(enough: int, words: list[Suspension]) -> Suspension:
     parts = (part for part in Part if sum(part in word.parts for word in words) >= enough)
-    return replace(sorted(words, key=lambda word: word.until_s)[-enough], parts=tuple(parts))
+    is_signed = sum(word.is_signed for word in words) >= enough
+    told = sorted(words, key=lambda word: word.until_s)[-enough]
+    return replace(told, parts=tuple(parts), is_signed=is_signed)
 
 
 def _shifted(suspensions: tuple[Suspension, ...], by_s: float) -> tuple[Suspension, ...]:

@@ -26,7 +26,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Bytes32, Message
 from blindpair.protocol.config import Role, group_of
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import Machine
+from blindpair.protocol.roster import Machine, Removal
 from blindpair.registry.stalls import withholdings
 
 VERDICT_DUE_S = 20.0  # time for a second judge, and still for the roster to change within 30 s
@@ -66,6 +66,7 @@ class Suspension(Message):
     until_s: float
     parts: Annotated[tuple[Part, ...], msgspec.Meta(max_length=len(Part))] = ()
     case: Case | None = None  # if a verdict in that would free it
+    is_signed: bool = False  # a roster has shown it, so it is not our own mistake
 
 
 class OpenConflict(Message):
@@ -81,6 +82,7 @@ class Record(Message):
     suspensions: tuple[Suspension, ...]
     conflicts: tuple[OpenConflict, ...]
     taken: frozenset[bytes]
+    allowance: int
 
 
 class Suspensions:
@@ -89,6 +91,8 @@ class Suspensions:
     def __init__(self, directory: Directory, since_tick_s: Callable[[], float] = float) -> None:
         self.directory, self.now_s, self._since_tick_s = directory, 0.0, since_tick_s
         self.spent: dict[str, int] = {}  # of each group's allowance, in percent
+        self._allowance = LEAST_ALLOWANCE
+        self._has_heard_all = False
         self._held: dict[bytes, Suspension] = {}
         self._conflicts: dict[bytes, OpenConflict] = {}  # by manifest, oldest first
         self._taken: set[bytes] = set()  # complaints, so that one that was void stays so
@@ -103,6 +107,10 @@ class Suspensions:
     def keys(self) -> Set[bytes]:
         """Those that are held on their own account."""
         return self._held.keys()
+
+    def signed(self) -> tuple[bytes, ...]:
+        """Those of them whom a majority has suspended."""
+        return tuple(sorted(key for key, each in self._held.items() if each.is_signed))
 
     def operators(self) -> Counter[str]:
         """How many each has suspended. A verdict has its own bar, which a pardon can lift."""
@@ -127,18 +135,22 @@ class Suspensions:
         conflict = self._conflicts.get(manifest)
         return conflict is not None and conflict.parties == conflict.members
 
-    def tick(self, now_s: float, volunteers: Sequence[Machine]) -> dict[bytes, Cause]:
+    def tick(
+        self, now_s: float, volunteers: Sequence[Machine], *, has_heard_all: bool = True
+    ) -> dict[bytes, Cause]:
         """`volunteers` are those that have joined. Returns those that are newly suspended."""
-        self.now_s = now_s
+        self.now_s, self._has_heard_all = now_s, has_heard_all
         has_any = bool(self._held)
         were_out = {each.key for each in volunteers if has_any and self.holds(each)}
         self._release()
         were_out |= self._held.keys()
         self._count_verdicts()
-        self._weigh_groups(volunteers)
+        if self.directory.rosters or has_heard_all:  # Otherwise we know no group's size.
+            self._weigh_groups(volunteers)
         if self.directory.rosters:  # Otherwise we have just started, and know nobody.
             self._settle_conflicts(volunteers)
             self._settle_complaints(volunteers)
+            self._note_signed()
         causes = {m.key: fall for m in volunteers if self._held and (fall := self._fall_of(m))}
         causes |= {key: each.cause for key, each in self._held.items()}
         news = causes.keys() - were_out
@@ -146,7 +158,7 @@ class Suspensions:
 
     def record(self) -> Record:
         held, conflicts = self._held.values(), self._conflicts.values()
-        return Record(tuple(held), tuple(conflicts), frozenset(self._taken))
+        return Record(tuple(held), tuple(conflicts), frozenset(self._taken), self._allowance)
 
     def restore(self, record: Record, now_s: float) -> None:
         """`now_s` is the present by the record's clock. Ours starts again from zero."""
@@ -156,14 +168,22 @@ class Suspensions:
             self._held[each.machine.key] = replace(each, until_s=left_s)
         for conflict in record.conflicts:
             self._open(replace(conflict, due_s=self.now_s + VERDICT_DUE_S))
-        self._taken = set(record.taken)
+        self._taken, self._allowance = set(record.taken), record.allowance
 
     def adopt(self, suspension: Suspension) -> None:
         """One that other registries hold. It never shortens ours."""
         ours = self._held.get(key := suspension.machine.key, suspension)
         if (until_s := max(ours.until_s, suspension.until_s)) > self.now_s:
             parts = tuple(dict.fromkeys((*ours.parts, *suspension.parts)))
-            self._held[key] = replace(ours, until_s=until_s, parts=parts)
+            is_signed = ours.is_signed or suspension.is_signed
+            self._held[key] = replace(ours, until_s=until_s, parts=parts, is_signed=is_signed)
+
+    def _note_signed(self) -> None:
+        """A roster makes us hold nobody: it tells neither until when, nor which verdict frees."""
+        for roster in list(self.directory.rosters.values())[-2:]:
+            for key in roster.removals.keys() & self._held.keys():
+                if roster.removals[key] is Removal.SUSPENDED and not self._held[key].is_signed:
+                    self._held[key] = replace(self._held[key], is_signed=True)
 
     def _settle_complaints(self, volunteers: Sequence[Machine]) -> None:
         complaints = (c for c in self.directory.complaints.values() if c.accusation.is_deliberate)
@@ -283,17 +303,19 @@ class Suspensions:
         by_operator: Counter[str] = Counter()
         for each in self._held.values():
             by_operator[each.machine.operator] += max(1, len(each.parts))
-        allowance = self._allowance(volunteers) if by_operator else LEAST_ALLOWANCE
+        # Until all are back after our start, groups seem smaller than they are.
+        least = LEAST_ALLOWANCE if self._has_heard_all else self._allowance
+        allowance = max(least, self._middling_size(volunteers)) if by_operator else least
+        self._allowance = allowance
         by_group: Counter[str] = Counter()
         for operator, count in by_operator.items():
             by_group[group_of(operator)] += min(count, allowance - 1)
         self._operators = {name for name, count in by_operator.items() if count >= allowance - 1}
         self.spent = {name: min(100, 100 * count // allowance) for name, count in by_group.items()}
 
-    def _allowance(self, volunteers: Sequence[Machine]) -> int:
-        """As many as a middling group has machines, which no one group can alter."""
-        # Just after our start few have joined, and every group would seem small.
+    def _middling_size(self, volunteers: Sequence[Machine]) -> int:
+        """How many machines the median group has, which no one group can alter."""
         listed = self.directory.newest.listed(Role.VOLUNTEER) if self.directory.rosters else ()
         held = (each.machine for each in self._held.values())
         sizes = Counter({m.key: m.group for m in (*listed, *volunteers, *held)}.values())
-        return max(LEAST_ALLOWANCE, median_low(sizes.values()))
+        return median_low(sizes.values())

@@ -2,7 +2,8 @@
 
 A machine is left out, or kept from hosting, only if a majority of registries say so. A liar can
 thus add a dead machine, which is removed at once, but cannot thin the roster to its friends.
-A mirror that a majority has once evicted stays out on the word of fewer.
+A mirror that a majority has evicted, or a volunteer that it has suspended, stays out on the word
+of fewer, though never of one.
 """
 
 from collections import Counter, defaultdict
@@ -34,6 +35,7 @@ class Vote(Message):
     separated: tuple[tuple[Bytes32, Bytes32], ...] = ()  # for longer than an epoch
     spent: tuple[tuple[Name, Count], ...] = ()  # of each group's allowance of quarrels, in percent
     evicted_mirrors: tuple[Name, ...] = ()  # operators, whom a majority has caught before
+    suspended: tuple[Bytes32, ...] = ()  # whom we still hold, and a roster has shown as suspended
 
 
 _decode_vote: Decoder[Vote] = Decoder(Vote)
@@ -63,6 +65,8 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
     machines = _machines(votes, needed=len(votes) - config.majority + 1)
     barred = told_by_enough(config, [vote.evicted_mirrors for vote in votes])
     machines = tuple(m for m in machines if m.role is not Role.MIRROR or m.operator not in barred)
+    held = set(told_by_enough(config, [vote.suspended for vote in votes]))
+    machines = tuple(m for m in machines if m.role is not Role.VOLUNTEER or m.key not in held)
     former = {frozenset(pair) for vote in votes for pair in vote.former_pairs}
     pairs, dealers = draw(rules, machines, randomness, former, _spent(votes))
     expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import io
 import json
+import math
 import traceback
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -161,7 +162,10 @@ class Scenario:
         is_liable = volunteer.corruptions and not volunteer.orders.only_drops
         if not is_liable or self._evicted_at_s(volunteer) is not None:
             return False
-        return self._world.now_s <= volunteer.corruptions[-1].at + EXCLUSION_S + 1
+        # Its 30 s do not run while the roster cannot change, so we must not stop the nodes yet.
+        back_at = (up_at for _, up_at in self._faults.roster_outages() if up_at < math.inf)
+        from_s = max([volunteer.corruptions[-1].at, *back_at])
+        return self._world.now_s <= from_s + EXCLUSION_S + 1
 
     # Judging
 

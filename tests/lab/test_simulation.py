@@ -1,6 +1,7 @@
 """Seeded fault schedules, and proof that the simulation would notice a broken promise."""
 
 import json
+import math
 from collections import Counter
 from collections.abc import Callable
 from unittest import mock
@@ -9,6 +10,7 @@ import pytest
 
 from blindpair_lab.simulation.chances import Chances, Played
 from blindpair_lab.simulation.runs import simulate
+from blindpair_lab.simulation.scenario import Scenario
 from blindpair_lab.simulation.schedule import REAL_ENGINE_ONE_IN, Harm, ScheduledFault
 from blindpair_lab.trial.history import Piece, Record
 from blindpair_lab.trial.violations import Kind
@@ -72,6 +74,18 @@ def test_a_seed_replays_exactly_whatever_ran_beside_it() -> None:
 def test_a_planted_bug_is_found(bug: Callable[[object], None], kind: Kind, seeds: range) -> None:
     results = simulate(seeds, WORKERS, f"{bugs.__name__}:{bug.__name__}", until=kind)
     assert [result for result in results if result.has(kind)]
+
+
+@pytest.mark.parametrize(
+    ("up_at", "now_s", "is_awaited"), [(70, 71, True), (70, 102, False), (math.inf, 71, False)]
+)
+def test_the_nodes_run_on_until_a_liars_30_s_of_a_working_roster_are_over(
+    up_at: float, now_s: float, is_awaited: bool
+) -> None:
+    scenario = mock.Mock(_world=mock.Mock(now_s=now_s), _evicted_at_s=lambda _: None)
+    scenario._faults.roster_outages.return_value = [(20, up_at)]
+    liar = mock.Mock(corruptions=[mock.Mock(at=25)], orders=mock.Mock(only_drops=False))
+    assert Scenario._is_awaited(scenario, liar) == is_awaited
 
 
 def fault(harm: Harm, name: str, for_s: float = 80, others: str = "") -> Played:

@@ -93,6 +93,9 @@ def test_one_registrys_word_neither_makes_nor_lifts_nor_lengthens_a_suspension()
         assert agreed(config, [true, skewed, true]) == true
     silenced = Exclusions((replace(true.suspensions[0], parts=tuple(Part)),))
     assert agreed(config, [silenced, true]).suspensions == true.suspensions
+    signed = Exclusions((replace(true.suspensions[0], is_signed=True),))
+    assert agreed(config, [signed, true]).suspensions == true.suspensions
+    assert agreed(config, [signed, true, signed]).suspensions == signed.suspensions
     assert agreed(Federation(NOBODY_THERE[:2]).config, [lie]) == Exclusions()
 
     suspensions = Suspensions(Directory(config))

@@ -23,8 +23,8 @@ from tests.support.known_bugs import known_bug
 class Town:
     """Volunteers by number. Each has an operator to itself, but for the last two, who share 0's."""
 
-    def __init__(self, size: int = 40) -> None:
-        self.federation = Federation().populate(size + 2, size)
+    def __init__(self, size: int = 40, registries: int = 3) -> None:
+        self.federation = Federation([""] * registries).populate(size + 2, size)
         self.federation.machines[-1] = replace(self.federation.machines[-1], operator="gate/v0")
         self.volunteers = self.federation.machines[JUDGES:]
         self.keys = [machine.key for machine in self.volunteers]

@@ -96,7 +96,7 @@ class Federation:
         self,
         listing: Listing,
         removals: Mapping[bytes, Removal] | None = None,
-        registries: Iterable[int] = (0, 1),
+        registries: Iterable[int] | None = None,
         separated: Iterable[tuple[bytes, bytes]] = (),
     ) -> SignedRoster:
         """The version is the number of removals."""
@@ -109,7 +109,7 @@ class Federation:
         )
         signatures = tuple(
             (index, sign_version(self.config, self.registries[index], signed))
-            for index in registries
+            for index in (range(self.config.majority) if registries is None else registries)
         )
         return SignedRoster(encode(listing), Certificate(signed, signatures))
 
