@@ -273,7 +273,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-check-7](bug-n-check-7-waiting-past-88-seconds.md): since O4's fix, a client can wait 133 s, where 88 were promised. **Open.**
 - [N-check-8](bug-n-check-8-a-closed-token-reopens.md): since N-meter-1's fix, a closed token can yield again. **Open.**
 - [N-check-9](bug-n-check-9-seats-that-were-not-there.md): after a change to a cheaper model, volunteers offered seats that they then refused. Fixed.
-- [N-check-10](bug-n-check-10-a-half-without-a-committee.md): half of a second opinion can be left without a committee. **Open.**
+- [N-check-10](bug-n-check-10-a-half-without-a-committee.md): half of a second opinion was left without a committee. **Fixed.**
 - [N-check-11](bug-n-check-11-two-outages.md): a long answer that meets two outages runs out of time. **Open.**
 - [N-check-12](bug-n-check-12-a-restore-voids-paid-answers.md): a restore voids the answers that were paid for and unfinished. **Open.**
 - [N-registry-1](bug-n-registry-1-a-group-fell-at-a-restart.md): a registry that restarted took an honest group for fallen. Fixed.

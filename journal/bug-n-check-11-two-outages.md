@@ -7,4 +7,17 @@ Each retry then waited 5 to 6 s in its gateway to be counted, and 2 s for the pr
 
 **Test.** `test_a_long_answer_under_load_outlives_its_gateways_death_and_then_a_power_cut`, in `tests/bugs/outside/test_stranded_answers.py`, is expected to fail. It has one client, so its retries are quicker, and its pace is slower than the run's to make up for that.
 
-**Not fixed**, and not tried. The second try was answered on the same credit token.
+**Where the time went**, by the run's records.
+
+| | Gateways | Power |
+|---|---|---|
+| Until a gateway had its volunteers, a roster and the ledger | 5.5 s | 22 s |
+| Until the retry was queued | 5 s | 1 s |
+| Waiting for a boundary and a place to restart | 5.5 s | 6 s |
+| Reading the prompt | 2 s | 2 s |
+
+The ledger was back no sooner than the roster. The first 5 s are probes, a stale nonce and an offer. The places are [the cap on restarts](a-collapse-of-retries.md): over 100 retries came at once.
+
+**Not fixed.** The test's answer also changes pairs once, on a guess, but it is as late when moves are forbidden.
+To give places first to the retries with the least time to spare might have saved this one, which lacked about 7 s. That was not built: a client states its own time left, and the order would say something of when in the second it polls.
+The second try was answered on the same credit token.

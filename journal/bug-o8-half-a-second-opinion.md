@@ -11,9 +11,12 @@ Only a newcomer that passed admission by itself may bring another in, and only o
 
 **Cost.** A new field in an ask and a submission. It tells a gateway which two tokens are one question, which their alternate polls already showed. A gateway can pass its limit by one attempt for each that it has admitted.
 
-**What remains.** If the gateway is lost between the two acceptances, the second half is a newcomer at the next. After 45 s without room the ask ends with a hint, and a second try keeps the first half's output and token.
-The same follows if the second half finds no committee. `test_a_second_opinion_is_whole_though_its_gateway_dies_between_the_halves` is expected to fail.
-A retry cannot be let bring another in: the next gateway does not know how its token was admitted, so each that came in could bring more without end. A mark in the record would show the ledger who asked for a second opinion.
+**After a move.** A later outside check had one half charged and finished at a second gateway, where the other was a newcomer. That found no room, then met 14 s without the ledger, and ran out of its 45 s.
+Now a retry that is its token's first at a gateway may bring one in too, as a *guest*. That gateway does not know how the token was admitted, so each guest could move and bring another without end. So it takes only eight guests in one deadline, and they have no say in its limit.
+A mark in the record would instead show the ledger who asked for a second opinion. The tests are `test_a_second_opinion_is_whole_though_its_gateway_dies_between_the_halves` and the next.
+
+**What remains.** The second half is still a newcomer if the first was whole before the gateway was lost, or if the eight places are taken, as an attacker with enough credit can arrange. After 45 s without room the ask ends with a hint, and a second try keeps the first half's output and token.
+The same follows if the second half finds no committee, or no ledger. `test_a_second_opinion_is_whole_though_its_gateway_dies_after_the_first_half` is expected to fail.
 
 **An independent review** found three more ways to charge one half alone, and each has a test that failed. The second half had named the first's manifest, which a member of its committee knew, and could use first.
 The place was also lost if the second half lost a member while it was queued, or if the first had had to retry. The place now belongs to the first half's token, and then to the one token that takes it.

@@ -200,6 +200,6 @@ def _needed_pace_s(running: list[Attempt], usual_s: float, now_s: float) -> floa
     their pair, and not the load.
     """
     usual = (each for each in running if (each.pace.latest_s or 0.0) <= _STRAGGLING * usual_s)
-    firsts = (each for each in usual if not each.is_retry)
+    firsts = (each for each in usual if not (each.is_retry or each.is_guest))
     paces_s = sorted((it.deadline_s - now_s - START_S - _FETCH_S) / it.tokens_left for it in firsts)
     return paces_s[int(_LATE_SHARE * len(paces_s))] if paces_s else math.inf

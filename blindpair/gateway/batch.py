@@ -273,6 +273,7 @@ def _next_write(attempt: Attempt) -> Write | None:
         secret=attempt.handover.secret,
         has_seen_record=attempt.ordinal > 0,
         epoch=attempt.epoch,
+        is_cornered=attempt.is_cornered,
     )
 
 

@@ -6,7 +6,7 @@ client is still there: it runs the committee that the client named, and meters t
 `now_s` is any steady clock. Call `tick` on every batch boundary, and `take_effects` after any call.
 """
 
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from random import Random
@@ -54,6 +54,8 @@ KEPT_AFTER_DEADLINE_S = 30.0
 _MOST_LEAD_TOKENS = 64  # by which one honest host's reports may be ahead of its partner's
 # Once we can serve again, for those who have been waiting to retry to go round their committees.
 _RETRIES_FIRST_S = 4.0
+# In one deadline. A retry does not show how its token came in, so each guest could bring another.
+_MOST_GUESTS = 8
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
 _REASONS = {
     meter.Refusal.SPENT: Reason.TOKEN_SPENT,
@@ -111,6 +113,7 @@ class Core:
         self._queued: dict[bytes, Attempt] = {}
         self._newest: dict[bytes, Attempt] = {}
         self._first_halves: dict[bytes, Attempt] = {}  # by companion pass: any may prove to be one
+        self._guests_at_s: deque[float] = deque(maxlen=_MOST_GUESTS)
         self._refusals: dict[bytes, Refusal] = {}  # by manifest: all that this run has made
         # The run before is still honoured, so that no client sees it change while it submits.
         self._earlier_run = self._run
@@ -219,13 +222,20 @@ class Core:
     def _vet(self, holder: bytes, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         """The committee's members, if it may have this attempt."""
         # The first half of a second opinion is paid for, and is of no use without the other.
-        if (first_half := self._first_halves.get(ask.beside)) and first_half.brings_in(ask):
+        if self._is_brought_in(ask, now_s):
             ask = replace(ask, is_retry=True)
         refusal = self._refusal_for_any_committee(ask, now_s)
         members = refusal or self._committee_for(holder, ask, now_s)
         if isinstance(members, Refusal) and not ask.is_retry:
             self.totals.refusals[members.reason] += 1
         return members
+
+    def _is_brought_in(self, ask: Ask, now_s: float) -> bool:
+        first_half = self._first_halves.get(ask.beside)
+        if first_half is None or not first_half.has_moved_here:
+            return first_half is not None and first_half.brings_in(ask)
+        guests = sum(now_s - at_s < self._rules.deadline_s for at_s in self._guests_at_s)
+        return guests < _MOST_GUESTS
 
     def _refusal_for_any_committee(self, ask: Ask, now_s: float) -> Refusal | None:
         if self.accounts.lacks_ledger:
@@ -258,7 +268,7 @@ class Core:
             check_committee(roster, committee)
         except PeerFault:
             return self._refusal(Reason.MALFORMED)
-        is_avoided = self._setbacks.avoids(holder, committee)
+        is_avoided = self._setbacks.avoids(holder, committee, now_s)
         members = None if is_avoided else self.health.members(committee, now_s, ask.epoch)
         is_up = members is not None and self._directory.may_work(committee, ask.epoch)
         if members and is_up and self._fits(ask, members):
@@ -300,9 +310,14 @@ class Core:
             self._remember(manifest, members)
             return members
         nonce = self._mark + self._random.randbytes(meter.NONCE_BYTES)
-        self._enqueue(Attempt(submit, token, nonce, members, now_s))
+        attempt = Attempt(submit, token, nonce, members, now_s)
+        attempt.is_cornered = self._setbacks.is_cornered(holder, now_s)
+        self._enqueue(attempt)
         if first_half := self._first_halves.get(submit.beside):
+            if first_half.has_moved_here and first_half.companion is None:
+                self._guests_at_s.append(now_s)
             first_half.companion = first_half.companion or token
+            attempt.is_guest = first_half.has_moved_here and first_half.companion == token
         return None
 
     def _verify(self, holder: bytes, submit: Submit) -> TokenId | Reason:
@@ -367,6 +382,7 @@ class Core:
             attempt.take_seats()
         earlier = self._newest.get(attempt.token.handle)
         attempt.follows_a_move = earlier is not None and (earlier.is_slow or earlier.follows_a_move)
+        attempt.has_moved_here = attempt.is_retry and not (earlier and earlier.ordinal)
         # Otherwise clients could fill the places for restarts, and so hold up those of others.
         is_own_doing = earlier is not None and _was_left_by_choice(earlier)
         self.queue.add(attempt, is_restart=attempt.is_retry and not is_own_doing)
@@ -505,6 +521,8 @@ class Core:
                 self._start(attempt, now_s)
 
     def _start(self, attempt: Attempt, now_s: float) -> None:
+        if attempt.has_moved_here:  # Its gateway may have been lost between the two halves.
+            self._first_halves.setdefault(attempt.companion_pass, attempt)
         if not attempt.is_retry:
             if now_s - attempt.gathered_at_s > self._rules.acceptance_s:
                 self._fail(attempt, Ending.LATE, now_s)  # Its client has gone, and keeps the token.

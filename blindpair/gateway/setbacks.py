@@ -5,6 +5,10 @@ claim, such as a wrong tag. But a client goes round its three committees, and wh
 it would return to the same bad machine until its token was used up. This count is kept for each
 token apart, so a false claim harms only whoever made it. It goes into the token's record as each
 attempt is settled, so the ledger holds other gateways to it, and this one after a restart.
+
+A wrong tag may be the work of a gateway or a relay, and half of a second opinion may have no other
+committee. So a token that has had nowhere else to go for a while is *cornered*, and may
+return to the hosts that it objected to.
 """
 
 from collections import Counter, defaultdict
@@ -20,18 +24,41 @@ QUIT = 3
 WRONG_TAG = meter.POINTS_TO_AVOID
 """Points for output that is sent in vain, which can take half of what is left of the spare."""
 
+_VERDICT_WITHIN_S = 15.0  # by then a host that really lied has usually been removed
+
 
 class Setbacks:
     def __init__(self) -> None:
         # By the token's holder, whom every poll names.
         self._points: defaultdict[bytes, Counter[frozenset[bytes]]] = defaultdict(Counter)
+        self._wrong_tags: defaultdict[bytes, list[frozenset[bytes]]] = defaultdict(list)
+        # Since when it has named only committees that it avoids.
+        self._cornered_at_s: dict[bytes, float] = {}
 
     def note(self, holder: bytes, suspects: Iterable[bytes], points: int) -> None:
         """Several suspects are avoided only together."""
-        self._points[holder][frozenset(suspects)] += points
+        together = frozenset(suspects)
+        self._points[holder][together] += points
+        if points >= WRONG_TAG:
+            self._wrong_tags[holder].append(together)
 
-    def avoids(self, holder: bytes, committee: Committee) -> bool:
-        return meter.avoids(self._points.get(holder, Counter()), committee.members)
+    def avoids(self, holder: bytes, committee: Committee, now_s: float) -> bool:
+        """For each committee that the token's client asks for."""
+        points = self._points.get(holder, Counter())
+        if not meter.avoids(points, committee.members):
+            self._cornered_at_s.pop(holder, None)
+            return False
+        self._cornered_at_s.setdefault(holder, now_s)
+        if not self.is_cornered(holder, now_s):
+            return True
+        forgiven = Counter(dict.fromkeys(self._wrong_tags[holder], WRONG_TAG))
+        return meter.avoids(points - forgiven, committee.members)
+
+    def is_cornered(self, holder: bytes, now_s: float) -> bool:
+        """Not after a second wrong tag, or a liar that nobody convicts could use the token up."""
+        waited_s = now_s - self._cornered_at_s.get(holder, now_s)
+        return waited_s >= _VERDICT_WITHIN_S and len(self._wrong_tags.get(holder, ())) == 1
 
     def forget(self, holder: bytes) -> None:
-        self._points.pop(holder, None)
+        for each in (self._points, self._wrong_tags, self._cornered_at_s):
+            each.pop(holder, None)

@@ -187,6 +187,7 @@ class Debit(NamedTuple):
     # Until its gateway has seen the record, it cannot know what receipt an old token can afford.
     has_seen_record: bool = True
     epoch: int = 0  # of its committee
+    is_cornered: bool = False  # so that a sole wrong tag is forgiven (`gateway/setbacks.py`)
 
     def __repr__(self) -> str:
         return f"Debit({self.attempt.number}, {self.length}, {self.up_to})"
@@ -299,9 +300,13 @@ def _refuse_another_attempt(meter: Meter, debit: Debit) -> Refusal | None:
 
 
 def _is_avoided(meter: Meter, debit: Debit) -> bool:
+    wrong_tags = sum(it.setback.points >= POINTS_TO_AVOID for it in meter.entries if it.setback)
+    may_forgive = debit.is_cornered and wrong_tags == 1
     points = Counter[frozenset[bytes]]()
     for entry in meter.entries:
         if (setback := entry.setback) and setback.epoch == debit.epoch:
+            if may_forgive and setback.points >= POINTS_TO_AVOID:
+                continue
             seats = enumerate(entry.attempt.committee)
             suspects = frozenset(key for seat, key in seats if setback.seats >> seat & 1)
             points[suspects] += setback.points

@@ -282,7 +282,6 @@ def test_it_keeps_its_place_if_the_first_has_had_to_retry() -> None:
     assert second.is_answered, second.request.error
 
 
-@known_bug("O8", "1 charged, and told: .*no gateway confirmed")
 def test_a_second_opinion_is_whole_though_its_gateway_dies_between_the_halves() -> None:
     world = Rehearsal(volunteers=40, gateways=2)
     _, (first, second) = ask_twice(world)
@@ -290,6 +289,41 @@ def test_a_second_opinion_is_whole_though_its_gateway_dies_between_the_halves() 
     close_to_newcomers(other)
     second.alter_poll = lambda poll: Poll() if poll.fetch and lost not in world.down else poll
     world.run_until(lambda: first.text)
+    world.down.add(lost)
+    world.finish()
+    told = second.request.error
+    assert second.is_answered, f"{len(world.ledger.meters)} charged, and told: {told}"
+
+
+def test_retries_bring_in_only_a_few_second_opinions_in_one_deadline() -> None:
+    world = Rehearsal(volunteers=80, gateways=2)
+    leaders = [world.ask() for _ in range(10)]
+    world.run_until(lambda: all(each.text for each in leaders))
+    lost = world.core_of(leaders[0])
+    [other] = (each for each in world.cores.values() if each is not lost)
+    close_to_newcomers(other)
+    world.down.add(lost)
+    world.run_until(lambda: sum(bool(it.ordinal) for it in other.attempts.values()) == 10)
+    guests = [world.ask() for _ in leaders]
+    for guest, leader in zip(guests, leaders, strict=True):
+        beside = companion_pass(leader.request.credit.token)
+        guest.alter_poll = lambda poll, beside=beside: replace(  # type: ignore[misc]
+            poll, step=poll.step and replace(poll.step, beside=beside)
+        )
+    world.finish()
+    assert sum(each.is_answered for each in guests) == 8
+    assert sum(each.is_refused for each in guests) == 2
+
+
+@known_bug("O8", "1 charged, and told: .*no gateway confirmed")
+def test_a_second_opinion_is_whole_though_its_gateway_dies_after_the_first_half() -> None:
+    """The first half has nothing to retry, so the next gateway never hears of it."""
+    world = Rehearsal(volunteers=40, gateways=2)
+    _, (first, second) = ask_twice(world)
+    lost, other = world.cores.values()
+    close_to_newcomers(other)
+    second.alter_poll = lambda poll: Poll() if poll.fetch and lost not in world.down else poll
+    world.run_until(lambda: first.is_answered)
     world.down.add(lost)
     world.finish()
     told = second.request.error

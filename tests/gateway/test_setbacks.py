@@ -82,6 +82,24 @@ def test_a_token_outlasts_a_try_that_finds_no_other_committee(trick: str) -> Non
     assert meet(Rehearsal(volunteers=24), 16, trick, away_s=999).request.state is State.FAILED
 
 
+@pytest.mark.parametrize("gateways", [1, 2])
+def test_a_token_with_one_committee_returns_to_a_liar_only_once(gateways: int) -> None:
+    """With two gateways the first is lost, so that only the ledger knows of the wrong tag."""
+    world = Rehearsal(volunteers=24, gateways=gateways)
+    committee = world.draw_committee()
+    wrong_tags(world, world.volunteers[committee.hosts[0]])
+    person = world.ask(16, committee=committee)
+    world.run(12)
+    [record] = world.ledger.meters.values()
+    assert len(record.entries) == 1
+    if gateways > 1:
+        world.down.add(world.core_of(person))
+    world.finish()
+    [record] = world.ledger.meters.values()
+    assert len(record.entries) == 2
+    assert person.request.state is State.FAILED
+
+
 def test_a_claim_against_a_host_costs_nobody_else_that_host() -> None:
     world = Rehearsal(volunteers=24)
     committee = meet(world, 16, "wrong tags", away_s=5).attempts[0].committee

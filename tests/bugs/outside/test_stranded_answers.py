@@ -19,7 +19,6 @@ def spoil(reply: Reply) -> Reply:
     return replace(reply, stream=replace(reply.stream, sealed=(os.urandom(len(a)), b)))
 
 
-@known_bug("N-check-10", "did not finish within")
 def test_a_second_opinion_outlives_one_mishap_in_each_half() -> None:
     """A member turns one half down. Then one piece of the other's output arrives spoilt."""
     world = Rehearsal(volunteers=40)
