@@ -26,3 +26,6 @@ It found a further remainder, now an expected failure. A committee finishes whil
 
 Seed 6224 of the simulator reported a record that was never closed, and the checker was wrong. The ledger had saved the charge and lost its replies, so the answer was accepted later, and its record closed 120 s after that.
 The checker now counts from acceptance, but only if the ledger was failing when it saved the charge, and from at most 10 s after that outage.
+
+**The receipts blunted the linking attacker.** Its control test failed: with a planted leak it linked 13% of askers, where it had linked 33%, since new receipts are written by the clock and hid the debits among them.
+A replica can tell the two apart, so the attacker now also follows the debits alone. It links 26% with the leak, and 8% without, as before. On real processes it still sees only all writes together.

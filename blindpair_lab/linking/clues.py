@@ -52,7 +52,10 @@ def find_clues(view: View) -> dict[str, list[Clue]]:
             gap(_written_at_s(0), _second_at_s),
             gap(_written_at_s(-1), _last_at_s),
         ],
-        "mark": _marks(view, lambda stint: [packet.at_s for packet in stint.writes]),
+        "mark": [
+            *_marks(view, lambda stint: [packet.at_s for packet in stint.writes]),
+            *_marks(view, lambda stint: stint.changes_s),
+        ],
         "habit": [gap(_answer_tokens, lambda visit: visit.habit or math.nan)],
     }
     if any(visit.loads_s for visit in view.visits):

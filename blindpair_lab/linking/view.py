@@ -49,6 +49,7 @@ class Stint:
     writes: list[Packet] = field(
         default_factory=list
     )  # of its token's record, sized by their order
+    changes_s: list[float] = field(default_factory=list)  # the writes of more than a new receipt
     heard_s: list[float] = field(default_factory=list)  # when a dealer or a judge heard of it
     is_ruled_out: bool = False  # as cover
 

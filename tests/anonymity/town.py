@@ -25,6 +25,7 @@ from blindpair.gateway.admission import Admission
 from blindpair.gateway.attempt import Attempt
 from blindpair.gateway.core import Core
 from blindpair.gateway.server import REPLY_AFTER_S
+from blindpair.ledger.meter import Write
 from blindpair.protocol import polls
 from blindpair.protocol.config import Rules
 from blindpair.protocol.dispatch import ADVERTISE_EVERY_S
@@ -145,6 +146,7 @@ class Town:
         self._watched: list[_Caller] = []
         self._submitted_at_s: dict[bytes, float] = {}  # by manifest, as the observer first saw it
         self._writes: dict[bytes, list[Packet]] = defaultdict(list)  # by token
+        self._changes: dict[bytes, dict[Write, float]] = defaultdict(dict)  # and when each came
         self._credits: list[Credit] = []
         self._covers: set[bytes] = set()  # by holder
         self._unfinished = 0
@@ -183,6 +185,7 @@ class Town:
         for credit in self._credits:
             if stint := firsts.get(holder := credit.holder.public):
                 stint.writes = self._writes[credit.token.id]
+                stint.changes_s = list(self._changes[credit.token.id].values())
                 stint.is_ruled_out = self.scenario.knows_cover and holder in self._covers
         for caller in self._watched:
             if caller.visit and (holder := caller.request._holder.public) in positions:
@@ -352,6 +355,7 @@ class Town:
         for _, writes in world.ledger.batches:
             for write in writes:
                 self._writes[write.token.digest].append(Packet(at_s, next(self._order)))
+                self._changes[write.token.digest].setdefault(write._replace(receipt=b""), at_s)
         world.ledger.batches.clear()
 
     def _jitter_s(self) -> float:
