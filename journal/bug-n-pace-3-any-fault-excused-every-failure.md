@@ -31,4 +31,6 @@ The outside check excused nothing, not even 80 s without a gateway. It now recko
 In some 750 seeds, 50 asks failed. For 24 there was no way at the deadline, or too little even with no allowance, and 19 spent a token twice. Three met a whole role of liars, two were O7, and one needed the 15 s.
 The last, in seed 740294, failed the run. It is N-pace-4, which the checker recognises only if the ask was still going round its committees in its last 15 s.
 
+At bce3551, seeds 1 to 200 pass, and one of 760001 to 760600 fails. In 760557 a gateway was cut from the ledger before it accepted, and the record is reported as never closed. That looks like 610324, for which the checker allows only if the ledger itself was failing. It is not fixed.
+
 **Cost.** None in the system.
