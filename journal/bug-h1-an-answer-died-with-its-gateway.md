@@ -70,3 +70,7 @@ In those 2,341, two questions that shared their token with no other were told th
 **A review of the receipts** found that a debit which went unanswered, and landed after a later one, put its old receipt back. If the gateway then died, a token of 300 gave 600. The record now keeps the receipt with the higher serial:
 `tests/gateway/test_receipts.py::test_a_debit_that_lands_late_brings_no_old_receipt_back`. By reading, a slice of a batch goes on trying after another slice has failed; no run of real nodes has shown it.
 The review also found [N-credit-6](bug-n-credit-6-receipts-slow-output.md). And the ledger has little room to spare: since [L3](bug-l3-one-write-spoilt-the-ledger.md) it was measured at 7,800 writes a second on seven busy cores, where the target now needs about 7,200.
+
+**The outside check then lost a paid answer to one death,** at 1883eaf, in the act `unfetched`. A client that had 159 of 300 output tokens was cut off for 9 s, and its gateway was killed meanwhile. Its retry for 141 was refused as spent.
+A receipt stakes 85 beyond what was *sent*, and a lost reply of up to 64 is among that. Together they pass the spare of 128, so the claim above of any three deaths holds only if no reply is lost.
+`test_an_answer_outlives_one_lost_reply_and_then_one_death`, in `test_receipts.py`, is expected to fail.

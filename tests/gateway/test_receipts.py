@@ -349,3 +349,21 @@ def test_an_answer_outlives_two_hosts_that_each_sign_a_whole_answer_of_junk() ->
         sign_junk_and_quit(world, person.attempts[-1].manifest)
     world.finish()
     assert person.is_answered, person.request.error
+
+
+@known_bug("H1", "buys no more")
+def test_an_answer_outlives_one_lost_reply_and_then_one_death() -> None:
+    """Its client is cut off with a full reply on the way, and the receipts go on rising."""
+    world = Rehearsal()
+    world.set_pace(0.01)
+    person = world.ask()
+    world.run_until(lambda: len(person.text) > 50)
+    [attempt] = world.core.attempts.values()
+    person.alter_reply = lambda _: Reply()
+    world.run_until(lambda: attempt.sent >= len(person.text) + 60)
+    person.is_cut_off, person.alter_reply = True, lambda reply: reply
+    world.run(8)
+    restart(world)
+    person.is_cut_off = False
+    world.finish()
+    assert person.is_answered, person.request.error
