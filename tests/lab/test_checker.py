@@ -398,6 +398,16 @@ def test_or_by_one_that_kept_its_gateway_from_learning_of_the_charge(
     assert (Kind.LEAK not in kinds) == is_excused
 
 
+@pytest.mark.parametrize(("read_at", "is_excused"), [(146, True), (148, False)])
+def test_but_for_at_most_ten_seconds_after_it_however_late_the_client_hears(
+    read_at: float, is_excused: bool
+) -> None:
+    still_open = books(first_token(9, is_closed=False), first_token(read_at, is_closed=False))
+    history = record(0, accepted_at=40)(still_open(clean()))
+    kinds = {each.kind for each in check(replace(history, ledger_outages=[(5, 12)]))}
+    assert (Kind.LEAK not in kinds) == is_excused
+
+
 @pytest.mark.parametrize(("counted_at", "is_excused"), [(20, True), (140, False), (None, False)])
 def test_or_by_another_question_that_the_ledger_counted_before_then(
     counted_at: float | None, is_excused: bool
