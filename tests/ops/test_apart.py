@@ -203,7 +203,9 @@ def test_a_later_group_gets_credit_once_and_a_revoked_code_draws_nothing(apart: 
 
 def test_a_wallet_outlives_one_rotation(apart: Apart) -> None:
     member = _new_member(apart)
-    drawn_under = Purse(member / "wallet").read().key_epoch
+    # The tokens' own key: a draw that began before a rotation ends under the earlier one.
+    credit, first_ring = Purse(member / "wallet").read().credits[0], keyring(_publication(apart))
+    drawn_under = first_ring.verify(credit.token, credit.holder.public)
 
     def has_rotated() -> bool:
         ring = keyring(_publication(apart))
