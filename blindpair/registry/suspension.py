@@ -236,16 +236,24 @@ class Suspensions:
     def _open(self, conflict: OpenConflict) -> None:
         self._conflicts[conflict.case.manifest] = conflict
         self._pledged_pairs.add(conflict.parties[:2])
-        for party, part in zip(conflict.parties, _PARTS_IN_A_CONFLICT, strict=False):
-            self._pledged[party.key].add(part)
+        for party, parts in self._parts_in(conflict).items():
+            self._pledged[party.key].update(parts)
 
     def _suspend_for(self, conflict: OpenConflict) -> None:
-        """A convict may have lied again, or its partner may have. Their dealers are spared."""
+        for party, parts in self._parts_in(conflict).items():
+            self._hold(party, *parts, case=conflict.case)
+
+    def _parts_in(self, conflict: OpenConflict) -> dict[Machine, tuple[Part, ...]]:
+        """A convict may have lied again, or its partner may have. Their dealers are spared. So the
+        partner takes nobody with it, and keeps its say against the next machine that cheats it."""
         hosts = conflict.parties[:2]
-        has_convict = any(host.key in self.directory.verdicts for host in hosts)
-        parties = hosts if has_convict else conflict.parties
-        for party, part in zip(parties, _PARTS_IN_A_CONFLICT, strict=False):
-            self._hold(party, part, conflict.case)
+        if any(map(self._is_convict, hosts)):
+            return {host: (Part.HOST,) if self._is_convict(host) else () for host in hosts}
+        parts = zip(conflict.parties, _PARTS_IN_A_CONFLICT, strict=False)
+        return {party: (part,) for party, part in parts}
+
+    def _is_convict(self, machine: Machine) -> bool:
+        return machine.key in self.directory.verdicts
 
     def _is_decided(self, case: Case) -> bool:
         verdicts = map(self.directory.verdicts.get, case.hosts)
@@ -271,11 +279,11 @@ class Suspensions:
             return Cause.GROUP
         return Cause.OPERATOR if machine.operator in self._operators else None
 
-    def _hold(self, machine: Machine, part: Part, case: Case | None = None) -> None:
+    def _hold(self, machine: Machine, *played: Part, case: Case | None = None) -> None:
         until_s = self.now_s + self.directory.config.rules.suspension_s
         new = Suspension(machine, Cause.QUARREL, until_s, case=case)
         held = self._held.get(machine.key, new)
-        parts = tuple(dict.fromkeys((*held.parts, part)))
+        parts = tuple(dict.fromkeys((*held.parts, *played)))
         only_case = (
             case if held.case == case else None
         )  # No one verdict frees it from two quarrels.

@@ -271,6 +271,18 @@ def test_a_convict_that_signed_two_lies_takes_no_partner_with_it() -> None:
     assert not town.out(VERDICT_DUE_S), "the convict's honest partner is suspended"
 
 
+@pytest.mark.parametrize("at_s", [1, VERDICT_DUE_S])
+def test_a_convicts_partner_keeps_its_say_against_the_next_liar(at_s: float) -> None:
+    """Whether the convict's second lie has yet suspended it or not."""
+    town = Town()
+    first, _ = town.conflict(1, 2, 3, 4), town.conflict(1, 2, 5, 6)
+    town.evict(1, first)
+    town.out(at_s)
+    assert town.suspensions.takes_all(town.conflict(7, 2, 8, 9))
+    assert not town.suspensions.takes_all(town.conflict(10, 2, 11, 12))
+    assert town.out(at_s + VERDICT_DUE_S) == {2, 7, 8, 9}
+
+
 def test_a_convict_takes_only_one_of_its_past_partners_with_it() -> None:
     town = Town()
     town.evict(1)
