@@ -9,3 +9,5 @@
 **Open.** The hang is unexplained. So that the next can be diagnosed, an overdue run shows the threads and tasks of all its Python processes, and fails (`blindpair_lab/local/overdue.py`).
 A trial is overdue 400 s after its last ask or fault, plus 1 s for each ask; an upgrade run after 30 minutes.
 The alarm needs the launcher's event loop. It does not cover a network's start or end, or a trial's audit, and neither etcd nor a paused node shows a stack.
+
+**A test of the stacks failed now and then.** The launcher wrote a line into the middle of the fork server's stack, in 2 dumps of 300. It now writes all of its own before it asks for any, and none of 300 was spoilt.

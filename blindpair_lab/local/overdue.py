@@ -41,8 +41,10 @@ async def due_within(limit_s: float) -> AsyncIterator[None]:
         await asyncio.sleep(limit_s)
         faulthandler.dump_traceback(_STDERR)
         _show_tasks()
-        for process in Process.this().descendants():
+        family = Process.this().descendants()
+        for process in family:
             _write(f"Process {process.pid} is {process.state}.")
+        for process in family:  # Only now, since a stack is written word by word, to the same file.
             process.send(_SIGNAL)
         while True:  # A cancellation that is swallowed may be the very cause of the hang.
             await asyncio.sleep(_DUMPING_S)
