@@ -8,3 +8,5 @@
 
 **Not fixed.** O4 was worse: it failed accepted and paid answers. An ask that is charged as an outage ends cannot have both its 90 s and an end 88 s after it was sent.
 The gateway could leave such an ask uncharged, if it no longer has the time. That needs a write to the ledger that can be called off, which O7 lacks too. It was not tried.
+
+**In the outside check,** 22 asks of the whole schedule at c2b7ba7 ended over 90 s after they were sent, and 14 of those were answered.
