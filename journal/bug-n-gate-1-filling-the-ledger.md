@@ -32,3 +32,5 @@ The review found four holes. Each is fixed, and has a test in `ledger/test_gate.
 - **One group could keep others' withdrawals out of the ledger**, which alone tells a wiped registry of them. It could aim its own at four pages, or fill all with verdicts on made-up volunteers. An item now goes on to the next page with room, and withdrawals come first.
 - **A flood of complaints could use up every honest registry's share**, and so stop the rosters, since each complaint rewrites a page. Pages are now written at 1 MB a second, a tenth of the share. In a flood, a verdict can reach the ledger some 16 s later; it is in force and on disk at once.
 - **An issuer whose draws had filled its share could not vote** for the key that would free it. A quarter of a share is now always left for writes outside the accounts, so a cheating writer can take 5 GiB for some minutes.
+
+**A further independent review** read the refund, the reserved quarter and the fold of sparse epochs, and found no way to lose or double a charge or a payout. It found [N-gate-2](bug-n-gate-2-filling-the-log.md) and [N-gate-3](bug-n-gate-3-a-notice-between-pages.md).

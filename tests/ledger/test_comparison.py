@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import re
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -14,7 +15,9 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger.connection import Replica
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import write_off
+from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.store import ABSENT, Change, Store, StoreSettings
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, SUPERVISED
 from tests.support.ledger_faults import EVERYONE, Rig, rigged
 
@@ -448,3 +451,53 @@ async def test_a_database_that_claims_to_be_far_ahead_of_its_log_is_survived(
         rig.misspell(furthest, b"consistent_index\0\0\0")
         rig.ledger.start(*EVERYONE)
         await assert_all_sound(rig)
+
+
+async def assert_recovers_alone(rig: Rig, index: int) -> None:
+    """Until one replica serves, or `index` has asked for operators or has had to resume thrice."""
+    log = Path(rig.ledger.replicas[index].folder, "log")
+    earlier = log.read_text()  # noqa: ASYNC240
+    rig.ledger.start(*EVERYONE)
+    async with asyncio.timeout(3 * PATIENCE_S):
+        while "Serving" not in (said := log.read_text().removeprefix(earlier)):  # noqa: ASYNC240
+            assert "wait_for_operator" not in said, "one bad disk needs operators"
+            assert said.count("resume") < 3, "one bad disk needs operators"
+            await asyncio.sleep(0.1)
+    await assert_all_sound(rig)
+
+
+@known_bug("N-ledger-6", "one bad disk needs operators")
+async def test_one_rotten_database_is_survived_while_the_third_joins(tmp_path: Path) -> None:
+    async with rigged(tmp_path) as rig:
+        await save(rig)
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        rig.ledger.kill(A, B)
+        rig.disk(C).past = Past.HANDED_OVER  # as every replica that restarts does, to join
+        rig.disk(C).set_aside()
+        rig.misspell(A, VALUE)
+        await assert_recovers_alone(rig, C)
+
+
+async def test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags(
+    tmp_path: Path,
+) -> None:
+    """One of its log's last records is damaged, which etcd takes for more than a torn write."""
+    patch = "from blindpair.ledger.replica import supervisor\nsupervisor._PLAN_PATIENCE_S = 15\n"
+    async with rigged(tmp_path, patched(patch)) as rig:
+        await save(rig)
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        await pass_entries(rig, A, 110)
+        for _ in range(10):  # Its last snapshot must come well before the damage.
+            async with Store(rig.ledger.settings) as store:
+                await store.put("last", marker := os.urandom(32))
+            await asyncio.sleep(0.5)
+            log = rig.disk(A).log()
+            if log and 20 < log.index - log.snapshot_at < 70:
+                break
+            await pass_entries(rig, A, 25)
+        rig.ledger.kill(A, B)
+        segment = max(rig.disk(B).data.glob("member/wal/*.wal"))
+        segment.write_bytes(segment.read_bytes().replace(marker, marker[::-1]))
+        await assert_recovers_alone(rig, B)

@@ -399,6 +399,27 @@ async def test_a_write_that_another_has_spoilt_takes_no_room(tmp_path: Path) -> 
             await spend(honest, 1)
 
 
+@known_bug("N-gate-2", "took 8 MiB of each replica's log")
+@pytest.mark.parametrize("where", ["written", "compared"])
+async def test_writes_that_fail_cannot_fill_the_log(tmp_path: Path, where: str) -> None:
+    """etcd keeps thousands of entries, on disk and in memory, whether or not they applied."""
+    large = b"x" * (128 << 10)
+    with LocalLedger(tmp_path, SMALL_QUOTA.replace("8 << 20", "1 << 20")) as ledger:
+        ledger.start(0, 1, 2)
+        await ledger.serving(0, 1, 2)
+        async with Store(ledger.settings_of("gateway")) as rogue:
+            key = records.BATCHES + rogue.name
+            change = Change({key: 1}, {key: large[:-100]})
+            if where == "compared":
+                change = Change({key: 1}, {key: b"x"}, {key: large})
+            for _ in range(130):
+                with contextlib.suppress(_Overtaken, Unavailable):
+                    await rogue.commit(change)
+        segments = Disk(ledger.replicas[0].folder).data.glob("member/wal/*.wal")
+        logged_bytes = sum(each.read_bytes().count(b"x") for each in segments)
+    assert logged_bytes < 8 << 20, "a writer with a share of 1 MiB took 8 MiB of each replica's log"
+
+
 @known_bug("N-gate-1", "400 made-up machines are on the books")
 async def test_a_fold_leaves_nothing_of_made_up_committees(unshared: LocalLedger) -> None:
     """It gives their gateway its room back, and every later backup must read what is left."""

@@ -22,6 +22,7 @@ from blindpair.protocol.notices import revoke
 from blindpair.registry import archive
 from blindpair.registry.pages import Pages, read_all
 from tests.registry.test_archive import Ledger, Town
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
 
 
@@ -109,3 +110,26 @@ async def test_a_flood_of_complaints_leaves_a_registry_room_for_its_rosters(
         await pages.add(items)
         now_s += archive.WRITE_S
     assert written_bytes / now_s * 360 < quota_bytes() / 10
+
+
+@known_bug("N-gate-3", "a saved notice is on no page")
+async def test_a_notice_that_moves_to_another_page_is_always_on_one(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Its writer may be killed after any write, and a wiped registry may read after any."""
+    ledger, missing = Ledger(), set[bytes]()
+    store, save = cast(Store, ledger), ledger.compare_and_set
+    made_up = (b"%d" % at for at in itertools.count())
+    aimed = (item for item in made_up if digest("ledger page", item)[0] % layout.PAGES == 0)
+    saved, *earlier = itertools.islice(aimed, 257)
+
+    async def watched(key: str, version: int, value: bytes) -> bool:
+        is_set = await save(key, version, value)
+        missing.update({saved}.difference(await read_all(store, layout.NOTICES)))
+        return is_set
+
+    pages = Pages(store, layout.NOTICES, is_kept=bool)
+    await pages.add([saved])
+    monkeypatch.setattr(ledger, "compare_and_set", watched)
+    await pages.add([*earlier, saved])
+    assert not missing, "a saved notice is on no page"
