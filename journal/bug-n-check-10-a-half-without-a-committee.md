@@ -13,3 +13,6 @@ The client names no further committee and the halves share none, so neither clie
 **Cost.** Such a half waits 15 s, and again if it changes gateway meanwhile. A token may meet a real liar twice.
 
 A half whose one committee fails it again and again is still stranded. That is [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): a fourth committee would break the promise of three.
+
+**An independent review** had one host lie twice, at the first output token and at the last, in answers of 16 to 300. The token always covered the rest, but for [a hole in the hurry](bug-n-credit-6-receipts-slow-output.md), which is closed.
+By reading, the return opens no further view, since each attempt is shared afresh.

@@ -11,3 +11,5 @@ So a volunteer with four answers under `dictionary` was full, and offered eight 
 **Test.** `test_a_volunteer_that_is_full_of_a_dearer_models_answers_offers_no_seats`, in `tests/bugs/outside/test_lent_cores.py`.
 
 **Cost.** Newcomers are refused, with a hint, where they used to be admitted and then turned away.
+
+**An independent review** read the fix, and found no offer that can go negative and no division by zero.

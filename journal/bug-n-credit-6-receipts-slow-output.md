@@ -44,3 +44,7 @@ Only sealed counts follow the polls and the client's own deadline. The ledger's 
 
 - **The fix has a price.** If a gateway dies while it hurries out more than the token can lose, the token is used up, where that try would otherwise have run out of time and kept it. A hurry lasts 8 s, and one more for each 48 output tokens of backlog. In about the last 13 s it can also catch a backlog that would just have left without it.
 - A client that returns must wait for a renewal, since writes may not follow the polls. One that has only a second or two to spare misses its deadline.
+
+**An independent review** found that the hurry let one host use a token up. The host sent a wrong tag, was [forgiven](bug-n-check-10-a-half-without-a-committee.md), and held its second back until a reply carried more than the spare had left.
+A hurried reply now takes at most three quarters of the spare that settled attempts have left. So a short answer needs two replies at the end, and a token that has met a wrong tag is hurried less.
+The test is `test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry`, in `tests/gateway/test_setbacks.py`. A wrong tag in a hurry can still use up a token that has also lost gateways, and fewer pairs' wrong tags now do than the four that it took.

@@ -20,3 +20,7 @@ A conflict without a verdict looks the same whichever host, or both dealers, cau
 We worked through two other rules on paper. Charging a group by its victims is as symmetric. Letting a spent group lose every quarrel, in place of falling, lets anyone cheat its machines freely for an hour.
 
 **Another independent review** read the rule for operators, and found nothing further.
+
+**A later one** found that [the caps by remaining seats](bug-n-disputes-1-quarrels-raise-a-share.md) make one false complaint dear, where a few large groups are just under the cap. If two of them lose seats, the others would pass the cap, so all shrink until the small groups make up the difference.
+With four groups of 60 and four of 4, one quarrel leaves 140 of 256 dealers for an hour, where it left over three quarters. Nothing stops, and to keep those seats would break the cap, so we left it.
+The expected failure is `test_one_quarrel_between_two_large_groups_costs_no_more_than_their_part_of_the_seats`.

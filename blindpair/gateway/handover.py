@@ -33,7 +33,7 @@ class Handover:
         self._left_s = float(left_s)  # the client's own, which may show only in sealed counts
         # However little the slack, short replies may take only half of the client's time.
         self._least_reply = math.ceil(2 * length / max(1, left_s))
-        self._slack = self._reply_slack = meter.SPARE_TOKENS
+        self._slack = self._spare = meter.SPARE_TOKENS
         self._is_covered = False  # Its saved receipt will do for the whole answer.
         self._serial = 0
         self._due_in = _RENEW_EVERY
@@ -50,10 +50,12 @@ class Handover:
 
     def stop(self, index: int) -> int:
         """How far a reply may go, for a client that has checked all before `index`."""
-        stake = max(self._reply_slack // 2, self._least_reply)
+        stake = max(min(self._slack, self._spare) // 2, self._least_reply)
         if self._can_finish(index):
             replies = max(1, self._left_s - _SPARE_POLLS)
-            stake = max(stake, math.ceil((self._length - index) / replies))
+            # A host can choose this moment for a wrong tag, so a part of the spare stays safe.
+            needed = math.ceil((self._length - index) / replies)
+            stake = max(stake, min(needed, 3 * self._spare // 4))
         return min(self.cap, index + min(stake, TOKENS_PER_REPLY))
 
     def note_fetch(self) -> None:
@@ -89,8 +91,7 @@ class Handover:
         spent = sum(each.spent for each in earlier if not each.is_open)
         was_careful, given = self._is_careful, record.length - self._length
         self._slack = meter.SPARE_TOKENS - max(0, yielded - given)
-        spare = record.allowance - record.length
-        self._reply_slack = min(self._slack, spare - max(0, spent - given))
+        self._spare = record.allowance - record.length - max(0, spent - given)
         is_short_of_stake = was_careful or self._is_careful or not ours.receipt
         self._is_covered = not is_short_of_stake and self._length <= _stake_of(self._slack)
         if is_short_of_stake:

@@ -1,12 +1,14 @@
 """One bad machine cannot use up a credit token, even while its other committees are away."""
 
 from collections.abc import Callable
+from unittest import mock
 
 import pytest
 
 from blindpair.client.request import State
 from blindpair.gateway import core as core_module
-from blindpair.protocol.dispatch import Ended, Outcome, Tokens
+from blindpair.gateway.messages import Report
+from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, Outcome, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
 from blindpair_lab.cheating.cheaters import flipped
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
@@ -98,6 +100,39 @@ def test_a_token_with_one_committee_returns_to_a_liar_only_once(gateways: int) -
     [record] = world.ledger.meters.values()
     assert len(record.entries) == 2
     assert person.request.state is State.FAILED
+
+
+@pytest.mark.parametrize("left_s", [8, 6, 4])
+@pytest.mark.parametrize("tokens", [16, 50, 300])
+def test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry(
+    tokens: int, left_s: float
+) -> None:
+    """It holds its second wrong tags back until replies grow to meet the deadline."""
+    world = Rehearsal(volunteers=24)
+    committee = world.draw_committee()
+    liar, held = world.volunteers[committee.hosts[0]], list[Report]()
+    wrong_tags(world, liar)
+    person, hear = world.ask(tokens, committee=committee), world.core.hear
+    world.run(12)
+
+    def hold(volunteer: bytes, report: Report, now_s: float) -> None:
+        if volunteer == liar.key and not isinstance(report, AdvertisedCapacity):
+            held.append(report)
+        else:
+            hear(volunteer, report, now_s)
+
+    with mock.patch.object(world.core, "hear", hold):
+        world.run_until(lambda: held)
+        [attempt] = world.core.in_flight
+        world.run(attempt.deadline_s - left_s - world.now_s)
+    for report in held:
+        hear(liar.key, report, world.now_s)
+    world.finish()
+    world.run(3)
+    [record] = world.ledger.meters.values()
+    assert attempt.sent
+    assert not person.text
+    assert record.longest_retry >= tokens
 
 
 def test_a_claim_against_a_host_costs_nobody_else_that_host() -> None:

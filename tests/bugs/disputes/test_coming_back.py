@@ -230,6 +230,21 @@ def test_groups_gain_no_seats_by_what_their_accomplices_in_other_groups_do() -> 
     assert after <= before, f"their share of the dealers rose from {before:.0%} to {after:.0%}"
 
 
+@known_bug("N-disputes-2", "one quarrel left")
+def test_one_quarrel_between_two_large_groups_costs_no_more_than_their_part_of_the_seats() -> None:
+    """Four groups are just under the cap, beside four small ones. Two spend a quarter each."""
+    federation, sizes = Federation().populate(0), (60, 60, 60, 60, 4, 4, 4, 4)
+    machines = [
+        federation.add(Role.VOLUNTEER, f"{group}/m{n}", address="x:1")
+        for group, size in zip(LENDERS, sizes, strict=False)
+        for n in range(size)
+    ]
+    before = len(federation.listing(1).dealers)
+    assert before == len(machines)
+    after = len(federation.listing(1, dict.fromkeys(LENDERS[:2], 25)).dealers)
+    assert after >= before * 3 // 4, f"one quarrel left {after} of {before} seats"
+
+
 def test_a_cheater_is_suspended_though_an_accomplice_has_accused_its_victim() -> None:
     town = Town()
     victim, accomplice, cheater = town.volunteers[1:4]
