@@ -14,5 +14,6 @@ The client names no further committee and the halves share none, so neither clie
 
 A half whose one committee fails it again and again is still stranded. That is [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): a fourth committee would break the promise of three.
 
-**An independent review** had one host lie twice, at the first output token and at the last, in answers of 16 to 300. The token always covered the rest, but for [a hole in the hurry](bug-n-credit-6-receipts-slow-output.md), which is closed.
-By reading, the return opens no further view, since each attempt is shared afresh.
+**An independent review** had one host lie twice, and found two ways in which it used the token up. One was [a hole in the hurry](bug-n-credit-6-receipts-slow-output.md).
+In the other it lied so late that the token returned to it with two seconds left, and the least reply, which shares the answer out over the time left, was then the whole answer. That is now reckoned on at least 32 s.
+The test is `test_nor_by_lying_so_late_that_the_token_returns_to_it_at_the_last_moment`, in `tests/gateway/test_setbacks.py`. By reading, the return opens no further view, since each attempt is shared afresh.

@@ -17,6 +17,7 @@ from blindpair.protocol.polls import TOKENS_PER_REPLY
 _RENEW_EVERY = 3  # batches
 _AWAY_AFTER = 3  # batches without a fetch
 _LEAST_STAKE = 15  # for a batch; just what two deaths at the worst moments leave of the slack
+_SHORTEST_TIME_S = 32  # With less, the least reply could be more than a wrong tag has left.
 _LAST_CALL_S = 8.0  # before the deadline: time for a renewal, a slow write and some replies
 _HURRIED_TOKENS_PER_S = 48
 _SPARE_POLLS = 5
@@ -32,7 +33,7 @@ class Handover:
         self._age_s, self._rule_left_s = 0.0, math.inf
         self._left_s = float(left_s)  # the client's own, which may show only in sealed counts
         # However little the slack, short replies may take only half of the client's time.
-        self._least_reply = math.ceil(2 * length / max(1, left_s))
+        self._least_reply = math.ceil(2 * length / max(_SHORTEST_TIME_S, left_s))
         self._slack = self._spare = meter.SPARE_TOKENS
         self._is_covered = False  # Its saved receipt will do for the whole answer.
         self._serial = 0

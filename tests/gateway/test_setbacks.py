@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from blindpair.client.request import State
+from blindpair.client.shortlist import Choice
 from blindpair.gateway import core as core_module
 from blindpair.gateway.messages import Report
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, Outcome, Tokens
@@ -102,21 +103,12 @@ def test_a_token_with_one_committee_returns_to_a_liar_only_once(gateways: int) -
     assert person.request.state is State.FAILED
 
 
-@pytest.mark.parametrize("left_s", [8, 6, 4])
-@pytest.mark.parametrize("tokens", [16, 50, 300])
-def test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry(
-    tokens: int, left_s: float
-) -> None:
-    """It holds its second wrong tags back until replies grow to meet the deadline."""
-    world = Rehearsal(volunteers=24)
-    committee = world.draw_committee()
-    liar, held = world.volunteers[committee.hosts[0]], list[Report]()
-    wrong_tags(world, liar)
-    person, hear = world.ask(tokens, committee=committee), world.core.hear
-    world.run(12)
+def hold_back(world: Rehearsal, host: Volunteer, left_s: float) -> None:
+    """Its next attempt's output arrives all at once, so long before the deadline."""
+    held, hear = list[Report](), world.core.hear
 
     def hold(volunteer: bytes, report: Report, now_s: float) -> None:
-        if volunteer == liar.key and not isinstance(report, AdvertisedCapacity):
+        if volunteer == host.key and not isinstance(report, AdvertisedCapacity):
             held.append(report)
         else:
             hear(volunteer, report, now_s)
@@ -126,13 +118,50 @@ def test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry(
         [attempt] = world.core.in_flight
         world.run(attempt.deadline_s - left_s - world.now_s)
     for report in held:
-        hear(liar.key, report, world.now_s)
+        hear(host.key, report, world.now_s)
+
+
+@pytest.mark.parametrize("left_s", [8, 6, 4])
+@pytest.mark.parametrize("tokens", [16, 50, 300])
+def test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry(
+    tokens: int, left_s: float
+) -> None:
+    """It holds its second wrong tags back until replies grow to meet the deadline."""
+    world = Rehearsal(volunteers=24)
+    committee = world.draw_committee()
+    wrong_tags(world, liar := world.volunteers[committee.hosts[0]])
+    person = world.ask(tokens, committee=committee)
+    world.run(12)
+    hold_back(world, liar, left_s)
     world.finish()
     world.run(3)
     [record] = world.ledger.meters.values()
-    assert attempt.sent
+    assert record.entries[1].sent
     assert not person.text
     assert record.longest_retry >= tokens
+
+
+@pytest.mark.parametrize("left_s", [23, 22, 21, 20])
+@pytest.mark.parametrize("tokens", [16, 50])
+def test_nor_by_lying_so_late_that_the_token_returns_to_it_at_the_last_moment(
+    tokens: int, left_s: float
+) -> None:
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.005)
+    committee = world.draw_committee()
+    wrong_tags(world, liar := world.volunteers[committee.hosts[0]])
+    person = world.ask(tokens, committee=committee)
+    hold_back(world, liar, left_s)
+    world.finish()
+    [record] = world.ledger.meters.values()
+    assert len(record.entries) == 2
+    others = (world.draw_committee() for _ in range(100))
+    honest = next(each for each in others if liar.key not in each.members)
+    choice = Choice(1, honest, world.roster, world.now_s)
+    with mock.patch.object(person.request._shortlist, "choose", return_value=choice):
+        person.request.resume(person.request.credit, world.now_s)
+        world.finish()
+    assert person.is_answered, person.request.error
 
 
 def test_a_claim_against_a_host_costs_nobody_else_that_host() -> None:
