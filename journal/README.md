@@ -99,6 +99,7 @@ A page named with a commit, such as `docs/anonymity.md` at 6005435, can be read 
 - [The second engine on a network](the-second-engine-on-a-network.md), [the target again](the-target-again.md), and [a third time](the-target-a-third-time.md).
 - [Measuring the life cycle](measuring-the-life-cycle.md): starving every node, and six versions of admission.
 - [A shorter suite](a-shorter-suite.md), and [what would not shrink](what-would-not-shrink.md): lines, harnesses and minutes.
+- [Fuzzing a running network](fuzzing-a-running-network.md): forged messages at every port, and what they do not reach.
 
 ## Attacks and reviews
 

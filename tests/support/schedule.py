@@ -51,6 +51,7 @@ LONG = (
     "tests/ledger/test_supervisor.py",
     "tests/ledger/test_faults.py",
     "tests/lab/test_cover.py",
+    "tests/lab/test_port_fuzz.py",
     "tests/lab/test_trial_load.py",
 )
 
