@@ -31,7 +31,7 @@ So 300 requests a second need 2,400 to 3,300 writes a second, as before. A write
 
 **Second fix: receipts.** The first fix still lost an answer to two or three deaths, and let a thief pass the length plus 128. Both came from not knowing what a dead gateway had sent.
 Now it says so beforehand. Each debit carries a [sealed receipt](bug-n-meter-1-a-late-second-try.md) for the most that may leave, which follows the client's polls, and the gateway keeps to the one that is saved.
-A write-off counts just that much, against the length plus 128, and no longer counts as waste. A receipt stakes two thirds of what the token can still afford to lose (`gateway/handover.py`), so any three deaths cost at most 85, 28 and 15, except [close to the deadline](bug-n-credit-6-receipts-slow-output.md).
+A write-off counts just that much, against the length plus 128, and no longer counts as waste. A receipt stakes two thirds of what the token can still afford to lose (`gateway/handover.py`), so any three deaths cost at most 85, 28 and 15.
 
 A receipt can rise only with a write, and no write may follow a poll. So writes keep a timetable for 90 s, even when the client has long had everything.
 

@@ -1,4 +1,4 @@
-# N-credit-6: receipts slow output down, so that an answer can miss its deadline
+# N-credit-6: receipts slow output down, so that an answer can miss its deadline (open)
 
 **Showed.** A test cut a client off for 82 s, and had it fetch its whole answer in time. With receipts it failed, and its workload was eased. An independent review put the first workload back.
 A client that is back 76 s after acceptance still gets its 300 output tokens, and one that is back after 78 s does not. These are the seconds that an answer takes from a committee that makes 33 output tokens a second, on a made-up clock, before receipts and with them:
@@ -16,34 +16,13 @@ At 8 output tokens a second, an answer of 300 took at most 5 s longer. An outage
 **Cause.** The second fix of [H1](bug-h1-an-answer-died-with-its-gateway.md). A gateway sends no more than its saved receipt allows, and each rise takes a batch, a write and a poll.
 The rise is 85, and only 28 or 15 once one or two gateways have died. Admission does not allow for that.
 
-**Fix.** A missed deadline is a certain failure, and a further death is not. So a gateway stakes more when the deadline needs it, and as late as it can (`gateway/handover.py`).
+**Why it is open.** Whatever a receipt allows is lost if the gateway dies. A larger rise would meet the deadline, but the next death would use the token up, whereas a try that runs out of time keeps it.
+Writes may not follow the polls, so they cannot hurry for a client that has come back. To renew every receipt in every batch would nearly treble the ledger's load.
 
-- For a client that is fetching, a receipt holds back at most 48 output tokens for each second that is left beyond the last eight. A reply carries its even share of the rest.
-- For a client that is away, and has lost nothing, the receipt allows the whole slack in the last eight seconds. One death then still leaves it its token.
-- If the rest cannot be fetched in time, nothing more is staked, so that the second try has the token.
-- Renewals come in every batch from 82 to 86 s, and to pay for that only in every fourth from 40 to 78 s.
+**Tests.** Two expected failures in `tests/gateway/test_receipts.py`.
 
-Only sealed counts follow the polls and the client's own deadline. The ledger's rules are unchanged, so a token still yields at most its length plus 128.
-
-| On a made-up clock | Before | After |
-|---|---|---|
-| The latest return that gets 300 output tokens, from acceptance | 76 s | 83 s |
-| The same for 1,000 | before 50 s | 74 s |
-| 1,000 with two deaths, and writes of 1 s or of 2 s | out of time | 83 and 84 s |
-| The same with a third death, and writes of 1 s | out of time | 83 s |
-| Writes for six answers of 100, and for six of 300 | 137, 143 | 135, 143 |
-
-**Tests.** In `tests/gateway/test_receipts.py`, both first cases now pass. New ones cover a long backlog, a death at each moment near the deadline, a thief that is hurried, and the ledger's view of a hurried client.
-`tests/gateway/test_acceptance.py` has its first workload back.
-
-**Cost.** Between 40 and 78 s, a backlog waits 6 s for each rise and not 4.5 s. A host that holds an answer up until its last seconds can waste a reply of 96 with one wrong tag, and not 64.
-
-**Not built.** To renew every receipt in every batch would nearly treble the ledger's load. To allow an absent client everything near its deadline would let one death use up the token of anyone who had gone.
-
-**What remains.** Each has an expected failure.
-
-- **The fix has a price.** If a gateway dies while it hurries out more than the token can lose, the token is used up, where that try would otherwise have run out of time and kept it. A hurry lasts 8 s, and one more for each 48 output tokens of backlog. In about the last 13 s it can also catch a backlog that would just have left without it.
-- A client that returns must wait for a renewal, since writes may not follow the polls. One that has only a second or two to spare misses its deadline.
+**Tried, and undone.** In f386c76 a gateway staked more as the deadline came near. Both first cases passed: a client could return after 83 s in place of 76, and 1,000 output tokens outlasted two deaths.
+But a gateway that died in that hurry used the token up, where the try would have run out of time and kept it. A second charge is worse than a second try, so we took the change out again.
 
 **An independent review** found that the hurry let one host use a token up. The host sent a wrong tag, was [forgiven](bug-n-check-10-a-half-without-a-committee.md), and held its second back until a reply carried more than the spare had left.
 A hurried reply now takes at most three quarters of the spare that settled attempts have left. So a short answer needs two replies at the end, and a token that has met a wrong tag is hurried less.

@@ -174,10 +174,10 @@ class Accounts:
         if attempt.ordinal:
             self.open[attempt] = None
 
-    def next_batch(self, now_s: float) -> Save:
+    def next_batch(self) -> Save:
         """An empty batch leaves too: it shows whether the ledger is there."""
         for attempt in list(self._renewing):
-            attempt.handover.tick(self.batch_s, self.deadline_s, attempt.deadline_s - now_s)
+            attempt.handover.tick(self.batch_s, self.deadline_s)
             if attempt.is_settling or attempt.handover.is_over:
                 del self._renewing[attempt]
         busy = {write.token for batch in self._under_way for _, write in batch}

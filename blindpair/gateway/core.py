@@ -505,7 +505,7 @@ class Core:
             self._newest[attempt.token.handle] = self._queued.pop(attempt.token.handle)
             attempt.state = State.COUNTING
             self.accounts.open[attempt] = None
-        self._saves.append(self.accounts.next_batch(self.queue.gathered_at_s))
+        self._saves.append(self.accounts.next_batch())
 
     def saved(self, results: list[meter.Meter | meter.Refusal] | None, now_s: float) -> None:
         """The ledger's answer to a `Save`, or `None`. Those that it counted start together."""

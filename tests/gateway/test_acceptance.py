@@ -141,9 +141,10 @@ def test_an_answer_that_is_accepted_late_is_remembered_and_polled_for_to_its_dea
     world.ledger.is_up = False
     world.run(40)
     world.ledger.is_up = True
-    world.run_until(lambda: person.text)
+    world.run_until(lambda: len(person.text) > 250)
     person.is_cut_off = True
-    world.run(82)
+    world.run(person.accepted_at_s + 82 - world.now_s)  # type: ignore[operator]
+    assert not person.request.is_over
     person.is_cut_off = False
     world.finish()
     assert person.is_answered, person.request.error

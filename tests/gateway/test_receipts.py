@@ -307,7 +307,7 @@ def test_a_whole_answers_record_closes_though_its_client_objects() -> None:
     assert world.close(), "its record was never closed"
 
 
-@pytest.mark.parametrize("back_s", [74, 76, 78, 80, 82])
+@pytest.mark.parametrize("back_s", [74, pytest.param(82, marks=TOO_SLOW)])
 def test_a_client_that_comes_back_to_a_whole_answer_has_it_by_its_deadline(back_s: float) -> None:
     world = Rehearsal()
     world.set_pace(0.1)
@@ -320,83 +320,7 @@ def test_a_client_that_comes_back_to_a_whole_answer_has_it_by_its_deadline(back_
     assert person.is_answered, person.request.error
 
 
-def back_to_a_backlog(world: Rehearsal, length: int, back_s: float) -> Person:
-    """`back_s` counts from acceptance."""
-    world.set_pace(0.03)
-    world.measure()
-    person = world.ask(length)
-    world.run_until(lambda: person.text)
-    person.is_cut_off = True
-    world.run(person.accepted_at_s + back_s - world.now_s)  # type: ignore[operator]
-    person.is_cut_off = False
-    return person
-
-
-@pytest.mark.parametrize("back_s", [50, 62, 72, pytest.param(76, marks=TOO_SLOW)])
-def test_a_long_backlog_leaves_in_time(back_s: float) -> None:
-    world = Rehearsal(volunteers=24)
-    person = back_to_a_backlog(world, 1000, back_s)
-    world.finish()
-    assert person.is_answered, person.request.error
-
-
-@pytest.mark.parametrize("dies_s", range(78, 94, 2))
-@pytest.mark.parametrize("length", [300, 500])
-def test_a_death_near_the_deadline_leaves_an_absent_client_its_token(
-    length: int, dies_s: float
-) -> None:
-    world = Rehearsal(volunteers=24)
-    person = back_to_a_backlog(world, length, dies_s)
-    restart(world)
-    world.finish()
-    try_again(world, person)
-    assert person.is_answered, person.request.error
-
-
-def test_a_backlog_that_cannot_leave_in_time_is_not_staked() -> None:
-    world = Rehearsal(volunteers=24)
-    person = back_to_a_backlog(world, 1000, 82)
-    world.run(4)
-    [attempt] = world.core.attempts.values()
-    assert attempt.handover.cap - attempt.sent <= SPARE_TOKENS
-    assert not person.is_answered
-
-
-@known_bug("N-credit-6", "buys no more")
-def test_a_token_outlasts_a_death_while_its_backlog_is_hurried_out() -> None:
-    world = Rehearsal(volunteers=24)
-    person = back_to_a_backlog(world, 500, 80)
-    world.run(3)
-    restart(world)
-    world.finish()
-    try_again(world, person)
-    assert person.is_answered, person.request.error
-
-
-@pytest.mark.parametrize("length", [300, 1000])
-def test_no_write_follows_a_client_that_is_hurried(length: int) -> None:
-    def story(back_s: float) -> object:
-        world = Rehearsal(volunteers=24)
-        back_to_a_backlog(world, length, back_s)
-        world.run(130 - back_s)
-        return world.ledger.view()
-
-    assert story(10) == story(70) == story(81) == story(125)
-
-
-@pytest.mark.parametrize("dies_s", [1, 2, 3, 4, 5])
-def test_a_thief_that_is_hurried_keeps_to_the_length_and_128(dies_s: float) -> None:
-    world = Rehearsal(volunteers=24)
-    first = back_to_a_backlog(world, 300, 80)
-    world.run(dies_s)
-    first.is_present = False
-    restart(world)
-    for length in (300, 100, 100, 32, 16):
-        ask_on_the_token_of(world, first, length)
-    assert 300 <= sum(len(person.text) for person in world.people) <= 300 + SPARE_TOKENS
-
-
-@pytest.mark.parametrize("deaths", [1, 2])
+@pytest.mark.parametrize("deaths", [1, pytest.param(2, marks=TOO_SLOW)])
 def test_a_long_answer_outlives_its_gateways_while_a_write_takes_a_second(deaths: int) -> None:
     world = Rehearsal(volunteers=24)
     world.set_pace(0.03)
