@@ -72,5 +72,6 @@ In those 2,341, two questions that shared their token with no other were told th
 The review also found [N-credit-6](bug-n-credit-6-receipts-slow-output.md). And the ledger has little room to spare: since [L3](bug-l3-one-write-spoilt-the-ledger.md) it was measured at 7,800 writes a second on seven busy cores, where the target now needs about 7,200.
 
 **The outside check then lost a paid answer to one death,** at 1883eaf, in the act `unfetched`. A client that had 159 of 300 output tokens was cut off for 9 s, and its gateway was killed meanwhile. Its retry for 141 was refused as spent.
-A receipt stakes 85 beyond what was *sent*, and a lost reply of up to 64 is among that. Together they pass the spare of 128, so the claim above of any three deaths holds only if no reply is lost.
-`test_an_answer_outlives_one_lost_reply_and_then_one_death`, in `test_receipts.py`, is expected to fail.
+A receipt staked 85 beyond what was *sent*, and a lost reply of up to 64 is among that. Together they passed the spare of 128.
+Now a receipt also stays within the slack of what the client says that it has. Such a death can take the whole spare, so the claim above of any three deaths holds only if no reply is lost.
+`test_an_answer_outlives_one_lost_reply_and_then_one_death`, in `test_receipts.py`, shows it, and is expected to fail with a second death. The case of four deaths now passes, and that of five is the expected failure. After a full reply, the next receipt rises by 64 in place of 85.

@@ -284,7 +284,7 @@ class Attempt:
 
     def stream(self, index: int) -> Stream:
         """Nothing leaves but what both hosts have signed and the ledger has saved as debited."""
-        self.handover.note_fetch()
+        self.handover.note_fetch(index)
         stop = min(self.handover.stop(index), self.output.count, self.allowed, self.limit)
         if stop > self.sent:
             self.sent, self.debited_for_s = stop, 0.0

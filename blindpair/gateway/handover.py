@@ -31,6 +31,7 @@ class Handover:
         self._serial = 0
         self._due_in = _RENEW_EVERY
         self._unfetched_for = 0
+        self._received = 0  # by the client's own word
 
     @property
     def is_over(self) -> bool:
@@ -46,8 +47,9 @@ class Handover:
         stake = max(self._reply_slack // 2, self._least_reply)
         return min(self.cap, index + min(stake, TOKENS_PER_REPLY))
 
-    def note_fetch(self) -> None:
+    def note_fetch(self, index: int) -> None:
         self._unfetched_for = 0
+        self._received = max(self._received, index)
 
     def tick(self, batch_s: float, deadline_s: float) -> None:
         """`deadline_s` is the rule's, since the client's own would date one of its polls."""
@@ -58,7 +60,7 @@ class Handover:
 
     def renew(self, sent: int, reach: int, is_last_debit: bool) -> bytes:
         """The receipt for a debit. It may be saved unanswered, so a lower one binds at once."""
-        cap = sent + _stake_of(self._slack)
+        cap = sent + _stake_of(self._slack, unconfirmed=sent - self._received)
         if self._is_careful:
             cap = sent if self._unfetched_for >= _AWAY_AFTER else min(cap, reach)
         self.cap = min(self.cap, cap)
@@ -90,6 +92,9 @@ class Handover:
         return self._slack < meter.SPARE_TOKENS
 
 
-def _stake_of(slack: int) -> int:
-    """By which a receipt may be ahead of what has been sent."""
-    return max(2 * slack // 3, _LEAST_STAKE)
+def _stake_of(slack: int, unconfirmed: int = 0) -> int:
+    """By which a receipt may be ahead of what has been sent.
+
+    The last reply may have gone astray, and the slack must be able to pay for that too.
+    """
+    return max(min(2 * slack // 3, slack - unconfirmed), _LEAST_STAKE)

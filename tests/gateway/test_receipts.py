@@ -250,7 +250,7 @@ def test_a_wrong_tag_in_the_last_reply_leaves_the_record_open() -> None:
     assert person.is_answered, person.request.error
 
 
-@pytest.mark.parametrize("deaths", [3, pytest.param(4, marks=known_bug("H1", "buys no more"))])
+@pytest.mark.parametrize("deaths", [3, 4, pytest.param(5, marks=known_bug("H1", "buys no more"))])
 def test_an_answer_outlives_gateways_that_each_die_just_as_a_receipt_has_risen(deaths: int) -> None:
     """Its client is cut off between its last fetch and that receipt."""
     world = Rehearsal()
@@ -351,8 +351,10 @@ def test_an_answer_outlives_two_hosts_that_each_sign_a_whole_answer_of_junk() ->
     assert person.is_answered, person.request.error
 
 
-@known_bug("H1", "buys no more")
-def test_an_answer_outlives_one_lost_reply_and_then_one_death() -> None:
+@pytest.mark.parametrize(
+    "later_deaths", [0, pytest.param(1, marks=known_bug("H1", "buys no more"))]
+)
+def test_an_answer_outlives_one_lost_reply_and_then_one_death(later_deaths: int) -> None:
     """Its client is cut off with a full reply on the way, and the receipts go on rising."""
     world = Rehearsal()
     world.set_pace(0.01)
@@ -365,5 +367,9 @@ def test_an_answer_outlives_one_lost_reply_and_then_one_death() -> None:
     world.run(8)
     restart(world)
     person.is_cut_off = False
+    for _ in range(later_deaths):
+        world.run_until(lambda: any(each.sent for each in world.core.attempts.values()))
+        world.run(1.5)
+        restart(world)
     world.finish()
     assert person.is_answered, person.request.error
