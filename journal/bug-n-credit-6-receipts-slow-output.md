@@ -24,6 +24,5 @@ Writes may not follow the polls, so they cannot hurry for a client that has come
 **Tried, and undone.** In f386c76 a gateway staked more as the deadline came near. Both first cases passed: a client could return after 83 s in place of 76, and 1,000 output tokens outlasted two deaths.
 But a gateway that died in that hurry used the token up, where the try would have run out of time and kept it. A second charge is worse than a second try, so we took the change out again.
 
-**An independent review** found that the hurry let one host use a token up. The host sent a wrong tag, was [forgiven](bug-n-check-10-a-half-without-a-committee.md), and held its second back until a reply carried more than the spare had left.
-A hurried reply now takes at most three quarters of the spare that settled attempts have left. So a short answer needs two replies at the end, and a token that has met a wrong tag is hurried less.
-The test is `test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry`, in `tests/gateway/test_setbacks.py`. A wrong tag in a hurry can still use up a token that has also lost gateways, and fewer pairs' wrong tags now do than the four that it took.
+An independent review also found that the hurry let one host use a token up, by holding a second wrong tag back until a reply carried more than the spare had left.
+Its test stays: `test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry`, in `tests/gateway/test_setbacks.py`.
