@@ -16,7 +16,7 @@ import math
 import os
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from random import Random
@@ -34,6 +34,7 @@ from blindpair.client.attempt import Attempt
 from blindpair.client.client import Client
 from blindpair.client.events import Accepted, Attempting, Event
 from blindpair.client.mirror import follow
+from blindpair.client.question import Question
 from blindpair.client.request import Request
 from blindpair.client.wallet import Wallet
 from blindpair.ledger.accounts import Accounts
@@ -91,12 +92,10 @@ class _Asker(Wallet):
         self.used: list[Credit] = []
         self.replay_share = _REPLAY_SHARE
         self._replays: dict[object, Credit] = {}
-        self._taken: dict[object, list[Credit]] = {}
+        self.carried: dict[object, list[Credit]] = {}  # by the try that each task is making
 
     async def take(self, roster: Roster, waited_s: float = 0) -> Credit:
-        credit = self._replays.get(asyncio.current_task()) or await super().take(roster, waited_s)
-        self._taken[asyncio.current_task()].append(credit)
-        return credit
+        return self._replays.get(asyncio.current_task()) or await super().take(roster, waited_s)
 
     async def give_back(self, credit: Credit) -> None:
         if credit not in self.used:
@@ -117,20 +116,19 @@ class _Asker(Wallet):
         }
         if client.mirror.config.rules.has_temperature:
             question["temperature"] = _TEMPERATURES[question["seed"] % len(_TEMPERATURES)]
-        taken = self._taken[task] = []
         had = 0
         for is_again in (False, True):
             tell = partial(note, ask=os.urandom(8).hex())
             tell("sent", **question, again=is_again)
-            earlier = len(taken)
             end, had = await self._try(client, question, tell, had)
-            for credit in taken[earlier:] or taken:
+            carried = self.carried.pop(task, [])
+            for credit in carried:
                 tell("token", token=credit.token.id.hex(), replay=is_replay)
             tell("end", **end)
             if end["outcome"] != "failed" or is_replay or self._asks_twice:
                 break
         if end["outcome"] in ("answered", "left"):
-            self.used.append(taken[-1])
+            self.used.append(carried[-1])
 
     async def _try(
         self, client: Client, question: dict[str, Any], tell: Callable[..., None], had: int
@@ -152,6 +150,17 @@ class _Asker(Wallet):
             outcome = "failed" if isinstance(error, BlindpairError) else "crashed"
             end = {"outcome": outcome, "said": f"{type(error).__name__}: {error}"}
         return end, had
+
+
+def _note_credits(asker: _Asker) -> None:
+    """A second try carries the first one's token, or a new one, or none if none was on sale."""
+    begin = Question.begin
+
+    def begin_and_note(question: Question, taken: Sequence[Credit], now_s: float) -> None:
+        begin(question, taken, now_s)
+        asker.carried[asyncio.current_task()] = [request.credit for request in question.requests]
+
+    mock.patch.object(Question, "begin", begin_and_note).start()
 
 
 def _outbid_on_replays(asker: _Asker) -> None:
@@ -237,6 +246,7 @@ async def _ask_for(
     async with Caller() as caller, follow(config, caller) as mirror:
         wallet_file = Path(member.dir) / f"{seed}-{settings.WALLET_FILE}"
         asker = _Asker(member.code, caller, wallet_file, Random(~seed), twice)
+        _note_credits(asker)
         _outbid_on_replays(asker)
         client = Client(mirror, asker, caller)
         if hoard:
