@@ -75,3 +75,6 @@ The review also found [N-credit-6](bug-n-credit-6-receipts-slow-output.md). And 
 A receipt staked 85 beyond what was *sent*, and a lost reply of up to 64 is among that. Together they passed the spare of 128.
 Now a receipt also stays within the slack of what the client says that it has. Such a death can take the whole spare, so the claim above of any three deaths holds only if no reply is lost.
 `test_an_answer_outlives_one_lost_reply_and_then_one_death`, in `test_receipts.py`, shows it, and is expected to fail with a second death. The case of four deaths now passes, and that of five is the expected failure. After a full reply, the next receipt rises by 64 in place of 85.
+
+**An independent review** of that last change lost a reply from a backlog and then the gateway, at 144 timings on a made-up clock. It lost 25 answers without the change and none with it.
+Answers of 1,000 output tokens took at most 2 s longer, with up to two deaths.
