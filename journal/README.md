@@ -163,6 +163,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line.
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.**
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. Fixed.
+- [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passes for a bad disk, so a rotten database is copied. **Open.**
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
 - [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moves between pages is on none for a moment. **Open.**
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
@@ -192,6 +193,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D1, E1](bug-d1-false-coins.md): two dealers made honest hosts accuse each other. Fixed.
 - [D9, O9](bug-d9-quarrels.md): cheaters that signed nothing went on working. **Partly fixed.**
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Partly fixed.**
+- [N-disputes-6](bug-n-disputes-6-backdated-withholdings.md): colluders make one true stall suspend two honest hosts. **Open.**
 - [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md): a convict that signed two lies takes its honest partner with it. **Open.**
 - [N-disputes-4](bug-n-disputes-4-a-quarrel-at-two-registries.md): with a lying registry's help, a conflict suspended only its honest parties. Fixed.
 - [N-disputes-5](bug-n-disputes-5-the-next-liar.md): a signed lie went free if its victim's last partner had lied twice. Fixed.
@@ -272,6 +274,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md): a usual answer is admitted on the volunteers' word, and fails if all are far slower. **Partly fixed.**
 - [N-pace-2](bug-n-pace-2-one-token-in-a-span.md): one token more or less in a measurement had homes' answers refused. Fixed.
 - [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. Fixed, but for a gap.
+- [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers are told fails accepted asks. **Open.**
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.**
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.
 - [N-pace-6](bug-n-pace-6-one-dealer-slows-the-median.md): one slow dealer and a few tokens close a quiet gateway. **Open.**

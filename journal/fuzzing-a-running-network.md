@@ -18,8 +18,13 @@ roster, and a third of it. The likely cause is a verdict, signed by two turncoat
 registry's impostor had told to members alone, who then declined the convict's committees. The last
 question now waits until the turncoats have been stopped and have left the roster.
 
+An independent review accepted that change, since two lying judges on a case are more than the promises
+cover. It also showed that such a verdict does fail accepted asks, which is
+[N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md).
+
 ## What it does not reach
 
+- An honest question *while* the turncoats and impostors are at work: none is asked until they have gone.
 - A revocation or an amendment that is really signed: the forger has no group's key.
 - Forged answers to `Excluding`, `Upholding` and `Download`, and a judge's forged replies.
 - A replay in a hearing or a canary: openings are read, but few exhibits are.

@@ -501,3 +501,42 @@ async def test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags(
         segment = max(rig.disk(B).data.glob("member/wal/*.wal"))
         segment.write_bytes(segment.read_bytes().replace(marker, marker[::-1]))
         await assert_recovers_alone(rig, B)
+
+
+@known_bug("N-ledger-7", "a confirmed chargd")
+async def test_a_torn_write_and_a_kill_do_not_let_a_damaged_database_be_copied(
+    tmp_path: Path,
+) -> None:
+    """A power cut tears the sound replica's last write, and its etcd dies before mending that."""
+    patch = """
+resume = etcd.Etcd.resume
+def resume_and_die_once(self):
+    resume(self)
+    if (doomed := etcd.Disk(settings.folder).root.with_name("doomed")).exists():
+        doomed.unlink()
+        self.stop()
+etcd.Etcd.resume = resume_and_die_once
+"""
+    async with rigged(tmp_path, patched(patch)) as rig:
+        await save(rig)
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        await pass_entries(rig, A, 300)
+        rig.ledger.kill(A, B)
+        damaged, sound = sorted((A, B), key=lambda i: rig.disk(i).log().reach, reverse=True)  # type: ignore[union-attr]
+        rig.misspell(damaged, VALUE)
+        tear_a_further_write(rig, sound)
+        rig.disk(sound).root.with_name("doomed").touch()
+        rig.ledger.start(*EVERYONE)
+        await assert_damage_wins_no_vote(rig, sound, C)
+
+
+def tear_a_further_write(rig: Rig, index: int) -> None:
+    """Only the start of a new record reached the disk. Nothing that was synced is touched."""
+    segment = max(rig.disk(index).data.glob("member/wal/*.wal"))
+    image, end = segment.read_bytes(), 0
+    while header := int.from_bytes(image[end : end + 8], "little"):
+        end += 8 + (header & (2**56 - 1)) + (header >> 56 & 7)
+    with segment.open("r+b") as file:
+        file.seek(end)
+        file.write((4096).to_bytes(8, "little") + b"\x08\x02\x10\x01\x1a\xf9\x1f")

@@ -262,6 +262,18 @@ def test_a_host_that_withholds_its_opening_from_three_partners_is_suspended_with
     assert town.out() == town.out(3599) == {1, 3}
 
 
+@known_bug("N-disputes-6", "two honest machines are out, and neither colluder")
+@pytest.mark.parametrize("is_backdated", [True, False])
+def test_colluders_that_add_false_withholdings_to_a_true_one_pay_for_it(is_backdated: bool) -> None:
+    """1 froze once, beside 3. The colluders, 0 and 2, date theirs earlier, or complain ahead."""
+    town = Town()
+    *false, true = (town.complaint(by, 1, is_partner=True, is_withheld=True) for by in (0, 2, 3))
+    for complaint in (true, *false) if is_backdated else (*false, true):
+        assert not town.out()
+        assert town.directory.add_notice(complaint, true.accusation.at_s)
+    assert town.out() != {1, 3}, "two honest machines are out, and neither colluder"
+
+
 @known_bug("N-disputes-3", "the convict's honest partner")
 def test_a_convict_that_signed_two_lies_takes_no_partner_with_it() -> None:
     """The registries see the same if the partner told the second, so judges would have to say."""
