@@ -162,8 +162,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.**
 - [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line.
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.**
-- [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. Fixed.
-- [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passes for a bad disk, so a rotten database is copied. **Open.**
+- [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.**
+- [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passed for a bad disk, so a rotten database was copied. Fixed.
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
 - [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moves between pages is on none for a moment. **Open.**
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.

@@ -71,8 +71,8 @@ The last stalls the supervisor, whose half second is otherwise seldom hit by a s
 The review also found that "far behind" can be very little. A restarted etcd has no entries from before its last snapshot, so an arbiter that just missed one is sent a database, and operators must decide. So must they if the third was still joining. That is [N-ledger-6](bug-n-ledger-6-no-third-opinion.md).
 
 **A further independent review** found that the first of those fixes had brought a hang. If one of the helper's last records was damaged, its etcd refused the log, and every plan chose it again while the third lagged or was joining.
-A replica now reports that etcd gave up on its log and that a record is unreadable. That makes it the one bad disk, so it gives way as it used to.
-`test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags` failed before. A helper that fails for no reason that its disk shows is still waited for, since it may only have been killed.
+We had such a replica give way, and undid that, since it [could lose a confirmed write](bug-n-ledger-7-a-torn-write-passed-for-damage.md).
+So the hang **is still open**, and `test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags` is expected to fail.
 
 That review also killed all three just after the furthest had dropped its snapshots, and again a second later. Each time its log reached as far as before, and all three came to serve the saved value.
 

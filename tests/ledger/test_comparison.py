@@ -479,6 +479,7 @@ async def test_one_rotten_database_is_survived_while_the_third_joins(tmp_path: P
         await assert_recovers_alone(rig, C)
 
 
+@known_bug("L11", "one bad disk needs operators")
 async def test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags(
     tmp_path: Path,
 ) -> None:
@@ -503,7 +504,6 @@ async def test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags(
         await assert_recovers_alone(rig, B)
 
 
-@known_bug("N-ledger-7", "a confirmed chargd")
 async def test_a_torn_write_and_a_kill_do_not_let_a_damaged_database_be_copied(
     tmp_path: Path,
 ) -> None:

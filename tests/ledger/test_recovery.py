@@ -61,10 +61,6 @@ PLANS = {
         (disk(1, 2, 9), replace(disk(2, 2, 8), will_not_start=True), disk(3, 2, 7)),
         [RESUME, WAIT, RESUME],
     ),
-    "a damaged log holds up no recovery during a join": (
-        (disk(1, 2, 9), replace(disk(2, 2, 8), will_not_start=True, is_damaged=True), JOINING),
-        [RESUME, STAND_IN, WAIT],
-    ),
     "an equal log that can start": (
         (replace(disk(1, 2, 9), will_not_start=True), disk(2, 2, 9), disk(3, 2, 7)),
         [WAIT, RESUME, RESUME],

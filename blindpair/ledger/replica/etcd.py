@@ -18,7 +18,7 @@ from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.replica.database import applied_index
 from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.replica.settings import Settings
-from blindpair.ledger.replica.wal import Log, is_damaged, read_log
+from blindpair.ledger.replica.wal import Log, read_log
 from blindpair.net.folder import write_atomically
 
 SOCKET = "clients:0"  # etcd takes only a name of the form host:port, in its working folder
@@ -130,13 +130,8 @@ class Disk:
         return sorted(self.data.glob("member/snap/*.snap"))
 
     def _log_after(self, snapshots: Sequence[Path]) -> Log | None:
-        return read_log(self._segments(), map(Path.read_bytes, snapshots))
-
-    def _segments(self) -> Iterator[bytes]:
-        return map(Path.read_bytes, sorted(self.data.glob("member/wal/*.wal")))
-
-    def has_damaged_log(self) -> bool:
-        return is_damaged(self._segments())
+        segments = sorted(self.data.glob("member/wal/*.wal"))
+        return read_log(map(Path.read_bytes, segments), map(Path.read_bytes, snapshots))
 
     def has_room(self) -> bool:
         return shutil.disk_usage(self.root).free >= _LEAST_ROOM_BYTES

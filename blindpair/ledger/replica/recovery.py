@@ -43,7 +43,6 @@ class Report(Message):
     written_off: int | None = None  # a replica that this one's operator says is gone for good
     copied_at: int = 0  # It gave up its log, because it was sent a database as of this index.
     is_new: bool = False  # It tried to stand in, and no voter had its address: it is a successor.
-    is_damaged: bool = False  # etcd gave up on this log, and a record in it is unreadable
     agreed: Mapping[int, Bytes32] | None = None
     running: bool = False
     has_caught_up: bool = False  # so that its database can be compared
@@ -149,9 +148,7 @@ def _is_voter(report: Report, best: Log) -> bool:
 
 def _is_level(report: Report, best: Log) -> bool:
     """It can catch up from the log alone."""
-    if report.log is None or report.is_damaged:
-        return False
-    return _is_voter(report, best) and best.reaches_back_to(report.log)
+    return report.log is not None and _is_voter(report, best) and best.reaches_back_to(report.log)
 
 
 def _can_resume(report: Report, best: Log) -> bool:

@@ -259,9 +259,9 @@ class Supervisor:
             found = None
         log(Stopped(*(found.reach if found else (0, 0))))
         will_not_start = self._will_not_start or not disk.has_room()
-        is_damaged = self._will_not_start and await asyncio.to_thread(disk.has_damaged_log)
-        state = (will_not_start, disk.written_off, copied_at, self._is_new, is_damaged)
-        self.report = Report(os.urandom(32), found, past, *state)
+        self.report = Report(
+            os.urandom(32), found, past, will_not_start, disk.written_off, copied_at, self._is_new
+        )
 
     async def _use_ticket(self) -> None:
         starts: dict[Step, Callable[[], Awaitable[None]]] = {

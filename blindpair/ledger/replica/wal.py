@@ -58,14 +58,6 @@ def read_log(segments: Iterable[bytes], snapshots: Iterable[bytes]) -> Log | Non
     return replay.finish(max(usable, key=lambda each: each.index, default=_NO_SNAPSHOT))
 
 
-def is_damaged(segments: Iterable[bytes]) -> bool:
-    with contextlib.suppress(DecodeError):
-        for _ in _records(segments):
-            pass
-        return False
-    return True
-
-
 _NO_SNAPSHOT = Log(0, 0, 0, frozenset(), frozenset())
 
 
@@ -132,7 +124,7 @@ def _records(segments: Iterable[bytes]) -> Iterator[tuple[int, bytes]]:
                 continue
             checksum = google_crc32c.extend(checksum, record.data(3))
             if checksum != record.number(2):
-                raise DecodeError("a record fails its checksum")
+                return
             yield record.number(1), record.data(3)
 
 
