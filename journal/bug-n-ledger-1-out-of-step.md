@@ -42,3 +42,12 @@ The gates ask, and not their clients: a client may read only its own keys, and w
 
 So on busy cores the cost is about a third of the rate. The review found no reply that a sound witness confirms wrongly, but [three ways to make a copy the witness](bug-l11-one-bad-disk.md).
 400 listings with odd bounds, limits, revisions and deadlines stopped no replica. By reading: the outcomes use at most 2,048 keys, count towards their writer's share, and lie outside every range that a backup or a fold reads.
+
+**All the fixes together,** on a machine of 32 cores that ran nothing else, though its host had other tenants. Four processes of `blindpair bench ledger --rate 600 --seconds 40` overloaded three replicas on loopback. The commits took turns, and no run lost or doubled anything.
+
+| | 0.2.0 (58be72e) | 0.4.0 (8757377) |
+|---|---|---|
+| Saved writes a second, with the load's rise and fall | 5,461; 7,891; 9,753 | 3,232; 4,142; 6,746 |
+| The slowest hundredth of batches, in seconds | 7.0; 4.2; 3.5 | 17.6; 14.7; 9.9 |
+
+Each run saved 52 to 69% of what the one before it had. The peak of 300 requests a second needed about 2,800 writes a second, and with [receipts](bug-h1-an-answer-died-with-its-gateway.md) needs about 7,200. **No run of 0.4.0 reached that.**
