@@ -138,7 +138,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [S2](bug-s2-an-unapproved-application.md): an application that no group approved put one party on both sides. Fixed.
 - [C4](bug-c4-nginx-as-a-relay.md): one gateway learnt the asker's address through the nginx relay. Fixed.
 - [C9](bug-c9-the-page-at-a-mirror.md): a mirror alone could read the code and the question of whoever opened its page. Fixed.
-- [D2, D15a](bug-d2-a-view-for-nothing.md): a host opened its partner's view for nothing.
+- [D2, D15a](bug-d2-a-view-for-nothing.md): a host opened its partner's view for nothing. Fixed.
 - [C5](bug-c5-one-relay-marks-an-asker.md): one relay marked an asker with an old epoch. Fixed.
 - [S3](bug-s3-only-the-padded-length.md): one gateway read the exact length of an answer, and of a prompt. Fixed.
 - [C10](bug-c10-undo.md): Undo and Redo brought back a cleared question. Fixed.
@@ -160,7 +160,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Partly fixed.**
 - [L3, G1, F6](bug-l3-one-write-spoilt-the-ledger.md): one write ended every reader, or erased a charge. **Partly fixed.**
-- [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line.
+- [L4](bug-l4-a-large-backup.md): a large ledger could not be backed up, nor any on a slow line. Fixed.
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.**
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.**
 - [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passed for a bad disk, so a rotten database was copied. Fixed.
@@ -169,7 +169,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
 - [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. **Partly fixed.**
 - [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
-- [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. **Fixed.**
+- [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. Fixed.
 - [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Partly fixed.**
 - [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.**
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.**
@@ -177,7 +177,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
 - [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed.
 - [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.
-- [L15](bug-l15-the-floor-of-a-restore.md): a restore could make spent tokens good again.
+- [L15](bug-l15-the-floor-of-a-restore.md): a restore could make spent tokens good again. Fixed.
 - [X2](bug-x2-a-retired-key-again.md): a wiped issuer and a liar could elect a retired key. Fixed.
 - [L13](bug-l13-a-doubled-grant.md): a grant that was reported as failed was doubled. Fixed.
 - [L16](bug-l16-a-false-402.md): one issuer's false 402 discarded a paid draw. Fixed.
@@ -199,12 +199,12 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-disputes-5](bug-n-disputes-5-the-next-liar.md): a signed lie went free if its victim's last partner had lied twice. Fixed.
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.**
 - [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. **Partly fixed.**
-- [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first.
+- [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first. Fixed.
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
 - [D5](bug-d5-false-objections.md): false objections made a host drop true evidence. Fixed.
 - [D6](bug-d6-one-budget-for-all-links.md): a gateway or a dealer made honest hosts accuse each other. Fixed.
-- [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker.
+- [X7](bug-x7-suspended-for-being-slow.md): an honest volunteer was suspended with no attacker. Fixed.
 - [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. **Partly fixed.**
 - [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
 - [D15b](bug-d15b-padded-round-hashes.md): padded round hashes are no proof. Fixed.
@@ -215,8 +215,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 
 - [O3](bug-o3-old-time-as-new-debt.md): the processor limit charged old time as new debt. Fixed.
 - [O4, K(d)](bug-o4-the-deadline-starts-too-soon.md): the 90 s started before acceptance. Fixed.
-- [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. **Fixed.**
-- [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. **Fixed.**
+- [O5, F17, H4](bug-o5-f17-a-change-of-model.md): a change of model fails answers, and its five minutes are no bound. Fixed.
+- [N-upgrade-2](bug-n-upgrade-2-the-last-roster-of-a-model.md): the old model's last roster had no committee. Fixed.
 - [O7](bug-o7-an-ask-that-nobody-accepted.md): an ask that nobody accepted hung for 88 s, and got no hint. **Partly fixed.**
 - [N-check-4](bug-n-check-4-no-hint-after-a-restore.md): just after a restore, asks failed with no hint. Fixed.
 - [N-check-5](bug-n-check-5-a-fast-clock.md): an ask from a device with a fast clock failed with no hint. Fixed.
@@ -244,8 +244,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
 - [N-ledger-4](bug-n-ledger-4-a-fold-that-crawled.md): after a large `token_key_floor`, nothing was folded again. Fixed.
-- [G2](bug-g2-spent-tokens.md): spent tokens closed a gateway, and forged its anonymity set. **Fixed.**
-- [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. **Fixed.**
+- [G2](bug-g2-spent-tokens.md): spent tokens closed a gateway, and forged its anonymity set. Fixed.
+- [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. Fixed.
 - [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shut a registry's door. Fixed.
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
 - [F8](bug-f8-one-lying-registry.md): one registry stops the rosters, spoils every pair, or got two of one version. **Partly fixed.**
@@ -266,7 +266,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [C15](bug-c15-a-replayed-chain.md): a replayed chain of amendments stopped a client. Fixed.
 - [G10](bug-g10-one-volunteers-flood.md): one volunteer can take 1.6 cores of a gateway. Fixed.
 - [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly fixed.**
-- [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. **Fixed.**
+- [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. Fixed.
 - [F16](bug-f16-steps-of-the-guides.md): steps of the guides failed, and a role could read its group's key. Fixed, but for a gap.
 - [L12](bug-l12-voting-before-catching-up.md): after a restart of all, a replica votes before it has caught up. **Open.**
 - [X6, K(g)](bug-x6-runs-that-never-ended.md): one trial and two upgrade runs never ended. **Open.**
@@ -281,7 +281,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-check-7](bug-n-check-7-waiting-past-88-seconds.md): since O4's fix, a client can wait 133 s, where 88 were promised. **Open.**
 - [N-check-8](bug-n-check-8-a-closed-token-reopens.md): since N-meter-1's fix, a closed token can yield again. **Open.**
 - [N-check-9](bug-n-check-9-seats-that-were-not-there.md): after a change to a cheaper model, volunteers offered seats that they then refused. Fixed.
-- [N-check-10](bug-n-check-10-a-half-without-a-committee.md): half of a second opinion was left without a committee. **Fixed.**
+- [N-check-10](bug-n-check-10-a-half-without-a-committee.md): half of a second opinion was left without a committee. Fixed.
 - [N-check-11](bug-n-check-11-two-outages.md): a long answer that meets two outages runs out of time. **Open.**
 - [N-check-12](bug-n-check-12-a-restore-voids-paid-answers.md): a restore voids the answers that were paid for and unfinished. **Open.**
 - [N-registry-1](bug-n-registry-1-a-group-fell-at-a-restart.md): a registry that restarted took an honest group for fallen. Fixed.
