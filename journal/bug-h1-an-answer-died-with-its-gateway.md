@@ -78,3 +78,6 @@ Now a receipt also stays within the slack of what the client says that it has. S
 
 **An independent review** of that last change lost a reply from a backlog and then the gateway, at 144 timings on a made-up clock. It lost 25 answers without the change and none with it.
 Answers of 1,000 output tokens took at most 2 s longer, with up to two deaths.
+
+**At d5fd883 the outside check met that remainder,** once in 1,325 asks. A frozen client had 164 of 300 output tokens and a reply on the way when its gateway was killed, which took the whole spare.
+With no slack, the retry streamed 4 output tokens a second. So it was still running when both gateways were killed, 59 s after the first death. The client had 276 by then, and its retry for the last 24 was refused as spent.

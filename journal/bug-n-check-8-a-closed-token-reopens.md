@@ -11,3 +11,5 @@ So whoever holds a token whose answer was left unfetched can spend the rest on a
 
 **Another independent review** found that the same fix keeps a whole answer's record from ever closing, if its client objects. That breaks the promise that a finished answer's record closes after 120 s, and is an expected failure in `tests/gateway/test_receipts.py`.
 A client that meets a wrong tag in its last reply cannot be told from one that claims so, and needs its token. The trials' checker now excuses a reopening only if the receipt covers all that the token had given.
+
+**In the outside check,** at d5fd883, a client hung up with 14 of its 50 output tokens. About three minutes after its record had closed, a thief showed that token and was given an answer of 38 to another question.
