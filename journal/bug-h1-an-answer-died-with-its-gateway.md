@@ -81,3 +81,6 @@ Answers of 1,000 output tokens took at most 2 s longer, with up to two deaths.
 
 **At d5fd883 the outside check met that remainder,** once in 1,325 asks. A frozen client had 164 of 300 output tokens and a reply on the way when its gateway was killed, which took the whole spare.
 With no slack, the retry streamed 4 output tokens a second. So it was still running when both gateways were killed, 59 s after the first death. The client had 276 by then, and its retry for the last 24 was refused as spent.
+
+**The next outside check lost one paid answer to that remainder,** at d5fd883. A reply of 64 went astray and the gateway died, which took the whole spare. With no slack the retry gave only 4 output tokens a second, so it was still running when both gateways died 59 s later.
+The least stake is thus too slow, as well as unsafe. No fix has been tried.
