@@ -144,6 +144,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [C10](bug-c10-undo.md): Undo and Redo brought back a cleared question. Fixed.
 - [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.**
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
+- [N-check-13](bug-n-check-13-a-replay-at-another-worker.md): a relay could have a poll dealt with once by each of a gateway's workers. Fixed.
 - [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.**
 - [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Partly fixed.**
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.**

@@ -6,7 +6,7 @@ It knows of no attempt. The same class runs in the core's process, or in each of
 import asyncio
 import contextlib
 import itertools
-from array import array
+import mmap
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -31,6 +31,7 @@ _PINGS_BEHIND = 4  # counted, not timed, so that a pause of our own is not held 
 _VOLUNTEER_FRAME_BYTES = MAX_TRANSCRIPT_BYTES + 16_384
 _VOLUNTEER_SILENCE_S = 30.0
 _REPLAY_PLACES = 2**20
+REPLAY_TABLE_BYTES = 4 * _REPLAY_PLACES
 
 Tell = Callable[[messages.ToCore], None]
 _Opened = tuple[bytes, ohttp.Exchange]
@@ -42,10 +43,14 @@ class Replays:
     A poll with something in it costs more than an idle one. A relay that could have it dealt with
     many times over would see that in the time taken, and so learn when its client asks.
     The table has a fixed size, and a later poll may overwrite an entry. No relay can tell which.
+
+    A relay can reach every worker, so all share one table. They take no lock, which a frozen worker
+    could keep. So two that look in the same instant may both find a poll new.
     """
 
-    def __init__(self) -> None:
-        self._marks = array("I", [0]) * _REPLAY_PLACES
+    def __init__(self, descriptor: int = -1) -> None:
+        """`descriptor` is of the shared table. Without one, the table is private."""
+        self._marks = memoryview(mmap.mmap(descriptor, REPLAY_TABLE_BYTES)).cast("I")
 
     def is_new(self, exchange: ohttp.Exchange) -> bool:
         name = exchange.name()
@@ -63,11 +68,18 @@ class _Visit:
 
 
 class Server:
-    def __init__(self, rules: Rules, gateway: bytes, key: ohttp.GatewayKey, tell: Tell) -> None:
+    def __init__(
+        self,
+        rules: Rules,
+        gateway: bytes,
+        key: ohttp.GatewayKey,
+        tell: Tell,
+        replays: Replays | None = None,
+    ) -> None:
         self._rules, self._gateway, self._key, self._tell = rules, gateway, key, tell
         self._numbers = itertools.count()
         self._replies: dict[int, bytes] = {}  # one for each poll that the server has in hand
-        self._replays = Replays()
+        self._replays = replays or Replays()
         self._visits: dict[int, _Visit] = {}
         self._status = GatewayStatus()
         self._unanswered_pings = 0

@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import Unavailable
 from blindpair.gateway import messages
-from blindpair.gateway.server import PING_S, REPLY_AFTER_S, Server
+from blindpair.gateway.server import PING_S, REPLAY_TABLE_BYTES, REPLY_AFTER_S, Replays, Server
 from blindpair.net import http
 from blindpair.net.folder import Folder, read_file
 from blindpair.net.http import BURST_EVERY_S, work_in_bursts
@@ -63,12 +63,13 @@ class WorkerLost(Event):
 
 
 class Setup(msgspec.Struct, frozen=True):
-    """The paths in the gateway's settings, and the sockets that a worker inherits."""
+    """The paths in the gateway's settings, and the descriptors that a worker inherits."""
 
     dir: str
     config: str
     tls: str
-    listeners: tuple[int, ...] = ()  # descriptors: for polls, and for links
+    listeners: tuple[int, ...] = ()  # for polls, and for links
+    replays: int = -1  # the table that all workers share, and that outlives each
 
 
 class Pipe(Generic[T]):
@@ -119,6 +120,9 @@ async def running(
     """`addresses` are for polls and for links. It is entered once all workers have started."""
     http.server_tls(setup.tls)  # A bad file stops the gateway, and not each worker in turn.
     async with contextlib.AsyncExitStack() as stack:
+        setup = replace(setup, replays=os.memfd_create("replays"))
+        stack.callback(os.close, setup.replays)
+        os.ftruncate(setup.replays, REPLAY_TABLE_BYTES)
         shared = [
             stack.enter_context(shared_listeners(*split_address(it), count)) for it in addresses
         ]
@@ -184,7 +188,7 @@ def _process(setup: Setup, end: socket.socket) -> Iterator[subprocess.Popen[byte
         process = subprocess.Popen(
             (*COMMAND, msgspec.json.encode(setup).decode()),
             stdin=end.fileno(),
-            pass_fds=setup.listeners,
+            pass_fds=(*setup.listeners, setup.replays),
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         )
     try:
@@ -213,7 +217,8 @@ async def _serve(setup: Setup, end: socket.socket) -> None:
     signer = folder.signer()
     rules = decode_config(read_file(setup.config)).rules
     pipe = await Pipe[messages.ToServer].over(end, messages.ToServer, _GATHER_S)
-    server = Server(rules, signer.public, GatewayKey(folder.secret("ohttp")), pipe.post)
+    key = GatewayKey(folder.secret("ohttp"))
+    server = Server(rules, signer.public, key, pipe.post, Replays(setup.replays))
     for_polls, for_links = (socket.socket(fileno=each) for each in setup.listeners)
     async with (
         Links(signer).serve(for_links, server.serve_volunteer),

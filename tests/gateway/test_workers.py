@@ -7,10 +7,15 @@ from collections.abc import AsyncIterator, Iterator
 
 import pytest
 
-from blindpair.base.errors import Refused
+from blindpair.base.errors import Refused, Unavailable
 from blindpair.client.events import Attempting, Event, Reconnecting
+from blindpair.client.mirror import follow
 from blindpair.model import catalogue, reference
+from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
+from blindpair.protocol import bhttp, ohttp, polls
+from blindpair.protocol.config import Role
+from blindpair.protocol.polls import Reason, Refusal, Reply
 from blindpair_lab.local.processes import Process
 from tests.support.network import LocalNetwork
 from tests.support.waiting import PATIENCE_S, eventually
@@ -80,6 +85,39 @@ async def test_clients_leave_a_frozen_core_although_its_workers_live(network: Lo
             await eventually(lambda: Reconnecting() in events)
         finally:
             core.send(signal.SIGCONT)
+
+
+async def test_a_poll_is_opened_once_among_all_workers_and_their_successors(
+    network: LocalNetwork,
+) -> None:
+    """The kernel picks a worker for each connection. One takes all 30 once in 500 million runs."""
+    rules = network.config().rules
+    async with Caller() as caller, follow(network.config(), caller) as mirror:
+        gateway = mirror.roster.listed(Role.GATEWAY)[0]
+    # The worker itself refuses this one, so a busy core cannot leave the reply empty.
+    request = bhttp.encode_request(bhttp.Request("POST", polls.POLL_PATH, b"\xc1"))
+    plaintext = bhttp.pad(request, rules.poll_request_bytes - ohttp.REQUEST_OVERHEAD_BYTES)
+    body, exchange = ohttp.seal_request(ohttp.KeyConfig.decode(gateway.ohttp_config), plaintext)
+
+    async def post() -> Reply | None:
+        """A worker whose core is behind, as after the last test, leaves a poll unread."""
+        url = gateway.url + ohttp.GATEWAY_PATH
+        async with asyncio.timeout(PATIENCE_S), Caller() as caller:
+            while True:
+                with contextlib.suppress(Unavailable):
+                    response = await caller.post(
+                        url, ohttp.REQUEST_TYPE, body, timeout_s=PATIENCE_S, max_bytes=9999
+                    )
+                    return polls.unpack_reply(exchange.open_response(response))
+
+    assert await post() == Reply(None, Refusal(Reason.MALFORMED))
+    assert [await post() for _ in range(30)] == [None] * 30
+    victims = [worker for core in cores(network) for worker in core.descendants()]
+    for victim in victims:
+        victim.send(signal.SIGKILL)
+    await eventually(lambda: not any(victim.alive for victim in victims))
+    await eventually(lambda: all(len(core.descendants()) == WORKERS for core in cores(network)))
+    assert [await post() for _ in range(30)] == [None] * 30
 
 
 async def test_workers_end_with_their_core(network: LocalNetwork) -> None:
