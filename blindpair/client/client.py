@@ -107,8 +107,12 @@ class Client:
     async def seed_for(self, prompt: str, new: int) -> int:
         """`new`, unless these words have a failed question that could go on with its credit."""
         name = unfinished.seed_name(prompt)
-        known = self._hand_over(name) or b"".join((await self.wallet.offered.take_over(name))[:1])
-        return int(known) if known else new
+        seeds = list[bytes]()
+        with self._hand_over(name) as own:
+            if own:
+                return int(own)
+        await self.wallet.offered.take_over(name, seeds.append)
+        return int(seeds[0]) if seeds else new
 
     async def ask(
         self,
@@ -139,24 +143,25 @@ class Client:
             await self.mirror.require_fresh()
         model = model_card(self.mirror.config.rules)
         query = Query(model, prompt, seed, max_tokens, expected, temperature)
-        shortlist = await self.wallet.offered.shortlist(query, self.mirror.roster)
-        opinions = 2 if second_opinion else 1
-        await self._take_over(query, shortlist, opinions)
-        question = self._question_for(query, shortlist, opinions)
-        try:
-            with _as_refusal():
-                taken = await self._take_credits(question.credits_needed, asked_at_s)
-            question.begin(taken, max(asked_at_s, self.wallet.held_back_until_s))
-            async with contextlib.aclosing(self._follow(question, on_progress)) as pieces:
-                async for piece in pieces:
-                    yield piece
-        finally:
-            if question.can_continue:
-                self._unanswered.append(question)
-            if question.is_answered:
-                await self.wallet.offered.forget(query)
-            else:
-                self.wallet.offered.keep(query, question.shortlist)
+        with self.wallet.offered.asking():
+            shortlist = await self.wallet.offered.shortlist(query, self.mirror.roster)
+            opinions = 2 if second_opinion else 1
+            await self._take_over(query, shortlist, opinions)
+            question = self._question_for(query, shortlist, opinions)
+            try:
+                with _as_refusal():
+                    taken = await self._take_credits(question.credits_needed, asked_at_s)
+                question.begin(taken, max(asked_at_s, self.wallet.held_back_until_s))
+                async with contextlib.aclosing(self._follow(question, on_progress)) as pieces:
+                    async for piece in pieces:
+                        yield piece
+            finally:
+                if question.can_continue:
+                    self._unanswered.append(question)
+                if question.is_answered:
+                    await self.wallet.offered.forget(query)
+                else:
+                    self.wallet.offered.keep(query, question.shortlist)
 
     def _question_for(self, query: Query, shortlist: Shortlist, opinions: int) -> Question:
         """An unanswered one, which nobody else gets meanwhile, or else a new one."""
@@ -175,20 +180,29 @@ class Client:
 
     async def _take_over(self, query: Query, shortlist: Shortlist, opinions: int) -> None:
         """Each run of `ask` has its own process, and the one that failed has the credit token."""
-        for packed in await self.wallet.offered.take_over(unfinished.name_of(query, opinions)):
+
+        def take(packed: bytes) -> None:
             with contextlib.suppress(PeerFault):  # It ended in mid-reply.
                 question = Question(query, opinions, shortlist, os.urandom)
                 unfinished.unpack_into(question, packed)
                 self._unanswered.append(question)
 
-    def _hand_over(self, name: bytes) -> bytes:
+        await self.wallet.offered.take_over(unfinished.name_of(query, opinions), take)
+
+    @contextlib.contextmanager
+    def _hand_over(self, name: bytes) -> Iterator[bytes]:
         for question in self._unanswered:
             if name == unfinished.seed_name(question.query.prompt):
-                return b"%d" % question.query.seed
+                yield b"%d" % question.query.seed
+                return
             if name in unfinished.names_of(question):
                 self._unanswered.remove(question)
-                return unfinished.pack(question)
-        return b""
+                with contextlib.ExitStack() as undo:
+                    undo.callback(self._unanswered.append, question)
+                    yield unfinished.pack(question)
+                    undo.pop_all()
+                return
+        yield b""
 
     async def _follow(
         self, question: Question, on_progress: Listener

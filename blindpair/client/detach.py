@@ -42,7 +42,7 @@ class _Server:
             # The sharing outlasts the polls, which must not show that a question went unanswered.
             async with contextlib.AsyncExitStack() as sharing:
                 async with connect(loaded, self._tell_of_wait) as client:
-                    await sharing.enter_async_context(client.wallet.offered.shared())
+                    await sharing.enter_async_context(client.wallet.offered.shared(keeps_mark=True))
                     self._say(Result())
                     await self._obey(client, reader)
                 await client.wallet.offered.outlive()

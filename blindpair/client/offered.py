@@ -3,19 +3,24 @@
 They are kept in memory alone. Whatever tells the same words from others can also test a guess at
 them, so no form of it is safe on a disk that may be searched. Each run of `blindpair ask` leaves a
 process that polls on, and the next run asks that one, by a socket that only this user can reach.
+
+One that is stuck, or was killed, cannot say whether the words are the same. So it keeps one fact
+outside its memory: until when it has any unanswered question. Until then nothing is asked unless
+it has replied. That is the *mark*, and it is kept as the time of the link to its socket.
 """
 
 import asyncio
 import contextlib
+import math
 import os
 import tempfile
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
-from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.client.attempt import Query
 from blindpair.client.shortlist import MEMORY_S, Shortlist
@@ -25,7 +30,10 @@ from blindpair.protocol.roster import Roster, SignedRoster
 
 _HELD_MAX = 4096
 _REPLY_TIMEOUT_S = 2.0
+_MARKED_REPLY_TIMEOUT_S = 8.0  # An ask makes two calls, and must be refused within 25 s.
+_RETRY_S = 10
 _LOOK_EVERY_S = 1.0
+_TAKEN = b"\1"
 
 
 class _Call(Message):
@@ -61,7 +69,7 @@ class _Held:
 
 
 class Offered:
-    """By prompt and model: another seed or length is the same question.
+    """By prompt: with another seed, length or model it is the same question.
 
     `folder` has a link to the socket of each process that shares.
     """
@@ -70,14 +78,33 @@ class Offered:
         self._folder = folder
         self._link: Path | None = None  # our own
         self._held: dict[bytes, _Held] = {}  # oldest first
-        self.hand_over: Callable[[bytes], bytes] = lambda _: b""  # replies to `take_over`
+        self._keeps_mark = False
+        self._under_way = 0
+        # Its block has the reply to a `take_over`, and ends in an error unless that was taken.
+        self.hand_over: Callable[[bytes], contextlib.AbstractContextManager[bytes]]
+        self.hand_over = lambda _: contextlib.nullcontext(b"")
+        self._handing_over = asyncio.Lock()
+
+    @contextlib.contextmanager
+    def asking(self) -> Iterator[None]:
+        """Around a whole try, so that no committee is named and no token charged without a mark."""
+        self._under_way += 1
+        try:
+            self._mark()
+            yield
+        finally:
+            self._under_way -= 1
+            self._mark()
 
     async def shortlist(self, query: Query, roster: Roster) -> Shortlist:
-        """The one that these words have, in any process, or else a new one."""
+        """The one that these words have, in any process, or else a new one. Raises `Refused`."""
         known = self._held.get(name := _name(query))
         # Held before we call, so that of two processes that start together one finds the other.
         held = self._hold(name, known.shortlist if known else Shortlist(roster, os.urandom(32)))
-        for reply in await self._call_others(_Call(name)):
+        held.shortlist.follow(roster)
+        replies = list[bytes]()
+        await self._call_others(_Call(name), replies.append)
+        for reply in replies:
             with contextlib.suppress(BlindpairError):  # It has none, or ended in mid-reply.
                 await _merge(held, _decode_record(reply))
         return held.shortlist
@@ -89,17 +116,21 @@ class Offered:
 
     async def forget(self, query: Query) -> None:
         self._held.pop(name := _name(query), None)
-        await self._call_others(_Call(name, is_answered=True))
+        with contextlib.suppress(Refused):
+            await self._call_others(_Call(name, is_answered=True), lambda _: None)
 
-    async def take_over(self, name: bytes) -> list[bytes]:
-        """The unfinished questions of that name, which the others then no longer have, or seeds."""
-        return [each for each in await self._call_others(_Call(name, takes_over=True)) if each]
+    async def take_over(self, name: bytes, take: Callable[[bytes], None]) -> None:
+        """The others' unfinished questions of that name, or their seeds. Raises `Refused`.
+
+        A process gives a question up only once `take` has had it.
+        """
+        await self._call_others(_Call(name, takes_over=True), take)
 
     @contextlib.asynccontextmanager
-    async def shared(self) -> AsyncIterator[None]:
+    async def shared(self, *, keeps_mark: bool = False) -> AsyncIterator[None]:
         """Reply to the member's other processes while the block runs."""
         assert self._folder
-        self._link = self._folder / os.urandom(8).hex()
+        self._link, self._keeps_mark = self._folder / os.urandom(8).hex(), keeps_mark
         with contextlib.ExitStack() as stack:
             try:
                 self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -107,6 +138,7 @@ class Offered:
                 path = Path(stack.enter_context(tempfile.TemporaryDirectory()), "socket")
                 stack.callback((await asyncio.start_unix_server(self._reply, path)).close)
                 self._link.symlink_to(path)
+                os.utime(self._link, (0, 0), follow_symlinks=False)
             except OSError as error:
                 raise Unavailable(f"the client's folder cannot be used: {error}") from None
             stack.callback(self._link.unlink, missing_ok=True)
@@ -124,35 +156,67 @@ class Offered:
             del self._held[next(iter(self._held))]
         return self._held[name]
 
+    def _mark(self) -> None:
+        if not (self._link and self._keeps_mark):
+            return
+        tried = [held.tried_at_s for held in self._held.values() if held.shortlist.named]
+        latest_s = time.time() if self._under_way else max(tried, default=0)
+        with contextlib.suppress(FileNotFoundError):  # Our folder has been cleared.
+            os.utime(self._link, (0, latest_s + MEMORY_S), follow_symlinks=False)
+
     async def _reply(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        with contextlib.closing(writer), contextlib.suppress(OSError, BlindpairError):
-            call = _decode_call(await reader.read())
+        with contextlib.closing(writer), contextlib.suppress(OSError, EOFError, BlindpairError):
+            [size] = await reader.readexactly(1)
+            call = _decode_call(await reader.readexactly(size))
             if call.takes_over:
-                writer.write(self.hand_over(call.name))
+                # In turn, or a caller that has given up would hide the question from the next.
+                async with self._handing_over:
+                    with self.hand_over(call.name) as reply:
+                        writer.write(reply)
+                        writer.write_eof()
+                        await reader.readexactly(len(_TAKEN))
             elif call.is_answered:
                 self._held.pop(call.name, None)
+                self._mark()
             elif (held := self._held.get(call.name)) and _counts(held):
                 writer.write(encode(_record_of(held)))
 
-    async def _call_others(self, call: _Call) -> list[bytes]:
+    async def _call_others(self, call: _Call, take: Callable[[bytes], None]) -> None:
         links = self._folder.glob("*") if self._folder else ()
-        return await asyncio.gather(*(_call(link, call) for link in links if link != self._link))
+        calls = (_call(link, call, take) for link in links if link != self._link)
+        if wait_s := max(await asyncio.gather(*calls), default=0):
+            reason = "an earlier run has an unanswered question, and is stuck or was killed"
+            raise Refused(reason, wait_s)
 
 
-async def _call(link: Path, call: _Call) -> bytes:
-    """Nothing, if that process has gone or is stuck."""
-    with contextlib.suppress(OSError):
-        async with asyncio.timeout(_REPLY_TIMEOUT_S):
+async def _call(link: Path, call: _Call, take: Callable[[bytes], None]) -> float:
+    """Returns for how long to put the ask off, if that process has a mark and did not reply."""
+    try:
+        timeout_s = _MARKED_REPLY_TIMEOUT_S if _marked_for_s(link) else _REPLY_TIMEOUT_S
+        async with asyncio.timeout(timeout_s):
             reader, writer = await _open(link)
             with contextlib.closing(writer):
-                writer.write(encode(call))
-                writer.write_eof()
-                return await reader.read()
-    return b""
+                writer.write(bytes([len(encode(call))]) + encode(call))
+                if reply := await reader.read():
+                    take(reply)
+                writer.write(_TAKEN)
+    except TimeoutError:
+        return min(_marked_for_s(link), _RETRY_S)
+    except OSError:
+        return _marked_for_s(link)
+    return 0
+
+
+def _marked_for_s(link: Path) -> int:
+    """A clock that has been set back must not shut the folder for good."""
+    with contextlib.suppress(FileNotFoundError):
+        left_s = math.ceil(link.lstat().st_mtime - time.time())
+        return left_s if 0 < left_s < 2 * MEMORY_S else 0
+    return 0
 
 
 async def _open(link: Path) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
-    """Raises `OSError`, and clears away what a killed process has left."""
+    """Raises `OSError`, and clears away what a killed process has left, but for a mark."""
     path = link.readlink()  # noqa: ASYNC240
     with contextlib.suppress(FileNotFoundError):
         # After a restart, another user could make a folder of the name that ours had.
@@ -161,12 +225,13 @@ async def _open(link: Path) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]
                 return await asyncio.open_unix_connection(path)
             path.unlink()
             path.parent.rmdir()
-    link.unlink()  # noqa: ASYNC240
+    if not _marked_for_s(link):
+        link.unlink()  # noqa: ASYNC240
     raise FileNotFoundError(path)
 
 
 def _name(query: Query) -> bytes:
-    return digest("offered", query.model.digest, query.prompt.encode())
+    return digest("offered", query.prompt.encode())
 
 
 def _counts(held: _Held) -> bool:

@@ -2,8 +2,8 @@
 
 Two colluders in a committee can read its question, and a gateway that is in league with them would
 like to see committee after committee. So a gateway only ever hears of three. The count belongs to
-the question: no refusal, credit token, gateway, epoch or second opinion starts it again. Only the
-registries can take a committee off it, by removing one of its members from the signed roster.
+the question: no refusal, credit token, gateway, epoch, model or second opinion starts it again.
+Only the registries can take a committee off it, by removing a member from the signed roster.
 
 The order follows from a secret that never leaves the client, so a gateway cannot see what it would
 get by refusing.
@@ -46,7 +46,7 @@ class Shortlist:
         self.roster = copy.copy(roster)
 
     def follow(self, roster: Roster) -> None:
-        """Take what is new in the client's own roster. Its pairs serve an earlier model too."""
+        """Take what is new in the client's own roster. Its pairs serve any recent model."""
         if roster.epoch > self.roster.epoch:
             self.roster = copy.copy(roster)
         elif roster.epoch == self.roster.epoch:

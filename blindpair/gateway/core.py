@@ -350,7 +350,7 @@ class Core:
         if latest and submit.number <= latest.name.number:
             return self._refusal(Reason.STALE)
         terms = submit.question.manifest.terms
-        if not self._directory.config_of_model(terms.model, terms.epoch):
+        if not self._directory.config_of_model(terms.model):
             return self._refusal(Reason.OLD_EPOCH)  # We may have forgotten it, or not yet know it.
         length, left_s = terms.job.answer_length, submit.left_s
         first_half = self._first_halves.get(submit.beside)

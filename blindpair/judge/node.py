@@ -115,7 +115,7 @@ class Node:
     async def _model_for(self, manifest: Manifest) -> Model:
         """Any that a volunteer would have run."""
         terms = manifest.terms
-        if not (config := self._follower.directory.config_of_model(terms.model, terms.epoch)):
+        if not (config := self._follower.directory.config_of_model(terms.model)):
             raise Unavailable("that model is of no recent epoch")
         return await self._model_of(config)
 

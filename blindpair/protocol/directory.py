@@ -63,13 +63,14 @@ class Directory:
         configs = (self.config, *(roster.config for roster in self.rosters.values()))
         return max(config.rules.deadline_s for config in configs)
 
-    def config_of_model(self, model: bytes, epoch: int) -> Config | None:
-        """The one that names this model, if a committee of `epoch` may run it.
+    def config_of_model(self, model: bytes) -> Config | None:
+        """The one that names this model, if committees may run it.
 
         An answer keeps the model that it began with, and may outlive every pair of that model's
-        epochs. So later epochs run it too, for as long as one of its own is kept.
+        epochs. A question keeps its three committees, and may outlive their model. So every epoch
+        that is kept runs the models of all.
         """
-        configs = (each.config for each in self.rosters.values() if each.epoch <= epoch)
+        configs = (each.config for each in self.rosters.values())
         return next((config for config in configs if config.rules.model_digest == model), None)
 
     def add_roster(self, signed: SignedRoster) -> None:

@@ -323,9 +323,9 @@ class Volunteer:
 
 
 def _is_lawful(directory: Directory, terms: Terms) -> bool:
-    """Whether that epoch may run this model, and draw this committee. None may be evicted."""
+    """Whether this model may be run, and that epoch draw this committee. None may be evicted."""
     roster = directory.rosters.get(terms.epoch)
-    if roster is None or not directory.config_of_model(terms.model, terms.epoch):
+    if roster is None or not directory.config_of_model(terms.model):
         return False
     try:
         check_committee(roster, terms.committee)

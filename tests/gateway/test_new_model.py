@@ -57,3 +57,23 @@ def test_it_is_answered_on_its_first_token(then: str, cut: str, tokens: int) -> 
     world.finish()
     assert all(each.is_answered for each in people), person.request.error
     assert [it.model for it in world.ledger.meters.values()] == [world.model.digest] * len(people)
+
+
+def test_the_three_committees_of_an_earlier_epoch_run_the_new_model() -> None:
+    world = Rehearsal(volunteers=40)
+    shortlist = Shortlist(world.roster, bytes(32))
+    named = [shortlist.choose(place, set(), world.now_s) for place in range(3)]
+    question = Question(Query(world.model, "why", 1, 300), 1, shortlist, os.urandom)
+    [person] = begin(world, question, 0)
+    world.run_until(lambda: person.text)
+    person.is_cut_off = True
+    world.run_until(lambda: person.request.is_over)
+    question.stop()
+
+    change_the_model(world)
+    question.change_model(Query(world.model, "why", 1, 300), shortlist)
+    [person] = begin(world, question, 0)
+    world.finish()
+    assert person.is_answered, person.request.error
+    assert shortlist.named == named
+    assert [it.model for it in world.ledger.meters.values()] == [world.model.digest]

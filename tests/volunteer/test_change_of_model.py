@@ -6,6 +6,7 @@ import time
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.base.pauses import pause, pausing
 from blindpair.model import catalogue
@@ -119,3 +120,16 @@ def test_a_later_epoch_runs_the_earlier_model_while_one_of_its_own_is_kept(
         assert asking.report(Seat.HOST_A) == (Outcome.DECLINED, None)
     else:
         assert asking.is_answered()
+
+
+def test_an_earlier_epoch_runs_the_later_model() -> None:
+    """Here the rig's own model is the later one."""
+    rig = Rig()
+    federation, roster = rig.federation, rig.roster
+    rules = federation.config.rules
+    later, chain = amended(federation.config, federation.groups.values(), rules=rules)
+    rig.directory.add_roster(roster_under(later, chain, roster.listing, federation.registries))
+    other = with_model(rules, catalogue.load("small"))
+    rig.directory.rosters[roster.epoch].config = replace(federation.config, rules=other)
+    rig.until((asking := rig.ask()).has_ended)
+    assert asking.is_answered()

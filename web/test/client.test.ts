@@ -12,6 +12,7 @@ import { Poller } from "../src/client/poller.ts";
 import { Purse } from "../src/client/purse.ts";
 import type { Request } from "../src/client/request.ts";
 import { Session } from "../src/client/session.ts";
+import { Shortlist } from "../src/client/shortlist.ts";
 import { OutOfCredit, Wallet } from "../src/client/wallet.ts";
 import { Credit } from "../src/protocol/tokens.ts";
 import { config, rosterOf } from "./support.ts";
@@ -85,6 +86,35 @@ test("a token stays with its question when the model loses its temperature", asy
     await assert.rejects(client.ask({ ...wish, temperature: 1 }, listener), Failed);
   }
   assert.equal(taken, 1);
+});
+
+test("a change of model buys a gateway no more committees", async (t) => {
+  const [before, after] = ["0", "1"].map((digit) => {
+    const rules = { ...config.rules, modelDigest: digit.repeat(64) };
+    const roster = Object.assign(rosterOf(), { config: { ...config, rules } });
+    t.mock.method(roster, "copy", () => roster);
+    return { roster, config: roster.config, requireFresh: async () => roster };
+  });
+  const mirror = { ...before };
+  const wallet = { giveBack() {}, take: async (_: unknown, n: number) => Array(n).fill(credit) };
+  t.mock.getter(Session.prototype, "isOver", () => true);
+  t.mock.method(Poller.prototype, "carry", (request: Request) => request.stop("it is refused"));
+  const under = t.mock.method(Shortlist.prototype, "under");
+  const client = new Client(mirror as unknown as Mirror, wallet as unknown as Wallet, () => {});
+  const wish = { prompt: "why", seed: 1n, maxTokens: 16, secondOpinion: false };
+  const askAndName = async () => {
+    await assert.rejects(client.ask(wish, listener), Refused);
+    const shortlist = under.mock.calls.at(-1)?.result;
+    return [0, 1, 2, 3].map((place) => shortlist?.choose(place, new Set(), 0));
+  };
+  await askAndName();
+  const first = await askAndName();
+  Object.assign(mirror, after);
+  const second = await askAndName();
+  assert.deepEqual(
+    second.map((choice) => [choice?.committee, choice?.rules.modelDigest]),
+    first.map((choice) => [choice?.committee, "1".repeat(64)]),
+  );
 });
 
 for (const statuses of [

@@ -21,7 +21,6 @@ from blindpair_lab.cheating.fisher import TRICKS, Fisher
 from tests.bugs.clients.conftest import Stage
 from tests.client.test_client import signed_in
 from tests.support.amending import amended
-from tests.support.known_bugs import known_bug
 from tests.support.network import COMMAND, LocalNetwork, blindpair
 from tests.support.tokens import mint
 
@@ -136,7 +135,6 @@ async def test_runs_of_ask_share_three_committees_and_hold_up_no_other_question(
     assert len(fisher.offered) == 4
 
 
-@known_bug("C13", r"the same words were offered to \d+ committees")
 async def test_runs_of_ask_share_three_committees_though_their_processes_are_killed(
     stage: Stage, tmp_path: Path
 ) -> None:

@@ -1,14 +1,19 @@
-"""A failed question's credit must reach the next run of `ask`. The socket is a stand-in."""
+"""A failed question's credit must reach the next run of `ask`. Each client stands for a process."""
 
 import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator
 from pathlib import Path
 from unittest import mock
 
 import pytest
 
+from blindpair.base.errors import Refused
 from blindpair.client import offered
 from blindpair.client.client import Client
 from blindpair.client.settings import WALLET_FILE
+from blindpair.client.shortlist import MEMORY_S
 from blindpair.client.wallet import Wallet
 from tests.client.test_unfinished import asked, fail
 from tests.support.known_bugs import known_bug
@@ -17,37 +22,96 @@ from tests.support.rehearsal import Rehearsal
 PAYS_AGAIN = known_bug("N-credit-3", "the second run takes a new credit token")
 
 
-@pytest.mark.parametrize(
-    "fate", ["well", *(pytest.param(each, marks=PAYS_AGAIN) for each in ("killed", "stuck"))]
-)
+def run_in(folder: Path) -> Client:
+    caller = mock.Mock()
+    return Client(mock.Mock(), Wallet("code", caller, folder / WALLET_FILE), caller)
+
+
+@contextlib.asynccontextmanager
+async def failed_run(world: Rehearsal, folder: Path) -> AsyncIterator[Client]:
+    first, question = run_in(folder), fail(world, opinions=1)
+    async with first.wallet.offered.shared(keeps_mark=True):
+        with first.wallet.offered.asking():
+            first._unanswered.append(question)
+            first.wallet.offered.keep(question.query, question.shortlist)
+        yield first
+
+
+def kill(client: Client) -> None:
+    """Its link stays, and leads nowhere."""
+    assert client.wallet.offered._link
+    client.wallet.offered._link.readlink().unlink()
+
+
+@contextlib.asynccontextmanager
+async def stuck(client: Client) -> AsyncIterator[None]:
+    """It gets to each call only after the caller has given up."""
+    with mock.patch.object(offered, "_MARKED_REPLY_TIMEOUT_S", 0.05):
+        async with client.wallet.offered._handing_over:
+            yield
+
+
+async def credits_needed(world: Rehearsal, folder: Path) -> int:
+    again, second = asked(world), run_in(folder)
+    await second._take_over(again.query, again.shortlist, 1)
+    return second._question_for(again.query, again.shortlist, 1).credits_needed
+
+
+def pass_time(monkeypatch: pytest.MonkeyPatch, time_s: float) -> None:
+    then_s = time.time() + time_s
+    monkeypatch.setattr(time, "time", lambda: then_s)
+
+
+@pytest.mark.parametrize("fate", ["well", "stuck", pytest.param("killed", marks=PAYS_AGAIN)])
 async def test_a_second_run_pays_nothing_whatever_became_of_the_first(
     fate: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    world, caller = Rehearsal(volunteers=40), mock.Mock()
-    wallets = (Wallet("code", caller, tmp_path / WALLET_FILE) for _ in range(2))
-    first, second = (Client(mock.Mock(), wallet, caller) for wallet in wallets)
-    first._unanswered.append(fail(world, opinions=1))
-    folder = first.wallet.offered._folder
-    assert folder
-    folder.mkdir(parents=True, exist_ok=True)
-    (folder / "first").touch()
-    calling, replying = mock.Mock(), mock.Mock()
-
-    async def read() -> bytes:
-        if fate == "stuck":
-            await asyncio.Event().wait()
-        call = mock.Mock(read=mock.AsyncMock(return_value=calling.write.call_args.args[0]))
-        await first.wallet.offered._reply(call, replying)
-        return bytes(replying.write.call_args.args[0])
-
-    async def connect(link: Path) -> tuple[object, object]:
+    """It may be refused, which is free, and then comes back when it is told to."""
+    world = Rehearsal(volunteers=40)
+    async with failed_run(world, tmp_path) as first:
         if fate == "killed":
-            raise FileNotFoundError(link)
-        return mock.Mock(read=read), calling
+            kill(first)
+        if fate != "well":
+            async with stuck(first):
+                with pytest.raises(Refused) as refusal:
+                    await credits_needed(world, tmp_path)
+            pass_time(monkeypatch, refusal.value.retry_after_s)
+        assert not await credits_needed(world, tmp_path), "the second run takes a new credit token"
+        assert await credits_needed(world, tmp_path)  # It is handed over once.
 
-    monkeypatch.setattr(offered, "_open", connect)
-    monkeypatch.setattr(offered, "_REPLY_TIMEOUT_S", 0)  # Only a stuck process makes it wait.
-    again = asked(world)
-    await second._take_over(again.query, again.shortlist, 1)
-    question = second._question_for(again.query, again.shortlist, 1)
-    assert not question.credits_needed, "the second run takes a new credit token"
+
+async def test_no_new_seed_is_drawn_while_a_failed_run_is_stuck(tmp_path: Path) -> None:
+    async with failed_run(Rehearsal(volunteers=40), tmp_path) as first:
+        async with stuck(first):
+            with pytest.raises(Refused):
+                await run_in(tmp_path).seed_for("why", 2)
+        assert await run_in(tmp_path).seed_for("why", 2) == 1
+
+
+async def test_a_run_that_is_interrupted_keeps_what_it_has_taken_over(tmp_path: Path) -> None:
+    """It is still waiting for a third process."""
+    world = Rehearsal(volunteers=40)
+    again, second, third = asked(world), run_in(tmp_path), run_in(tmp_path)
+    async with failed_run(world, tmp_path), third.wallet.offered.shared():
+        async with third.wallet.offered._handing_over:
+            taking = asyncio.create_task(second._take_over(again.query, again.shortlist, 1))
+            while not (second._unanswered or taking.done()):  # noqa: ASYNC110
+                await asyncio.sleep(0)
+            taking.cancel()
+        assert second._unanswered
+
+
+@pytest.mark.parametrize("then", ["it was answered", "ten minutes pass", "the clock goes back"])
+async def test_a_killed_run_holds_nobody_up_without_need(
+    then: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = Rehearsal(volunteers=40)
+    query, later = asked(world).query, run_in(tmp_path).wallet.offered
+    async with failed_run(world, tmp_path) as first:
+        if then == "it was answered":
+            await later.forget(query)
+        else:
+            pass_time(monkeypatch, MEMORY_S + 1 if then == "ten minutes pass" else -86400)
+        kill(first)
+        await later.shortlist(query, world.roster)
+        assert not [*(tmp_path / WALLET_FILE).with_suffix(".offered").iterdir()]

@@ -12,6 +12,7 @@ from blindpair.client.events import Failed
 from blindpair.protocol.config import Role
 from blindpair.protocol.polls import Reply
 from blindpair.protocol.roster import Roster
+from blindpair_lab.cheating.fisher import Fisher
 from tests.client import test_client
 from tests.client.test_client import ANSWER, Front, answer
 from tests.support.amending import amended, roster_under
@@ -49,6 +50,19 @@ async def test_after_a_change_of_model(front: Front) -> None:
         await answer(client, [])
         client.hang_up()
     assert front.honest.charges == 1
+
+
+@pytest.mark.asyncio
+async def test_a_change_of_model_buys_a_gateway_no_more_committees(front: Front) -> None:
+    front.say = (fisher := Fisher(tricks=("says UNAVAILABLE",))).say
+    async with await front.client(tokens=1) as client:
+        for is_amended in (False, True):
+            if is_amended:
+                amend(front, client)
+            with pytest.raises(Refused):
+                await answer(client, [])
+        client.hang_up()
+    assert len(fisher.offered) == 3
 
 
 @pytest.mark.asyncio

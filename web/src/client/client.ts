@@ -34,7 +34,7 @@ export class Client {
   readonly #wallet: Wallet;
   readonly #onAnonymitySet: (anonymitySet: number) => void;
   readonly #unanswered = new Map<Question, Wish>();
-  readonly #shortlists = new Map<string, Shortlist>(); // by model and prompt
+  readonly #shortlists = new Map<string, Shortlist>(); // by prompt
   #poller: Poller | null = null;
 
   constructor(mirror: Mirror, wallet: Wallet, onAnonymitySet: (anonymitySet: number) => void) {
@@ -72,15 +72,15 @@ export class Client {
     if (temperatureOf(wish) !== 1 && !roster.config.rules.hasTemperature) {
       throw new BadInput("this model samples only at a temperature of 1");
     }
-    const words = roster.config.rules.modelDigest + wish.prompt;
     const shortlist =
-      this.#shortlists.get(words) ?? new Shortlist(roster, randomBytes(SECRET_BYTES));
-    this.#shortlists.set(words, shortlist);
+      this.#shortlists.get(wish.prompt)?.under(roster) ??
+      new Shortlist(roster, randomBytes(SECRET_BYTES));
+    this.#shortlists.set(wish.prompt, shortlist);
     const question = this.#questionFor(wish, shortlist);
     question.begin(await this.#wallet.take(roster, question.creditsNeeded), askedAtS);
     try {
       await this.#follow(question, listener);
-      this.#shortlists.delete(words);
+      this.#shortlists.delete(wish.prompt);
     } finally {
       this.#wallet.giveBack(question.stop());
       if (question.canContinue) this.#unanswered.set(question, wish);

@@ -2,8 +2,8 @@
  * The committees that one question may be shown to.
  *
  * A gateway only ever hears of three. The count belongs to the question: no refusal, credit token,
- * gateway, epoch or second opinion starts it again. Only the registries can take a committee off it,
- * by removing one of its members from the signed roster.
+ * gateway, epoch, model or second opinion starts it again. Only the registries can take a committee
+ * off it, by removing one of its members from the signed roster.
  */
 
 import { type Bytes, concat, littleEndian } from "../base/bytes.ts";
@@ -21,7 +21,7 @@ export const MEMORY_S = 600;
 export interface Choice extends Drawn {
   readonly place: number;
   readonly roster: Roster; // of the epoch in which it was drawn
-  readonly rules: Rules; // of the question's model, which that epoch may have replaced
+  readonly rules: Rules; // of the question's model, which need not be that epoch's
   readonly namedAtS: number;
 }
 
@@ -43,7 +43,18 @@ export class Shortlist {
     this.rules = roster.config.rules;
   }
 
-  /** Take what is new in the client's own roster. Its pairs serve an earlier model too. */
+  /** For another try: the same committees, with the model that is now in force. */
+  under(roster: Roster): Shortlist {
+    const { rules } = roster.config;
+    if (rules.modelDigest === this.rules.modelDigest) return this;
+    const next = new Shortlist(this.roster, this.#secret);
+    next.follow(roster);
+    next.rules = rules;
+    next.#named.push(...this.#named.map((choice) => ({ ...choice, rules })));
+    return next;
+  }
+
+  /** Take what is new in the client's own roster. Its pairs serve any recent model. */
   follow(roster: Roster): void {
     if (roster.epoch > this.roster.epoch) {
       const { rules } = roster.config;
