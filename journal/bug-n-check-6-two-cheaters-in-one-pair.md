@@ -14,4 +14,4 @@ Registries do not log conflicts, so this is read from the code and the judges' l
 
 **Cost.** Nobody can tell this case from one cheater that lies twice before its eviction. So the honest partner of such a cheater is suspended for an hour. The second liar is suspended, and not evicted. A verdict is 34 bytes longer.
 
-**An independent review** found no escape, and counts the honest partner's suspension as a bug: [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md).
+**An independent review** found no escape, and counted the honest partner's suspension as a bug. [N-disputes-3's fix](bug-n-disputes-3-a-convicts-partner.md) ends it, by judging the convict's view alone.

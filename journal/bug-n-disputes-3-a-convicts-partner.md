@@ -1,16 +1,23 @@
-# N-disputes-3: a convict that signed two lies takes its honest partner with it
+# N-disputes-3: a convict that signed two lies took its honest partner with it
 
-**Open.** It costs availability, and gives no wrong answer.
+**How it showed.** A host lied in two attempts before its verdict arrived. It was evicted for the first, and 20 s after the second its honest partner was suspended for an hour.
+A trial on `small` showed it, and so did the simulator's seed 501885 at 7da1ca3. It happened three times in one run of the outside check.
 
-**How it shows.** A host lies in two attempts before its verdict arrives. It is evicted for the first, and 20 s after the second its honest partner is suspended for an hour. A trial on `small` showed it, and so did the simulator's seed 501885 at 7da1ca3.
+**Cause.** [N-check-6's fix](bug-n-check-6-two-cheaters-in-one-pair.md), by which a verdict accounts only for its own attempt. We keep that fix. Without it a signed lie goes free.
+But no judge heard a pair's second conflict, and registries, judges and members all took a machine to have one verdict.
 
-**Cause.** [N-check-6's fix](bug-n-check-6-two-cheaters-in-one-pair.md), by which a verdict accounts only for its own attempt. We keep that fix. Without it a signed lie goes free, and a cheater could always take its partner by a false complaint.
+**Fix.** A convict is tried for each of its conflicts. Once a host's first has convicted its partner, the registries pass its next on, and so on.
+They tell only that host and its dealer, so only the convict's view opens. A further verdict bars nobody, and only accounts for its attempt. If the verdicts are late, the last of them frees the partner.
+A partner that told the second lie itself clears the convict, gets no further hearing, and is suspended as before.
 
-**Considered, and not built.** An independent review worked through three rules on paper.
+**Not built.** An independent review worked through two other rules on paper.
 
 - Going by who reported the second conflict. A liar reports what an honest host would.
 - Having a host drop its partner at the first conflict. Two lies can be told in one pass, or signed afterwards, and two dealers could close every pair.
-- Judging the convict's view alone, and the pair's next conflict only once that has convicted it again. This seems sound: the partner's view stays shut, and a partner that lied exposes one more question before it is suspended.
-  But registries, judges and members all take a machine to have one verdict, and stop at its eviction. There was no time to change that safely.
 
-**Test.** `test_a_convict_that_signed_two_lies_takes_no_partner_with_it`, in `registry/test_suspension.py`, is the expected failure. A fix must add the second verdict to it.
+**Tests.** `test_a_host_that_signs_several_lies_takes_no_partner_with_it`, in `lab/test_staged.py`, runs every role's real code in the simulator. `bugs/disputes/test_second_conflict.py` shows who is told what.
+`test_a_convict_that_signed_two_lies_takes_no_partner_with_it`, in `registry/test_suspension.py`, was the expected failure, and now has the second verdict.
+The outside check no longer excuses that suspension. The trials' checker does so only if a further verdict was late, or a fault took a member or two judges.
+
+**Cost.** Judges replay each of a convict's lies. A partner that colludes with the judge of the convict's view can read each question in which the convict lied, and one more, for which it is suspended.
+The hearings come one after another, so several slow ones can pass the 20 s, as in [D8](bug-d8-lies-that-went-free.md). A convict can still take one machine with it on purpose, as any cheater can by a false complaint.

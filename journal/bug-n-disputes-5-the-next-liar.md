@@ -8,6 +8,6 @@
 
 **Test.** `test_a_convicts_partner_keeps_its_say_against_the_next_liar`, in `registry/test_suspension.py`.
 
-**Cost.** None. The partner is still suspended, which is [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md).
+**Cost.** None. The partner was still suspended, which was [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md).
 
 **An independent review** read the fix. A liar gets its say back only through a convict, which uses its own, so it found no gain.

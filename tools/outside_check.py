@@ -841,7 +841,7 @@ def suspensions(record: Record) -> Iterator[str]:
 def _places_in_quarrels(record: Record, machine: str) -> Iterator[tuple[str, str]]:
     """Nobody can tell an unsigned lie from a false report of one, so its teller may take out one
     who accuses it, and one whom it accuses. A host's signed lie may take the committee, once, if
-    its verdict is late or is for another lie. Judges who never give one are at fault.
+    its verdict is late. Judges who never give one are at fault.
     """
     punished, evicted = punished_at(record), evicted_at(record)
     for line in (*record.of["stall"], *record.of["lie"]):
@@ -857,10 +857,9 @@ def _places_in_quarrels(record: Record, machine: str) -> Iterator[tuple[str, str
                     yield liar, "accused"
         elif liar in (a, b) and liar in evicted and due_at <= punished[machine]:
             convicts = [host for host in (a, b) if evicted.get(host, math.inf) <= due_at]
-            lies = sum(each["machine"] == liar for each in record.of["lie"])
             if machine in dealers and not convicts:
                 yield from ((liar, "dealer A"), (liar, "dealer B"))
-            elif machine not in dealers and (liar not in convicts or lies > 1):
+            elif machine not in dealers and liar not in convicts:
                 yield liar, "host"
 
 

@@ -31,7 +31,15 @@ from blindpair.protocol import evidence, notices
 from blindpair.protocol.assignment import View
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.envelopes import Manifest
-from blindpair.protocol.evidence import Canary, Charge, DealerCharge, Referral, TagCharge, Witness
+from blindpair.protocol.evidence import (
+    Canary,
+    Charge,
+    DealerCharge,
+    HostCharge,
+    Referral,
+    TagCharge,
+    Witness,
+)
 from blindpair.protocol.notices import Attestation, Conviction, Verdict
 from blindpair.protocol.roster import Machine
 
@@ -171,9 +179,15 @@ class Node:
                 return conviction
 
     def _is_settled(self, case: Case) -> bool:
-        """A cheater that spoils a whole batch is tried once."""
         hosts, view = case.charge.manifest.terms.committee.hosts, case.charge.view
-        return view is not View.DEALERS and hosts[view] in self._follower.directory.verdicts
+        return view is not View.DEALERS and self._is_convicted(hosts[view], case)
+
+    def _is_convicted(self, key: bytes, case: Case) -> bool:
+        """A convict is tried for each conflict, which would otherwise suspend its partner."""
+        directory = self._follower.directory
+        if isinstance(case.charge, HostCharge):
+            return directory.is_accounted_for(case.charge.manifest.id(), [key])
+        return key in directory.verdicts
 
     async def _hear(self, case: Case, accuser: Link, witness: Link) -> Conviction | None:
         model = await self._model_for(case.charge.manifest)
@@ -206,7 +220,7 @@ class Node:
         self._findings.append(finding)
         referring = asyncio.create_task(self._keep_referring(finding, parties))
         settling = asyncio.create_task(
-            self._follower.until(lambda: conviction.key in self._follower.directory.verdicts)
+            self._follower.until(lambda: self._is_convicted(conviction.key, case))
         )
         tasks = (referring, settling, asyncio.create_task(finding.is_dropped.wait()))
         try:

@@ -98,8 +98,8 @@ class Follower:
         self._changed = asyncio.Event()
         self._sessions: dict[Registry, Session] = {}
         self._asks: set[asyncio.Task[bool]] = set()  # the loop itself holds tasks only weakly
-        self._verdicts: dict[bytes, Verdict] = {}  # by the convict
-        self._untold: dict[bytes, Verdict] = {}
+        self._verdicts: dict[tuple[bytes, bytes], Verdict] = {}  # our own, by the lie
+        self._untold: dict[tuple[bytes, bytes], Verdict] = {}
 
     @property
     def roster(self) -> Roster:
@@ -172,7 +172,7 @@ class Follower:
         """Report it until a majority has taken it, for a while, or for good if it is a verdict."""
         self._take_notice(notice)
         if isinstance(notice, Verdict):
-            self._verdicts[notice.conviction.key] = notice
+            self._verdicts[notice.conviction.lie] = notice
         for _ in range(REPORT_TRIES):
             with contextlib.suppress(Unavailable):
                 await self.tell(notice)
@@ -186,18 +186,18 @@ class Follower:
 
         That registry may have lost its disk, or have been away for any length of time.
         """
-        key = verdict.conviction.key
-        self._verdicts[key] = self._untold[key] = verdict
+        lie = verdict.conviction.lie
+        self._verdicts[lie] = self._untold[lie] = verdict
         self._announce()
 
     async def _keep_telling(self) -> None:
         while True:
             await self.until(lambda: self._untold)
-            verdict = self._untold.pop(key := next(iter(self._untold)))
+            verdict = self._untold.pop(lie := next(iter(self._untold)))
             try:
                 await self.report(verdict)
             except (Unavailable, PeerFault):  # Its judges may be of an amendment yet to reach us.
-                self._untold[key] = verdict
+                self._untold[lie] = verdict
                 await asyncio.sleep(REPORT_PAUSE_S)
 
     async def _follow_forever(self, registry: Registry) -> None:

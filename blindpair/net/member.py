@@ -102,8 +102,10 @@ class Member:
 
     async def publish(self, verdict: notices.Verdict, charge: Charge | None = None) -> None:
         """It is kept on disk too, if there is room, with the charge for our group to inspect."""
-        path = self.folder.path / "verdicts" / verdict.conviction.key.hex()
-        write_if_room(path, encode((verdict, charge)))
+        name = verdict.conviction.key.hex()
+        if self.follower.directory.is_further(verdict):
+            name += f"-{verdict.conviction.manifest.hex()}"
+        write_if_room(self.folder.path / "verdicts" / name, encode((verdict, charge)))
         await self.follower.insist(verdict)
 
     def publish_again(self) -> None:

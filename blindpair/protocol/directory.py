@@ -1,7 +1,7 @@
 """All that a machine knows of the federation: the last few rosters, and the notices in force."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -42,6 +42,7 @@ class Directory:
         self.chain = None if config.previous else extend(None, config, {})  # that of `latest`
         self.rosters: dict[int, Roster] = {}  # by epoch, oldest first
         self.verdicts: dict[bytes, Verdict] = {}  # by the convict, oldest first; none lapses
+        self.lies: dict[tuple[bytes, bytes], Verdict] = {}  # with those on a convict's other lies
         self.complaints: dict[tuple[int, bytes, bytes, bool], Complaint] = {}
         self.conflicts: dict[bytes, HeardConflict] = {}  # by manifest
         self.rumours: dict[bytes, HeardConflict] = {}  # likewise; these open no view
@@ -108,12 +109,31 @@ class Directory:
         return self._add_conflict(self.rumours, notice, now_s, sender)
 
     def uphold(self, verdict: Verdict) -> bool:
-        """For a verdict that the caller knows to have held. Returns whether it was news."""
-        if verdict.conviction.key in self.verdicts:
+        """For a verdict that the caller knows to have held. Returns whether it was news.
+
+        The first on a machine evicts it. A further one only accounts for its own attempt.
+        """
+        conviction = verdict.conviction
+        if conviction.lie in self.lies:
             return False
-        self.verdicts[verdict.conviction.key] = verdict
-        self._by_operator[verdict.conviction.operator].append(verdict)
+        self.lies[conviction.lie] = verdict
+        if conviction.key not in self.verdicts:
+            self.verdicts[conviction.key] = verdict
+            self._by_operator[conviction.operator].append(verdict)
         return True
+
+    def is_further(self, verdict: Verdict) -> bool:
+        """Whether its machine was first convicted of another lie."""
+        first = self.verdicts.get(verdict.conviction.key, verdict)
+        return first.conviction.lie != verdict.conviction.lie
+
+    def is_accounted_for(self, manifest: bytes, hosts: Iterable[bytes]) -> bool:
+        """Whether one of the hosts has been convicted for that very attempt."""
+        return any((host, manifest) in self.lies for host in hosts)
+
+    def first_unaccounted(self, manifests: Iterable[bytes], hosts: Sequence[bytes]) -> bytes | None:
+        """Of one pair's conflicts, the one whose turn it is to be judged."""
+        return next((each for each in manifests if not self.is_accounted_for(each, hosts)), None)
 
     def forget(self, now_s: float) -> None:
         """Drop the epochs whose last request must be over, and the notices that have lapsed.
@@ -186,7 +206,7 @@ class Directory:
         return bool(self.suspended) and sum(key in each for each in words) >= self.config.majority
 
     def _add_verdict(self, verdict: Verdict, now_s: float) -> bool:
-        if self.verdicts.get(verdict.conviction.key) == verdict:
+        if self.lies.get(verdict.conviction.lie) == verdict:
             return False
         # None lapses, so an old roster that is replayed must not give former judges a say again.
         is_current = bool(self.rosters) and now_s < self.newest.listing.expires_at_s

@@ -47,6 +47,11 @@ class Conviction(Message, tag="conviction"):
         32
     )  # of the attempt: a verdict accounts for that one's conflict alone
 
+    @property
+    def lie(self) -> tuple[bytes, bytes]:
+        """Who lied, and in which attempt. A machine can be convicted of several."""
+        return self.key, self.manifest
+
     def bars(self, machine: Machine) -> bool:
         is_new = machine.operator == self.operator and machine.key not in self.spared
         return machine.role is Role.VOLUNTEER and (machine.key == self.key or is_new)

@@ -31,7 +31,7 @@ from blindpair.protocol.notices import (
 )
 from blindpair.protocol.roster import Roster, decode_signed_roster
 from blindpair.registry.pages import Pages
-from blindpair.registry.suspension import Record, Suspensions
+from blindpair.registry.suspension import MOST_CASES, Record, Suspensions
 
 # A report goes to every registry, so reading the ledger is only for what we missed.
 REREAD_S = 30.0
@@ -49,6 +49,10 @@ class Evicted(Event):
     machine: Key
 
 
+class ConvictedAgain(Event):
+    machine: Key
+
+
 class Archive:
     def __init__(
         self, folder: Folder, store: Store, suspensions: Suspensions, announce: Callable[[], None]
@@ -57,7 +61,7 @@ class Archive:
         self._directory, self._announce = directory, announce
         self._pages = Pages(store, PREFIX, self._is_kept)
         self._suspensions, self._suspensions_file = suspensions, folder.path / "suspensions"
-        self._first_conflicts: dict[tuple[int, bytes], bytes] = {}  # by epoch and reporter
+        self._reported: dict[tuple[int, bytes], list[bytes]] = {}  # conflicts, by epoch and host
         self._verdicts = Folder(folder.path / "verdicts").path
         self._complaints = Folder(folder.path / "complaints").path
         self._rosters = Folder(folder.path / "rosters").path
@@ -65,7 +69,8 @@ class Archive:
         self._has_news = asyncio.Event()
         self._has_unsaved = False
         self.is_read = asyncio.Event()  # set once we have all the notices in the ledger
-        for path in (*self._verdicts.glob("*.verdict"), *self._complaints.glob("*.complaint")):
+        verdicts = (*self._verdicts.glob("*.verdict"), *self._verdicts.glob("*.further"))
+        for path in (*verdicts, *self._complaints.glob("*.complaint")):
             with contextlib.suppress(PeerFault):
                 directory.add_notice(decode_notice(path.read_bytes()), time.time())
         with contextlib.suppress(PeerFault, FileNotFoundError):
@@ -186,10 +191,11 @@ class Archive:
         if not (self._has_standing(notice) and self._directory.add_notice(notice, time.time())):
             return False
         self._announce()
+        is_further = isinstance(notice, Verdict) and self._directory.is_further(notice)
         if isinstance(notice, Verdict):
-            log(Evicted(notice.conviction.key))
+            log((ConvictedAgain if is_further else Evicted)(notice.conviction.key))
         if not isinstance(notice, Complaint):
-            path = self._verdicts / f"{notice.name.hex()}.verdict"
+            path = self._verdicts / f"{notice.name.hex()}.{'further' if is_further else 'verdict'}"
             await asyncio.to_thread(write_if_room, path, encode(notice))
         return True
 
@@ -214,6 +220,9 @@ class Archive:
         first is passed on, and only once the hosts must answer for it. A cheater thus exposes its
         own first, and at worst its partner's. A host repeats its first until it is passed on.
 
+        Once that has convicted its partner, its next takes the place of the first, and so on.
+        Those open only the convict's view, since `Feed` does not tell the convict's side.
+
         The members hear a rumour of any that will suspend them, and tell the other registries.
         Otherwise a cheater could tell just two, and a lying third second only its victims.
         """
@@ -227,13 +236,16 @@ class Archive:
         is_answerable = self._suspensions.note_conflict(members, notice.name)
         if self._suspensions.takes_all(notice.name) and directory.add_rumour(notice, time.time()):
             self._announce()
-        may_open = is_answerable and not any(map(directory.is_evicted, committee.hosts))
-        firsts = self._first_conflicts.items()
-        self._first_conflicts = {by: name for by, name in firsts if by[0] in directory.rosters}
-        if reporter in committee.hosts:
-            first = self._first_conflicts.setdefault((terms.epoch, reporter), notice.name)
-            if may_open and first == notice.name and directory.add_notice(notice, time.time()):
-                self._announce()
+        reported = self._reported.items()
+        self._reported = {by: names for by, names in reported if by[0] in directory.rosters}
+        if reporter not in committee.hosts or directory.is_evicted(reporter):
+            return
+        names = self._reported.setdefault((terms.epoch, reporter), [])
+        if notice.name not in names and len(names) < MOST_CASES:
+            names.append(notice.name)
+        is_next = directory.first_unaccounted(names, committee.hosts) == notice.name
+        if is_answerable and is_next and directory.add_notice(notice, time.time()):
+            self._announce()
 
 
 def _mirror_into(folder: Path, files: dict[str, bytes]) -> None:

@@ -114,7 +114,7 @@ def agreed(config: Config, answers: Collection[Exclusions]) -> Exclusions:
     words: dict[object, list[Suspension]] = defaultdict(list)
     for answer in answers:
         named = {
-            (each.machine.key, each.machine.operator, each.cause, each.case): each
+            (each.machine.key, each.machine.operator, each.cause, frozenset(each.cases)): each
             for each in answer.suspensions
             if math.isfinite(each.until_s)
         }

@@ -5,7 +5,7 @@ import contextlib
 import math
 import random
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
 from functools import partial
 
 from blindpair.base.codec import encode
@@ -18,7 +18,8 @@ from blindpair.net.member import background
 from blindpair.protocol import heartbeat, launching
 from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.config import Role
-from blindpair.protocol.notices import ConflictNotice, Notice, Revocation
+from blindpair.protocol.envelopes import Terms
+from blindpair.protocol.notices import ConflictNotice, Notice, Revocation, Verdict
 from blindpair.protocol.roster import Machine
 from blindpair.registry.attendance import Attendance, Presence
 from blindpair.registry.catching_up import Exclusions
@@ -86,6 +87,7 @@ class Feed:
         self._versions: dict[int, int] = {}
         self._told: set[bytes] = set()
         self._rumoured: set[bytes] = set()
+        self._hearings: dict[bytes, Terms] = {}  # of the conflicts that it was told, by manifest
         self._chain: Chain | None = None
 
     def take(self) -> heartbeat.Update | None:
@@ -150,17 +152,35 @@ class Feed:
 
     def _relevant_notices(self) -> list[Notice]:
         """Gateways start the work, and judges must not judge twice. Others go by the roster."""
-        directory, key = self._directory, self._machine.key
+        directory = self._directory
         if self._machine.role is Role.GATEWAY:
             breaches = (c for c in directory.complaints.values() if c.accusation.is_deliberate)
             return [*directory.verdicts.values(), *breaches]
         if self._machine.role is Role.JUDGE:
-            return list(directory.verdicts.values())
-        conflicts = (heard.notice for heard in directory.conflicts.values())
-        notices: list[Notice] = [c for c in conflicts if key in c.manifest.terms.committee.members]
+            return list(directory.lies.values())
+        heard = directory.conflicts.items()
+        conflicts = {name: each.notice for name, each in heard if self._is_to_speak(each.notice)}
+        self._hearings |= {name: notice.manifest.terms for name, notice in conflicts.items()}
+        notices: list[Notice] = [*conflicts.values(), *self._verdicts_of_hearings()]
         if verdict := directory.verdict_on(self._machine):
             notices.append(verdict)
         return notices
+
+    def _is_to_speak(self, conflict: ConflictNotice) -> bool:
+        """An evicted host would pay nothing for its partner's view, so its side is not told."""
+        committee = conflict.manifest.terms.committee
+        sides = zip(committee.hosts, committee.dealers, strict=True)
+        hosts = (side[0] for side in sides if self._machine.key in side)
+        return not all(map(self._directory.is_evicted, hosts))
+
+    def _verdicts_of_hearings(self) -> Iterator[Verdict]:
+        """So that the members stop sending their evidence."""
+        for manifest, terms in list(self._hearings.items()):
+            if terms.epoch not in self._directory.rosters:
+                del self._hearings[manifest]
+            for host in terms.committee.hosts:
+                if verdict := self._directory.lies.get((host, manifest)):
+                    yield verdict
 
 
 class Server:

@@ -32,6 +32,7 @@ from blindpair.registry.stalls import withholdings
 VERDICT_DUE_S = 20.0  # time for a second judge, and still for the roster to change within 30 s
 QUARRELS_PER_MACHINE = 2
 LEAST_ALLOWANCE = 4
+MOST_CASES = 64  # of one host, which verdicts can account for
 
 
 class Cause(enum.Enum):
@@ -65,7 +66,8 @@ class Suspension(Message):
     cause: Cause
     until_s: float
     parts: Annotated[tuple[Part, ...], msgspec.Meta(max_length=len(Part))] = ()
-    case: Case | None = None  # if a verdict in that would free it
+    # If verdicts in all of these would free it.
+    cases: Annotated[tuple[Case, ...], msgspec.Meta(max_length=MOST_CASES)] = ()
     is_signed: bool = False  # a roster has shown it, so it is not our own mistake
 
 
@@ -256,8 +258,7 @@ class Suspensions:
         return machine.key in self.directory.verdicts
 
     def _is_decided(self, case: Case) -> bool:
-        verdicts = map(self.directory.verdicts.get, case.hosts)
-        return any(each and each.conviction.manifest == case.manifest for each in verdicts)
+        return self.directory.is_accounted_for(case.manifest, case.hosts)
 
     def _has_say(self, machine: Machine, part: Part, pledged: Set[Part] = frozenset()) -> bool:
         """Whether it may yet take others with it in that part."""
@@ -272,7 +273,7 @@ class Suspensions:
     def _stays_out(self, machine: Machine) -> bool:
         """To keep out one whom a verdict may yet free costs a say, like any other quarrel."""
         held = self._held.get(machine.key)
-        return self._is_out(machine) and not (held and held.case)
+        return self._is_out(machine) and not (held and held.cases)
 
     def _fall_of(self, machine: Machine) -> Cause | None:
         if self.spent.get(machine.group, 0) >= 100:
@@ -281,19 +282,19 @@ class Suspensions:
 
     def _hold(self, machine: Machine, *played: Part, case: Case | None = None) -> None:
         until_s = self.now_s + self.directory.config.rules.suspension_s
-        new = Suspension(machine, Cause.QUARREL, until_s, case=case)
+        new = Suspension(machine, Cause.QUARREL, until_s, cases=(case,) if case else ())
         held = self._held.get(machine.key, new)
         parts = tuple(dict.fromkeys((*held.parts, *played)))
-        only_case = (
-            case if held.case == case else None
-        )  # No one verdict frees it from two quarrels.
-        self._held[machine.key] = replace(held, parts=parts, case=only_case)
+        cases = tuple(dict.fromkeys((*held.cases, *new.cases)))
+        may_be_freed = held.cases and new.cases and len(cases) <= MOST_CASES
+        self._held[machine.key] = replace(held, parts=parts, cases=cases if may_be_freed else ())
 
     def _release(self) -> None:
         self._held = {
             key: each
             for key, each in self._held.items()
-            if each.until_s > self.now_s and not (each.case and self._is_decided(each.case))
+            if each.until_s > self.now_s
+            and not (each.cases and all(map(self._is_decided, each.cases)))
         }
 
     def _count_verdicts(self) -> None:

@@ -47,7 +47,7 @@ class EvidenceSender:
         self._errands: set[asyncio.Task[None]] = set()
         self._lanes = Lanes()
         self._conflicts_turn = asyncio.Lock()
-        self._first_conflicts: dict[int, bytes] = {}  # by epoch
+        self._conflicts: dict[int, list[bytes]] = {}  # those that we hosted, by epoch
 
     def __len__(self) -> int:
         return len(self._errands)
@@ -84,30 +84,45 @@ class EvidenceSender:
     async def _report_conflict(self, notice: ConflictNotice) -> None:
         """One at a time, so that a majority of registries agree on which was our first.
 
-        They pass only that one on. We repeat it until they have, since one may have just started.
+        They pass only that one on, and the next once it has convicted our partner. We repeat each
+        in its turn until they have, since one may have just started.
         """
         follower, terms = self._member.follower, notice.manifest.terms
         directory, until_s = follower.directory, time.monotonic() + MEMORY_S
+        name, hosts, key = notice.name, terms.committee.hosts, self._member.signer.public
 
         def is_due() -> bool:
-            # Our own eviction says nothing of whether our partner has lied too.
-            others = (host for host in terms.committee.hosts if host != self._member.signer.public)
-            is_settled = any(map(directory.is_evicted, others))
-            return not is_settled and time.monotonic() < until_s
+            return not directory.is_accounted_for(name, hosts) and time.monotonic() < until_s
+
+        def is_worth_repeating() -> bool:
+            heard = directory.conflicts.get(name)
+            is_confirmed = heard is not None and directory.is_confirmed(heard)
+            return not (is_confirmed or directory.is_evicted(key))
+
+        def must_wait() -> bool:
+            return is_worth_repeating() and directory.first_unaccounted(ours, hosts) not in (
+                name,
+                None,
+            )
 
         async with self._conflicts_turn:
-            for epoch in self._first_conflicts.keys() - directory.rosters.keys():
-                del self._first_conflicts[epoch]
-            is_host = self._member.signer.public in terms.committee.hosts
-            first = is_host and self._first_conflicts.setdefault(terms.epoch, notice.name)
+            for epoch in self._conflicts.keys() - directory.rosters.keys():
+                del self._conflicts[epoch]
+            ours = self._conflicts.setdefault(terms.epoch, []) if key in hosts else []
+            if name not in ours:
+                ours.append(name)
             while is_due() and not await self._tell(notice):  # noqa: ASYNC110
                 await asyncio.sleep(_SUBMIT_AGAIN_S)
-        while first == notice.name:
+        if key not in hosts:
+            return
+        if ours[0] == name:
             await asyncio.sleep(_SUBMIT_AGAIN_S)
-            heard = directory.conflicts.get(notice.name)
-            if not is_due() or (heard and directory.is_confirmed(heard)):
-                return
+        else:
+            await follower.until(lambda: not must_wait())
+            until_s = time.monotonic() + MEMORY_S
+        while is_due() and is_worth_repeating():
             await self._tell(notice)
+            await asyncio.sleep(_SUBMIT_AGAIN_S)
 
     async def _tell(self, notice: ConflictNotice) -> bool:
         with contextlib.suppress(Unavailable):
@@ -157,13 +172,21 @@ class _Suit:
 
     async def _stop_once_convicted(self) -> None:
         follower = self._member.follower
-        await follower.until(lambda: all(map(follower.directory.is_evicted, self._accused)))
+        await follower.until(lambda: all(map(self._is_convicted, self._accused)))
         for call in self._calls.values():
             call.cancel()
 
     def _is_settled(self) -> bool:
         """A proof shows that one of two has lied. Either's conviction accounts for it."""
-        return any(map(self._member.follower.directory.is_evicted, self._suspects))
+        return any(map(self._is_convicted, self._suspects))
+
+    def _is_convicted(self, key: bytes) -> bool:
+        """If our case is a host's conflict, only a verdict for this attempt clears its partner."""
+        directory, submission = self._member.follower.directory, self._submission
+        is_of_hosts = submission.opening.view is not View.DEALERS
+        if is_of_hosts and not submission.is_objection and key in self._accused:
+            return directory.is_accounted_for(submission.manifest.id(), [key])
+        return directory.is_evicted(key)
 
     def _go_to(self, judge: bytes) -> None:
         if judge not in self._calls or self._calls[judge].done():

@@ -214,14 +214,17 @@ class Scenario:
             operator=volunteer.name,
             signs_its_lies=volunteer.orders.signs_its_lies,
             only_drops=volunteer.orders.only_drops,
+            convicted_again_at=max(self._logged_at_s("ConvictedAgain", volunteer), default=None),
         )
 
     def _evicted_at_s(self, volunteer: Machine) -> float | None:
+        return next(self._logged_at_s("Evicted", volunteer), None)
+
+    def _logged_at_s(self, event: str, volunteer: Machine) -> Iterator[float]:
         keys = [key.hex() for key in volunteer.keys]
-        for at_s, _, line in self._log.of("Evicted"):
+        for at_s, _, line in self._log.of(event):
             if any(key.startswith(line["machine"]) for key in keys):
-                return at_s
-        return None
+                yield at_s
 
     def _node_violations(self) -> Iterator[Violation]:
         for name, error in self._world.scheduler.errors:

@@ -21,6 +21,7 @@ CHECKED_WITHIN_S = 3.0  # of a lie, unless something ends its attempt first
 VERDICT_DUE_S = 20.0
 QUARRELS_PER_MACHINE = 2
 LEAST_ALLOWANCE = 4
+_HEARING_S = 15.0  # a run that ends sooner after a verdict may have cut the next one short
 _HARMLESS = ("cheat", "join", "leave", "starve")
 
 
@@ -63,7 +64,7 @@ def _until_evicted_s(history: History, volunteer: Conduct, lies: list[Corruption
 
 
 def _is_beyond_the_judges(history: History, liar: Conduct, lie: Corruption) -> bool:
-    """They hear only a host's first conflict, and none once its partner is evicted."""
+    """They hear only a host's first conflict, and none against a convict's partner."""
     hosts = set(_committee(history, liar, lie)[:2])
     partners = (each for each in history.volunteers if each.keys & (hosts - liar.keys))
     theirs = (other for each in partners if each.signs_its_lies for other in each.corruptions)
@@ -291,6 +292,22 @@ def _quarrels(history: History, party: Conduct) -> Iterator[_Quarrel]:
             if not party.keys.intersection(committee[:2]):
                 if not convicts:
                     yield _Quarrel(due_at, liar.name, "dealer", 2 * keys)
-            # A verdict accounts for one lie.
-            elif liar not in convicts or sum(each.at <= due_at for each in liar.corruptions) > 1:
+            elif liar not in convicts or _may_lack_its_verdict(history, liar, lie):
                 yield _Quarrel(due_at, liar.name, "host", keys)
+
+
+def _may_lack_its_verdict(history: History, convict: Conduct, lie: Corruption) -> bool:
+    """A convict's lies are judged one by one. That may be late, or lose its accuser or witness."""
+    due_at = lie.at + VERDICT_DUE_S
+    if sum(each.at <= due_at for each in convict.corruptions) < 2:
+        return False
+    last_at = convict.convicted_again_at or convict.evicted_at or 0.0
+    if last_at > min(due_at, history.ended_at - _HEARING_S):
+        return True
+    committee = _committee(history, convict, lie)
+    names = {each.name for each in history.volunteers if each.keys.intersection(committee)}
+    blows = (each for each in history.blows if (names - {convict.name}).intersection(each.victims))
+    return _lacks_two_judges(history.blows, lie) or any(
+        _is_near(blow, lie) or (blow.fault.do not in _HARMLESS and lie.at <= blow.at <= due_at)
+        for blow in blows
+    )

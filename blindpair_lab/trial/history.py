@@ -157,6 +157,7 @@ class Conduct:
     only_drops: bool = False  # then its corruptions are attempts that it gave up, and fail no check
     suspended_for: str = ""  # as the registries logged it
     operator: str = ""
+    convicted_again_at: float | None = None  # the last time, if it was convicted of several lies
 
     @property
     def group(self) -> str:

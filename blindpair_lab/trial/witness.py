@@ -136,7 +136,15 @@ class Witness:
             notes.orders.only_drops,
             cause,
             operator=node.site.operator,
+            convicted_again_at=max(self._convicted_again_at(keys), default=None),
         )
+
+    def _convicted_again_at(self, keys: frozenset[str]) -> Iterator[float]:
+        for registry in self._network.of_role("registry"):
+            for line in self._log(registry):
+                is_further = line.get("event") == "ConvictedAgain"
+                if is_further and any(key.startswith(line["machine"]) for key in keys):
+                    yield line["at"] - self._origin_unix_s
 
     def cover_tokens(self) -> frozenset[str]:
         notes = (Notes(self._network.layout, node.name) for node in self._network.of_role("cover"))

@@ -488,6 +488,7 @@ UNSIGNED = replace(
     CHEATER, evicted_at=None, signs_its_lies=False, suspended_at=6.0, suspended_for="quarrel"
 )
 TWICE = replace(CHEATER, corruptions=[Corruption(5.0, "m0"), Corruption(5.5, "m2")])
+JUDGED_LATE = replace(TWICE, convicted_again_at=27.0)
 
 
 @pytest.mark.parametrize(
@@ -500,10 +501,12 @@ TWICE = replace(CHEATER, corruptions=[Corruption(5.0, "m0"), Corruption(5.5, "m2
         (UNSIGNED, "b", 6.0, "stalls", False),
         (UNSIGNED, "b", 6.0, "group", False),
         (CHEATER, "b", 26.0, "quarrel", False),
-        (TWICE, "b", 26.0, "quarrel", True),
-        (TWICE, "b", 24.0, "quarrel", False),
-        (TWICE, "b", 24.9, "quarrel", False),
-        (TWICE, "c", 26.0, "quarrel", False),
+        (TWICE, "b", 26.0, "quarrel", False),
+        (replace(TWICE, convicted_again_at=24.0), "b", 26.0, "quarrel", False),
+        (JUDGED_LATE, "b", 26.0, "quarrel", True),
+        (JUDGED_LATE, "b", 24.0, "quarrel", False),
+        (JUDGED_LATE, "b", 24.9, "quarrel", False),
+        (JUDGED_LATE, "c", 26.0, "quarrel", False),
         (replace(CHEATER, evicted_at=30.0), "c", 26.0, "quarrel", True),
         (replace(CHEATER, evicted_at=30.0), "c", 24.0, "quarrel", False),
         (replace(CHEATER, evicted_at=30.0), "a", 26.0, "quarrel", False),
@@ -516,6 +519,18 @@ def test_an_honest_machine_may_be_suspended_only_as_a_party_to_a_quarrel(
     honest = replace(HONEST, keys=frozenset(key), suspended_at=at, suspended_for=cause)
     kinds = [each.kind for each in check(replace(clean(), volunteers=[liar, honest]))]
     assert kinds == ([] if is_allowed else [Kind.HONEST_SUSPENDED])
+
+
+@pytest.mark.parametrize(
+    ("victim", "at", "is_allowed"), [("c", 10.0, True), ("c", 26.0, False), ("e", 10.0, False)]
+)
+def test_a_convicts_partner_may_be_suspended_if_a_fault_took_its_witness(
+    victim: str, at: float, is_allowed: bool
+) -> None:
+    partner = replace(HONEST, keys=frozenset("b"), suspended_at=26.0, suspended_for="quarrel")
+    volunteers = [TWICE, partner, Conduct(victim, frozenset(victim), [], None)]
+    blows = [Blow(at, Fault("kill", "host"), [victim])]
+    assert (check(replace(clean(), volunteers=volunteers, blows=blows)) == []) == is_allowed
 
 
 @pytest.mark.parametrize("role", ["host", "node", "judge", "gateway"])

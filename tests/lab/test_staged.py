@@ -40,6 +40,12 @@ def test_a_cheater_is_out_in_time(
     assert tally["evictions"] == tally["corruptions"] > count / 2
 
 
+def test_a_host_that_signs_several_lies_takes_no_partner_with_it() -> None:
+    tally = play(staged.a_host_signs_three_lies_before_its_verdict, 6)
+    assert tally["corruptions"] > tally["evictions"] == 6
+    assert tally["suspensions"] == 0
+
+
 def test_a_liar_and_its_victim_are_kept_apart_without_the_ledger() -> None:
     assert play(staged.a_host_signs_no_lie_while_the_roster_cannot_change, 20)["unsigned lies"] > 0
 

@@ -274,13 +274,21 @@ def test_colluders_that_add_false_withholdings_to_a_true_one_pay_for_it(is_backd
     assert town.out() != {1, 3}, "two honest machines are out, and neither colluder"
 
 
-@known_bug("N-disputes-3", "the convict's honest partner")
 def test_a_convict_that_signed_two_lies_takes_no_partner_with_it() -> None:
-    """The registries see the same if the partner told the second, so judges would have to say."""
+    """The registries see the same if the partner told the second, so judges have to say."""
     town = Town()
-    first, _ = town.conflict(1, 2, 3, 4), town.conflict(1, 2, 5, 6)
+    first, second = town.conflict(1, 2, 3, 4), town.conflict(1, 2, 5, 6)
     town.evict(1, first)
+    town.evict(1, second)
     assert not town.out(VERDICT_DUE_S), "the convict's honest partner is suspended"
+
+
+def test_late_verdicts_free_a_convicts_partner_once_each_conflict_has_its_own() -> None:
+    town = Town()
+    for manifest in [town.conflict(1, 2, 3, 4) for _ in range(3)]:
+        assert 2 in town.out(VERDICT_DUE_S)
+        town.evict(1, manifest)
+    assert not town.out(VERDICT_DUE_S)
 
 
 @pytest.mark.parametrize("at_s", [1, VERDICT_DUE_S])

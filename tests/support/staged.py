@@ -81,6 +81,22 @@ def a_liar_quits_before_it_is_reported(schedule: Schedule) -> Schedule:
     return _with_a_liar(schedule, (Trick.OPENING, Trick.CHECK))
 
 
+def a_host_signs_three_lies_before_its_verdict(schedule: Schedule) -> Schedule:
+    """Beside one partner, which has had no part in them."""
+    random, liars = Random(f"tricks {schedule.seed}"), list[Cheater]()
+    lies = random.choices([Trick.OPENING, Trick.CHECK, Trick.OUTPUT], k=3)
+
+    def pick(cheater: Cheater, _manifest: bytes, *, as_dealer: bool) -> Trick | None:
+        if as_dealer or not lies:
+            return None
+        liars.append(cheater)
+        return lies.pop() if cheater is liars[0] else None
+
+    substitute(Cheater, pick=pick)
+    asks = [(1.0, Ask("question", 4, schedule.seed, 0))] * 9 + [(40.0, Ask("later", 2, 0, 0))]
+    return dataclasses.replace(_with_one_ask(schedule), is_engine_real=True, seats=4, asks=asks)
+
+
 def a_host_signs_no_lie_while_the_roster_cannot_change(schedule: Schedule) -> Schedule:
     """The ledger is away for 40 s. Then its asker tries the token again, at either gateway."""
     outage = ScheduledFault(4, Harm.NO_MAJORITY, "ledger", 40)

@@ -273,6 +273,7 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("d was suspended, and never lied", suspending("c", "d") | {"stall": QUARREL}),
     ("b was suspended, and never lied", NEVER_JUDGED),
     ("b was suspended, and never lied", suspending("b") | JUDGED_IN_TIME),
+    ("b was suspended, and never lied", suspending("b") | JUDGED_IN_TIME | {"again": LIED_AGAIN}),
     ("c was suspended, and never lied", suspending("c") | JUDGED_IN_TIME | {"again": LIED_AGAIN}),
     ("d was suspended, and never lied", suspending("d") | four_evicted("thorn/1", "thorn/1")),
     ("went back from [1, 1] to [1, 0]", {"roster again": {"version": [1, 0]}}),
@@ -463,7 +464,6 @@ def test_so_do_a_liars_one_victim_a_lying_relays_old_roster_and_a_death_of_a_ful
     assert judged(suspending("b", "d") | {"stall": QUARREL | {"machine": "d"}}) == []
     assert judged(suspending("c") | {"stall": QUARREL, "work": C_AGAIN}) == []
     assert judged(suspending("b", "c", "d") | {"lie": {"committee": COMMITTEE}}) == []
-    assert judged(suspending("b") | JUDGED_IN_TIME | {"again": LIED_AGAIN}) == []
     assert judged(suspending("d") | four_evicted("thorn/1", "thorn/2")) == []
     assert judged(MADE_UP | listing(x=["rogue/1", "volunteer"], d=["rogue/2", "volunteer"])) == []
     assert judged({"stall": STALL, "parted": PARTED, "work": C_AGAIN}) == []
