@@ -195,7 +195,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D9, O9](bug-d9-quarrels.md): cheaters that signed nothing went on working. **Partly fixed.**
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Partly fixed.**
 - [N-disputes-6](bug-n-disputes-6-backdated-withholdings.md): colluders make one true stall suspend two honest hosts. **Open.**
-- [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md): a convict that signed two lies took its honest partner with it.
+- [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md): a convict that signed two lies took its honest partner with it. Fixed.
 - [N-disputes-4](bug-n-disputes-4-a-quarrel-at-two-registries.md): with a lying registry's help, a conflict suspended only its honest parties. Fixed.
 - [N-disputes-5](bug-n-disputes-5-the-next-liar.md): a signed lie went free if its victim's last partner had lied twice. Fixed.
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.**
@@ -275,7 +275,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md): a usual answer is admitted on the volunteers' word, and fails if all are far slower. **Partly fixed.**
 - [N-pace-2](bug-n-pace-2-one-token-in-a-span.md): one token more or less in a measurement had homes' answers refused. Fixed.
 - [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. Fixed, but for a gap.
-- [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers are told fails accepted asks. **Open.**
+- [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers were told failed accepted asks. Fixed.
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.**
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.
 - [N-pace-6](bug-n-pace-6-one-dealer-slows-the-median.md): one slow dealer and a few tokens close a quiet gateway. **Open.**

@@ -1,7 +1,8 @@
 """Keeps a machine enrolled with every registry, and its directory up to date.
 
 No registry is trusted: all that they send is verified. Any one of them is enough, except for a
-conflict or a suspension, which counts once a majority have each sent it.
+conflict or a suspension, which counts once a majority have each sent it. A verdict counts at once,
+so whoever learns of one tells all the registries. Otherwise a liar could split the machines by it.
 """
 
 import asyncio
@@ -257,7 +258,9 @@ class Follower:
             for notice in filter(self._may_concern_us, update.notices):
                 # Around an amendment, an honest registry may know of other groups than we do.
                 with contextlib.suppress(PeerFault):
-                    self._take_notice(notice, session.link.peer)
+                    is_news = self._take_notice(notice, session.link.peer)
+                    if is_news and isinstance(notice, Verdict):
+                        self._untold[notice.conviction.lie] = notice
             if update.rumour:
                 self.directory.add_rumour(update.rumour, time.time(), session.link.peer)
                 self._announce()
@@ -306,9 +309,10 @@ class Follower:
         self.directory.forget(time.time())
         self._announce()
 
-    def _take_notice(self, notice: Notice, sender: bytes = b"") -> None:
-        if self.directory.add_notice(notice, time.time(), sender):
+    def _take_notice(self, notice: Notice, sender: bytes = b"") -> bool:
+        if is_news := self.directory.add_notice(notice, time.time(), sender):
             self._announce()
+        return is_news
 
     def _take_certificate(self, certificate: Certificate) -> bool:
         """Whether we hold the listing that it belongs to."""

@@ -287,6 +287,11 @@ class Server:
             await self._take_notice(notice, reporter)
         except Unavailable as error:  # no fault of the reporter's, who keeps its link
             return heartbeat.Ruling(str(error))
+        except PeerFault as fault:
+            if not isinstance(notice, Verdict):
+                raise
+            # Machines pass verdicts on, and around an amendment they may know of other judges.
+            return heartbeat.Ruling(str(fault))
         return heartbeat.Ruling()
 
     async def _tell(self, link: Link, presence: Presence) -> None:

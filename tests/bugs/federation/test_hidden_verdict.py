@@ -10,15 +10,18 @@ from pathlib import Path
 import pytest
 
 from blindpair.judge import node as judge
+from blindpair.net.links import Links
 from blindpair.net.member import Member
 from blindpair.protocol.config import Role
 from blindpair.protocol.notices import Notice, Verdict, convict
-from blindpair.registry.server import Feed
+from blindpair.registry.attendance import Attendance
+from blindpair.registry.catching_up import Exclusions
+from blindpair.registry.server import Feed, News, Server
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.schedule import Schedule
 from blindpair_lab.simulation.seams import substitute
 from blindpair_lab.workloads.workload import Ask
-from tests.support.known_bugs import known_bug
+from tests.registry.test_archive import Ledger, Town
 from tests.support.staged import _with_one_ask
 
 
@@ -55,13 +58,7 @@ def told_to_gateways_too(schedule: Schedule) -> Schedule:
     return _with_verdict(schedule, is_hidden=False)
 
 
-@pytest.mark.parametrize(
-    "verdict",
-    [
-        pytest.param("hidden", marks=known_bug("N-fuzz-1", "did not finish within 90 s")),
-        "told_to_gateways_too",
-    ],
-)
+@pytest.mark.parametrize("verdict", ["hidden", "told_to_gateways_too"])
 def test_a_verdict_from_one_registry_fails_no_accepted_ask(
     monkeypatch: pytest.MonkeyPatch, verdict: str
 ) -> None:
@@ -70,3 +67,14 @@ def test_a_verdict_from_one_registry_fails_no_accepted_ask(
     assert any(each.tally.get("finished") for each in results)
     failures = [line for each in results for line in each.timeline if " ends: failed" in line]
     assert not failures, failures
+
+
+async def test_a_verdict_that_does_not_hold_costs_its_reporter_no_link(tmp_path: Path) -> None:
+    """The reporter may have had it from a lying registry, under judges who have just left."""
+    town = Town(tmp_path)
+    archive, directory = town.start(Ledger())
+    links, attendance = Links(town.folder.signer()), Attendance(directory, 0)
+    server = Server(town.folder, links, attendance, News(), archive.take, Exclusions)
+    forged = Verdict(town.verdict(bytes([1]) * 32).conviction, town.verdict().judges)
+    assert (await server._rule_on(forged, town.partner.key)).objection
+    assert not directory.verdicts
