@@ -61,8 +61,7 @@ The outside check's acts `unfetched,three-blows` were run once at 7f64fe6: of 54
 One second opinion was charged unconfirmed at the power cut (O7). The run broke off before the payouts were added up, since its tool for retiring keys failed.
 Of 300 new seeds of the simulator (93200000 to 93200299), none broke a rule of the accounts. In 93200253 an ask ran out of time among six volunteers, two of them cheats ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)).
 
-**What remains.** A fourth death at the worst moment uses the token up, which `test_receipts.py` has as an expected failure. Whether the last reply arrived cannot be known, so under a fixed bound some number of deaths always will.
-Saving the output itself in the ledger would end that, at 12 bytes an output token in every write. It was not built.
+That left a fourth death at the worst moment, which used the token up.
 
 **An independent review** ran 3,000 more seeds (92400000 to 92402999) with the gate's and the quarrels' changes, the last 2,341 of them with the fix of N-credit-1. Two broke a rule: 92401917 by [X1](bug-x1-two-colluders.md), and 92400661 by [N-credit-4](bug-n-credit-4-moved-to-slower-pairs.md).
 In those 2,341, two questions that shared their token with no other were told that it bought no more. One met a gateway that spoilt tags, and the other is [N-credit-5](bug-n-credit-5-lossy-paths.md).
@@ -74,7 +73,7 @@ The review also found [N-credit-6](bug-n-credit-6-receipts-slow-output.md). And 
 **The outside check then lost a paid answer to one death,** at 1883eaf, in the act `unfetched`. A client that had 159 of 300 output tokens was cut off for 9 s, and its gateway was killed meanwhile. Its retry for 141 was refused as spent.
 A receipt staked 85 beyond what was *sent*, and a lost reply of up to 64 is among that. Together they passed the spare of 128.
 Now a receipt also stays within the slack of what the client says that it has. Such a death can take the whole spare, so the claim above of any three deaths holds only if no reply is lost.
-`test_an_answer_outlives_one_lost_reply_and_then_one_death`, in `test_receipts.py`, shows it, and is expected to fail with a second death. The case of four deaths now passes, and that of five is the expected failure. After a full reply, the next receipt rises by 64 in place of 85.
+`test_an_answer_outlives_one_lost_reply_and_then_one_death`, in `test_receipts.py`, shows it. A second death, or five without a lost reply, still used the token up. After a full reply, the next receipt rises by 64 in place of 85.
 
 **An independent review** of that last change lost a reply from a backlog and then the gateway, at 144 timings on a made-up clock. It lost 25 answers without the change and none with it.
 Answers of 1,000 output tokens took at most 2 s longer, with up to two deaths.
@@ -82,5 +81,19 @@ Answers of 1,000 output tokens took at most 2 s longer, with up to two deaths.
 **At d5fd883 the outside check met that remainder,** once in 1,325 asks. A frozen client had 164 of 300 output tokens and a reply on the way when its gateway was killed, which took the whole spare.
 With no slack, the retry streamed 4 output tokens a second. So it was still running when both gateways were killed, 59 s after the first death. The client had 276 by then, and its retry for the last 24 was refused as spent.
 
-**The next outside check lost one paid answer to that remainder,** at d5fd883. A reply of 64 went astray and the gateway died, which took the whole spare. With no slack the retry gave only 4 output tokens a second, so it was still running when both gateways died 59 s later.
-The least stake is thus too slow, as well as unsafe. No fix has been tried.
+**Third fix: kept output.** Whether a reply arrived cannot be known, but to send the same output again yields nothing new. So once a token has lost anything, each write also keeps its next 96 output tokens in the record, sealed like a receipt (`ledger/kept.py`).
+A retry that could not well afford them again is refused as stale, and its client's next fetch of the old attempt is answered from the record. Neither client changed.
+Only an attempt that is settled or written off is handed over, and only as far as the meter counts it as sent, so the bound stands as before. The least stake is gone: after the first loss, no death takes the last 32 of the slack.
+
+The crawl came from keeping replies short, to survive a wrong tag. A token that could not survive one in any case now gets full replies.
+
+**Tests:** `tests/gateway/test_kept.py`, and the two cases in `test_receipts.py` that were expected to fail.
+
+**Cost.** The record has a new field, and may be 6.5 kB in place of 5. There are no more writes, but those of a token that has lost output are 1.2 kB larger, for 90 s. By arithmetic, a gateway that dies with 6,000 answers adds 7 MB a second to the ledger's writes, which was not measured.
+To fetch kept output takes about 3 s. The gate lets a write-off stand without a new attempt if the record keeps output.
+
+**What remains,** with the first two as expected failures.
+
+- A token has eight attempts, which is a promise too. So the eighth death uses it up.
+- The first death can still take the whole spare, and one wrong tag then uses the token up. We tried holding 16 back. That slowed every answer from a fast committee, from 8 s to 10, and broke the time limits of three fault tests. To keep output from the start would put 1.2 kB in every write.
+- Kept output is of no use to a client whose process has ended, since its keys went with it. If its gateway dies within the same three batches, the token loses up to 96 more.

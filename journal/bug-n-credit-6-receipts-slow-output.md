@@ -1,7 +1,7 @@
-# N-credit-6: receipts slow output down, so that an answer can miss its deadline (open)
+# N-credit-6: receipts slow output down, so that an answer can miss its deadline (partly fixed)
 
 **Showed.** A test cut a client off for 82 s, and had it fetch its whole answer in time. With receipts it failed, and its workload was eased. An independent review put the first workload back.
-A client that is back 76 s after acceptance still gets its 300 output tokens, and one that is back after 78 s does not. These are the seconds that an answer takes from a committee that makes 33 output tokens a second, on a made-up clock, before receipts and with them:
+A client that is back 76 s after acceptance still gets its 300 output tokens, and one that is back after 78 s does not. Since a receipt has allowed for a lost reply, those are 74 and 75 s. These are the seconds that an answer takes from a committee that makes 33 output tokens a second, on a made-up clock, before receipts and with them:
 
 | Length | A write takes | No gateway dies | One dies after 8 s | Another after 25 s |
 |---|---|---|---|---|
@@ -16,10 +16,12 @@ At 8 output tokens a second, an answer of 300 took at most 5 s longer. An outage
 **Cause.** The second fix of [H1](bug-h1-an-answer-died-with-its-gateway.md). A gateway sends no more than its saved receipt allows, and each rise takes a batch, a write and a poll.
 The rise is 85, and only 28 or 15 once one or two gateways have died. Admission does not allow for that.
 
-**Why it is open.** Whatever a receipt allows is lost if the gateway dies. A larger rise would meet the deadline, but the next death would use the token up, whereas a try that runs out of time keeps it.
+**Fixed after a death,** by [kept output](bug-h1-an-answer-died-with-its-gateway.md): a receipt may then rise by 96 and more, however little slack is left. With writes of 1 s, the table's last columns are now 20 and 20 s for 300, 26 and 32 s for 500, and 42 and 72 s for 1,000.
+
+**Why the rest is open.** A token that has lost nothing keeps no output, since that would put 1.2 kB in every write. Whatever a receipt allows is lost if the gateway dies. A larger rise would meet the deadline, but the next death would use the token up, whereas a try that runs out of time keeps it.
 Writes may not follow the polls, so they cannot hurry for a client that has come back. To renew every receipt in every batch would nearly treble the ledger's load.
 
-**Tests.** Two expected failures in `tests/gateway/test_receipts.py`.
+**Tests.** Both cases are in `tests/gateway/test_receipts.py`. That of the client who comes back is expected to fail.
 
 **Tried, and undone.** In f386c76 a gateway staked more as the deadline came near. Both first cases passed: a client could return after 83 s in place of 76, and 1,000 output tokens outlasted two deaths.
 But a gateway that died in that hurry used the token up, where the try would have run out of time and kept it. A second charge is worse than a second try, so we took the change out again.

@@ -112,11 +112,12 @@ class Meter(NamedTuple):
     entries: list[Entry]
     is_closed: bool
     model: str = ""
+    kept: Any = ""  # sealed
 
     @classmethod
     def of(cls, stored: Any) -> "Meter":
-        length, entries, is_closed, model = stored
-        return cls(length, [Entry(*entry) for entry in entries], is_closed, model)
+        length, entries, is_closed, model, *kept = stored
+        return cls(length, [Entry(*entry) for entry in entries], is_closed, model, *kept)
 
     @property
     def spent(self) -> int:
@@ -648,6 +649,7 @@ def _follows(old: Meter, new: Meter) -> bool:
 def write_offs(record: Record) -> Iterator[str]:
     """Only a retry that has waited out a recall may bring one.
 
+    That retry is then counted, unless the record has kept output for it.
     Cover's attempts are not in the record, so its tokens cannot be judged.
     """
     known: dict[str, Meter] = {}
@@ -659,8 +661,12 @@ def write_offs(record: Record) -> Iterator[str]:
             if not old or new.written_off <= old.written_off:
                 continue
             retries = {(it.attempt[0], it.committee) for it in new.entries[len(old.entries) :]}
+            hands_over = old.kept if retries else new.kept
             if not any(
-                (line["number"], tuple(line["committee"])) in retries
+                (
+                    (line["number"], tuple(line["committee"])) in retries
+                    or (hands_over and line["number"] > old.entries[-1].attempt[0])
+                )
                 and line["at"] + RECALL_S <= reading["at"]
                 for ask in record.asks_by_token.get(token, [])
                 for line in ask.every("attempt")

@@ -230,6 +230,8 @@ class Attempt:
         self.sent = 0
         self.limit = self.length
         self.handover = Handover(submit.token.signature, nonce, self.length, submit.left_s)
+        self.owed: Stream | None = None  # an earlier attempt's, for which this one was refused
+        self.forgoes = b""  # the manifest of such output, if its client cannot read it
         self.setback: meter.Setback | None = None  # the worst
         self.short_for_s = 0.0  # the balance has not covered it, while others' debits are recalled
         self.debited_for_s = 0.0  # it has been ended and all debited, and no more has left
@@ -284,11 +286,18 @@ class Attempt:
 
     def stream(self, index: int) -> Stream:
         """Nothing leaves but what both hosts have signed and the ledger has saved as debited."""
-        self.handover.note_fetch(index)
         stop = min(self.handover.stop(index), self.output.count, self.allowed, self.limit)
         if stop > self.sent:
             self.sent, self.debited_for_s = stop, 0.0
-        return Stream(self.manifest, index, self.output.sealed(index, stop))
+        return self._stream_between(index, stop)
+
+    def kept(self) -> bytes:
+        """For the receipt that was sealed last. Nothing after a wrong tag is worth keeping."""
+        is_spoilt = self.ending is Ending.OBJECTED
+        return self.handover.keep(lambda at, to: self._stream_between(at, at if is_spoilt else to))
+
+    def _stream_between(self, start: int, stop: int) -> Stream:
+        return Stream(self.manifest, start, self.output.sealed(start, stop))
 
     def needs_successor(self, index: int, now_s: float) -> bool:
         """Whether a client that has just been sent the stream from `index` should move on."""

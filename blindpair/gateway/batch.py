@@ -206,9 +206,12 @@ class Accounts:
         decided: list[tuple[Attempt, meter.Refusal | None]] = []
         for (attempt, write), result in zip(batch, results, strict=True):
             if isinstance(write, Settle):
-                is_current = write._replace(receipt=b"") == _next_write(attempt)
+                is_current = write._replace(receipt=b"", kept=b"") == _next_write(attempt)
                 if is_current:  # or else it has been forgotten meanwhile
                     del self.open[attempt]
+            elif isinstance(result, Meter) and result.entries[-1].attempt != attempt.name:
+                attempt.owed = meter.owed(result, write)
+                decided.append((attempt, meter.Refusal.SHORT))
             elif isinstance(result, Meter):
                 attempt.allowed = result.entries[-1].debited
                 attempt.ordinal = result.attempts
@@ -251,11 +254,11 @@ def _next_total(attempt: Attempt) -> int | None:
 
 
 def _next_write(attempt: Attempt) -> Write | None:
-    """Without its receipt."""
+    """Without its receipt and kept output."""
     token, name, output = attempt.token, attempt.name, attempt.output
     total = _next_total(attempt)
     if total is None and attempt.is_settling:
-        is_whole = attempt.limit == attempt.length and attempt.ending is not Ending.OBJECTED
+        is_whole = not attempt.tokens_left and attempt.ending is not Ending.OBJECTED
         closes = attempt.is_forgotten and is_whole
         made = (output.count, output.reach)
         settle = Settle(token, name, attempt.limit, closes, *made, attempt.was_declined)
@@ -274,15 +277,17 @@ def _next_write(attempt: Attempt) -> Write | None:
         has_seen_record=attempt.ordinal > 0,
         epoch=attempt.epoch,
         is_cornered=attempt.is_cornered,
+        forgoes=attempt.forgoes,
     )
 
 
 def _with_receipt(attempt: Attempt, write: Write) -> Write:
     handover = attempt.handover
     if isinstance(write, Settle):
-        return write._replace(receipt=handover.seal(attempt.sent))
+        return write._replace(receipt=handover.seal(attempt.sent), kept=attempt.kept())
     is_last = attempt.allowed < write.up_to == attempt.length
-    return write._replace(receipt=handover.renew(attempt.sent, attempt.output.reach, is_last))
+    receipt = handover.renew(attempt.sent, attempt.output.count, is_last)
+    return write._replace(receipt=receipt, kept=attempt.kept())
 
 
 def _awaits_output(attempt: Attempt) -> bool:

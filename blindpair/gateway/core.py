@@ -113,6 +113,7 @@ class Core:
         self._queued: dict[bytes, Attempt] = {}
         self._newest: dict[bytes, Attempt] = {}
         self._first_halves: dict[bytes, Attempt] = {}  # by companion pass: any may prove to be one
+        self._owing: dict[bytes, Attempt] = {}  # by holder: the last refused for what it is `owed`
         self._guests_at_s: deque[float] = deque(maxlen=_MOST_GUESTS)
         self._refusals: dict[bytes, Refusal] = {}  # by manifest: all that this run has made
         # The run before is still honoured, so that no client sees it change while it submits.
@@ -155,15 +156,28 @@ class Core:
         if isinstance(step, Submit):
             decision = self._submit(holder, step, now_s)
         attempt = self._accepted(holder, fetch.manifest) if fetch else None
-        if attempt:
+        stream = self._kept_for(holder, poll)
+        if fetch and attempt:
             attempt.fetched_at_s = now_s
-        stream = attempt.stream(fetch.index) if fetch and attempt else None
+            attempt.handover.note_fetch(fetch.index, is_known=not isinstance(step, Submit))
+            stream = stream or attempt.stream(fetch.index)
         should_move = attempt.needs_successor(fetch.index, now_s) if fetch and attempt else True
         # Without the ledger an ask is left open: its client may yet find another gateway.
         if isinstance(step, Ask) and should_move and not self.accounts.lacks_ledger:
             decision = self._ask(holder, step, attempt, now_s)
         names_earlier_run = isinstance(step, Submit) and step.run == self._earlier_run
         return Reply(stream, decision, self._earlier_run if names_earlier_run else self._run)
+
+    def _kept_for(self, holder: bytes, poll: Poll) -> polls.Stream | None:
+        """It comes with every offer, so a client that can read it next asks for less."""
+        refused, fetch = self._owing.get(holder), poll.fetch
+        if not (refused and refused.owed) or isinstance(poll.step, Submit):
+            return None
+        if fetch and fetch.manifest == refused.owed.manifest:
+            return refused.owed if refused.owed.has(fetch.index) else None
+        # Its keys went with an earlier process, or it has met a wrong tag.
+        refused.forgoes = refused.owed.manifest
+        return None
 
     def _follow_token_keys(self) -> None:
         """Anyone can show a token of an unknown key, so such refusals are not remembered.
@@ -312,6 +326,7 @@ class Core:
         nonce = self._mark + self._random.randbytes(meter.NONCE_BYTES)
         attempt = Attempt(submit, token, nonce, members, now_s)
         attempt.is_cornered = self._setbacks.is_cornered(holder, now_s)
+        attempt.forgoes = self._owing[holder].forgoes if holder in self._owing else b""
         self._enqueue(attempt)
         if first_half := self._first_halves.get(submit.beside):
             if first_half.has_moved_here and first_half.companion is None:
@@ -512,6 +527,8 @@ class Core:
         for attempt, refusal in self.accounts.saved(results):
             if refusal is meter.Refusal.AVOIDED:
                 self._setbacks.note(attempt.holder, attempt.seats, meter.POINTS_TO_AVOID)
+            if attempt.owed:
+                self._owing[attempt.holder] = attempt
             if refusal and not attempt.ordinal:
                 self._refuse(attempt, _REASONS[refusal])
                 self._strikes.note(attempt.token.handle, _REASONS[refusal], now_s)
@@ -521,6 +538,7 @@ class Core:
                 self._start(attempt, now_s)
 
     def _start(self, attempt: Attempt, now_s: float) -> None:
+        self._owing.pop(attempt.holder, None)
         if attempt.has_moved_here:  # Its gateway may have been lost between the two halves.
             self._first_halves.setdefault(attempt.companion_pass, attempt)
         if not attempt.is_retry:
@@ -602,6 +620,8 @@ class Core:
             attempt.is_forgotten = True
             if self._first_halves.get(attempt.companion_pass) is attempt:
                 del self._first_halves[attempt.companion_pass]
+            if self._owing.get(attempt.holder) is attempt:
+                del self._owing[attempt.holder]
             self.accounts.settle(attempt, attempt.output.count)
             if self._newest.get(attempt.token.handle) is attempt:
                 del self._newest[attempt.token.handle]

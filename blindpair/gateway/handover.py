@@ -4,18 +4,22 @@ Output can count against a token although its client never had it: what follows 
 reply, a reply that is lost, and all that a receipt allowed when the gateway died. The token's spare
 pays for that. So a gateway stakes only a part of the *slack*, which is what is left of the spare.
 
+Once a token has lost anything, its gateways are *careful*: each write keeps the next output in
+the record (`ledger/kept.py`). No further death can then take the last of the slack.
+
 A receipt can rise only with a write, and no write may follow a poll. So writes keep a timetable,
 until the client's time is up, whether or not it has had everything long ago.
 """
 
 import math
+from collections.abc import Callable
 
-from blindpair.ledger import meter, receipts
-from blindpair.protocol.polls import TOKENS_PER_REPLY
+from blindpair.ledger import kept, meter, receipts
+from blindpair.protocol.polls import TOKENS_PER_REPLY, Stream
 
 _RENEW_EVERY = 3  # batches
 _AWAY_AFTER = 3  # batches without a fetch
-_LEAST_STAKE = 15  # for a batch; just what two deaths at the worst moments leave of the slack
+_STAKE = 2 * meter.SPARE_TOKENS // 3  # by which a receipt may be ahead of what has been sent
 _SHORTEST_TIME_S = 32  # With less, the least reply could be more than a wrong tag has left.
 
 
@@ -28,9 +32,10 @@ class Handover:
         self._least_reply = math.ceil(2 * length / max(_SHORTEST_TIME_S, left_s))
         self._slack = self._reply_slack = meter.SPARE_TOKENS
         self._is_covered = False  # Its saved receipt will do for the whole answer.
-        self._serial = 0
+        self._serial = self._sealed_count = 0  # of the latest receipt
         self._due_in = _RENEW_EVERY
         self._unfetched_for = 0
+        self._is_known = False  # to its client, as accepted
         self._received = 0  # by the client's own word
 
     @property
@@ -45,9 +50,12 @@ class Handover:
     def stop(self, index: int) -> int:
         """How far a reply may go, for a client that has checked all before `index`."""
         stake = max(self._reply_slack // 2, self._least_reply)
+        if stake > self._reply_slack:
+            stake = TOKENS_PER_REPLY  # To hold back could no longer save it from a wrong tag.
         return min(self.cap, index + min(stake, TOKENS_PER_REPLY))
 
-    def note_fetch(self, index: int) -> None:
+    def note_fetch(self, index: int, *, is_known: bool) -> None:
+        self._is_known |= is_known
         self._unfetched_for = 0
         self._received = max(self._received, index)
 
@@ -58,18 +66,33 @@ class Handover:
         self._due_in -= 1
         self._unfetched_for += 1
 
-    def renew(self, sent: int, reach: int, is_last_debit: bool) -> bytes:
+    def renew(self, sent: int, made: int, is_last_debit: bool) -> bytes:
         """The receipt for a debit. It may be saved unanswered, so a lower one binds at once."""
-        cap = sent + _stake_of(self._slack, unconfirmed=sent - self._received)
-        if self._is_careful:
-            cap = sent if self._unfetched_for >= _AWAY_AFTER else min(cap, reach)
+        if not self._is_careful:
+            # The last reply may have gone astray, and the spare must be able to pay for that too.
+            cap = min(sent + _STAKE, self._received + meter.SPARE_TOKENS)
+        elif self._unfetched_for < _AWAY_AFTER:
+            # Until a client knows that it was accepted, it may drop the keys to what is kept.
+            safe = self._received + (kept.MOST_TOKENS if self._is_known else 0)
+            cap = max(sent, min(made, safe + max(0, self._slack - meter.RESERVE_TOKENS)))
+        else:
+            cap = sent
         self.cap = min(self.cap, cap)
         self._due_in = 1 if is_last_debit or self._is_careful else _RENEW_EVERY
         return self.seal(cap)
 
     def seal(self, count: int) -> bytes:
         self._serial += 1
+        self._sealed_count = count
         return receipts.seal(self.secret, self._nonce, self._serial, count)
+
+    def keep(self, stream_between: Callable[[int, int], Stream]) -> bytes:
+        """Once for each receipt: what it allows, from what the client says that it has."""
+        if not self._is_careful:
+            return b""
+        start = min(self._received, self._sealed_count)
+        stream = stream_between(start, min(self._sealed_count, start + kept.MOST_TOKENS))
+        return kept.seal(self.secret, self._nonce, self._serial, kept.Kept(self._length, stream))
 
     def saved(self, record: meter.Meter) -> None:
         """The ledger's answer to a debit."""
@@ -82,19 +105,10 @@ class Handover:
         spare = record.allowance - record.length
         self._reply_slack = min(self._slack, spare - max(0, spent - given))
         is_short_of_stake = was_careful or self._is_careful or not ours.receipt
-        self._is_covered = not is_short_of_stake and self._length <= _stake_of(self._slack)
+        self._is_covered = not is_short_of_stake and self._length <= _STAKE
         if is_short_of_stake:
             self._due_in = 1
 
     @property
     def _is_careful(self) -> bool:
-        """A token that has lost something gets a receipt every batch, for no more than exists."""
         return self._slack < meter.SPARE_TOKENS
-
-
-def _stake_of(slack: int, unconfirmed: int = 0) -> int:
-    """By which a receipt may be ahead of what has been sent.
-
-    The last reply may have gone astray, and the slack must be able to pay for that too.
-    """
-    return max(min(2 * slack // 3, slack - unconfirmed), _LEAST_STAKE)

@@ -4,7 +4,7 @@ the store         store.py, on connection.py
 who may use it    credentials.py, membership.py, rights.py, shapes.py
 what it holds     layout.py, records.py, codes.py, reports.py
 for an issuer     accounts.py
-for a gateway     metering.py, by the rules in meter.py and receipts.py
+for a gateway     metering.py, by the rules in meter.py, receipts.py and kept.py
 for the office    founding.py, audit.py, backup.py
 the ledger role   node.py runs a replica/, and if it leads, folding.py
 """

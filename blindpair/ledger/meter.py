@@ -19,6 +19,9 @@ was made as sent. The truth is in each attempt's sealed receipt (`receipts.py`),
 no more than its saved receipt says. A retry opens the receipts. So a client that was away loses
 nothing, and one that had its answer gains nothing, whatever has become of the gateway.
 
+A receipt can allow output that never arrives, and the spare pays for that once. From then on the
+record also keeps such output (`kept.py`), and a retry is handed that before it is counted.
+
 An answer cannot go on under another model. Then all that went before is *forfeited*, as waste.
 
 Every write states a total rather than a step, so a gateway that cannot tell whether a write was
@@ -36,8 +39,9 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import receipts
+from blindpair.ledger import kept, receipts
 from blindpair.ledger.records import Committee, TokenId
+from blindpair.protocol.polls import Stream
 
 SPARE_TOKENS = 128  # or the answer's length, if that is less; for output that is sent in vain
 MAX_ATTEMPTS = 8  # each makes a committee read the whole prompt, which no debit pays for
@@ -46,6 +50,8 @@ MAX_ENTRIES = MAX_ATTEMPTS + MAX_DECLINED
 NONCE_BYTES = 8  # that are random
 MARK_BYTES = 8
 POINTS_TO_AVOID = 9  # see `gateway/setbacks.py`
+# To fetch kept output takes a client some seconds. It does so if less of the spare would be left.
+RESERVE_TOKENS = 32
 
 # How far a debit runs ahead of the committee (journal/the-meter.md).
 _AHEAD_TOKENS = 48
@@ -133,6 +139,7 @@ class Meter(Message):
     entries: tuple[Entry, ...]  # oldest first; only the newest can be debited
     is_closed: bool = False  # for good, unless the newest receipt shows output that never left
     model: Bytes32 = _NO_MODEL  # the digest of the newest attempt's
+    kept: bytes = b""  # output of the newest attempt, saved with its receipt
 
     @property
     def allowance(self) -> int:
@@ -188,6 +195,8 @@ class Debit(NamedTuple):
     has_seen_record: bool = True
     epoch: int = 0  # of its committee
     is_cornered: bool = False  # so that a sole wrong tag is forgiven (`gateway/setbacks.py`)
+    kept: bytes = b""
+    forgoes: bytes = b""  # the manifest of kept output that its client cannot read
 
     def __repr__(self) -> str:
         return f"Debit({self.attempt.number}, {self.length}, {self.up_to})"
@@ -205,6 +214,7 @@ class Settle(NamedTuple):
     was_declined: bool = False
     receipt: bytes = b""  # if `most` does not tell what was sent
     setback: Setback | None = None
+    kept: bytes = b""
 
 
 Write = Debit | Settle
@@ -222,7 +232,10 @@ class Refusal(enum.Enum):
 
 
 def apply(meter: Meter | None, write: Write) -> Meter | Refusal:
-    """The record after `write`, given the record before it, or None for an unused token."""
+    """The record after `write`, given the record before it, or None for an unused token.
+
+    If it lacks a debit's attempt, that is not counted, and its client is to fetch what is `owed`.
+    """
     if meter is None:
         if isinstance(write, Settle):
             return Refusal.SUPERSEDED
@@ -232,8 +245,32 @@ def apply(meter: Meter | None, write: Write) -> Meter | Refusal:
     if isinstance(write, Settle):
         return meter if meter.is_closed else _settle(meter, write)
     if write.attempt.number > meter.entries[-1].attempt.number:
+        if owed(ended := _with_attempts_ended(meter, write), write):
+            return ended
         meter = _open_receipts(meter, write.secret)
     return Refusal.SPENT if meter.is_closed else _debit(meter, write)
+
+
+def _with_attempts_ended(meter: Meter, debit: Debit) -> Meter:
+    may_write_off = meter.entries[-1].is_open and debit.model == meter.model
+    return _write_off(meter, debit) if may_write_off else meter
+
+
+def owed(meter: Meter, debit: Debit) -> Stream | None:
+    """Kept output that a retry's client lacks, and that the token cannot well afford again.
+
+    None while its attempt is open, since its gateway may yet settle for less than it has kept.
+    """
+    newest, secret = meter.entries[-1], debit.secret
+    if not meter.kept or newest.is_open or debit.model != meter.model:
+        return None
+    opened = _open_receipts(meter, secret)
+    if not opened.is_closed and opened.longest_retry >= debit.length + RESERVE_TOKENS:
+        return None
+    found = kept.read(meter.kept, secret, newest.attempt.nonce, newest.most_sent(secret))
+    if found is None or found.stream.manifest == debit.forgoes:
+        return None
+    return found.stream if found.stream.has(found.length - debit.length) else None
 
 
 def _debit(meter: Meter, debit: Debit) -> Meter | Refusal:
@@ -241,7 +278,8 @@ def _debit(meter: Meter, debit: Debit) -> Meter | Refusal:
         meter = _write_off(meter, debit)
         if refusal := _refuse_another_attempt(meter, debit):
             return refusal
-        meter = replace(meter, entries=(*meter.entries, Entry(debit.attempt)), model=debit.model)
+        entries = (*meter.entries, Entry(debit.attempt))
+        meter = replace(meter, entries=entries, model=debit.model, kept=b"")
     *earlier, newest = meter.entries
     if newest.attempt != debit.attempt or not newest.is_open:
         return Refusal.SUPERSEDED
@@ -249,8 +287,9 @@ def _debit(meter: Meter, debit: Debit) -> Meter | Refusal:
     debited = max(newest.debited, min(debit.up_to, newest.debited + room))
     receipt = debit.receipt if debit.has_seen_record or not earlier else b""
     # A write that went unanswered can land after a later one. A receipt begins with its serial.
-    receipt = max(receipt, newest.receipt)
-    return replace(meter, entries=(*earlier, Entry(debit.attempt, debited, receipt=receipt)))
+    receipt, output = max((receipt, debit.kept), (newest.receipt, meter.kept))
+    entries = (*earlier, Entry(debit.attempt, debited, receipt=receipt))
+    return replace(meter, entries=entries, kept=output)
 
 
 def _open_receipts(meter: Meter, secret: bytes) -> Meter:
@@ -324,8 +363,11 @@ def _settle(meter: Meter, settle: Settle) -> Meter:
         _settled(entry, settle) if entry.attempt == settle.attempt and entry.is_open else entry
         for entry in meter.entries
     )
-    is_closed = settle.closes and entries[-1].attempt == settle.attempt
-    return replace(meter, entries=entries, is_closed=is_closed)
+    is_newest = entries[-1].attempt == settle.attempt
+    # If it was withdrawn or written off before all had left, its client needs another attempt.
+    is_closed = settle.closes and is_newest and entries[-1].sent >= settle.signed
+    output = settle.kept if is_newest and meter.entries[-1].is_open else meter.kept
+    return replace(meter, entries=entries, is_closed=is_closed, kept=output)
 
 
 def _settled(entry: Entry, settle: Settle) -> Entry:
@@ -345,6 +387,7 @@ def is_sound(meter: Meter) -> bool:
         and meter.attempts <= MAX_ATTEMPTS
         and all(earlier < later for earlier, later in pairwise(numbers))
         and all(len(each.attempt.nonce) <= MARK_BYTES + NONCE_BYTES for each in meter.entries)
+        and len(meter.kept) <= kept.MOST_BYTES
         and all(map(_adds_up, meter.entries))
         and all(each.debited <= meter.allowance for each in meter.entries)
         and min(meter.balance, meter.pay_left) >= 0
@@ -381,7 +424,7 @@ def follows(old: Meter | None, new: Meter) -> bool:
     ):
         return new == old
     return (has_grown or new.model == old.model) and all(
-        _entry_follows(before, after, before is last, has_grown)
+        _entry_follows(before, after, before is last, has_grown, bool(new.kept))
         for before, after in zip(old.entries, new.entries, strict=False)
     )
 
@@ -390,7 +433,9 @@ def _was_unfetched(old: Entry, new: Entry) -> bool:
     return _opened(old, new.opening) != old
 
 
-def _entry_follows(old: Entry, new: Entry, was_newest: bool, has_successor: bool) -> bool:
+def _entry_follows(
+    old: Entry, new: Entry, was_newest: bool, has_successor: bool, keeps_output: bool
+) -> bool:
     if new == old:
         return True
     if new.attempt != old.attempt:
@@ -399,8 +444,8 @@ def _entry_follows(old: Entry, new: Entry, was_newest: bool, has_successor: bool
         return has_successor and _is_retrys_step(old, new)
     if new.is_open:
         return was_newest and new.debited >= old.debited
-    is_by_a_retry = new.status in (Status.WRITTEN_OFF, Status.FORFEITED)
-    return (was_newest or new.debited <= old.debited) and (has_successor or not is_by_a_retry)
+    needs_successor = {Status.WRITTEN_OFF: not keeps_output, Status.FORFEITED: True}.get(new.status)
+    return (was_newest or new.debited <= old.debited) and (has_successor or not needs_successor)
 
 
 def _is_retrys_step(old: Entry, new: Entry) -> bool:
@@ -417,6 +462,8 @@ def mark_of(certificate_name: str) -> bytes:
 
 def is_own_step(mark: bytes, old: Meter, new: Meter) -> bool:
     """Whether it leaves other gateways' attempts alone, but for what a retry does to them."""
+    if new.kept != old.kept and not new.entries[-1].attempt.nonce.startswith(mark):
+        return False
     return all(
         before.attempt.nonce.startswith(mark) or _is_retrys_step(before, after)
         for before, after in zip(old.entries, new.entries, strict=False)

@@ -24,7 +24,7 @@ from blindpair.protocol.assignment import Committee
 from blindpair.protocol.bhttp import Fields
 from blindpair.protocol.config import PROTOCOLS, Rules
 from blindpair.protocol.dispatch import TagMismatch
-from blindpair.protocol.envelopes import Nonce, Question
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Nonce, Question
 from blindpair.protocol.evidence import Expose
 from blindpair.protocol.privacy_pass import Token
 from blindpair.protocol.roster import Certificate, Removal, Roster, RosterVersion
@@ -114,6 +114,13 @@ class Stream(Message):
     manifest: Bytes32
     index: Count
     sealed: tuple[bytes, bytes]
+
+    @property
+    def count(self) -> int:
+        return min(map(len, self.sealed)) // SEALED_TOKEN_BYTES
+
+    def has(self, index: int) -> bool:
+        return self.index <= index < self.index + self.count
 
 
 class Offer(Message, tag="offer"):

@@ -355,7 +355,8 @@ class Town:
         for _, writes in world.ledger.batches:
             for write in writes:
                 self._writes[write.token.digest].append(Packet(at_s, next(self._order)))
-                self._changes[write.token.digest].setdefault(write._replace(receipt=b""), at_s)
+                change = write._replace(receipt=b"", kept=b"")
+                self._changes[write.token.digest].setdefault(change, at_s)
         world.ledger.batches.clear()
 
     def _jitter_s(self) -> float:

@@ -10,7 +10,7 @@ from blindpair.base.codec import encode
 from blindpair.client.request import State
 from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core
-from blindpair.ledger import layout, meter, receipts, records
+from blindpair.ledger import kept, layout, meter, receipts, records
 from blindpair.ledger.meter import SPARE_TOKENS, Debit, Entry, Meter, Settle, Status
 from blindpair.mpc.job import Side
 from blindpair.protocol.dispatch import TagMismatch
@@ -134,7 +134,7 @@ def test_the_largest_record_passes_the_gate() -> None:
     declined = Entry(attempt, 0, Status.DECLINED, setback=setback)
     entries = (ran,) * meter.MAX_ATTEMPTS + (declined,) * meter.MAX_DECLINED
     stamp_bytes = 8
-    size = len(encode(Meter(most, entries))) + stamp_bytes
+    size = len(encode(Meter(most, entries, kept=bytes(kept.MOST_BYTES)))) + stamp_bytes
     assert size <= layout.most_bytes({records.token_key(TOKEN)})
 
 
@@ -250,14 +250,16 @@ def test_a_wrong_tag_in_the_last_reply_leaves_the_record_open() -> None:
     assert person.is_answered, person.request.error
 
 
-@pytest.mark.parametrize("deaths", [3, 4, pytest.param(5, marks=known_bug("H1", "buys no more"))])
+@pytest.mark.parametrize("deaths", [3, 4, 5])
 def test_an_answer_outlives_gateways_that_each_die_just_as_a_receipt_has_risen(deaths: int) -> None:
     """Its client is cut off between its last fetch and that receipt."""
     world = Rehearsal()
     world.set_pace(0.01)
     person = world.ask()
     for _ in range(deaths):
-        world.run_until(lambda: any(each.sent for each in world.core.attempts.values()))
+        world.run_until(
+            lambda: person.request.is_over or any(it.sent for it in world.core.attempts.values())
+        )
         person.is_cut_off = True
         world.run(1.5)
         restart(world)
@@ -320,7 +322,7 @@ def test_a_client_that_comes_back_to_a_whole_answer_has_it_by_its_deadline(back_
     assert person.is_answered, person.request.error
 
 
-@pytest.mark.parametrize("deaths", [1, pytest.param(2, marks=TOO_SLOW)])
+@pytest.mark.parametrize("deaths", [1, 2])
 def test_a_long_answer_outlives_its_gateways_while_a_write_takes_a_second(deaths: int) -> None:
     world = Rehearsal(volunteers=24)
     world.set_pace(0.03)
@@ -351,9 +353,7 @@ def test_an_answer_outlives_two_hosts_that_each_sign_a_whole_answer_of_junk() ->
     assert person.is_answered, person.request.error
 
 
-@pytest.mark.parametrize(
-    "later_deaths", [0, pytest.param(1, marks=known_bug("H1", "buys no more"))]
-)
+@pytest.mark.parametrize("later_deaths", [0, 1])
 def test_an_answer_outlives_one_lost_reply_and_then_one_death(later_deaths: int) -> None:
     """Its client is cut off with a full reply on the way, and the receipts go on rising."""
     world = Rehearsal()

@@ -155,7 +155,7 @@ class Ledger:
         return [each.entries[-1].attempt.committee for each in meters if each.is_closed]
 
     def view(self) -> list[tuple[float, str, tuple[object, ...]]]:
-        """Every write, as a replica can read it: of a receipt, only its serial number and size."""
+        """Every write, as a replica can read it: of what is sealed, only its serial and size."""
         return [
             (at_s, type(write).__name__, _as_seen(write)[2:])
             for at_s, batch in self.batches
@@ -176,6 +176,7 @@ class Ledger:
 
 def _as_seen(write: Write) -> Write:
     write = write._replace(receipt=write.receipt[:4].ljust(len(write.receipt)))
+    write = write._replace(kept=write.kept[:12].ljust(len(write.kept)))
     return write._replace(secret=b"") if isinstance(write, Debit) else write
 
 

@@ -135,6 +135,7 @@ TWO = WHOLE._replace(entries=[FIRST, entry(2, COMMITTEE)])
 LOST = entry(2, COMMITTEE, 26)._replace(status=WRITTEN_OFF, sent=26)
 NEVER_RAN = entry(2, COMMITTEE)._replace(status=DECLINED)
 RETRIED = closed(FIRST._replace(status=WRITTEN_OFF, sent=16), entry(2, COMMITTEE, 16))
+HANDED_OVER = Meter(16, RETRIED.entries[:1], is_closed=False, kept="sealed")
 AFRESH = closed(FIRST._replace(status=FORFEITED, waste=16), entry(2, COMMITTEE, 16))
 
 
@@ -351,6 +352,8 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, *[entry(2, COMMITTEE)] * 8))),
     ("t1 is overdrawn", changed_from(WHOLE, closed(FIRST, *[NEVER_RAN] * 24))),
     ("without a recall", changed_from(WHOLE, RETRIED) | {"retry": RETRY | {"at": 292.6}}),
+    ("without a recall", changed_from(WHOLE, HANDED_OVER) | {"retry": RETRY | {"at": 292.6}}),
+    ("without a recall", changed_from(WHOLE, HANDED_OVER._replace(kept="")) | {"retry": RETRY}),
     ("refilled", changed_from(PAID._replace(is_closed=False), RETRIED)),
     ("refilled", changed_from(PAID._replace(is_closed=False), AFRESH)),
     ("before the ledger had debited", changed_from(PAID, reopened(3))),
@@ -446,6 +449,7 @@ def test_so_do_waste_and_declines_up_to_their_limits_and_what_is_rightly_written
         return judged(changed_from(old, new) | UNPUNISHED | more) == []
 
     assert passes(WHOLE, RETRIED, retry=RETRY)
+    assert passes(WHOLE, HANDED_OVER, retry=RETRY)
     cover = {"read": {"changed": ACCOUNTS | {"token/0/t9": WHOLE, "group/g": [9, 3]}}}
     assert judged(cover | reread(RETRIED, "t9") | UNPUNISHED) == []
     assert passes(PAID._replace(is_closed=False), AFRESH._replace(model="new"))

@@ -1,0 +1,227 @@
+"""Kept output: once a token has lost anything, no death of a gateway can use it up."""
+
+from collections.abc import Callable
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from blindpair.client.request import State
+from blindpair.gateway.attempt import Attempt
+from blindpair.ledger import kept, meter, receipts
+from blindpair.ledger.meter import SPARE_TOKENS, Debit, Entry, Meter, Refusal, Settle, Status
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
+from blindpair.protocol.polls import Reply, Stream
+from tests.gateway.test_receipts import SECRET, restart, try_again
+from tests.gateway.test_setbacks import wrong_tags
+from tests.gateway.test_waste import NEW, TOKEN, ask_on_the_token_of, meter_of, name
+from tests.support.known_bugs import known_bug
+from tests.support.rehearsal import Person, Rehearsal
+
+MANIFEST = b"m" * 32
+
+
+def stream(start: int, stop: int) -> Stream:
+    size = (stop - start) * SEALED_TOKEN_BYTES
+    return Stream(MANIFEST, start, (b"a" * size, b"b" * size))
+
+
+def keeping(serial: int, start: int, stop: int) -> Debit:
+    nonce = name(2).nonce
+    output = kept.seal(SECRET, nonce, serial, kept.Kept(200, stream(start, stop)))
+    receipt = receipts.seal(SECRET, nonce, serial, stop)
+    return Debit(TOKEN, name(2), 200, 150, secret=SECRET, receipt=receipt, kept=output)
+
+
+def after(record: Meter, write: meter.Write) -> Meter:
+    result = meter.apply(record, write)
+    assert isinstance(result, Meter)
+    assert meter.follows(record, result)
+    return result
+
+
+def without_spare() -> Meter:
+    """Its second attempt, at the last 200, has kept its output from 40 to 100."""
+    record = Meter(300, (Entry(name(1), 300, Status.WRITTEN_OFF, 228),))
+    return after(record, keeping(5, 40, 100))
+
+
+def retry(length: int) -> Debit:
+    return Debit(TOKEN, name(3), length, 48, True, writes_off=True, secret=SECRET)
+
+
+def test_a_retry_is_owed_exactly_what_it_lacks_of_the_kept_output() -> None:
+    ended = after(without_spare(), retry(160))
+    assert [each.status for each in ended.entries] == [Status.WRITTEN_OFF] * 2
+    assert meter.is_own_step(b"another", without_spare(), ended)
+    assert after(ended, retry(101)) == ended
+    assert meter.owed(ended, retry(101)) == stream(40, 100)
+    assert meter.apply(ended, retry(161)) is Refusal.SPENT
+    assert meter.apply(ended, retry(160)._replace(forgoes=MANIFEST)) is Refusal.SPENT
+    assert meter.apply(ended, retry(160)._replace(secret=b"a guess")) is Refusal.SPENT
+    assert meter.owed(ended, retry(160)._replace(model=NEW)) is None
+    assert not after(ended, retry(100)).kept
+
+
+def test_nothing_is_handed_over_that_the_meter_may_not_count() -> None:
+    """A living gateway settles for what it really sent, which is less than it has kept."""
+    record = without_spare()
+    assert meter.owed(record, retry(160)) is None
+    assert meter.apply(record, retry(160)._replace(writes_off=False)) is Refusal.SHORT
+    settled = after(record, Settle(TOKEN, name(2), 50, signed=100, kept=record.kept))
+    assert meter.owed(settled, retry(160)) == stream(40, 50)
+
+
+@pytest.mark.parametrize(
+    "late", [Settle(TOKEN, name(2), 200, True, 200), Debit(TOKEN, name(2), 200, 200, secret=SECRET)]
+)
+def test_a_gateway_that_was_written_off_cannot_close_the_record_or_empty_it(
+    late: meter.Write,
+) -> None:
+    ended = after(without_spare(), retry(160))
+    assert meter.apply(ended, late) in (ended, Refusal.SUPERSEDED)
+
+
+def test_a_debit_that_lands_late_brings_no_old_output_back() -> None:
+    assert after(without_spare(), keeping(4, 0, 60)) == without_spare()
+
+
+def test_no_other_gateway_may_change_what_is_kept() -> None:
+    assert not meter.is_own_step(b"another", without_spare(), replace(without_spare(), kept=b""))
+
+
+@pytest.mark.parametrize("junk", [b"\0", bytes(20), bytes(kept.MOST_BYTES)])
+def test_junk_in_its_place_is_no_output(junk: bytes) -> None:
+    assert meter.apply(replace(without_spare(), kept=junk), retry(160)) is Refusal.SPENT
+
+
+def attempt_of(world: Rehearsal, person: Person) -> Attempt | None:
+    return world.core_of(person).attempts.get(person.attempts[-1].manifest)
+
+
+def go_on_until(world: Rehearsal, person: Person, holds: Callable[[], object]) -> None:
+    while not holds() and person.request.state not in (State.FINISHED, State.SPENT):
+        if person.request.state is State.FAILED:
+            person.request.resume(person.request.credit, world.now_s)
+        world.run_until(lambda: holds() or person.request.is_over)
+
+
+def lose_replies_and_the_gateway(world: Rehearsal, person: Person, for_s: float = 5) -> None:
+    """The worst death: all that the receipts allow has left, and none of it has arrived."""
+    go_on_until(world, person, lambda: (it := attempt_of(world, person)) and it.sent)
+    person.alter_reply = lambda _: Reply()
+    world.run(for_s)
+    world.cores[person.session.route.gateway.key] = world.new_core()
+    person.alter_reply = lambda reply: reply
+
+
+def suffer_the_worst_death(world: Rehearsal) -> Person:
+    world.set_pace(0.01)
+    person = world.ask()
+    world.run_until(lambda: len(person.text) > 50)
+    lose_replies_and_the_gateway(world, person, 8)
+    world.run_until(lambda: (it := attempt_of(world, person)) and it.ordinal)
+    assert meter_of(world).entries[0].sent == len(person.text) + SPARE_TOKENS
+    return person
+
+
+def test_an_answer_does_not_crawl_after_the_worst_death() -> None:
+    """The outside check saw 4 output tokens a second."""
+    world = Rehearsal()
+    person = suffer_the_worst_death(world)
+    world.run(10)
+    assert person.is_answered
+
+
+@known_bug("H1", "buys no more")
+def test_an_answer_outlives_the_worst_death_and_then_a_wrong_tag() -> None:
+    world = Rehearsal(volunteers=24)
+    person = suffer_the_worst_death(world)
+    wrong_tags(world, world.committee_of(person)[0])
+    go_on_until(world, person, lambda: False)
+    assert any(each.setback for each in meter_of(world).entries)
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("deaths", [7, pytest.param(8, marks=known_bug("H1", "buys no more"))])
+def test_an_answer_outlives_the_worst_death_of_every_attempt_but_its_last(deaths: int) -> None:
+    world = Rehearsal()
+    person = suffer_the_worst_death(world)
+    world.set_pace(0.15)
+    for _ in range(deaths - 1):
+        lose_replies_and_the_gateway(world, person, 1)
+    go_on_until(world, person, lambda: False)
+    assert person.is_answered, person.request.error
+
+
+def test_kept_output_outlives_the_gateway_that_was_to_hand_it_over() -> None:
+    world = Rehearsal()
+    person = suffer_the_worst_death(world)
+    lose_replies_and_the_gateway(world, person)
+    world.run_until(lambda: world.core._owing)
+    restart(world)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("away_s", [0, 200])
+def test_a_reply_that_a_living_gateway_lost_needs_no_spare(away_s: float) -> None:
+    world = Rehearsal(gateways=2)
+    person = suffer_the_worst_death(world)
+    first, attempt = world.core_of(person), attempt_of(world, person)
+    assert attempt
+    person.alter_reply = lambda reply: Reply() if attempt.sent else reply
+    world.run_until(lambda: attempt.sent)
+    person.is_cut_off, person.alter_reply = True, lambda reply: reply
+    world.run(away_s)
+    world.unreachable.add(first)
+    person.is_cut_off = False
+    go_on_until(world, person, lambda: False)
+    assert person.is_answered, person.request.error
+
+
+def test_a_client_without_the_keys_to_kept_output_is_not_kept_waiting() -> None:
+    world = Rehearsal()
+    person = suffer_the_worst_death(world)
+    lose_replies_and_the_gateway(world, person)
+    person.request.stop("its process ends")
+    person.request._accepted = None
+    try_again(world, person)
+    assert person.request.state is State.SPENT
+
+
+def story(seed: int, tokens: int) -> tuple[Rehearsal, Person]:
+    """Seven gateways are lost to it, whenever chance has it, with replies on the way."""
+    dice = Random(seed)
+    world = Rehearsal(gateways=dice.choice((1, 2)))
+    world.set_pace(dice.choice((0.01, 0.05, 0.12)))
+    person = world.ask(tokens)
+    world.run_until(lambda: person.accepted_at_s)
+    for _ in range(7):
+        go_on_until(world, person, lambda: (it := attempt_of(world, person)) and it.ordinal)
+        world.run(dice.uniform(0, 4))
+        person.alter_reply = lambda _: Reply()
+        world.run(dice.choice((0, 1, 3)))
+        person.is_cut_off, person.alter_reply = True, lambda reply: reply
+        key = person.attempts[-1].gateway
+        world.run(dice.choice((0, 0, 2, 8)))
+        world.cores[key] = world.new_core()
+        person.is_cut_off = False
+    go_on_until(world, person, lambda: False)
+    return world, person
+
+
+@pytest.mark.parametrize("tokens", [16, 100, 300])
+@pytest.mark.parametrize("seed", range(8))
+def test_an_honest_token_outlasts_seven_deaths_and_yields_no_more_for_them(
+    tokens: int, seed: int
+) -> None:
+    """A cheat only says that it missed a reply, so all that ever left is counted."""
+    world, person = story(seed, tokens)
+    assert person.is_answered, person.request.error
+    for length in (tokens, 100, 32, 16):
+        restart(world)
+        ask_on_the_token_of(world, person, length)
+    streams = [it.stream for each in world.people for it in each.replies if it.stream]
+    left = {(it.manifest, it.index + at) for it in streams for at in range(it.count)}
+    assert len(left) <= tokens + SPARE_TOKENS
