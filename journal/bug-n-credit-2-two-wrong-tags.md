@@ -11,7 +11,12 @@ A short answer now survives three wrong tags. To give output back on the judges'
 
 **Cost.** An answer of 16 that is ready at once takes a second poll. No reply has more than 64 output tokens, where it had 96.
 
-**What remains.** By arithmetic, a fourth wrong tag passes the limit on waste. So do two hosts that each sign a whole answer of junk, which the last test of `test_receipts.py` shows as an expected failure.
-To a gateway, each is an honest host whose partner reads the output to the client, so whatever forgives the one gives the other free answers.
+**Junk.** Two hosts that each signed a whole answer of junk also used a token up. To a gateway, each is an honest host whose partner reads the output to the client, so it all counted as waste.
+But a gateway can stop an honest host. If a token could not pay for all of an attempt and then for another, that attempt must now *keep in step*: it is cancelled as soon as one host is over 64 output tokens ahead. Hosts report at least every 32, so an honest one gets at most 96 ahead, and no more than that counts.
+The tests are `test_an_answer_outlives_two_hosts_that_each_sign...` in `test_receipts.py`, the last two of `tests/gateway/test_waste.py`, and the last of `tests/volunteer/test_core.py`.
+It costs such a token an attempt, and no output, if its gateway reads honest hosts that far out of step. What an honest host makes before the cancellation reaches it goes uncounted, as after any cancellation. So a client with an accomplice gains if it can also delay that host's link.
+
+**What remains.** An answer of 300 outlasts three hosts' junk, and not a fourth's, which is an expected failure. By arithmetic, one of 200 outlasts only two, and a fourth wrong tag passes the limit on waste.
+Some number must be the last: a token has eight attempts, and a gateway cannot tell these from a client that reads through an accomplice. To cancel sooner would hit honest hosts.
 
 **An independent review** read the limit on a reply, and found no hole.

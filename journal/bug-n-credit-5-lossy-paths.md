@@ -11,5 +11,10 @@ A lost reply also costs at most half of what is left of the spare ([N-credit-2](
 
 **Cost.** A client leaves its second dead gateway within 90 s one second later, its third two seconds later, and so on.
 
-**What remains.** An independent review had the relays drop each client's polls to its own gateway, and pass its probes. One such relay of two cost no attempt in nine rehearsals. Both together used the token up in all nine, which is an expected failure in the same file.
-To the client that is a row of dead gateways, and it must leave those. It could give its try up while the token still had attempts, but the next try would meet the same relays. That was not built.
+**Relays that collude.** An independent review had the relays drop each client's polls to its own gateway, and pass its probes. One such relay of two cost no attempt in nine rehearsals. Both together used the token up in all nine.
+The session must follow, or it would show who is asking. The request need not: after five moves on one token, a try that has submitted stays with its gateway, and is idle at any other. If the session comes back it fetches what is waiting, and otherwise it fails and keeps its token.
+In eight rehearsals at 0.15 s for each output token, two finished at once and six on a second try, with the relays still at it. Before, four lost the token and two never finished. `test_a_second_try_finishes_though_the_relays_go_on` and a vector show it.
+The cost is that an answer which really loses six gateways needs a second try.
+
+**What remains.** At 0.03 s for each output token, each attempt that is left has made most of an answer, and the limit on waste is reached before the fifth move. Six rehearsals of eight lost the token so, and one is an expected failure.
+A lower limit on moves would fail answers whose gateways really die, which to a client looks the same. Nor can any rule outlast relays that go on for ever: they carry every poll, so they can waste each attempt, and a token has eight.

@@ -45,6 +45,9 @@ _MARGIN_POLLS = 2  # the time is looked at only once a poll, and that poll may b
 _ADMISSION_POLLS = 25  # a request that no gateway has taken by then is refused
 _LAST_LOOK_POLLS = 30  # by then, a gateway that was lost for a while may have charged after all
 _RETRY_S = 10
+# Relays that collude can drive a client from gateway to gateway, and each move costs one of a
+# token's eight attempts. After so many, a try stays with its gateway, and is idle at any other.
+_MOST_MOVES = 5
 
 
 class State(enum.Enum):
@@ -114,6 +117,7 @@ class Progress(Message):
     state: State
     output: str
     attempts: Count
+    moves: Count
     operators: tuple[str, ...]  # who have served it, and so may not serve the other opinion
 
 
@@ -143,6 +147,7 @@ class Request:
         self._gateway = b""  # the one polled last
         self._run = b""  # of the gateway that decided last
         self._attempts = 0
+        self._moves = 0  # away from a gateway that had an attempt on this token
         self._accepted: Attempt | None = None  # the latest, which is the one to fetch
         self._submitted: Attempt | None = None  # awaits a gateway's decision
         self._place = 0  # on the shortlist, of the committee to ask for next
@@ -175,12 +180,14 @@ class Request:
 
     def progress(self) -> Progress:
         operators = tuple(sorted(self._operators))
-        return Progress(self.credit, self.state, self.output, self._attempts, operators)
+        counts = (self._attempts, self._moves)
+        return Progress(self.credit, self.state, self.output, *counts, operators)
 
     def restore(self, progress: Progress) -> None:
         """For a request that has just been made, on that credit token. `resume` comes next."""
         self.state, self.output = progress.state, progress.output
         self._attempts, self._operators = progress.attempts, set(progress.operators)
+        self._moves = progress.moves
 
     def take_events(self) -> list[Event]:
         events, self._events = self._events, []
@@ -191,6 +198,8 @@ class Request:
         self.check_time(now_s)
         self._shortlist.follow(roster)
         if gateway != self._gateway and not self.is_over:
+            if self.has_left and self._moves >= _MOST_MOVES:
+                return None
             self._move_to(gateway, now_s)
         poll = None if self.is_over else self._next_poll(now_s)
         return SignedPoll.signed(self._holder, gateway, poll) if poll else None
@@ -247,6 +256,7 @@ class Request:
         """Ask for the rest, with a new deadline. `credit` is our own, unless `needs_credit`."""
         if self.needs_credit:
             self._accepted = self._submitted = None
+            self._moves = 0
         self._change(_Change.RESUMED)
         self._begin(credit, now_s)
 
@@ -327,6 +337,8 @@ class Request:
             return
         self._events.append(Reconnecting())
         latest = self._submitted or self._accepted
+        if latest:
+            self._moves += 1
         self._submitted = None
         if latest and not latest.is_spoilt:
             self._place = latest.choice.place

@@ -14,7 +14,7 @@ from blindpair.ledger import meter
 from blindpair.ledger.records import TokenId
 from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import FINGERPRINT_BYTES
-from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, Tokens
+from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, TOKENS_PER_REPORT, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, hidden_tokens
 from blindpair.protocol.polls import Ask, Refusal, Stream, Submit, companion_pass
 
@@ -22,6 +22,7 @@ from blindpair.protocol.polls import Ask, Refusal, Stream, Submit, companion_pas
 _FIRST_TOKEN_WITHIN_S = 15.0
 _NEXT_TOKEN_WITHIN_S = 8.0
 _SILENCE_COUNTS_S = 5.0  # by then, a member would have reported a neighbour that is cut off
+_MOST_LEAD_TOKENS = 64  # by which one honest host's reports may be ahead of its partner's
 _GONE_AFTER_S = 5.0  # without a poll
 _SPAN_S = 3.5  # a pace is measured over at least this long
 _SPANS_JOINED = 4
@@ -233,6 +234,8 @@ class Attempt:
         self.owed: Stream | None = None  # an earlier attempt's, for which this one was refused
         self.forgoes = b""  # the manifest of such output, if its client cannot read it
         self.setback: meter.Setback | None = None  # the worst
+        # Its token could not pay for all of it as waste, and then for another. See `reach`.
+        self.must_keep_in_step = False
         self.short_for_s = 0.0  # the balance has not covered it, while others' debits are recalled
         self.debited_for_s = 0.0  # it has been ended and all debited, and no more has left
         self.is_refused = False  # by the ledger, which will debit it no further
@@ -255,6 +258,21 @@ class Attempt:
     @property
     def tokens_left(self) -> int:
         return self.length - self.output.count
+
+    @property
+    def is_lopsided(self) -> bool:
+        return self.output.reach - self.output.count > _MOST_LEAD_TOKENS
+
+    @property
+    def reach(self) -> int:
+        """How many output tokens count as made.
+
+        What one host alone has signed is junk, or else its partner could pass it to the client. An
+        attempt that must keep in step is cancelled by the first report that makes it lopsided. An
+        honest host gets no further than that, so any more is junk.
+        """
+        most = self.output.count + _MOST_LEAD_TOKENS + TOKENS_PER_REPORT
+        return min(self.output.reach, most) if self.must_keep_in_step else self.output.reach
 
     def awaits_retry(self, now_s: float) -> bool:
         """It ended unfinished, and its client has neither given it up nor gone elsewhere."""

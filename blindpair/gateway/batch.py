@@ -213,6 +213,9 @@ class Accounts:
                 attempt.owed = meter.owed(result, write)
                 decided.append((attempt, meter.Refusal.SHORT))
             elif isinstance(result, Meter):
+                if not attempt.ordinal:
+                    made = sum(entry.made for entry in result.entries[:-1])
+                    attempt.must_keep_in_step = made + 2 * attempt.length > 2 * result.allowance
                 attempt.allowed = result.entries[-1].debited
                 attempt.ordinal = result.attempts
                 attempt.handover.saved(result)
@@ -248,7 +251,7 @@ def _is_debited(attempt: Attempt) -> bool:
 
 def _next_total(attempt: Attempt) -> int | None:
     """If a debit is due."""
-    total = meter.next_total(attempt.allowed, attempt.output.reach, attempt.limit)
+    total = meter.next_total(attempt.allowed, attempt.reach, attempt.limit)
     # The first debit is repeated whatever has happened, since only an answer tells if it charged.
     return total if total > attempt.allowed or not (attempt.ordinal or attempt.is_refused) else None
 
@@ -260,7 +263,7 @@ def _next_write(attempt: Attempt) -> Write | None:
     if total is None and attempt.is_settling:
         is_whole = not attempt.tokens_left and attempt.ending is not Ending.OBJECTED
         closes = attempt.is_forgotten and is_whole
-        made = (output.count, output.reach)
+        made = (output.count, attempt.reach)
         settle = Settle(token, name, attempt.limit, closes, *made, attempt.was_declined)
         return settle._replace(setback=attempt.setback)
     if total is None and not attempt.handover.is_due:

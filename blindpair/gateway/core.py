@@ -51,7 +51,6 @@ MAX_REFUSALS = 50_000  # in one run
 # For a client's second try, and for hosts' last words, which may convict a liar that has quit.
 KEPT_AFTER_DEADLINE_S = 30.0
 
-_MOST_LEAD_TOKENS = 64  # by which one honest host's reports may be ahead of its partner's
 # Once we can serve again, for those who have been waiting to retry to go round their committees.
 _RETRIES_FIRST_S = 4.0
 # In one deadline. A retry does not show how its token came in, so each guest could bring another.
@@ -433,8 +432,11 @@ class Core:
                 self._effects += _to_members(attempt, disputes.of_conflict(attempt, fault.index))
             self.health.note_failure(attempt.committee.hosts, health.BREACH, now_s)
             self._fail(attempt, Ending.MEMBER_QUIT, now_s)
-        if _is_lopsided(attempt):
+        if attempt.is_lopsided:
             self._lopsided[attempt] = None
+            if attempt.must_keep_in_step and attempt.state is State.RUNNING:
+                self._note_setback(attempt, attempt.committee.hosts, setbacks.QUIT)
+                self._fail(attempt, Ending.MEMBER_QUIT, now_s)
         if attempt.state is State.RUNNING and not attempt.tokens_left:
             self._end(attempt, Ending.FINISHED)
             self.health.note_success(attempt.committee, attempt.epoch, now_s)
@@ -601,10 +603,10 @@ class Core:
                 self.health.note_failure(attempt.committee.hosts, health.STALL, now_s)
 
     def _review_the_lopsided(self, now_s: float) -> None:
-        """One host can sign a whole answer of junk and quit. A token survives that only once."""
+        """One host can sign a whole answer of junk and quit. That is the pair's fault."""
         lopsided, self._lopsided = self._lopsided, {}
         for attempt in lopsided:
-            if attempt.is_settling or not _is_lopsided(attempt):
+            if attempt.is_settling or not attempt.is_lopsided:
                 continue
             if attempt.state is State.ENDED or attempt.is_stalled:
                 self.health.note_failure(attempt.committee.hosts, health.JUNK, now_s)
@@ -663,10 +665,6 @@ class Core:
         self.admission.paces.note_end(attempt)
         members = attempt.committee.members
         return [Send(members[seat], Cancel(attempt.manifest)) for seat in attempt.end(ending)]
-
-
-def _is_lopsided(attempt: Attempt) -> bool:
-    return attempt.output.reach - attempt.output.count > _MOST_LEAD_TOKENS
 
 
 def _was_left_by_choice(attempt: Attempt) -> bool:

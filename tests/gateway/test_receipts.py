@@ -27,6 +27,7 @@ from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Person, Rehearsal, midway
 
 SECRET = b"the token's signature"
+USED_UP = known_bug("N-credit-2", "buys no more")
 TOO_SLOW = known_bug("N-credit-6", "did not finish within")
 
 
@@ -341,7 +342,22 @@ def test_a_long_answer_outlives_its_gateways_while_a_write_takes_a_second(deaths
     assert person.is_answered, person.request.error
 
 
-@known_bug("N-credit-2", "buys no more")
+@pytest.mark.parametrize("hosts", [3, pytest.param(4, marks=USED_UP)])
+def test_a_token_outlasts_more_hosts_with_junk_than_a_question_has_committees(hosts: int) -> None:
+    world = Rehearsal(volunteers=40)
+    person = world.ask()
+    for count in range(1, hosts + 1):
+        world.run_until(lambda: world.work[world.core])
+        sign_junk_and_quit(world, person.attempts[-1].manifest)
+        if count >= 3:
+            world.run_until(lambda: person.request.is_over)
+        if person.request.state is State.FAILED:
+            world.run(600)  # The question then has new committees.
+            person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
 def test_an_answer_outlives_two_hosts_that_each_sign_a_whole_answer_of_junk() -> None:
     """To a gateway, each is an honest host whose partner passes the output to the client."""
     world = Rehearsal(volunteers=24)

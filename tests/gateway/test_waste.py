@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from blindpair.gateway.core import Core
 from blindpair.ledger.meter import (
     MAX_ENTRIES,
     SPARE_TOKENS,
@@ -19,12 +20,13 @@ from blindpair.ledger.meter import (
 )
 from blindpair.ledger.records import TokenId
 from blindpair.model import catalogue
-from blindpair.protocol.dispatch import Ended, Outcome, Tokens
+from blindpair.protocol.dispatch import Ended, FromVolunteer, Outcome, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.roster import Roster
 from tests.support.amending import amended, roster_under
 from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Person, Rehearsal, midway
+from tests.support.stand_ins import Volunteer
 
 TOKEN = TokenId(0, bytes(32))
 OLD, NEW = b"o" * 32, b"n" * 32
@@ -252,3 +254,51 @@ def test_a_client_that_was_away_for_three_minutes_continues_on_its_token(
     person.request.resume(person.request.credit, world.now_s)
     world.finish()
     assert person.is_answered, person.request.error
+
+
+def after_junk(world: Rehearsal) -> Person:
+    """Its second attempt has just begun."""
+    person = world.ask()
+    world.run_until(lambda: world.work[world.core])
+    sign_junk_and_quit(world, person.attempts[0].manifest)
+    world.run_until(lambda: world.work[world.core])
+    return person
+
+
+@pytest.mark.parametrize("pace_s", [0.01, 0.15])
+def test_all_that_an_accomplice_reads_still_counts_once_hosts_must_keep_in_step(
+    pace_s: float,
+) -> None:
+    world = Rehearsal(volunteers=24)
+    world.set_pace(pace_s)
+    person = after_junk(world)
+    [work] = world.work[world.core].values()
+    accomplice, tell = work.committee[0], world.tell
+
+    def withhold(core: Core, volunteer: Volunteer, message: FromVolunteer) -> None:
+        if not (volunteer is accomplice and isinstance(message, Tokens)):
+            tell(core, volunteer, message)
+
+    world.tell = withhold  # type: ignore[method-assign]
+    world.run_until(lambda: len(meter_of(world).entries) == 3)
+    assert 0 < work.sent <= meter_of(world).entries[1].waste <= 96
+    world.tell = tell  # type: ignore[method-assign]
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("has_met_junk", [False, True])
+def test_honest_hosts_whose_reports_are_read_out_of_step_lose_nothing(has_met_junk: bool) -> None:
+    """As by a gateway that was paused. It costs an attempt only if the token is at risk."""
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.01)
+    person = after_junk(world) if has_met_junk else world.ask()
+    world.run_until(lambda: world.work[world.core])
+    [work] = world.work[world.core].values()
+    for host, tokens in work.run(2):
+        world.tell(world.core, host, tokens)
+    world.carry_out(world.core)
+    world.finish()
+    assert person.is_answered, person.request.error
+    assert len(person.attempts) == (3 if has_met_junk else 1)
+    assert not any(entry.waste for entry in meter_of(world).entries[has_met_junk:])

@@ -327,6 +327,7 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     yield "a new gateway before a question has left", [Scene.turn, _move, finish]
     yield "a new gateway while a question is undecided", [offer, Scene.turn, _move, busy, finish]
     yield "a new gateway in mid-answer", [begin, _move, _refuses(Reason.STALE), finish]
+    yield "gateway after gateway", [begin, *[_move] * 7, _silence, again, _move, _move, _move]
     yield "a token is spent after that", [offer, Scene.turn, _move, _refuses(Reason.TOKEN_SPENT)]
     yield "a restart while a question is undecided", [offer, _restart, Scene.turn, finish]
     yield "every committee is full, twice", [full, again, full, lambda s: s.ask(seed=1), finish]

@@ -28,10 +28,8 @@ def test_a_token_outlasts_relays_that_all_spoil_one_poll_in_two() -> None:
     assert not spent, f"{spent} of 40 tokens were used up"
 
 
-@pytest.mark.parametrize("bad", [1, pytest.param(2, marks=known_bug("N-credit-5", "buys no more"))])
-def test_a_token_outlasts_relays_that_drive_its_client_from_each_gateway(bad: int) -> None:
-    world = Rehearsal(volunteers=24, seats=8, gateways=2)
-    world.set_pace(0.15)
+def driven(world: Rehearsal, bad: int) -> Person:
+    """`bad` relays let its polls through to each gateway for 5 s, and then only its probes."""
     person, reaches = world.ask(), world._reaches
     gateway, since_s = person.session.route.gateway, world.now_s
 
@@ -47,4 +45,28 @@ def test_a_token_outlasts_relays_that_drive_its_client_from_each_gateway(bad: in
 
     world._reaches = is_let_through  # type: ignore[method-assign]
     world.finish()
+    return person
+
+
+@pytest.mark.parametrize(
+    ("bad", "pace_s"),
+    [(1, 0.15), (2, 0.15), pytest.param(2, 0.03, marks=known_bug("N-credit-5", "buys no more"))],
+)
+def test_a_token_outlasts_relays_that_drive_its_client_from_each_gateway(
+    bad: int, pace_s: float
+) -> None:
+    world = Rehearsal(volunteers=24, seats=8, gateways=2)
+    world.set_pace(pace_s)
+    person = driven(world, bad)
     assert person.is_answered or person.request.state is State.FAILED, person.request.error
+
+
+@pytest.mark.parametrize("gateways", [2, 4])
+def test_a_second_try_finishes_though_the_relays_go_on(gateways: int) -> None:
+    world = Rehearsal(volunteers=24, seats=8, gateways=gateways)
+    world.set_pace(0.15)
+    person = driven(world, 2)
+    if person.request.state is State.FAILED:
+        person.request.resume(person.request.credit, world.now_s)
+        world.finish()
+    assert person.is_answered, person.request.error

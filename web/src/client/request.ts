@@ -27,6 +27,9 @@ const MARGIN_POLLS = 2; // the time is looked at only once a poll, and that poll
 const ADMISSION_POLLS = 25; // a request that no gateway has taken by then is refused
 const LAST_LOOK_POLLS = 30; // by then, a gateway that was lost for a while may have charged after all
 const RETRY_S = 10;
+// Relays that collude can drive a client from gateway to gateway, and each move costs one of a
+// token's eight attempts. After so many, a try stays with its gateway, and is idle at any other.
+const MOST_MOVES = 5;
 
 type State =
   | "unspent" // no gateway can have charged the credit token
@@ -90,6 +93,7 @@ export class Request {
   #gateway: Id = ""; // the one polled last
   #run: Bytes = new Uint8Array(); // of the gateway that decided last
   #attempts = 0;
+  #moves = 0; // away from a gateway that had an attempt on this token
   other: Request | null = null;
   readonly #operators = new Set<string>(); // of every committee that it was sealed for
   #accepted: Attempt | null = null; // the latest, which is the one to fetch
@@ -143,7 +147,10 @@ export class Request {
   async poll(gateway: Id, roster: Roster, nowS: number): Promise<SignedPoll | null> {
     this.checkTime(nowS);
     this.#occasion.shortlist.follow(roster);
-    if (gateway !== this.#gateway && !this.isOver) this.#moveTo(gateway, nowS);
+    if (gateway !== this.#gateway && !this.isOver) {
+      if (this.hasLeft && this.#moves >= MOST_MOVES) return null;
+      this.#moveTo(gateway, nowS);
+    }
     if (this.isOver) return null;
     const poll = await (this.#submitted ? this.#submit(this.#submitted, nowS) : this.#ask(nowS));
     return poll && signPoll(this.#holder, gateway, poll);
@@ -196,7 +203,10 @@ export class Request {
 
   /** Ask for the rest, with a new deadline. `credit` is our own, unless `needsCredit`. */
   resume(credit: Credit, nowS: number): void {
-    if (this.needsCredit) this.#accepted = this.#submitted = null;
+    if (this.needsCredit) {
+      this.#accepted = this.#submitted = null;
+      this.#moves = 0;
+    }
     this.#change("resumed");
     this.credit = credit;
     this.#holder = new Signer(credit.holderSecret);
@@ -299,6 +309,7 @@ export class Request {
     if (isFirst || this.isOver) return;
     this.#events.push("reconnecting");
     const latest = this.#submitted ?? this.#accepted;
+    if (latest) this.#moves++;
     this.#submitted = null;
     if (!latest || latest.isSpoilt) return;
     this.#place = latest.choice.place;
