@@ -21,3 +21,6 @@ Now every group that did not apply with `--later` refuses a genesis that does no
 The same attack also worked through an amendment ([N-trust-1](bug-n-trust-1-a-proposer-became-two-groups.md)).
 
 **Still open**, and expected to fail: `bugs/federation/test_whose_keys.py::test_no_founder_accepts_the_offices_keys_under_another_founders_name`. It stands for a founder that makes no call.
+
+No check of the bundle can close this. The office can run `group apply` itself under another founder's name, with keys, addresses and certificates of its own. What every other founder then gets is exactly the bundle of an honest founding in which that group had chosen those, and must be accepted in that case.
+So something must reach a founder by a way that the office does not carry, which is what the call is. To have `accept` demand a fingerprint would not force the call, since the office can supply that too. Comparing the genesis with the bundle's applications would pass the test, and stop nobody.

@@ -6,7 +6,10 @@
 
 **Test.** `test_a_client_gives_up_88_seconds_after_it_asked`, in `tests/bugs/outside/test_costs_of_fixes.py`, is expected to fail. The outside check has its rule `waiting` back, and now also judges the 25 s of an ask that sealed nothing. Both have planted faults.
 
-**Not fixed.** O4 was worse: it failed accepted and paid answers. An ask that is charged as an outage ends cannot have both its 90 s and an end 88 s after it was sent.
-The gateway could leave such an ask uncharged, if it no longer has the time. That needs a write to the ledger that can be called off, which O7 lacks too. It was not tried.
+**Not fixed, since no rule keeps both.** An ask that is accepted `a` seconds after it was sent must not be given up before `a + 88` by O4, and must be by 88, or 90 with a late poll, by D37. So `a` may be at most 2 s.
+But acceptance takes an ask, a submission, a batch and a write. Of 6,629 honest asks that the outside check saw accepted, none took 2 s or less: the median was 3.5 s, and 629 took over 10 s. To refuse those that come late, even for free, would refuse them all.
+
+**Tried.** The Python client counted from sending again, and told gateways truly what was left, so that they would admit only what fits. This bug's test passed, and both of O4's failed: one answer was given up 65 s after its acceptance, and the other 45 s after, with 278 output tokens of 300. It was undone.
+In those records 55 honest asks ended over 90 s after they were sent. That rule would have failed the 17 of them that were answered, to tell the other 38 of their failure at most 6 s sooner. O4 is the worse bug.
 
 **In the outside check,** 22 asks of the whole schedule at c2b7ba7 ended over 90 s after they were sent, and 14 of those were answered.

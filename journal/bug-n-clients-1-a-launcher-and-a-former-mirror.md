@@ -8,4 +8,7 @@ The former mirror cannot change the page. But its group sees the address and the
 **Not fixed.** Remembering would leave a trace in the browser, and would not help at the first opening. Asking another party first only moves the problem to that party's address.
 No group may change sides any more, but that does not bind one that was expelled, or that returns under a new name. Groups should hand out new launchers when a mirror goes.
 
+No change to the launcher can end it. Until it has called someone, a saved file behaves the same whether or not a mirror has left, and if it calls nobody it opens nothing. Whichever party it calls first may be the one that left, and so may whoever holds a name that all share.
+An end date on its list of mirrors would only shorten the time, and would break the promise that a launcher outlives amendments.
+
 **Test.** `tests/bugs/clients/test_page.py::test_a_saved_launcher_stops_calling_a_former_mirror`, an expected failure.

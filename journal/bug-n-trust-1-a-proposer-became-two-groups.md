@@ -12,4 +12,4 @@ Every signer is told which groups are added or changed, and to hear from each by
 
 **Cost.** One call to each changed group. A group with new keys signs from its new folder, so its old key does not count towards that amendment.
 
-**Still open**, and expected to fail: `bugs/federation/test_whose_keys.py::test_no_member_signs_for_the_proposers_keys_under_a_newcomers_name`. It stands for a signer that makes no call.
+**Still open**, and expected to fail: `bugs/federation/test_whose_keys.py::test_no_member_signs_for_the_proposers_keys_under_a_newcomers_name`. It stands for a signer that makes no call. [F2's argument](bug-f2-the-office-chose-the-registries.md) holds here too: the proposer can apply under the newcomer's name, and no signer can tell the result from an honest amendment.
