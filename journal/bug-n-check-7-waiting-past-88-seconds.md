@@ -10,6 +10,6 @@
 But acceptance takes an ask, a submission, a batch and a write. Of 6,629 honest asks that the outside check saw accepted, none took 2 s or less: the median was 3.5 s, and 629 took over 10 s. To refuse those that come late, even for free, would refuse them all.
 
 **Tried.** The Python client counted from sending again, and told gateways truly what was left, so that they would admit only what fits. This bug's test passed, and both of O4's failed: one answer was given up 65 s after its acceptance, and the other 45 s after, with 278 output tokens of 300. It was undone.
-In those records 55 honest asks ended over 90 s after they were sent. That rule would have failed the 17 of them that were answered, to tell the other 38 of their failure at most 6 s sooner. O4 is the worse bug.
+In those records 55 honest asks ended over 90 s after they were sent. That rule would have failed the 17 of them that were answered, to tell the other 38 of their failure up to about 6 s sooner. O4 is the worse bug.
 
 **In the outside check,** 22 asks of the whole schedule at c2b7ba7 ended over 90 s after they were sent, and 14 of those were answered.
