@@ -251,6 +251,16 @@ class Attempt:
         self.idle_s = 0.0
         self._delivered_at_s = [now_s, now_s]
 
+    def note_debit(self, record: meter.Meter) -> None:
+        """The ledger has saved one, and this is the record's newest attempt."""
+        *earlier, ours = record.entries
+        if not self.ordinal:
+            made = sum(entry.made for entry in earlier)
+            self.must_keep_in_step = made + 2 * self.length > 2 * record.allowance
+        self.allowed = ours.debited
+        self.ordinal = record.attempts
+        self.handover.saved(record)
+
     def take_seats(self) -> None:
         for seat in Seat:
             self.members[seat].seats[self.manifest] = (seat, self.length)

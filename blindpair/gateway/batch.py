@@ -213,12 +213,7 @@ class Accounts:
                 attempt.owed = meter.owed(result, write)
                 decided.append((attempt, meter.Refusal.SHORT))
             elif isinstance(result, Meter):
-                if not attempt.ordinal:
-                    made = sum(entry.made for entry in result.entries[:-1])
-                    attempt.must_keep_in_step = made + 2 * attempt.length > 2 * result.allowance
-                attempt.allowed = result.entries[-1].debited
-                attempt.ordinal = result.attempts
-                attempt.handover.saved(result)
+                attempt.note_debit(result)
                 self._renewing[attempt] = None
                 attempt.short_for_s = 0.0
                 decided.append((attempt, None))
