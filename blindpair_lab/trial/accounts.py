@@ -274,15 +274,17 @@ def _is_left_open(history: History, record: Record) -> bool:
         newest = meter.entries[-1]
         attempt = attempt_of(newest, record)
         if attempt and (newest.status == "open" or attempt.start + newest.sent >= meter.length):
-            due_at = _closing_due_at(history, attempt, _known_at(history, record, counts[-1]))
+            due_at = _closing_due_at(
+                history, attempt, _known_at(history, record, attempt, counts[-1])
+            )
             if books.from_at > due_at:
                 return True
     return False
 
 
-def _known_at(history: History, record: Record, count: Count) -> float:
-    """A failing ledger can save a charge and lose its reply. The deadline begins at acceptance."""
-    outages = _ledger_outages(history)
+def _known_at(history: History, record: Record, attempt: Attempt, count: Count) -> float:
+    """A saved charge's reply can be lost at either end. The deadline begins at acceptance."""
+    outages = _outages_for(history, attempt)
     ends = [until for since, until in outages if since <= count.until_at and count.from_at <= until]
     latest_at = max(ends, default=-math.inf) + _RECOVERS_WITHIN_S
     return max(count.until_at, min(record.accepted_at or 0, latest_at))
@@ -291,15 +293,21 @@ def _known_at(history: History, record: Record, count: Count) -> float:
 def _closing_due_at(history: History, attempt: Attempt, counted_at: float) -> float:
     """An outage at that time puts it off. Only a gateway that stopped before then never closes."""
     its_own = [blow for blow in history.blows if attempt.gateway in blow.keys]
-    outages = [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in its_own]
     due_at = counted_at + CLOSED_WITHIN_S
-    for from_at, until_at in sorted([*outages, *_ledger_outages(history)]):
+    for from_at, until_at in sorted(_outages_for(history, attempt)):
         if from_at <= due_at:
             due_at = max(due_at, until_at + _RECOVERS_WITHIN_S)
     has_stopped = any(
         blow.fault.do in _LOSES_MEMORY and attempt.at <= blow.at <= due_at for blow in its_own
     )
     return math.inf if has_stopped else due_at
+
+
+def _outages_for(history: History, attempt: Attempt) -> list[tuple[float, float]]:
+    """Of its gateway, or of the ledger."""
+    its_own = (blow for blow in history.blows if attempt.gateway in blow.keys)
+    outages = [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in its_own]
+    return outages + _ledger_outages(history)
 
 
 def _ledger_outages(history: History) -> list[tuple[float, float]]:

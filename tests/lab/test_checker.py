@@ -396,6 +396,11 @@ def test_or_by_one_that_kept_its_gateway_from_learning_of_the_charge(
     history = record(0, accepted_at=accepted_at)(never_closed(clean()))
     kinds = {each.kind for each in check(replace(history, ledger_outages=[outage]))}
     assert (Kind.LEAK not in kinds) == is_excused
+    for gateway in ("g1", "another"):
+        cut = blow(outage[0], "cut", "gateway", gateway)
+        cut = replace(cut, fault=msgspec.structs.replace(cut.fault, for_s=outage[1] - outage[0]))
+        kinds = {each.kind for each in check(replace(history, blows=[cut]))}
+        assert (Kind.LEAK not in kinds) == (is_excused and gateway == "g1")
 
 
 @pytest.mark.parametrize(("read_at", "is_excused"), [(146, True), (148, False)])
