@@ -25,12 +25,12 @@ The outside check excused nothing, not even 80 s without a gateway. It now recko
 - A failure for want of four volunteers, even if suspensions of honest ones caused that.
 - Any slowness, even of 0.1 s, counts as an outage. A fault at any gateway or relay costs 15 s, even at one that was not in use. So one blip excuses an answer that needs over 75 s.
 - The pace is the run's own, so where output came only between retries, an ask seems to have needed more time.
-- O7 and N-pace-4, which are only counted. O7 is assumed whenever any gateway, relay, client or the ledger had a fault while an unaccepted ask was out.
+- O7 and N-pace-4, which are only counted. O7 is allowed only if an undecided ask lost its way, and had none again for 6 s.
 - Every refusal. Only the tally of the whole run shows a network that refuses too much.
 
 In some 750 seeds, 50 asks failed. For 24 there was no way at the deadline, or too little even with no allowance, and 19 spent a token twice. Three met a whole role of liars, two were O7, and one needed the 15 s.
 The last, in seed 740294, failed the run. It is N-pace-4, which the checker recognises only if the ask was still going round its committees in its last 15 s.
 
-At bce3551, seeds 1 to 200 pass, and one of 760001 to 760600 fails. In 760557 a gateway was cut from the ledger before it accepted, and the record is reported as never closed. That looks like 610324, for which the checker allows only if the ledger itself was failing. It is not fixed.
+At bce3551, seeds 1 to 200 pass, and one of 760001 to 760600 fails. In 760557 a gateway was cut from the ledger as its first debit was saved, and the record was reported as never closed. The checker was wrong, as in 610324: a record stays open until its client's deadline, which starts at acceptance. It now allows for a reply that is lost at the gateway's end too, and with that alone the seed passes at bce3551.
 
 **Cost.** None in the system.

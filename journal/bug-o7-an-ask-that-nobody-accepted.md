@@ -1,24 +1,32 @@
-# O7: an ask that nobody accepted hung for 88 s, and got no hint
+# O7: an ask that nobody accepted hung for 88 s, and got no hint (partly fixed)
 
 **Showed.** 17 asks in the outside check. One was refused 68 times, and its asker was told of none.
 At e15d0f4 there were 18. One had been charged without hearing of it, so its second try did not count as a retry, and hung for 88 s too.
+At d5fd883, two to five asks a run ended with a hint, but were not called free. Some had heard from the ledger, 25 s before, that their tokens had no record.
 
-**Cause.** If the gateway changed while a submission was undecided, the request counted as charged, and swallowed every refusal. Yet it asked as a newcomer, with less and less time (`client/request.py`).
+**Cause.** If the gateway changed while a submission was undecided, the request counted as charged, and swallowed every refusal (`client/request.py`).
+And that a token has no record proved nothing: the first gateway may only be frozen, or a relay may hold a copy of the submission.
 
-**Fix.** Such a request is now *in doubt*. It asks with its whole deadline, and if there is no room it submits as a retry, which admits no token. If it had been charged, it is served.
-Otherwise the ledger says so, by the new reason 31, and it goes on asking as a newcomer. After 45 s it ends as `Unconfirmed`, with a hint, and the next try has the same token.
+**Fix.** Such a request is *in doubt*, and goes on as a retry, which admits no token. If it had been charged, it is served, with a retry's precedence.
+Otherwise the transaction that finds no record also *bars* the request's undecided submissions, which share a random name (`ledger/bars.py`). Every first debit reads the bar, and commits only if that is unchanged.
+The request is then a newcomer like any other, whose refusal is free. The token has no record, so it can pay for any question of any length.
 
-**Tried first.** Ending at 25 s once the ledger had spoken. After a power cut in the outside check, two asks ended so, a second before there was room.
+| Tried or considered | Why not |
+|---|---|
+| End at 25 s once the ledger has spoken | After a power cut in the outside check, two asks ended so, a second before there was room. It now has until 40 s, unless a gateway refuses it |
+| Ask the ledger at once and again after 30 s, with no bar | It served most of those whose gateway came back and charged, but could call nothing free |
+| A bar inside the token's record | It would be a record, and would fix the length and the count of attempts for whatever was asked next |
+| Bar the attempts up to a number | The next question on that token counts from 1 |
 
-**Tests.** `test_a_request_that_nobody_accepted_is_told_when_to_come_back`, and the first six in `tests/gateway/test_acceptance.py`.
+**Tests.** `test_a_request_that_nobody_accepted_is_told_when_to_come_back`, the first nine in `tests/gateway/test_acceptance.py`, and two on a real ledger in `tests/ledger/test_accounts.py`, one of which freezes a debit between its read and its write.
 
-**Cost.** A new reason. An ask that was charged without hearing so, and reaches no gateway, ends after 45 s in place of 88.
+**Cost.** A new reason, a field in a submission, and a kind of key, which goes when its token key is retired. Each first debit reads one more key.
+An uncharged ask that loses its gateway starts about 3 s later, and if the next gateway is full it is refused, where it used to wait. A bar holds a token's last 32 series.
 
-**What remains.** That ending is not a free refusal, and `test_an_ask_whose_decision_was_lost_is_refused_for_free` is expected to fail.
-The first gateway may only be frozen, or a relay may hold a copy of the submission, so the token can be charged after the ledger has said that it was not.
-To call it free needs a write that bars the earlier submission, and so a record for a token that has paid nothing. That was not built.
+**What remains, and cannot be fixed.** If no gateway with the ledger and a committee can be reached until the 45 s are over, the client has seen the same whether the charge was saved or not. To call it free or accepted would be false in one of the two cases.
+It ends as `Unconfirmed`, with a hint, and the next try has the same token. `test_an_ask_is_decided_though_no_gateway_is_left_to_ask` is an expected failure.
+Only the need for a committee could be lifted, by a step that bars without submitting. That was not built.
 
-**An independent review** played 1,493 short rehearsals with random faults and replayed polls. No refused token was charged, and no question met a fourth committee.
-But in about one in a hundred, the first gateway came back and charged after the ledger had said no, and the ask went unserved. Both clients now ask the ledger once more, after 30 s (`test_it_is_served_if_the_lost_gateway_comes_back_and_charges`).
-It worked through that write, and did not build it either. A bar inside the token's record would itself be a record, and would fix the length and the count of attempts for whatever was asked next.
-A sound one needs a key of its own for each token, which every first debit reads, and which the gate, the quotas, compaction and backups all know.
+**The checkers** allow that ending only then. The simulator used to allow it after any fault on the way.
+The outside check allowed it never. It now works out from the record whether every way was lost within 6 s of a submission, and none came back for 11 s, and it counts all such asks as `unconfirmed`.
+In the four records of d5fd883 that covers all but three, which were asked just before a restore.

@@ -18,7 +18,7 @@ text of prompts or answers was found, which node ended by itself, and which logg
 A restored ledger forgets what came after its backup. So from a restore on, `restores` and `backups`
 judge what the new one kept, in place of the rule that adds up the payouts:
 {"is": "restored", "at": FROM, "until": TO}
-An accepted ask may fail only if it had no way to an answer for long enough. `Ways` works that out
+An ask may fail only if it had no way to an answer for long enough. `Ways` works that out
 from the players' notes of their nodes and faults, and from any cuts between machines:
 {"is": "cut", "at": FROM, "until": TO, "sides": [[MACHINE, ...], ...]}
 """
@@ -301,6 +301,21 @@ class Ways:
             served_s += at >= resumes_at
         return served_s < min(DEADLINE_S, START_S + _padded(ask.sent["max_tokens"]) * self._pace_s)
 
+    def hid_the_decision(self, ask: Ask) -> bool:
+        """Whether every way was lost as its question was on one, and none was back in time.
+
+        Then nobody could have told its client whether the ledger had saved the charge.
+        """
+        until = ask.end["at"]
+        for attempt in ask.every("attempt") if self._machines else ():
+            seconds = [attempt["at"] + each for each in range(math.ceil(until - attempt["at"]))]
+            lost = [at for at in seconds if not self._exists(at)]
+            if lost and lost[0] < attempt["at"] + START_S:
+                gaps_s = (later - at for at, later in pairwise([*lost, until]))
+                if max(gaps_s) < RECOVERY_S + START_S:
+                    return True
+        return False
+
     def _exists(self, at: float) -> bool:
         absent = [line for line in self._absences if line["at"] <= at < line["until"]]
         up = defaultdict(list)  # by role, the machine of each node
@@ -338,7 +353,8 @@ def survival(record: Record) -> Iterator[str]:
             if not ways.were_too_few(first):
                 yield f"survival: {first.name} was accepted, and failed"
         elif first.outcome == "failed":
-            yield f"admission: {first.name} was neither accepted nor refused"
+            if not ways.hid_the_decision(first):
+                yield f"admission: {first.name} was neither accepted nor refused"
         elif first.was_served and not first.accepted:
             yield f"admission: {first.name} was served, and never accepted"
         is_paid = any(_paid_by(record, ask) for ask in (first, *later))
@@ -1096,6 +1112,9 @@ def figures(record: Record) -> dict[str, object]:
         "accepted_and_failed": sum(
             ask.outcome == "failed" and not (ask.is_thief or ask.sent.get("again"))
             for ask in accepted
+        ),
+        "unconfirmed": sum(
+            ask.outcome == "failed" and not (ask.accepted or ask.is_thief) for ask in record.asks
         ),
         "retried": sum(len(ask.every("attempt")) > 1 for ask in record.asks),
         "replays": sum(line["replay"] for line in record.of["token"]),

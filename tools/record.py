@@ -339,7 +339,9 @@ def _read_accounts(replica: str, office: Path) -> dict[str, Any] | None:
     return {
         each.key.decode(errors="replace").removeprefix("accounts/"): _decoded(each.value)
         for each in (*found, *reply.kvs)
-        if not each.key.startswith((b"accounts/batch", b"accounts/draw/", b"accounts/grant/"))
+        if not each.key.startswith(
+            (b"accounts/batch", b"accounts/bar/", b"accounts/draw/", b"accounts/grant/")
+        )
     }
 
 

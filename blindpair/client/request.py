@@ -14,6 +14,7 @@ from collections.abc import Callable
 
 from blindpair.base.codec import Count, Message
 from blindpair.base.errors import BlindpairError, PeerFault, Refused
+from blindpair.base.hashing import digest
 from blindpair.client.attempt import Attempt, Query
 from blindpair.client.events import (
     Accepted,
@@ -27,6 +28,7 @@ from blindpair.client.events import (
 from blindpair.client.shortlist import Choice, Shortlist
 from blindpair.protocol.envelopes import SECRET_BYTES
 from blindpair.protocol.polls import (
+    SERIES_BYTES,
     Ask,
     Offer,
     Poll,
@@ -43,7 +45,7 @@ from blindpair.protocol.roster import Roster
 
 _MARGIN_POLLS = 2  # the time is looked at only once a poll, and that poll may be late
 _ADMISSION_POLLS = 25  # a request that no gateway has taken by then is refused
-_LAST_LOOK_POLLS = 30  # by then, a gateway that was lost for a while may have charged after all
+_DECISION_POLLS = 5  # for a submission to be decided
 _RETRY_S = 10
 # Relays that collude can drive a client from gateway to gateway, and each move costs one of a
 # token's eight attempts. After so many, a try stays with its gateway, and is idle at any other.
@@ -67,6 +69,7 @@ class _Change(enum.Enum):
     SEALED = enum.auto()
     SUBMIT_REFUSED = enum.auto()
     NEW_GATEWAY = enum.auto()  # or the same one, restarted
+    BARRED = enum.auto()  # The ledger has no charge, and will take none for what was submitted.
     ACCEPTED = enum.auto()
     ANSWERED = enum.auto()
     NO_ROOM = enum.auto()
@@ -91,6 +94,7 @@ _TRANSITIONS: dict[State, dict[_Change, State]] = {
         _Change.STOPPED: State.UNCONFIRMED,
     },
     State.IN_DOUBT: {
+        _Change.BARRED: State.UNSPENT,
         _Change.ACCEPTED: State.CHARGED,
         _Change.BAD_TOKEN: State.SPENT,
         _Change.STOPPED: State.UNCONFIRMED,
@@ -119,6 +123,7 @@ class Progress(Message):
     attempts: Count
     moves: Count
     operators: tuple[str, ...]  # who have served it, and so may not serve the other opinion
+    series: bytes
 
 
 class Request:
@@ -148,6 +153,7 @@ class Request:
         self._run = b""  # of the gateway that decided last
         self._attempts = 0
         self._moves = 0  # away from a gateway that had an attempt on this token
+        self._series = b""  # of the submissions since the token was last known to be unspent
         self._accepted: Attempt | None = None  # the latest, which is the one to fetch
         self._submitted: Attempt | None = None  # awaits a gateway's decision
         self._place = 0  # on the shortlist, of the committee to ask for next
@@ -181,13 +187,14 @@ class Request:
     def progress(self) -> Progress:
         operators = tuple(sorted(self._operators))
         counts = (self._attempts, self._moves)
-        return Progress(self.credit, self.state, self.output, *counts, operators)
+        return Progress(self.credit, self.state, self.output, *counts, operators, self._series)
 
     def restore(self, progress: Progress) -> None:
         """For a request that has just been made, on that credit token. `resume` comes next."""
         self.state, self.output = progress.state, progress.output
         self._attempts, self._operators = progress.attempts, set(progress.operators)
         self._moves = progress.moves
+        self._series = progress.series
 
     def take_events(self) -> list[Event]:
         events, self._events = self._events, []
@@ -272,12 +279,6 @@ class Request:
         self._finish_by_s = now_s + self._span_s  # It is set again at acceptance.
         self._unavailable: set[int] = set()  # places on the shortlist
         self._offer = None
-        # Both matter only while it is in doubt.
-        self._tries_as_retry = False
-        # When it may ask the ledger. Not often, since each time is a strike against its token.
-        self._looks_at_s = [now_s]
-        if self.is_free:
-            self._looks_at_s.append(now_s + _LAST_LOOK_POLLS * period_s)
 
     @property
     def _span_s(self) -> float:
@@ -292,7 +293,8 @@ class Request:
         have = len(self.output)
         is_paid = self.state is State.CHARGED
         left_s = int(self._finish_by_s - now_s if is_paid else self._span_s)
-        is_retry = is_paid or self._tries_as_retry
+        # A retry admits no token. If it was charged it has precedence, and if not it is barred.
+        is_retry = is_paid or self.state is State.IN_DOUBT
         first_half = self.other if self.other and self.other.state in _PAID else None
         beside = companion_pass(first_half.credit.token) if first_half and not is_retry else b""
         # It goes with a submit too, since an offer may have come with the very output at fault.
@@ -300,7 +302,8 @@ class Request:
         if attempt := self._submitted:
             run = self._run if self.state is State.SUBMITTED else b""
             token, question = self.credit.token, attempt.question
-            submit = Submit(token, self._attempts, question, left_s, is_retry, run, beside)
+            series = b"" if is_paid else self._series
+            submit = Submit(token, self._attempts, question, left_s, is_retry, run, beside, series)
             return Poll(attempt.fetch(have), submit, objection)
         # Beside a fetch this names the fallback, so that an offer comes with the news of a loss.
         ask = None
@@ -365,6 +368,8 @@ class Request:
         except PeerFault:  # a member published a key that nothing can be sealed to
             self._place = choice.place + 1
             return
+        if self.is_free:
+            self._series = digest("series", master)[:SERIES_BYTES]
         self._submitted = attempt
         self.has_left = True
         self._attempts += 1
@@ -402,24 +407,26 @@ class Request:
         choice = self._submitted.choice if self._submitted else self._asked
         self._submitted = None
         self._change(_Change.SUBMIT_REFUSED)
-        if refusal.reason is Reason.UNCHARGED:
-            self._tries_as_retry, self._looks_at_s = False, self._looks_at_s[1:]
+        if refusal.reason is Reason.UNCHARGED and is_token_shown and self.state is State.IN_DOUBT:
+            self._change(_Change.BARRED)
+            # It is a newcomer again, for as long as a decision could still come in time.
+            self._admit_by_s = self._accept_by_s - _DECISION_POLLS * self._rules.poll_period_s
         if choice is None or refusal.reason in (Reason.STALE, Reason.UNCHARGED):
             return
         has_newer_epoch = choice.roster.epoch < self._shortlist.roster.epoch
         is_outdated = refusal.reason is Reason.OLD_EPOCH and has_newer_epoch
         if refusal.reason >= Reason.MALFORMED and not is_token_shown:
-            self._find_no_room(Refused("the gateway would not make an offer", _RETRY_S), now_s)
+            self._find_no_room(Refused("the gateway would not make an offer", _RETRY_S))
         elif refusal.reason is Reason.TOKEN_EXPIRED and self.is_free:
             # One of us has yet to hear of a key. The wallet drops the token if our roster does.
-            self._find_no_room(Refused("the gateway has other token keys", _RETRY_S), now_s)
+            self._find_no_room(Refused("the gateway has other token keys", _RETRY_S))
         elif refusal.reason >= Reason.MALFORMED:
             spent = self._failure("the credit token buys no more")
             self._change(_Change.BAD_TOKEN, error_for(refusal) if self.is_free else spent)
         elif refusal.reason is Reason.UNAVAILABLE or is_outdated:
             self._step_down(choice, refusal, now_s)
         else:
-            self._find_no_room(error_for(refusal), now_s)
+            self._find_no_room(error_for(refusal))
 
     def _step_down(self, choice: Choice, refusal: Refusal, now_s: float) -> None:
         if refusal.removals:
@@ -430,12 +437,9 @@ class Request:
         self._place = choice.place + 1
         following = self._choose(now_s)
         if following and following.place in self._unavailable:
-            self._find_no_room(error_for(refusal), now_s)
+            self._find_no_room(error_for(refusal))
 
-    def _find_no_room(self, error: BlindpairError, now_s: float) -> None:
-        if self.state is State.IN_DOUBT:
-            # If it was charged it has a retry's precedence, and if not the ledger will say so.
-            self._tries_as_retry = any(now_s >= at_s for at_s in self._looks_at_s)
+    def _find_no_room(self, error: BlindpairError) -> None:
         if not self._is_bound:
             self._change(_Change.NO_ROOM, error)
 

@@ -16,7 +16,7 @@ from blindpair.mpc.job import Side
 from blindpair.mpc.transcript import FINGERPRINT_BYTES
 from blindpair.protocol.dispatch import MAX_TRANSCRIPT_BYTES, TOKENS_PER_REPORT, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat, hidden_tokens
-from blindpair.protocol.polls import Ask, Refusal, Stream, Submit, companion_pass
+from blindpair.protocol.polls import SERIES_BYTES, Ask, Refusal, Stream, Submit, companion_pass
 
 # Longer than a volunteer waits, since it can say who fell silent and the gateway cannot.
 _FIRST_TOKEN_WITHIN_S = 15.0
@@ -206,6 +206,7 @@ class Attempt:
         self.members = members
         self.seats = dict(zip(terms.committee.members, Seat, strict=True))
         self.is_retry = submit.is_retry
+        self.series = submit.series.ljust(SERIES_BYTES) if submit.series else b""
         # A newcomer that was admitted on its own may bring one more, as its second opinion.
         self.may_bring_another = not (submit.is_retry or submit.beside)
         self.companion_pass = companion_pass(submit.token)

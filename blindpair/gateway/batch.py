@@ -276,6 +276,7 @@ def _next_write(attempt: Attempt) -> Write | None:
         epoch=attempt.epoch,
         is_cornered=attempt.is_cornered,
         forgoes=attempt.forgoes,
+        series=b"" if attempt.ordinal else attempt.series,
     )
 
 

@@ -533,11 +533,20 @@ class Core:
                 self._owing[attempt.holder] = attempt
             if refusal and not attempt.ordinal:
                 self._refuse(attempt, _REASONS[refusal])
-                self._strikes.note(attempt.token.handle, _REASONS[refusal], now_s)
+                self._strike(attempt, _REASONS[refusal], now_s)
             elif refusal:
                 self._effects += self._withdraw(attempt, Ending.REPLACED)
             elif attempt.state is State.COUNTING:
                 self._start(attempt, now_s)
+
+    def _strike(self, attempt: Attempt, reason: Reason, now_s: float) -> None:
+        handle = attempt.token.handle
+        if reason is Reason.UNCHARGED:
+            reason = Reason.STALE  # Only the ledger may say that, since it must bar the series.
+            # The token may go on to another question, whose attempts count from 1.
+            if self._newest.get(handle) is attempt:
+                del self._newest[handle]
+        self._strikes.note(handle, reason, now_s)
 
     def _start(self, attempt: Attempt, now_s: float) -> None:
         self._owing.pop(attempt.holder, None)

@@ -37,7 +37,7 @@ async def fold_retired_epoch(store: Store) -> None:
 async def _prefixes(store: Store, epoch: int) -> list[str]:
     """Together they cover the epoch's records. A sparse epoch is not worth 256 ranges."""
     prefixes = []
-    for whole in (f"{records.TOKENS}{epoch}/", f"{records.DRAWS}{epoch}/"):
+    for whole in (f"{prefix}{epoch}/" for prefix in records.BY_EPOCH):
         buckets = [whole + bucket for bucket in records.BUCKETS]
         is_crowded = await store.count(*span_of(buckets[0]), WALK_TIMEOUT_S) >= CROWDED_BUCKET
         prefixes += buckets if is_crowded else [whole]
@@ -52,7 +52,7 @@ async def _next_epoch(store: Store, epoch: int, floor: int) -> int:
     if floor - epoch <= _FEW_EPOCHS:
         return epoch + 1
     following = floor
-    for prefix in (records.TOKENS, records.DRAWS):
+    for prefix in records.BY_EPOCH:
         first, end = span_of(prefix)
         while key := await store.first_key(first, end, WALK_TIMEOUT_S):
             name, slash, _ = key.removeprefix(prefix.encode()).partition(b"/")

@@ -197,6 +197,7 @@ class Debit(NamedTuple):
     is_cornered: bool = False  # so that a sole wrong tag is forgiven (`gateway/setbacks.py`)
     kept: bytes = b""
     forgoes: bytes = b""  # the manifest of kept output that its client cannot read
+    series: bytes = b""  # see `bars.py`
 
     def __repr__(self) -> str:
         return f"Debit({self.attempt.number}, {self.length}, {self.up_to})"

@@ -8,7 +8,7 @@ from functools import partial
 
 from blindpair.base.codec import Count, Decoder, encode
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import meter, records
+from blindpair.ledger import bars, meter, records
 from blindpair.ledger.meter import Meter, Refusal, Write
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Contested, Store, Transaction
@@ -89,22 +89,27 @@ async def _write(
 ) -> _Results:
     transaction.write.update(notice)
     keys = list(map(records.token_key, writes))
-    stored_floor, *values = await transaction.read(records.FLOOR, *keys)
+    bar_keys = [records.bar_key(it) for it in writes if any(map(bars.series_of, writes[it]))]
+    stored_floor, *values = await transaction.read(records.FLOOR, *keys, *bar_keys)
+    stored = dict(zip([*keys, *bar_keys], values, strict=True))
     floor = records.number(stored_floor)
     results: _Results = {}
-    for token, key, stored in zip(writes, keys, values, strict=True):
+    for token, key in zip(writes, keys, strict=True):
         results[token] = [Refusal.EXPIRED] * len(writes[token])
         if token.epoch >= floor:
-            results[token], record = _apply_all(stored, writes[token])
+            old_bar = stored.get(bar_key := records.bar_key(token)) or b""
+            results[token], record, bar = _apply_all(stored[key], old_bar, writes[token])
             if record is not None:
                 transaction.write[key] = record
+            if bar != old_bar:
+                transaction.write[bar_key] = bar
     return results
 
 
 def _apply_all(
-    stored: bytes | None, writes: list[Write]
-) -> tuple[list[Meter | Refusal], bytes | None]:
-    """The results, and the new record if it has changed.
+    stored: bytes | None, bar: bytes, writes: list[Write]
+) -> tuple[list[Meter | Refusal], bytes | None, bytes]:
+    """The results, the new record if it has changed, and the bar.
 
     Another gateway may have made the old one up. If the gate would refuse what follows from it,
     that must cost this token alone, and not the batch.
@@ -112,15 +117,16 @@ def _apply_all(
     spent: list[Meter | Refusal] = [Refusal.SPENT] * len(writes)
     record = before = None if stored is None else meter.read_meter(stored)
     if stored is not None and before is None:
-        return spent, None
+        return spent, None, bar
     results = []
     for write in writes:
-        results.append(result := meter.apply(record, write))
+        result, bar = bars.apply(record, bar, write)
+        results.append(result)
         if isinstance(result, Meter):
             record = result
     if record == before:
-        return results, None
+        return results, None, bar
     with contextlib.suppress(PeerFault):
         if meter.follows(before, meter.decode_meter(encoded := encode(record))):
-            return results, encoded
-    return spent, None
+            return results, encoded, bar
+    return spent, None, bar

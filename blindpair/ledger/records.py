@@ -18,7 +18,9 @@ GROUPS = ROOT + "group/"
 GRANTS = ROOT + "grant/"
 DRAWS = ROOT + "draw/"
 TOKENS = ROOT + "token/"
+BARS = ROOT + "bar/"
 PAYOUTS = ROOT + "payout/"
+BY_EPOCH = (TOKENS, BARS, DRAWS)  # These go when their token key is retired.
 
 # etcd walks all of a range to return any of it, so an epoch is listed by its digests' first byte.
 BUCKETS = [f"{byte:02x}" for byte in range(256)]
@@ -100,6 +102,10 @@ def require_current(epoch: int, stored_floor: bytes | None) -> None:
 
 def token_key(token: TokenId) -> str:
     return TOKENS + token.path()
+
+
+def bar_key(token: TokenId) -> str:
+    return BARS + token.path()
 
 
 def payout_key(machine: bytes) -> str:

@@ -99,7 +99,7 @@ class Shares:
 
     def _epoch_of(self, key: str, added: Counter[int]) -> int:
         """The fold never comes back to an epoch, so what is written behind the floor stays."""
-        if not key.startswith((records.TOKENS, records.DRAWS)):
+        if not key.startswith(records.BY_EPOCH):
             return _FOR_GOOD
         epoch = int(key.split("/")[2])
         has_place = epoch in added or len(added) < _MOST_EPOCHS

@@ -33,6 +33,7 @@ VERSION = max(PROTOCOLS)
 POLL_PATH = f"/poll/{VERSION}"
 TOKENS_PER_REPLY = 96
 RUN_BYTES = 8
+SERIES_BYTES = 8
 
 _REST_OF_REPLY_BYTES = 1400  # a full stream, a refusal, and the wrapping of both
 _REMOVAL_CODES = (None, *Removal)
@@ -74,6 +75,8 @@ class Submit(Message, tag="submit"):
     # and a relay could then have a copy of this charged.
     run: Annotated[bytes, msgspec.Meta(max_length=RUN_BYTES)] = b""
     beside: _OptionalId = b""
+    # Until one is accepted. All that may still be charged for have the same (`ledger/bars.py`).
+    series: Annotated[bytes, msgspec.Meta(max_length=SERIES_BYTES)] = b""
 
 
 def companion_pass(token: Token) -> bytes:
@@ -185,7 +188,7 @@ class Reason(enum.IntEnum):
 
     # Ask again, for the same committee.
     STALE = 30
-    UNCHARGED = 31  # but as a newcomer: the ledger has no record of this token
+    UNCHARGED = 31  # but as a newcomer: the token has no record, and this series is barred
 
     # The token buys nothing more here.
     MALFORMED = 40

@@ -54,7 +54,7 @@ class Chances:
     ) -> None:
         self._history, self._machines, self._named = history, list(machines), named
         self.stranded: list[Record] = []  # by the known bug N-pace-4
-        self.in_doubt: list[Record] = []  # by the known bug O7
+        self.in_doubt: list[Record] = []  # by what remains of O7
         self._names = {key: each.name for each in history.volunteers for key in each.keys}
         self._outages = [*_outages(played), *self._exclusions()]
         self._restarts = [(at_s, name) for at_s, each, name in played if each.harm in _RESTARTS]
@@ -64,7 +64,7 @@ class Chances:
         for record, ask in zip(self._history.records, self._history.asks, strict=True):
             if record.outcome != "failed" or ask.replay_early:
                 continue
-            if record.retry_after_s and self._lost_its_gateway(record):
+            if record.retry_after_s and self._could_hear_no_decision(record):
                 self.in_doubt.append(record)
                 continue
             needed_s = _START_S + lengths.round_up(ask.max_tokens) * self._pace_s()
@@ -78,15 +78,17 @@ class Chances:
                 said = f"{record.error}; it needed {needed_s:.0f} s, and had a way for {had_s:.0f}"
                 yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", said)
 
-    def _lost_its_gateway(self, record: Record) -> bool:
-        """Before it heard a decision on its question, so that it cannot be called unpaid."""
-        on_the_way = ("gateway", "relay", "ledger", "client")
-        return record.accepted_at is None and any(
-            each.machine.startswith(on_the_way)
-            and each.from_s < (record.ended_at or math.inf)
-            and each.until_s > min((it.at for it in record.attempts), default=math.inf)
-            for each in self._outages
-        )
+    def _could_hear_no_decision(self, record: Record) -> bool:
+        """It lost its way as its question was on it, and had none for long enough to ask again."""
+        until_s = record.ended_at or math.inf
+        if record.accepted_at is not None:
+            return False
+        served = [at_s for at_s in self._served_at(record) if at_s < until_s]
+        for attempt in record.attempts:
+            since_s = _STEP_S * sum(at_s >= attempt.at for at_s in served)
+            if since_s < min(_START_S, until_s - attempt.at - _STEP_S):
+                return True
+        return False
 
     def _pace_s(self) -> float:
         steps = (step for record in self._history.records for step in pairwise(record.pieces))
@@ -103,15 +105,17 @@ class Chances:
         return set.intersection(*last.values()) if len(last) >= MAX_COMMITTEES else set()
 
     def _served_s(self, record: Record, needed: Set[str] = frozenset()) -> float:
-        """For how much of its time it had a way, less `RECOVERY_S` after each loss of one."""
-        since_s = record.sent_at if record.accepted_at is None else record.accepted_at
-        served_s, resumes_at_s = 0.0, since_s
+        return _STEP_S * len(list(self._served_at(record, needed)))
+
+    def _served_at(self, record: Record, needed: Set[str] = frozenset()) -> Iterator[float]:
+        """The steps of its time in which it had a way, less `RECOVERY_S` after each loss of one."""
+        resumes_at_s = since_s = record.accepted_at or record.sent_at
         for step in range(round(DEADLINE_S / _STEP_S)):
             at_s = since_s + step * _STEP_S
             if self._is_struck(record, at_s) or not self._has_way(record, at_s, needed):
                 resumes_at_s = at_s + RECOVERY_S
-            served_s += _STEP_S if at_s >= resumes_at_s else 0.0
-        return served_s
+            if at_s >= resumes_at_s:
+                yield at_s
 
     def _is_struck(self, record: Record, at_s: float) -> bool:
         """Whether a machine that it may be using has just failed, or it has just met one."""

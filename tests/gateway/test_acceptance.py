@@ -13,13 +13,14 @@ from blindpair.client.question import Question
 from blindpair.client.session import Session
 from blindpair.client.shortlist import Shortlist
 from blindpair.gateway.core import Core
+from blindpair.gateway.strikes import MOST_STRIKES
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.polls import Poll, Reason, Refusal, companion_pass
+from blindpair.protocol.polls import Poll, Reason, Refusal, Submit, companion_pass
 from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
 from tests.gateway.test_new_model import begin
 from tests.support.known_bugs import known_bug
-from tests.support.rehearsal import Person, Rehearsal, midway
+from tests.support.rehearsal import Person, Rehearsal, issuer_key, midway
 from tests.support.tokens import mint
 
 
@@ -73,7 +74,7 @@ def test_one_that_was_not_charged_gains_nothing_and_keeps_its_token() -> None:
     world = Rehearsal(gateways=2)
     person, other = lose_the_decision(world, is_charged=False)
     world.finish()
-    assert isinstance(person.request.error, Unconfirmed)
+    assert person.is_refused
     assert person.is_punctual(world.rules)
     assert not world.ledger.meters
     reopen(other)
@@ -85,24 +86,29 @@ def test_one_that_was_not_charged_gains_nothing_and_keeps_its_token() -> None:
 def test_it_is_accepted_if_room_comes_in_time() -> None:
     world = Rehearsal(gateways=2)
     person, other = lose_the_decision(world, is_charged=False)
+    world.unreachable.add(other)
     world.run(30)
+    world.unreachable.clear()
     reopen(other)
     world.finish()
     assert person.is_answered, person.request.error
 
 
 def test_it_is_served_if_the_lost_gateway_comes_back_and_charges() -> None:
+    """After its client has moved, and before the other has asked the ledger."""
     world = Rehearsal(gateways=2)
-    person, _ = lose_the_decision(world, is_charged=False)
-    world.run(15)
-    assert Reason.UNCHARGED in [getattr(each.decision, "reason", 0) for each in person.replies]
+    person, other = lose_the_decision(world, is_charged=False)
+    world.run_until(lambda: other.in_flight)
+    world.down = {other}
+    world.run(1.5)
+    assert world.ledger.meters
     world.down.clear()
     world.finish()
+    assert world.core_of(person) is other
     assert len(world.ledger.meters) == 1
     assert person.is_answered, person.request.error
 
 
-@known_bug("O7", "not called free")
 def test_an_ask_whose_decision_was_lost_is_refused_for_free() -> None:
     world = Rehearsal(gateways=2)
     person, _ = lose_the_decision(world, is_charged=False)
@@ -110,13 +116,73 @@ def test_an_ask_whose_decision_was_lost_is_refused_for_free() -> None:
     assert person.is_refused, "it was not called free"
 
 
-def test_a_gateway_that_wakes_may_still_charge_so_that_was_not_called_free() -> None:
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_neither_a_gateway_that_wakes_nor_a_copy_of_a_poll_can_then_charge_it(
+    is_restarted: bool,
+) -> None:
     world = Rehearsal(gateways=2)
-    person, _ = lose_the_decision(world, is_charged=False)
+    person, other = lose_the_decision(world, is_charged=False)
     world.finish()
+    reopen(other)
+    world.down.clear()
+    if is_restarted:
+        world.cores = {key: world.new_core() for key in world.cores}
+    world.run(5)
+    for gateway, poll in person.said:
+        world.say(poll, gateway)
+        world.run(2)
+    world.close()
+    assert person.is_refused
+    assert not world.ledger.meters
+
+
+def test_its_token_pays_for_another_question_which_the_first_cannot_displace() -> None:
+    world = Rehearsal(gateways=2)
+    person = world.ask()
+    lost = world.core_of(person)
+    [other] = (core for core in world.cores.values() if core is not lost)
+    person.alter_poll = lambda poll: (
+        replace(poll, step=replace(poll.step, number=poll.step.number + 5))
+        if isinstance(poll.step, Submit)
+        else poll
+    )
+    world.run_until(lambda: lost.in_flight)
+    world.down.add(lost)
+    close_to_newcomers(other)
+    world.finish()
+    assert person.is_refused
+    reopen(other)
+    again = world.ask(credit=person.request.credit)
+    world.run_until(lambda: again.text)
     world.down.clear()
     world.finish()
-    assert not (world.ledger.meters and person.is_refused)
+    assert again.is_answered, again.request.error
+    [meter] = world.ledger.meters.values()
+    assert len(meter.entries) == len(again.attempts) == 1
+
+
+def test_only_the_ledger_calls_a_token_uncharged() -> None:
+    """A gateway that has tired of a token repeats its last refusal, and writes nothing."""
+    world = Rehearsal()
+    credit = mint(issuer_key())
+    for _ in range(MOST_STRIKES + 2):
+        person = world.ask(credit=credit)
+        person.alter_poll = lambda poll: replace(poll, step=replace(poll.step, is_retry=True))  # type: ignore[type-var]
+        world.run_until(lambda: any(isinstance(it.decision, Refusal) for it in person.replies))  # noqa: B023
+        person.is_present = False
+    reasons = [each.replies[-1].decision.reason for each in world.people]  # type: ignore[union-attr]
+    assert reasons == [Reason.UNCHARGED] * MOST_STRIKES + [Reason.STALE] * 2
+
+
+@known_bug("O7", "neither accepted nor refused")
+def test_an_ask_is_decided_though_no_gateway_is_left_to_ask() -> None:
+    """Its client sees the same whether it was charged or not, so no fix exists."""
+    for is_charged in (False, True):
+        world = Rehearsal(gateways=2)
+        person, other = lose_the_decision(world, is_charged)
+        world.down.add(other)
+        world.finish()
+        assert person.is_refused != is_charged, "neither accepted nor refused"
 
 
 def test_an_attempt_that_is_counted_after_its_client_has_left_uses_none_of_the_token() -> None:
@@ -315,7 +381,7 @@ def test_retries_bring_in_only_a_few_second_opinions_in_one_deadline() -> None:
     assert sum(each.is_refused for each in guests) == 2
 
 
-@known_bug("O8", "1 charged, and told: .*no gateway confirmed")
+@known_bug("O8", "1 charged, and told: .*no gateway took")
 def test_a_second_opinion_is_whole_though_its_gateway_dies_after_the_first_half() -> None:
     """The first half has nothing to retry, so the next gateway never hears of it."""
     world = Rehearsal(volunteers=40, gateways=2)

@@ -12,7 +12,7 @@ from blindpair_lab.simulation.chances import Chances, Played
 from blindpair_lab.simulation.runs import simulate
 from blindpair_lab.simulation.scenario import Scenario
 from blindpair_lab.simulation.schedule import REAL_ENGINE_ONE_IN, Harm, ScheduledFault
-from blindpair_lab.trial.history import Piece, Record
+from blindpair_lab.trial.history import Attempt, Piece, Record
 from blindpair_lab.trial.violations import Kind
 from blindpair_lab.workloads.workload import Ask
 from tests.support import planted_bugs as bugs
@@ -119,6 +119,27 @@ def test_an_ask_may_fail_only_if_it_had_no_way_for_long_enough(
     record = Record(0, 0, 2, 88, "failed", pieces=pieces)
     history = mock.Mock(
         asks=[Ask("?", tokens, 0, 0)], records=[record], volunteers=[], roster_outages=[]
+    )
+    assert bool([*Chances(history, played, machines, []).needless_failures()]) != may_fail
+
+
+@pytest.mark.parametrize(
+    ("played", "may_fail"),
+    [
+        ([], False),
+        ([fault(Harm.KILL, "gateway-0")], False),
+        ([fault(Harm.NO_MAJORITY, "ledger", 10)], False),
+        ([fault(Harm.NO_MAJORITY, "ledger", 30)], True),
+    ],
+)
+def test_an_ask_may_end_undecided_only_if_no_way_was_left_to_hear_the_decision(
+    played: list[Played], may_fail: bool
+) -> None:
+    machines = ["gateway-0", "gateway-1", "relay-0", *(f"volunteer-{it}" for it in range(4))]
+    attempts = [Attempt(at_s, "m", []) for at_s in (3, 44)]
+    record = Record(0, 0, None, 45, "failed", retry_after_s=10, attempts=attempts)
+    history = mock.Mock(
+        asks=[Ask("?", 100, 0, 0)], records=[record], volunteers=[], roster_outages=[]
     )
     assert bool([*Chances(history, played, machines, []).needless_failures()]) != may_fail
 

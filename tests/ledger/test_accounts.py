@@ -217,6 +217,44 @@ async def test_the_rest_of_a_balance_continues_at_another_gateway(store: Store) 
     assert (await take_audit(store)).payouts == Counter(COMMITTEE * 228 + OTHER_COMMITTEE * 200)
 
 
+async def test_a_retry_that_finds_no_record_bars_its_series_and_no_other(
+    ledger: LocalLedger, store: Store
+) -> None:
+    late = Debit(new_token(), new_attempt(5), 300, 64, series=b"in doubt")
+    other = late._replace(attempt=new_attempt(1), series=b"the next")
+    async with Store(ledger.settings_of("gateway", "a")) as own:
+        assert await allowed(own, late._replace(is_retry=True)) == [Refusal.UNCHARGED]
+        assert await allowed(own, late) == [Refusal.UNCHARGED]
+        assert (await take_audit(store)).charged == 0
+        assert await allowed(own, other) == [64]
+        assert await allowed(own, late) == [Refusal.UNCHARGED]
+    assert (await take_audit(store)).meters == {late.token: Meter(300, (Entry(other.attempt, 64),))}
+    await Accounts(store).raise_floor(1)
+    await fold_retired_epoch(store)
+    assert (await audit_when(store, lambda each: each.folded.folded_below == 1)).charged == 1
+    assert not await store.list(records.BARS)
+
+
+async def test_a_debit_that_was_on_its_way_as_its_series_was_barred_is_not_saved(
+    ledger: LocalLedger, store: Store, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    late = Debit(new_token(), new_attempt(), 300, 64, series=b"in doubt")
+    read = Transaction.read
+
+    async def read_and_freeze(transaction: Transaction, *keys: str) -> list[bytes | None]:
+        values = await read(transaction, *keys)
+        if records.token_key(late.token) in keys:
+            monkeypatch.undo()
+            retry = late._replace(attempt=new_attempt(2), is_retry=True)
+            assert await allowed(store, retry) == [Refusal.UNCHARGED]
+        return values
+
+    async with Store(ledger.settings_of("gateway", "a")) as frozen:
+        monkeypatch.setattr(Transaction, "read", read_and_freeze)
+        assert await allowed(frozen, late) == [Refusal.UNCHARGED]
+    assert (await take_audit(store)).charged == 0
+
+
 async def test_each_gateway_hears_the_latest_recalls_of_all(
     ledger: LocalLedger, store: Store
 ) -> None:

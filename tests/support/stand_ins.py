@@ -8,7 +8,8 @@ from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.errors import ClientFault
 from blindpair.base.signing import Signer
-from blindpair.ledger.meter import Debit, Meter, Refusal, Write, apply
+from blindpair.ledger.bars import apply
+from blindpair.ledger.meter import Debit, Meter, Refusal, Write
 from blindpair.ledger.records import Committee, TokenId
 from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
@@ -145,6 +146,7 @@ class Ledger:
     is_up: bool = True
     loses_replies: bool = False  # It saves each batch, but the gateway does not hear so.
     meters: dict[TokenId, Meter] = field(default_factory=dict)
+    bars: dict[TokenId, bytes] = field(default_factory=dict)
     batches: list[tuple[float, list[Write]]] = field(default_factory=list)
     recalls: dict[object, list[tuple[bytes, int]]] = field(default_factory=dict)  # by gateway
 
@@ -168,7 +170,9 @@ class Ledger:
             return None
         results = []
         for write in writes:
-            results.append(result := apply(self.meters.get(write.token), write))
+            record, bar = self.meters.get(write.token), self.bars.get(write.token, b"")
+            result, self.bars[write.token] = apply(record, bar, write)
+            results.append(result)
             if isinstance(result, Meter):
                 self.meters[write.token] = result
         return None if self.loses_replies else results
@@ -177,7 +181,7 @@ class Ledger:
 def _as_seen(write: Write) -> Write:
     write = write._replace(receipt=write.receipt[:4].ljust(len(write.receipt)))
     write = write._replace(kept=write.kept[:12].ljust(len(write.kept)))
-    return write._replace(secret=b"") if isinstance(write, Debit) else write
+    return write._replace(secret=b"", series=b"") if isinstance(write, Debit) else write
 
 
 def stream_of(

@@ -526,3 +526,28 @@ def test_an_accepted_ask_may_fail_only_if_it_had_no_way_for_long_enough(
     lines = {f"line {number}": line for number, line in enumerate(players + faults)}
     found = judged(lines | {"end": {"outcome": "failed"}})
     assert any(each.startswith("survival") for each in found) != may_fail
+
+
+@pytest.mark.parametrize(
+    ("faults", "sealed_at", "may_fail"),
+    [
+        ([], 101, False),
+        ([down(3, "d/gateway")], 101, False),
+        ([down(2, "c/gateway"), down(3, "d/gateway")], 101, True),
+        ([down(2, "c/gateway"), down(3, "d/gateway")], 95, False),  # It had time to hear.
+        ([down(2, "c/gateway"), down(3, "d/gateway")], None, False),  # So it is known to be free.
+        ([down(2, "c/gateway"), down(3, "d/gateway", for_s=30)], 101, True),
+        ([down(2, "c/gateway"), down(3, "d/gateway", for_s=25)], 101, False),
+    ],
+)
+def test_an_ask_may_end_undecided_only_if_no_way_was_left_to_hear_the_decision(
+    faults: list[dict[str, Any]], sealed_at: float | None, may_fail: bool
+) -> None:
+    players = [
+        {"is": "playing", "at": 0, "machine": machine, "nodes": nodes, "asks": not nodes}
+        for machine, nodes in enumerate(NODES)
+    ]
+    sealed = [ATTEMPT | {"at": sealed_at, "ask": "2", "manifest": "n"}] if sealed_at else []
+    lines = {f"line {number}": line for number, line in enumerate(players + faults + sealed)}
+    found = judged(lines | {"sent 2": {"at": 94}, "end 2": FAILED | {"at": 139}})
+    assert any(each.startswith("admission") for each in found) != may_fail

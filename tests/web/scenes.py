@@ -355,14 +355,10 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     yield "the second opinion is accepted late", [_both_offers, _admit_the_second_late, _silence]
     uncharged = _refuses(Reason.UNCHARGED)
     doubt = [offer, Scene.turn, _move, busy, offer]
-    yield (
-        "the ledger has no charge for it",
-        [*doubt, uncharged, busy, _silence, again, busy, finish],
-    )
-    yield (
-        "the ledger is asked once more, and no more",
-        [*doubt, uncharged, busy, _wait, busy, offer, uncharged, busy, busy],
-    )
+    yield "the ledger bars it, and there is no room", [*doubt, uncharged, busy, again, finish]
+    yield "the ledger bars it late", [*doubt, _wait, uncharged, offer, _silence, again, finish]
+    yield "the ledger bars it, and then silence", [*doubt, uncharged, _silence]
+    yield "a bar for what was never submitted", [*doubt[:-1], uncharged, busy, _silence]
     yield "one of two opinions is refused, and another try", [_half_an_opinion]
     wrong_tag = _LIES["alters the last byte of a tag"]
     yield (

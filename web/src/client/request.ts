@@ -11,11 +11,12 @@
 
 import { type Bytes, equalBytes, type Id } from "../base/bytes.ts";
 import { type BlindpairError, expected, Refused } from "../base/errors.ts";
+import { digest } from "../base/hashing.ts";
 import { Signer } from "../base/signing.ts";
 import type { Query } from "../mpc/asker.ts";
 import { acceptanceS } from "../protocol/config.ts";
 import type { Offer, Poll, Refusal, Reply, SignedPoll, Stream } from "../protocol/polls.ts";
-import { certificateOf, companionPass, Reason, signPoll } from "../protocol/polls.ts";
+import { certificateOf, companionPass, Reason, SERIES_BYTES, signPoll } from "../protocol/polls.ts";
 import { SECRET_BYTES } from "../protocol/question.ts";
 import type { Roster } from "../protocol/roster.ts";
 import type { Credit } from "../protocol/tokens.ts";
@@ -25,7 +26,7 @@ import { avoids, type Choice, type Shortlist } from "./shortlist.ts";
 
 const MARGIN_POLLS = 2; // the time is looked at only once a poll, and that poll may be late
 const ADMISSION_POLLS = 25; // a request that no gateway has taken by then is refused
-const LAST_LOOK_POLLS = 30; // by then, a gateway that was lost for a while may have charged after all
+const DECISION_POLLS = 5; // for a submission to be decided
 const RETRY_S = 10;
 // Relays that collude can drive a client from gateway to gateway, and each move costs one of a
 // token's eight attempts. After so many, a try stays with its gateway, and is idle at any other.
@@ -46,6 +47,7 @@ type Change =
   | "sealed"
   | "submitRefused"
   | "newGateway" // or the same one, restarted
+  | "barred" // the ledger has no charge, and will take none for what was submitted
   | "accepted"
   | "answered"
   | "noRoom"
@@ -63,7 +65,7 @@ const TRANSITIONS: Record<State, Partial<Record<Change, State>>> = {
     accepted: "charged",
     stopped: "unconfirmed",
   },
-  in_doubt: { accepted: "charged", badToken: "spent", stopped: "unconfirmed" },
+  in_doubt: { barred: "unspent", accepted: "charged", badToken: "spent", stopped: "unconfirmed" },
   charged: { answered: "finished", badToken: "spent", stopped: "failed" },
   finished: { newModel: "failed" },
   refused: { resumed: "unspent" },
@@ -94,6 +96,7 @@ export class Request {
   #run: Bytes = new Uint8Array(); // of the gateway that decided last
   #attempts = 0;
   #moves = 0; // away from a gateway that had an attempt on this token
+  #series: Bytes = new Uint8Array(); // of the submissions since the token was last known unspent
   other: Request | null = null;
   readonly #operators = new Set<string>(); // of every committee that it was sealed for
   #accepted: Attempt | null = null; // the latest, which is the one to fetch
@@ -105,10 +108,6 @@ export class Request {
   #admitByS = 0;
   #acceptByS = 0;
   #finishByS = 0;
-  // Both matter only while it is in doubt.
-  #triesAsRetry = false;
-  // When it may ask the ledger. Not often, since each time is a strike against its token.
-  #looksAtS: number[] = [];
   turn = 0; // rises whenever earlier polls' decisions cease to matter
   state: State = "unspent";
   hasLeft = false; // for a committee, in this try
@@ -228,9 +227,7 @@ export class Request {
 
   #begin(nowS: number): void {
     this.error = this.#offer = null;
-    this.hasLeft = this.#triesAsRetry = false;
-    this.#looksAtS = [nowS];
-    if (this.isFree) this.#looksAtS.push(nowS + LAST_LOOK_POLLS * this.#rules.pollPeriodS);
+    this.hasLeft = false;
     this.turn++;
     this.#admitByS = nowS + ADMISSION_POLLS * this.#rules.pollPeriodS;
     this.#acceptByS = nowS + acceptanceS(this.#rules);
@@ -240,7 +237,8 @@ export class Request {
 
   #urgency(nowS: number) {
     const isPaid = this.state === "charged";
-    const isRetry = isPaid || this.#triesAsRetry;
+    // A retry admits no token. If it was charged it has precedence, and if not it is barred.
+    const isRetry = isPaid || this.state === "in_doubt";
     const firstHalf = this.other && PAID.includes(this.other.state) ? this.other : null;
     const beside = firstHalf && !isRetry ? companionPass(firstHalf.credit.token) : new Uint8Array();
     const leftS = Math.floor(isPaid ? this.#finishByS - nowS : this.#spanS);
@@ -251,7 +249,8 @@ export class Request {
     const fetch = attempt.fetch(this.output.length);
     const run = this.state === "submitted" ? this.#run : new Uint8Array();
     const { token } = this.credit;
-    const submit = { token, number: this.#attempts, ...this.#urgency(nowS), run };
+    const series = this.state === "charged" ? new Uint8Array() : this.#series;
+    const submit = { token, number: this.#attempts, ...this.#urgency(nowS), run, series };
     // An offer may have come with the very output at fault.
     const objection = this.#accepted?.objection ?? null;
     const question = await attempt.question;
@@ -334,6 +333,7 @@ export class Request {
     this.#offer = null;
     this.turn++;
     const secrets = { master: entropy(SECRET_BYTES), inputKey: entropy(SECRET_BYTES) };
+    if (this.isFree) this.#series = digest("series", secrets.master).slice(0, SERIES_BYTES);
     this.#submitted = new Attempt(query, this.output, choice, offer, this.#holder, secrets);
     this.hasLeft = true;
     this.#events.push(this.#attempts++ ? "retrying" : "attempting");
@@ -372,25 +372,25 @@ export class Request {
     const isTokenShown = this.#submitted !== null;
     const choice = this.#submitted?.choice ?? this.#asked;
     this.#withdraw();
-    if (refusal.reason === Reason.UNCHARGED) {
-      this.#triesAsRetry = false;
-      this.#looksAtS.shift();
-      return;
+    if (refusal.reason === Reason.UNCHARGED && isTokenShown && this.state === "in_doubt") {
+      this.#change("barred");
+      // It is a newcomer again, for as long as a decision could still come in time.
+      this.#admitByS = this.#acceptByS - DECISION_POLLS * this.#rules.pollPeriodS;
     }
-    if (!choice || refusal.reason === Reason.STALE) return;
+    if (!choice || refusal.reason === Reason.STALE || refusal.reason === Reason.UNCHARGED) return;
     const hasNewerEpoch = choice.roster.epoch < this.#occasion.shortlist.roster.epoch;
     const isOutdated = refusal.reason === Reason.OLD_EPOCH && hasNewerEpoch;
     if (refusal.reason >= Reason.MALFORMED && !isTokenShown) {
-      this.#findNoRoom(new Refused("the gateway would not make an offer", RETRY_S), nowS);
+      this.#findNoRoom(new Refused("the gateway would not make an offer", RETRY_S));
     } else if (refusal.reason === Reason.TOKEN_EXPIRED && this.isFree) {
       // One of us has yet to hear of a key. The wallet drops the token if our roster does.
-      this.#findNoRoom(new Refused("the gateway has other token keys", RETRY_S), nowS);
+      this.#findNoRoom(new Refused("the gateway has other token keys", RETRY_S));
     } else if (refusal.reason >= Reason.MALFORMED) {
       const spent = this.#failure("the credit token buys no more");
       this.#change("badToken", this.isFree ? errorFor(refusal) : spent);
     } else if (refusal.reason === Reason.UNAVAILABLE || isOutdated) {
       this.#stepDown(choice, refusal, nowS);
-    } else this.#findNoRoom(errorFor(refusal), nowS);
+    } else this.#findNoRoom(errorFor(refusal));
   }
 
   #stepDown(choice: Choice, refusal: Refusal, nowS: number): void {
@@ -404,13 +404,10 @@ export class Request {
     else this.#unavailable.clear();
     this.#place = choice.place + 1;
     const following = this.#choose(nowS);
-    if (following && this.#unavailable.has(following.place))
-      this.#findNoRoom(errorFor(refusal), nowS);
+    if (following && this.#unavailable.has(following.place)) this.#findNoRoom(errorFor(refusal));
   }
 
-  #findNoRoom(error: BlindpairError, nowS: number): void {
-    // If it was charged it has a retry's precedence, and if not the ledger will say so.
-    if (this.state === "in_doubt") this.#triesAsRetry = this.#looksAtS.some((atS) => nowS >= atS);
+  #findNoRoom(error: BlindpairError): void {
     if (!this.#isBound) this.#change("noRoom", error);
   }
 

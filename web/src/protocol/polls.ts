@@ -16,6 +16,7 @@ import { type Certificate, Couples, REMOVALS, type Roster, Signatures } from "./
 import { Token } from "./tokens.ts";
 
 export const VERSION = Math.max(...PROTOCOLS);
+export const SERIES_BYTES = 8;
 
 /** Send this attempt's output from `index` on. Indices count from the attempt's start. */
 export const Fetch = message({ manifest: id, index: count });
@@ -43,6 +44,7 @@ export const Submit = message({
   isRetry: flag,
   run: bytes(0, 8), // the offer's, while a refusal would be free
   beside: bytes(0, 32),
+  series: bytes(0, SERIES_BYTES), // the same in all that may still be charged for
 });
 
 /**
