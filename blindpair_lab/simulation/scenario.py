@@ -87,7 +87,7 @@ class Scenario:
             *self._node_violations(),
         ]
         known = {
-            "stranded by one machine": len(chances.stranded),
+            "stranded": len(chances.stranded),
             "in doubt": len(chances.in_doubt),
         }
         return Result(
