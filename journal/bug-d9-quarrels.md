@@ -92,7 +92,16 @@ One group stopped ten of ten federations of six lending groups, four of ten of s
 - The registry was at fault in dating a conflict by its last tick, which gave judges less than their 20 s. It no longer does, and the checker again allows nothing for that.
 - The checker took a suspension in place of an eviction after an earlier lie of any age. That lie must now be within 30 s.
 
-The trial with a lying registry needed a patch that was not kept; the outside check's act `liars` has such a registry. Nor was the script for the table above. `blindpair odds --quarrels` plays the same attacks on other groups, without one large operator, and gives these:
+The trial with a lying registry needed a patch that was not kept. It is now a scenario:
+
+```sh
+blindpair workload --rate 1.5 --seconds 60 --seed 1 --lengths 60 24 --scenario lying-registry > load.jsonl
+blindpair trial load.jsonl --out out --volunteers 32
+```
+
+In one run on four overloaded cores, all 72 accepted asks were answered rightly, and 18 were refused. Four cheaters were evicted, one of them convicted twice, and four were suspended, with six honest machines. The longest time was 19.7 s.
+
+The script for the table above was not kept either. `blindpair odds --quarrels` plays the same attacks on other groups, without one large operator, and gives these:
 
 | Attacker | Honest machines out | Questions read, before and after |
 |---|---|---|

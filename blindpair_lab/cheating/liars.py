@@ -1,4 +1,4 @@
-"""A lying gateway, relay, issuer, mirror, judge and registry, for the outside check.
+"""A lying gateway, relay, issuer, mirror, judge and registry, for the outside check and trials.
 
 Each wraps the honest code in its own process, and tells every kind of lie that we know for its
 role. None falsifies the accounts, with which gateways and issuers are trusted.
@@ -172,7 +172,8 @@ class Liar:
         self._alter(Agreement._sign, Agreement, misdate)
         self._alter(Feed.take, Feed, forge)
         self._skip(Agreement._reveal, Agreement, "a secret kept back")
-        self._skip(Archive.take, Archive, "a report swallowed")
+        for take in (Archive._adopt, Archive._take_conflict):
+            self._skip(take, Archive, "a report swallowed")
 
     def _alter(self, method: Callable[..., Any], owner: type, alter: Callable[..., Any]) -> None:
         """While lying, `alter` gets the honest result and the arguments, and gives another."""

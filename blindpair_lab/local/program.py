@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -27,6 +28,7 @@ from blindpair_lab.audit.wiretaps import NodeTaps
 from blindpair_lab.audit.workers import tap_workers
 from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Colluder, Ring
+from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.meddlers import Meddler
 from blindpair_lab.linking import curious, onlookers
 from blindpair_lab.linking.hosts import watch_host
@@ -62,8 +64,9 @@ class Program:
         runs: dict[str, Run] = {
             "volunteer": self._volunteer,
             "cover": self._cover,
-            "relay": self._go_between,
-            "gateway": self._go_between,
+            "relay": self._corruptible,
+            "gateway": self._corruptible,
+            "registry": self._corruptible,
         }
         settings_file = Layout(self.root).nodes / self.name / SETTINGS_FILE
         # A trial needs every figure exact and at once, which no real node gives anybody.
@@ -125,15 +128,20 @@ class Program:
 
         await cover.Node(settings, NotedWallet, note).run()
 
-    async def _go_between(self, settings: object) -> None:
+    async def _corruptible(self, settings: object) -> None:
         async with background(self._meddle_when_told()):
             await module_of(self.role).run(settings)
 
     async def _meddle_when_told(self) -> None:
         while not (one_in := self._notes.cheats_one_in):  # noqa: ASYNC110 (it is told by a file)
             await asyncio.sleep(_LOOK_EVERY_S)
-        meddler = Meddler(one_in, self._notes.note_corruption, Random())
-        (meddler.corrupt_relay if self.role == "relay" else meddler.corrupt_gateway)()
+        random = Random()
+        if self.role == "registry":
+            on_lie = partial(self._notes.append, "falsehoods")
+            Liar(lambda: random.randrange(one_in) == 0, on_lie, random).registry()
+        else:
+            meddler = Meddler(one_in, self._notes.note_corruption, random)
+            (meddler.corrupt_relay if self.role == "relay" else meddler.corrupt_gateway)()
 
 
 async def _watch(node: volunteer.Node, notes: Notes, covers: CoverManifests) -> None:

@@ -92,6 +92,14 @@ SCENARIOS: dict[str, Scenario] = {
     "starve-half": _starvation(0.5),
     "starve-three-quarters": _starvation(0.75),
     "staller": _once(Fault("cheat", "host", one_in=1, trick=Trick.UNSIGNED)),
+    "lying-registry": _spread(
+        [
+            (
+                Fault("cheat", "registry", one_in=1),
+                Fault("cheat", "volunteer", fraction=0.25, one_in=2),
+            )
+        ]
+    ),
     "gateway": _once(Fault("kill", "gateway")),
     "no-majority": _once(Fault("cut", "ledger", count=2, for_s=_NO_MAJORITY_S)),
     "ledger": _spread(

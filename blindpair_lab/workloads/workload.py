@@ -38,7 +38,7 @@ _ROLE_OF: dict[Target, str] = {
     "operator": "volunteer",
     "ledger-leader": "ledger",
 }
-_ABLE_TO_CHEAT = ("volunteer", "relay", "gateway")
+_ABLE_TO_CHEAT = ("volunteer", "relay", "gateway", "registry")
 
 
 class _Line(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
