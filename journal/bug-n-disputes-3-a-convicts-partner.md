@@ -1,7 +1,7 @@
 # N-disputes-3: a convict that signed two lies took its honest partner with it
 
 **How it showed.** A host lied in two attempts before its verdict arrived. It was evicted for the first, and 20 s after the second its honest partner was suspended for an hour.
-A trial on `small` showed it, and so did the simulator's seed 501885 at 7da1ca3. It happened three times in one run of the outside check.
+A trial on `small` showed it, and so did the simulator's seed 501885 at 7da1ca3. It happened three times in one run of the outside check: the other lie was beside the same partner, beside another, and as a dealer.
 
 **Cause.** [N-check-6's fix](bug-n-check-6-two-cheaters-in-one-pair.md), by which a verdict accounts only for its own attempt. We keep that fix. Without it a signed lie goes free.
 But no judge heard a pair's second conflict, and registries, judges and members all took a machine to have one verdict.

@@ -37,3 +37,4 @@ The tests are in `bugs/disputes/test_dropped_cases.py`, `judge/test_node.py` and
 
 - False alarms that outrun the judges for four minutes on end cost some canaries their hearing. Each takes an attempt, and costs a judge only a run of the plain model. A gateway cannot tell them from true ones, and cannot keep all.
 - False accusers that fill a group's three places, or all 16, can break off any hearing of over 10 s. Real operators soon have the worse record, but fresh names of the accuser's own group never do. The liar is then only suspended, with its committee. That was tried on the queue alone.
+  Doubling the time of a case that has given way would let false accusers hold every place for minutes, and so delay the short cases that are now heard within 10 s.

@@ -127,3 +127,13 @@ async def test_further_verdicts_outlast_a_restart_and_never_replace_the_first(
     _, directory = pair.town.start(Ledger())
     assert list(directory.verdicts.values()) == verdicts[:1]
     assert set(directory.lies.values()) == set(verdicts)
+
+
+async def test_a_host_that_was_evicted_for_another_lie_is_still_tried_for_its_conflict(
+    tmp_path: Path,
+) -> None:
+    """It told that one as a dealer, or beside another partner."""
+    pair = Pair(tmp_path)
+    await pair.archive.take(pair.town.verdict(), b"")
+    await pair.report(Seat.HOST_A, Seat.HOST_B)
+    assert pair.opened() == {Seat.HOST_B: [0], Seat.DEALER_B: [0]}
