@@ -152,6 +152,7 @@ class Request:
         self._gateway = b""  # the one polled last
         self._run = b""  # of the gateway that decided last
         self._attempts = 0
+        self._endorsement = b""  # for the other opinion, if our gateway should be lost
         self._moves = 0  # away from a gateway that had an attempt on this token
         self._series = b""  # of the submissions since the token was last known to be unspent
         self._accepted: Attempt | None = None  # the latest, which is the one to fetch
@@ -214,6 +215,7 @@ class Request:
     def hear(self, turn: int, reply: Reply, now_s: float) -> None:
         """Output is welcome however late it comes, since it proves itself. A decision is not."""
         if reply.stream and not self.is_over:
+            self._endorsement = reply.endorsement or self._endorsement
             self._take_stream(reply.stream, now_s)
         if reply.decision is None or turn != self.turn or self.is_over:
             return
@@ -296,7 +298,9 @@ class Request:
         # A retry admits no token. If it was charged it has precedence, and if not it is barred.
         is_retry = is_paid or self.state is State.IN_DOUBT
         first_half = self.other if self.other and self.other.state in _PAID else None
-        beside = companion_pass(first_half.credit.token) if first_half and not is_retry else b""
+        beside = b""
+        if first_half and not is_retry:
+            beside = companion_pass(first_half.credit.token) + first_half._endorsement
         # It goes with a submit too, since an offer may have come with the very output at fault.
         objection = self._accepted.objection if self._accepted else None
         if attempt := self._submitted:

@@ -5,6 +5,7 @@ The core has no I/O. Start at `core.py`.
 core.py       polls, volunteers' messages and batch boundaries in; replies and effects out
 attempt.py    one committee's work on one sealed question, and the output on which its hosts agree
 admission.py  the concurrency limit, and the rule for slow pairs
+companions.py how the second half of a second opinion comes in
 pace.py       how fast the pairs are, which admission goes by
 batch.py      what leaves on a batch boundary: new attempts, and every write to the ledger
 handover.py   how fast output leaves, and the receipts that say so

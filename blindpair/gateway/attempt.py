@@ -210,9 +210,10 @@ class Attempt:
         # A newcomer that was admitted on its own may bring one more, as its second opinion.
         self.may_bring_another = not (submit.is_retry or submit.beside)
         self.companion_pass = companion_pass(submit.token)
+        self.endorsement = b""  # of that pass, once it is counted
         self.companion: TokenId | None = None  # the one token that has come in by that
         self.has_moved_here = False  # a retry, and the first that this run counts for its token
-        self.is_guest = False  # a second opinion that came in beside such a retry
+        self.is_guest = False  # a second opinion that came in by a pass from another gateway
         self.is_cornered = False  # see `setbacks.py`
         self.left_s = submit.left_s
         self.queued_at_s = now_s

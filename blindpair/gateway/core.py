@@ -6,7 +6,7 @@ client is still there: it runs the committee that the client named, and meters t
 `now_s` is any steady clock. Call `tick` on every batch boundary, and `take_effects` after any call.
 """
 
-from collections import Counter, OrderedDict, deque
+from collections import Counter, OrderedDict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from random import Random
@@ -14,10 +14,12 @@ from random import Random
 from msgspec.structs import replace
 
 from blindpair.base.errors import ClientFault, PeerFault
+from blindpair.base.signing import Signer
 from blindpair.gateway import disputes, health, setbacks
 from blindpair.gateway.admission import Admission
 from blindpair.gateway.attempt import Attempt, Conflict, Ending, State
 from blindpair.gateway.batch import Accounts, Queue, Save
+from blindpair.gateway.companions import Companions
 from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.health import Health, Volunteer
 from blindpair.gateway.messages import Delivery, Report
@@ -53,8 +55,6 @@ KEPT_AFTER_DEADLINE_S = 30.0
 
 # Once we can serve again, for those who have been waiting to retry to go round their committees.
 _RETRIES_FIRST_S = 4.0
-# In one deadline. A retry does not show how its token came in, so each guest could bring another.
-_MOST_GUESTS = 8
 _RETRY_HINT_S = (3, 12)  # spread, so that those refused together do not return together
 _REASONS = {
     meter.Refusal.SPENT: Reason.TOKEN_SPENT,
@@ -96,7 +96,9 @@ class Totals:
 
 
 class Core:
-    def __init__(self, directory: Directory, random: Random, mark: bytes = b"") -> None:
+    def __init__(
+        self, directory: Directory, random: Random, mark: bytes = b"", signer: Signer | None = None
+    ) -> None:
         self._directory = directory
         self._mark = mark  # by which the ledger knows this gateway's attempts
         self._rules = directory.config.rules
@@ -111,9 +113,8 @@ class Core:
         # By token's handle: the attempt that waits for a batch, and the last that left in one.
         self._queued: dict[bytes, Attempt] = {}
         self._newest: dict[bytes, Attempt] = {}
-        self._first_halves: dict[bytes, Attempt] = {}  # by companion pass: any may prove to be one
+        self._companions = Companions(directory, signer)
         self._owing: dict[bytes, Attempt] = {}  # by holder: the last refused for what it is `owed`
-        self._guests_at_s: deque[float] = deque(maxlen=_MOST_GUESTS)
         self._refusals: dict[bytes, Refusal] = {}  # by manifest: all that this run has made
         # The run before is still honoured, so that no client sees it change while it submits.
         self._earlier_run = self._run
@@ -165,7 +166,11 @@ class Core:
         if isinstance(step, Ask) and should_move and not self.accounts.lacks_ledger:
             decision = self._ask(holder, step, attempt, now_s)
         names_earlier_run = isinstance(step, Submit) and step.run == self._earlier_run
-        return Reply(stream, decision, self._earlier_run if names_earlier_run else self._run)
+        run = self._earlier_run if names_earlier_run else self._run
+        is_acceptance = isinstance(step, Submit) and not decision
+        return Reply(
+            stream, decision, run, attempt.endorsement if attempt and is_acceptance else b""
+        )
 
     def _kept_for(self, holder: bytes, poll: Poll) -> polls.Stream | None:
         """It comes with every offer, so a client that can read it next asks for less."""
@@ -234,21 +239,13 @@ class Core:
 
     def _vet(self, holder: bytes, ask: Ask, now_s: float) -> list[Volunteer] | Refusal:
         """The committee's members, if it may have this attempt."""
-        # The first half of a second opinion is paid for, and is of no use without the other.
-        if self._is_brought_in(ask, now_s):
+        if self._companions.brings_in(ask, now_s):
             ask = replace(ask, is_retry=True)
         refusal = self._refusal_for_any_committee(ask, now_s)
         members = refusal or self._committee_for(holder, ask, now_s)
         if isinstance(members, Refusal) and not ask.is_retry:
             self.totals.refusals[members.reason] += 1
         return members
-
-    def _is_brought_in(self, ask: Ask, now_s: float) -> bool:
-        first_half = self._first_halves.get(ask.beside)
-        if first_half is None or not first_half.has_moved_here:
-            return first_half is not None and first_half.brings_in(ask)
-        guests = sum(now_s - at_s < self._rules.deadline_s for at_s in self._guests_at_s)
-        return guests < _MOST_GUESTS
 
     def _refusal_for_any_committee(self, ask: Ask, now_s: float) -> Refusal | None:
         if self.accounts.lacks_ledger:
@@ -327,11 +324,7 @@ class Core:
         attempt.is_cornered = self._setbacks.is_cornered(holder, now_s)
         attempt.forgoes = self._owing[holder].forgoes if holder in self._owing else b""
         self._enqueue(attempt)
-        if first_half := self._first_halves.get(submit.beside):
-            if first_half.has_moved_here and first_half.companion is None:
-                self._guests_at_s.append(now_s)
-            first_half.companion = first_half.companion or token
-            attempt.is_guest = first_half.has_moved_here and first_half.companion == token
+        self._companions.note_queued(attempt, submit.beside, now_s)
         return None
 
     def _verify(self, holder: bytes, submit: Submit) -> TokenId | Reason:
@@ -367,8 +360,7 @@ class Core:
         if not self._directory.config_of_model(terms.model):
             return self._refusal(Reason.OLD_EPOCH)  # We may have forgotten it, or not yet know it.
         length, left_s = terms.job.answer_length, submit.left_s
-        first_half = self._first_halves.get(submit.beside)
-        beside = submit.beside if first_half and first_half.companion in (None, token) else b""
+        beside = submit.beside if self._companions.is_open_to(submit.beside, token) else b""
         ask = Ask(terms.epoch, 0, terms.committee, length, left_s, submit.is_retry, beside)
         members = self._vet(submit.question.manifest.holder, ask, now_s)
         if isinstance(members, Refusal) or all(map(Volunteer.honours, members, terms.nonces)):
@@ -550,19 +542,16 @@ class Core:
 
     def _start(self, attempt: Attempt, now_s: float) -> None:
         self._owing.pop(attempt.holder, None)
-        if attempt.has_moved_here:  # Its gateway may have been lost between the two halves.
-            self._first_halves.setdefault(attempt.companion_pass, attempt)
         if not attempt.is_retry:
             if now_s - attempt.gathered_at_s > self._rules.acceptance_s:
                 self._fail(attempt, Ending.LATE, now_s)  # Its client has gone, and keeps the token.
                 return
-            if attempt.may_bring_another:
-                self._first_halves[attempt.companion_pass] = attempt
             # Its deadline starts now, and it is kept for as much longer as the ledger took.
             attempt.deadline_s += now_s - attempt.queued_at_s
             if attempt.gathered_at_s < self.queue.gathered_at_s:
                 attempt.gathered_at_s = self.queue.gathered_at_s
                 self.attempts.move_to_end(attempt.manifest)
+        self._companions.note_counted(attempt)
         if list(map(self.health.volunteers.get, attempt.seats)) != attempt.members:
             self._fail(attempt, Ending.MEMBER_LOST, now_s)  # while it held no seat there
             return
@@ -625,12 +614,12 @@ class Core:
     def _forget(self, now_s: float) -> None:
         """Only now is a meter closed: until its time is up, a client may yet ask elsewhere."""
         self.health.forget(now_s)
+        self._companions.forget_old_epochs()
         oldest_s = now_s - self._directory.longest_deadline_s - KEPT_AFTER_DEADLINE_S
         while self.attempts and next(iter(self.attempts.values())).gathered_at_s < oldest_s:
             _, attempt = self.attempts.popitem(last=False)
             attempt.is_forgotten = True
-            if self._first_halves.get(attempt.companion_pass) is attempt:
-                del self._first_halves[attempt.companion_pass]
+            self._companions.forget(attempt)
             if self._owing.get(attempt.holder) is attempt:
                 del self._owing[attempt.holder]
             self.accounts.settle(attempt, attempt.output.count)

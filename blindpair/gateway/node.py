@@ -94,7 +94,10 @@ class Gateway:
         self._store = store
         self._tasks = tasks
         self.core = Core(
-            member.follower.directory, random.SystemRandom(), meter.mark_of(store.name)
+            member.follower.directory,
+            random.SystemRandom(),
+            meter.mark_of(store.name),
+            member.signer,
         )
         # A link is named by its server and that server's number for it.
         self._links: dict[bytes, tuple[Post, int]] = {}

@@ -34,11 +34,13 @@ POLL_PATH = f"/poll/{VERSION}"
 TOKENS_PER_REPLY = 96
 RUN_BYTES = 8
 SERIES_BYTES = 8
+PASS_BYTES = 32
+ENDORSEMENT_BYTES = 8 + 32 + 64  # an epoch, a gateway's key, and its signature
 
 _REST_OF_REPLY_BYTES = 1400  # a full stream, a refusal, and the wrapping of both
 _REMOVAL_CODES = (None, *Removal)
 
-_OptionalId = Annotated[bytes, msgspec.Meta(max_length=32)]
+_Pass = Annotated[bytes, msgspec.Meta(max_length=PASS_BYTES + ENDORSEMENT_BYTES)]
 
 
 class Fetch(Message):
@@ -60,7 +62,7 @@ class Ask(Message, tag="ask"):
     answer_length: Count
     left_s: Count  # until the client's deadline, or all of it until the request is accepted
     is_retry: bool  # some gateway has accepted an attempt on this token, or may have
-    beside: _OptionalId = b""  # see `companion_pass`
+    beside: _Pass = b""  # see `companion_pass`
 
 
 class Submit(Message, tag="submit"):
@@ -74,7 +76,7 @@ class Submit(Message, tag="submit"):
     # The offer's, while a refusal would be free. A gateway forgets its refusals when it restarts,
     # and a relay could then have a copy of this charged.
     run: Annotated[bytes, msgspec.Meta(max_length=RUN_BYTES)] = b""
-    beside: _OptionalId = b""
+    beside: _Pass = b""
     # Until one is accepted. All that may still be charged for have the same (`ledger/bars.py`).
     series: Annotated[bytes, msgspec.Meta(max_length=SERIES_BYTES)] = b""
 
@@ -83,6 +85,7 @@ def companion_pass(token: Token) -> bytes:
     """By this the second half of a second opinion shows that `token` has paid for the first.
 
     Only the token's holder and its gateways can make it: no committee or ledger sees a signature.
+    It is followed by the endorsement that came with the first half's acceptance, if one did.
     """
     return digest("companion pass", token.signature)
 
@@ -215,6 +218,8 @@ class Reply(Message):
     stream: Stream | None = None
     decision: Offer | Refusal | None = None
     run: Annotated[bytes, msgspec.Meta(max_length=RUN_BYTES)] = b""
+    # With a newcomer's acceptance: this gateway's word for its `companion_pass`, good at any other.
+    endorsement: Annotated[bytes, msgspec.Meta(max_length=ENDORSEMENT_BYTES)] = b""
 
 
 # What a gateway tells everyone, in every reply to a poll, of how many are asking.

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.errors import Refused
+from blindpair.base.signing import Signer
 from blindpair.client.attempt import Query
 from blindpair.client.events import Accepted, Unconfirmed
 from blindpair.client.question import Question
@@ -381,9 +382,8 @@ def test_retries_bring_in_only_a_few_second_opinions_in_one_deadline() -> None:
     assert sum(each.is_refused for each in guests) == 2
 
 
-@known_bug("O8", "1 charged, and told: .*no gateway took")
 def test_a_second_opinion_is_whole_though_its_gateway_dies_after_the_first_half() -> None:
-    """The first half has nothing to retry, so the next gateway never hears of it."""
+    """The first half has nothing to retry, so the next gateway has only the first one's word."""
     world = Rehearsal(volunteers=40, gateways=2)
     _, (first, second) = ask_twice(world)
     lost, other = world.cores.values()
@@ -394,6 +394,51 @@ def test_a_second_opinion_is_whole_though_its_gateway_dies_after_the_first_half(
     world.finish()
     told = second.request.error
     assert second.is_answered, f"{len(world.ledger.meters)} charged, and told: {told}"
+
+
+def test_an_endorsement_brings_in_one_token_and_only_a_recent_gateways_does() -> None:
+    world = Rehearsal(volunteers=40)
+    leaders = [world.ask(16) for _ in range(2)]
+    world.finish()
+    good, late = (
+        companion_pass(each.request.credit.token) + max(it.endorsement for it in each.replies)
+        for each in leaders
+    )
+    world.cores = {key: world.new_core() for key in world.cores}
+    world.run(2)
+    close_to_newcomers(world.core)
+
+    def gets_in(beside: bytes) -> bool:
+        person = world.ask(16)
+        person.alter_poll = lambda poll: replace(poll, step=replace(poll.step, beside=beside))  # type: ignore[type-var]
+        world.finish()
+        return person.is_answered
+
+    stranger, epoch = Signer.generate(), good[32:40]
+    signed = stranger.public + stranger.sign("endorsement", good[:32], epoch)
+    for bad in (good[:32], good[:-1], good[:40] + signed, late[:32] + good[32:]):
+        assert not gets_in(bad)
+    assert [gets_in(good), gets_in(good)] == [True, False]
+    world.directory.add_roster((newer := world.federation.roster(2)).signed)
+    del world.directory.rosters[world.roster.epoch]
+    world.roster = newer
+    assert not gets_in(late)
+
+
+@known_bug("O8", "1 charged, and told: ")
+def test_a_second_opinion_is_whole_though_its_second_half_finds_no_committee() -> None:
+    """Between its offer and its submission, all are lost who may serve it."""
+    world = Rehearsal(volunteers=40)
+    _, (first, second) = ask_twice(world)
+    second.alter_poll = lambda poll: Poll() if poll.fetch else poll
+    world.run_until(lambda: first.text)
+    for volunteer in world.volunteers.values():
+        if volunteer not in world.committee_of(first):
+            world.kill(volunteer)
+    second.alter_poll = lambda poll: poll
+    world.finish()
+    charged, told = len(world.ledger.meters), second.request.error
+    assert charged != 1, f"{charged} charged, and told: {told}"
 
 
 def test_a_token_that_was_refused_as_unknown_is_not_charged_once_its_key_is_known() -> None:

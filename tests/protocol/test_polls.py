@@ -4,6 +4,7 @@ import os
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
@@ -44,9 +45,17 @@ def test_every_poll_has_one_size_even_with_the_longest_question() -> None:
     query, fetch = Query(world.model, "x", 1, 1023), Fetch(bytes(32), LARGEST)
     attempt = Attempt(query, "", choice, OFFER, credit.holder, os.urandom(32))
     submit = Submit(credit.token, LARGEST, attempt.question, LARGEST, True, bytes(polls.RUN_BYTES))
+    beside = bytes(polls.PASS_BYTES + polls.ENDORSEMENT_BYTES)
+    # Only a request that has yet to be accepted has these, and it has nothing to object to.
+    first = replace(submit, beside=beside, series=bytes(polls.SERIES_BYTES))
     ask = Ask(LARGEST, LARGEST, choice.committee, LARGEST, LARGEST, is_retry=True)
     expose = Expose(bytes(32), bytes(64), (bytes(112),) * 3)
-    contents = (Poll(fetch), Poll(fetch, ask, expose), Poll(fetch, submit, expose))
+    contents = (
+        Poll(fetch),
+        Poll(fetch, ask, expose),
+        Poll(fetch, submit, expose),
+        Poll(fetch, first),
+    )
     for poll in (None, *(SignedPoll.signed(credit.holder, bytes(32), each) for each in contents)):
         request, _ = ohttp.seal_request(KEY.config, polls.pack_poll(RULES, poll))
         assert len(request) == RULES.poll_request_bytes
@@ -73,7 +82,8 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
     largest = Refusal(Reason.UNAVAILABLE, LARGEST, LARGEST, removals)
     room = RULES.poll_response_bytes - len(encode(removals))
     assert room >= polls._REST_OF_REPLY_BYTES
-    for reply in (None, Reply(), Reply(stream, OFFER), Reply(stream, largest)):
+    accepted = Reply(stream, None, b"?" * polls.RUN_BYTES, b"?" * polls.ENDORSEMENT_BYTES)
+    for reply in (None, Reply(), Reply(stream, OFFER), Reply(stream, largest), accepted):
         packed = polls.pack_reply(
             RULES, reply, GatewayStatus(999_999, is_busy=True, lacks_ledger=True, epoch=2**32 - 1)
         )

@@ -133,7 +133,7 @@ class Rehearsal:
         return core
 
     def new_core(self) -> Core:
-        return Core(self.directory, self.random)
+        return Core(self.directory, self.random, b"", self.federation.signers[self.gateways[0].key])
 
     def ask(
         self,

@@ -107,7 +107,8 @@ class Scene:
         def reply() -> Reply:
             secrets = self._world.sealing_secrets
             stream = stream_of(self._sealed[self.opinion], secrets, text, first, last)
-            return Reply(replace(stream, sealed=alter(*stream.sealed)), decision)
+            endorsement = b"" if first else b"endorsed"
+            return Reply(replace(stream, sealed=alter(*stream.sealed)), decision, b"", endorsement)
 
         self.turn(reply)
 

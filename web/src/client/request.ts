@@ -9,7 +9,7 @@
  * Nothing here depends on where the padding begins, so no poll can show the answer's true length.
  */
 
-import { type Bytes, equalBytes, type Id } from "../base/bytes.ts";
+import { type Bytes, concat, equalBytes, type Id } from "../base/bytes.ts";
 import { type BlindpairError, expected, Refused } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
 import { Signer } from "../base/signing.ts";
@@ -95,6 +95,7 @@ export class Request {
   #gateway: Id = ""; // the one polled last
   #run: Bytes = new Uint8Array(); // of the gateway that decided last
   #attempts = 0;
+  #endorsement: Bytes = new Uint8Array(); // for the other opinion, if our gateway should be lost
   #moves = 0; // away from a gateway that had an attempt on this token
   #series: Bytes = new Uint8Array(); // of the submissions since the token was last known unspent
   other: Request | null = null;
@@ -156,8 +157,11 @@ export class Request {
   }
 
   /** Output is welcome however late it comes, since it proves itself. A decision is not. */
-  hear(turn: number, { stream, decision, run }: Reply, nowS: number): void {
-    if (stream && !this.isOver) this.#takeStream(stream, nowS);
+  hear(turn: number, { stream, decision, run, endorsement }: Reply, nowS: number): void {
+    if (stream && !this.isOver) {
+      if (endorsement.length) this.#endorsement = endorsement;
+      this.#takeStream(stream, nowS);
+    }
     if (!decision || turn !== this.turn || this.isOver) return;
     this.turn++;
     if (!equalBytes(run, this.#run)) this.#change("newGateway");
@@ -240,7 +244,10 @@ export class Request {
     // A retry admits no token. If it was charged it has precedence, and if not it is barred.
     const isRetry = isPaid || this.state === "in_doubt";
     const firstHalf = this.other && PAID.includes(this.other.state) ? this.other : null;
-    const beside = firstHalf && !isRetry ? companionPass(firstHalf.credit.token) : new Uint8Array();
+    const beside =
+      firstHalf && !isRetry
+        ? concat(companionPass(firstHalf.credit.token), firstHalf.#endorsement)
+        : new Uint8Array();
     const leftS = Math.floor(isPaid ? this.#finishByS - nowS : this.#spanS);
     return { leftS, isRetry, beside };
   }

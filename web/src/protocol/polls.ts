@@ -17,6 +17,7 @@ import { Token } from "./tokens.ts";
 
 export const VERSION = Math.max(...PROTOCOLS);
 export const SERIES_BYTES = 8;
+const ENDORSEMENT_BYTES = 104;
 
 /** Send this attempt's output from `index` on. Indices count from the attempt's start. */
 export const Fetch = message({ manifest: id, index: count });
@@ -31,7 +32,7 @@ export const Ask = message({
   answerLength: count,
   leftS: count,
   isRetry: flag,
-  beside: bytes(0, 32), // see `companionPass`
+  beside: bytes(0, 32 + ENDORSEMENT_BYTES), // see `companionPass`
 });
 
 /** An attempt. Its `number` is higher than that of any earlier one on this token. */
@@ -43,7 +44,7 @@ export const Submit = message({
   leftS: count,
   isRetry: flag,
   run: bytes(0, 8), // the offer's, while a refusal would be free
-  beside: bytes(0, 32),
+  beside: bytes(0, 32 + ENDORSEMENT_BYTES),
   series: bytes(0, SERIES_BYTES), // the same in all that may still be charged for
 });
 
@@ -121,6 +122,7 @@ export const Reply = message({
   stream: optional(Stream),
   decision: optional(wire.union({ offer: Offer, refusal: Refusal })),
   run: bytes(0, 8),
+  endorsement: bytes(0, ENDORSEMENT_BYTES), // of the accepted token's `companionPass`
 });
 export type Reply = Of<typeof Reply>;
 
