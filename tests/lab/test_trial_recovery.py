@@ -110,8 +110,10 @@ def test_without_a_majority_newcomers_are_refused_and_answers_finish(tmp_path: P
 
 
 def test_every_cheater_is_evicted_with_a_judge_dead(tmp_path: Path) -> None:
+    """Two of them sign their lies, and each lies in one ask of six. In 16 asks, neither would have
+    lied in one run of 400."""
     faults = [fault(0, "kill", "judge"), fault(1, "cheat", "volunteer", count=3, one_in=2)]
-    lines = asks(16, gap_s=0.5, max_tokens=16) + faults
+    lines = asks(48, gap_s=0.5, max_tokens=16) + faults
     trial = play(tmp_path, lines, "--volunteers=12", "--cover-floor=0")
     assert_promises_held(trial)
     assert trial.report["cheaters_evicted"] > 0
