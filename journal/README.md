@@ -166,7 +166,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.**
 - [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passed for a bad disk, so a rotten database was copied. Fixed.
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
-- [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moves between pages is on none for a moment. **Open.**
+- [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moved between pages was on none for a moment. **Fixed.**
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
 - [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. **Partly fixed.**
 - [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
@@ -240,7 +240,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. Fixed.
 - [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
 - [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger. **Partly fixed.**
-- [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail can fill the replicas' logs. **Open.**
+- [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. **Fixed.**
 - [N-ledger-6](bug-n-ledger-6-no-third-opinion.md): one rotten database can need operators. **Open.**
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.

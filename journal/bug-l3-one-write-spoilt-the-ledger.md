@@ -31,13 +31,19 @@ Two gateways in one process wrote batches of 1,000 as fast as they could, to thr
 
 The target load needed about 2,800, and with [receipts](bug-h1-an-answer-died-with-its-gateway.md) needs about 7,200.
 
-**What remains.** Each has an expected failure in `ledger/test_gate.py`. No rule at the gate can end any of them.
+**What remains.** Each has an expected failure in `ledger/test_gate.py`. The arguments below are on paper, but for the one attempt that was run.
 
-- **A replica can write anything.** Its operator has etcd's own socket and Raft's log, where no gate stands, and the test erases a charge that way. Agreement that withstands one liar needs four replicas, and another protocol than Raft.
-- **A gateway can settle its own attempts low.** The step is the same, byte for byte, as an honest one's whose hosts died before they signed. Signatures can show that output was made, and never that it was not. If pay never went back, the gateway would simply write no debit.
-  Only the committee could enforce its pay, by working no further than the replicas have vouched for. That makes every answer wait for the ledger, and was not tried.
-- **An issuer can spend a group's balance.** All that a member shows is a code, which every issuer sees. A cure needs a further secret that members hold and issuers do not, one for a whole group so that the ledger learns no member, and changes cards and both clients. It was not tried.
-  The issuer could still take a real draw and sign nothing, and it holds the token key. The office can grant the credit again.
+- **A replica can write anything.** Its operator has etcd's own socket and Raft's log, where no gate stands, and the test erases a charge that way.
+  Checking each entry at the other two would stop that test, and not the loss, since a liar need only forget. Let A and the liar C confirm a charge while B is cut off. Then A is cut off, and C tells B what it would have said had the charge never been made.
+  B cannot tell this from a ledger whose A died earlier, and in that one it must serve. So it charges the token again. With three replicas, either one liar can do that, or one dead replica stops the ledger, and we promise that it does not.
+  The cure is four replicas and Byzantine agreement, in place of etcd. It was not built.
+- **A gateway can withhold its committees' pay.** A low settlement is the same, byte for byte, as an honest one's whose hosts died before they signed. Signatures can show that output was made, and never that it was not.
+  *Tried:* pay that never goes back, which the gate could enforce. Nine of the gateway's tests failed. A committee that declined, or signed junk, was paid, and that used up honest tokens: with one machine that says it is full, answers ended in "the credit token buys no more".
+  Nor would it bind a cheater, which can write no debit at all, since no volunteer hears from the ledger. So no rule in the ledger can do it. A committee would have to work no further than two replicas have signed for.
+  That needs signed replies from the replicas, a round trip before each block of output, and a way to pay for declined work that spares the token. It was not built.
+- **An issuer can spend a group's balance.** A standard Privacy Pass client sends a code and a blinded message, which is a random number. An issuer that has served one member can make up another such request, and no third party can tell it from a real one.
+  So while those clients are served, no check at the gate can refuse the one and pass the other. Without them, a cure exists: members sign each draw with a key that issuers lack. It must be one key for a whole group, or the replicas would learn who draws.
+  That changes every card and both clients, and one member's card in an issuer's hands would undo it. It was not built. The office can grant the credit again.
 
 **An independent review** looked for an honest step that the gate refuses, and for a step that lowers another gateway's charge or pay, and found neither.
 It found [N-ledger-1](bug-n-ledger-1-out-of-step.md), which comparing values makes far likelier, [N-ledger-2](bug-n-ledger-2-one-contested-token.md) and [N-ledger-3](bug-n-ledger-3-an-old-ballot.md).

@@ -18,9 +18,19 @@ An issuer could do the same with draws, and a registry with notices or votes, wh
 A gate that loses its disk forgets its count, which gives each writer that third again. One that restarts forgets the last five minutes' rewriting.
 A registry shares at most 8,192 notices through the ledger: withdrawals first, then verdicts, then complaints. Verdicts have as many pages again, where about 7,000 fit, or 160 of the largest size. Beyond that they are on its disk only.
 
-**What remains.** The fold turns each machine that a record pays into a key that stays for good, and gives the gateway its room back. So made-up committees can still add gigabytes with each token key, and a backup reads the payouts as one range.
-No other writer is refused for it until a disk is full. Charging a gateway for each new machine was rejected: a lending group that keeps changing its keys would use up an honest gateway's room.
-`test_a_fold_leaves_nothing_of_made_up_committees` is expected to fail.
+**Mended later.** These were known only by reading.
+
+- A store repeats a write up to twenty times a second while the ledger has no leader, and each try counted until its key was retired. After a write that etcd did not answer, the gate now passes that writer's next only once an empty entry has committed. A gate that does not yet trust its database counts nothing.
+  It also waits for etcd's reply after the caller has hung up, and refunds by that. The tests are in `ledger/test_proposer.py`.
+- Each try of a restore had one second, in which a full page needs 2 Mbit/s. It now has twenty: `test_an_office_on_a_slow_line_can_restore_a_full_page`.
+- A backup read all the payouts as one range, which takes the square of its length. It now cuts them as it does tokens: `test_a_backup_reads_no_long_range_of_made_up_machines`.
+
+**What remains.** Each has an expected failure.
+
+- The fold turns each machine that a record pays into a key that stays for good, and gives the gateway its room back. So made-up committees can still add gigabytes with each token key. No other writer is refused for it until a disk is full.
+  Charging a gateway for each new machine was rejected: a lending group that keeps changing its keys would use up an honest gateway's room. The test is `test_a_fold_leaves_nothing_of_made_up_committees`.
+- The one write that etcd drops as an outage begins still counts. To forgive it would reward a writer that floods etcd until it times out. The test is `test_a_write_that_etcd_drops_takes_no_room`.
+- Only 160 verdicts of the largest size fit a registry's pages. More pages would let a lying registry make every other read and check more. The test is `test_a_registrys_pages_hold_every_verdict_of_the_largest_size`.
 
 **Not built.** A count in the ledger, raised by each write, would have made a gateway's slices wait for each other. Checking each token's signature at the gate would refuse honest gateways whenever a gate lagged behind a new key.
 

@@ -1,12 +1,15 @@
-# N-gate-3: a notice that moves between pages is on none for a moment
+# N-gate-3: a notice that moved between pages was on none for a moment
 
 **How it showed.** An independent review read a fake ledger after each of a registry's writes. A saved notice, which 256 others had pushed off its page, was missing until the next page was written.
+It was lost if every registry that had it died at that moment and lost its disk.
 
-**Cause.** [An item goes on to the next page with room](bug-n-gate-1-filling-the-ledger.md), and pages are written one at a time, with pauses. Before that fix it was dropped for good.
+**Cause.** Each save [placed all the notices afresh](bug-n-gate-1-filling-the-ledger.md), by hash and in order of importance, and pages are written one at a time.
 
-**What it costs.** The writer still has the notice on its disk, and puts it back after a restart. A reader sees it at its next reading, 30 s later. It is lost only if every registry that has it dies at that moment and loses its disk.
-A withdrawal is moved only by other withdrawals.
+**Fix.** A notice stays on its page, and a new one goes wherever there is room (`registry/pages.py`). Only one that has room nowhere displaces less important ones.
+Those are first copied to any page with room for them, and that is saved before they leave. So no moves can form a ring.
+A page that is not as its writer last saw it, as after a lost reply, makes it plan again.
 
-**Open.** No fix was tried. The new page would have to be written first, and when all are nearly full, the moves can form a ring.
+**Tests.** In `registry/test_flood.py`: `test_a_notice_that_moves_to_another_page_is_always_on_one`, and the three after it, which shuffle the notices, lose replies, and fill the pages.
 
-**Test.** `test_a_notice_that_moves_to_another_page_is_always_on_one`, in `tests/registry/test_flood.py`, is expected to fail.
+**Cost.** None in format. A large verdict that must displace small notices takes one write for each page that they go to.
+When no page has room for a notice, it still gives way to a more important one: that limit is [N-gate-1](bug-n-gate-1-filling-the-ledger.md)'s.

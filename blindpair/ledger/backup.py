@@ -93,8 +93,9 @@ async def restore(store: Store, values: Mapping[str, bytes], known_floors: Itera
         records.TOTALS: encode(replace(totals, folded_below=floor)),
         records.FLOOR: encode(floor),
     }
-    await store.overwrite({key: value for key, value in values.items() if key not in last})
-    await store.overwrite(last)
+    with store.lane(_PAGE_TIMEOUT_S) as patient:
+        await patient.overwrite({key: value for key, value in values.items() if key not in last})
+        await patient.overwrite(last)
     return floor
 
 
@@ -107,9 +108,11 @@ def _noted_floor(values: Mapping[str, bytes]) -> int:
 
 
 async def _add_up_unless_folding(store: Store) -> Sums | None:
-    first = read_audit(0, await read(store, records.FLOOR, records.TOTALS, records.PAYOUTS))
-    charged, debited, payouts = 0, 0, Counter(first.folded_payouts)
-    for span in await _token_spans(store, {first.folded.folded_below, first.floor}):
+    first = read_audit(0, await read(store, records.FLOOR, records.TOTALS))
+    charged, debited, payouts = 0, 0, Counter[bytes]()
+    # A gateway can make up any number of machines to be paid.
+    paid = await _patiently(partial(short_spans, store, *span_of(records.PAYOUTS)))
+    for span in paid + await _token_spans(store, {first.folded.folded_below, first.floor}):
         part = read_audit(0, await _read_spans(store, [span, span_of(records.TOTALS)]))
         if part.folded.charged != first.folded.charged:
             return None

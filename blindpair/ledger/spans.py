@@ -1,4 +1,4 @@
-"""Cuts a range of tokens or draws into short ones, wherever a cheating writer has crowded them.
+"""Cuts a range of tokens, draws or payouts into short ones, wherever a cheater has crowded them.
 
 etcd walks all that is left of a range for each page, so a listing takes the square of its length.
 Counting walks it once, and a range is counted again only for each digit that its crowd shares.

@@ -88,10 +88,10 @@ class Store:
             await replica.close()
 
     @contextlib.contextmanager
-    def lane(self) -> Iterator[Self]:
-        """The same store, for calls that must not queue behind any others."""
+    def lane(self, timeout_s: float = CALL_TIMEOUT_S) -> Iterator[Self]:
+        """The same store, for calls that must not queue behind any others, or need longer tries."""
         lane = copy.copy(self)
-        lane._batcher = _Batcher(self._rotation)
+        lane._batcher = _Batcher(self._rotation, timeout_s)
         try:
             yield lane
         finally:
@@ -256,8 +256,8 @@ class _Batcher:
     It keeps one batch in flight. Whatever arrives meanwhile goes next.
     """
 
-    def __init__(self, rotation: Rotation) -> None:
-        self._rotation = rotation
+    def __init__(self, rotation: Rotation, timeout_s: float = CALL_TIMEOUT_S) -> None:
+        self._rotation, self._timeout_s = rotation, timeout_s
         self._waiting: deque[_Call] = deque()
         self._sender: asyncio.Task[None] | None = None
 
@@ -273,7 +273,7 @@ class _Batcher:
             self._sender = asyncio.create_task(self._drain())
         try:
             # Not `wait_for`, which drops our cancellation if the reply comes at the same moment.
-            async with asyncio.timeout(PATIENCE_S):
+            async with asyncio.timeout(PATIENCE_S * self._timeout_s / CALL_TIMEOUT_S):
                 return await call.reply
         except TimeoutError:
             raise Unavailable("the ledger has no majority") from None
@@ -286,7 +286,9 @@ class _Batcher:
         while batch := self._take_batch():
             request = through_log([call.transaction for call in batch])
             try:
-                reply, repeated = await self._rotation.call(lambda each: each.keys.Txn, request)
+                reply, repeated = await self._rotation.call(
+                    lambda each: each.keys.Txn, request, self._timeout_s
+                )
             except Unavailable:
                 continue  # Each caller's own deadline has passed by now.
             for call, response in zip(batch, reply.responses, strict=True):

@@ -3,10 +3,10 @@ write. So a liar can erase nothing, and all that it can make the others read is 
 """
 
 import asyncio
+import bisect
 import contextlib
 import itertools
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Annotated
 
 import msgspec
@@ -24,9 +24,9 @@ _FRAMING_BYTES = 5  # of an item
 _BYTES_PER_S = 1 << 20
 _UNPACED_BYTES = 1 << 12
 
-_decode_page: Decoder[tuple[bytes, ...]] = Decoder(
-    Annotated[tuple[bytes, ...], msgspec.Meta(max_length=_MOST_ITEMS)]
-)
+Page = tuple[bytes, ...]
+
+_decode_page: Decoder[Page] = Decoder(Annotated[Page, msgspec.Meta(max_length=_MOST_ITEMS)])
 
 
 class Pages:
@@ -34,7 +34,7 @@ class Pages:
 
     def __init__(self, store: Store, prefix: str, is_kept: Callable[[bytes], bool]) -> None:
         self._store, self._prefix, self._is_kept = store, prefix, is_kept
-        self._own: dict[str, tuple[bytes, ...]] = {}  # as we last saw them
+        self._own: dict[str, Page] = {}  # as we last saw them
 
     async def read(self) -> list[bytes]:
         """Those of every registry that there has been, each once, and unchecked."""
@@ -46,22 +46,34 @@ class Pages:
 
     async def add(self, items: Iterable[bytes]) -> None:
         """If all the pages are full, those that come first have the room."""
-        wanted: defaultdict[str, list[bytes]] = defaultdict(list)
-        for number, item in _placed(items):
-            wanted[f"{self._prefix}{self._store.name}/{number}"].append(item)
-        for key in sorted({*wanted, *self._own}):
-            while (page := self._merged(key, wanted[key])) != self._own.get(key, ()):
-                entry = await self._store.get(key)
-                self._own[key] = items_of(entry.value) if entry else ()
-                page, version = self._merged(key, wanted[key]), entry.version if entry else ABSENT
-                if await self._store.compare_and_set(key, version, encoded := encode(page)):
-                    self._own[key] = page
-                if len(encoded) > _UNPACED_BYTES:
-                    await asyncio.sleep(len(encoded) / _BYTES_PER_S)
+        wanted, is_done = dict.fromkeys(items), False
+        while not is_done:
+            is_done = await self._try_to_add(wanted)
 
-    def _merged(self, key: str, wanted: list[bytes]) -> tuple[bytes, ...]:
-        kept = filter(self._is_kept, self._own.get(key, ()))
-        return tuple(sorted(_fitting(dict.fromkeys((*wanted, *kept)))))
+    async def _try_to_add(self, wanted: Collection[bytes]) -> bool:
+        """False if a page was not as we last saw it, as after a write that went unanswered."""
+        keys = [f"{self._prefix}{self._store.name}/{number}" for number in range(layout.PAGES)]
+        pages = [
+            [item for item in self._own.get(key, ()) if item in wanted or self._is_kept(item)]
+            for key in keys
+        ]
+        for step in _Plan(pages, wanted).steps():
+            for key, page in zip(keys, step, strict=True):
+                if page != self._own.get(key, ()) and not await self._replace(key, page):
+                    return False
+        return True
+
+    async def _replace(self, key: str, page: Page) -> bool:
+        entry = await self._store.get(key)
+        if (found := items_of(entry.value) if entry else ()) != self._own.get(key, ()):
+            self._own[key] = found
+            return False
+        version = entry.version if entry else ABSENT
+        if is_set := await self._store.compare_and_set(key, version, encoded := encode(page)):
+            self._own[key] = page
+        if len(encoded) > _UNPACED_BYTES:
+            await asyncio.sleep(len(encoded) / _BYTES_PER_S)
+        return is_set
 
 
 async def read_all(store: Store, prefix: str) -> list[bytes]:
@@ -69,28 +81,74 @@ async def read_all(store: Store, prefix: str) -> list[bytes]:
     return await Pages(store, prefix, is_kept=bool).read()
 
 
-def items_of(page: bytes) -> tuple[bytes, ...]:
+def items_of(page: bytes) -> Page:
     with contextlib.suppress(PeerFault):
         return _decode_page(page)
     return ()
 
 
-def _placed(items: Iterable[bytes]) -> Iterator[tuple[int, bytes]]:
-    """Each on the first page with room, from one that its hash names. A signer can aim for that."""
-    rooms = [(layout.PAGE_BYTES, _MOST_ITEMS)] * layout.PAGES
-    for item in items:
-        size, first = len(item) + _FRAMING_BYTES, digest("ledger page", item)[0] % layout.PAGES
-        for number in itertools.chain(range(first, layout.PAGES), range(first)):
-            room_bytes, places = rooms[number]
-            if places and size <= room_bytes:
-                rooms[number] = room_bytes - size, places - 1
-                yield number, item
-                break
+class _Plan:
+    """Pages are written one at a time, so an item stays on its page, and a new one goes wherever
+    there is room. Only one that has room nowhere displaces others, which are first copied to any
+    page with room for them. So a saved item is on some page for as long as any has room for it."""
+
+    def __init__(self, pages: list[list[bytes]], wanted: Collection[bytes]) -> None:
+        held = {item: number for number, page in enumerate(pages) for item in page}
+        self._new = [item for item in wanted if item not in held]
+        self._ranks = {item: rank for rank, item in enumerate(dict.fromkeys((*wanted, *held)))}
+        self._pages: list[list[bytes]] = [[] for _ in pages]  # each in the order of rank
+        self._room_bytes = [layout.PAGE_BYTES] * len(pages)
+        for item, number in held.items():
+            self._put(item, number)
+
+    def steps(self) -> Iterator[list[Page]]:
+        """What the pages are to hold, in turn. Within a step, any may be written first."""
+        for item in self._new:
+            if self._place(item, _numbers_for(item)) or not (found := self._displaced_by(item)):
+                continue
+            number, displaced = found
+            others = [each for each in range(layout.PAGES) if each != number]
+            if sum(self._place(each, others) for each in displaced):
+                yield self._contents()
+            del self._pages[number][-len(displaced) :]
+            self._room_bytes[number] += sum(map(_size, displaced))
+            self._put(item, number)
+        yield self._contents()
+
+    def _contents(self) -> list[Page]:
+        return [tuple(sorted(page)) for page in self._pages]
+
+    def _place(self, item: bytes, numbers: Iterable[int]) -> bool:
+        for number in numbers:
+            if len(self._pages[number]) < _MOST_ITEMS and _size(item) <= self._room_bytes[number]:
+                self._put(item, number)
+                return True
+        return False
+
+    def _put(self, item: bytes, number: int) -> None:
+        bisect.insort(self._pages[number], item, key=self._ranks.__getitem__)
+        self._room_bytes[number] -= _size(item)
+
+    def _displaced_by(self, item: bytes) -> tuple[int, list[bytes]] | None:
+        """A page and its last items, which matter as little as any that could make the room."""
+        choices = []
+        for number, page in enumerate(self._pages):
+            room_bytes = self._room_bytes[number]
+            for at in reversed(range(len(page))):
+                if (rank := self._ranks[page[at]]) < self._ranks[item]:
+                    break
+                room_bytes += _size(page[at])
+                if room_bytes >= _size(item):
+                    choices.append((rank, number, page[at:]))
+                    break
+        return max(choices)[1:] if choices else None
 
 
-def _fitting(items: Iterable[bytes]) -> Iterator[bytes]:
-    room_bytes, count = layout.PAGE_BYTES, 0
-    for item in items:
-        if count < _MOST_ITEMS and len(item) + _FRAMING_BYTES <= room_bytes:
-            room_bytes, count = room_bytes - len(item) - _FRAMING_BYTES, count + 1
-            yield item
+def _numbers_for(item: bytes) -> Iterator[int]:
+    """From a page that its hash names, which keeps pages small. A signer can aim for that."""
+    first = digest("ledger page", item)[0] % layout.PAGES
+    return itertools.chain(range(first, layout.PAGES), range(first))
+
+
+def _size(item: bytes) -> int:
+    return len(item) + _FRAMING_BYTES

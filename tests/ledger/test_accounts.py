@@ -276,8 +276,10 @@ async def test_a_batch_that_an_outage_left_in_doubt_counts_once(
 ) -> None:
     real = connection.Rotation.call
 
-    async def saved_in_silence(rotation: connection.Rotation, method: Any, request: Any) -> Any:
-        reply = await real(rotation, method, request)
+    async def saved_in_silence(
+        rotation: connection.Rotation, method: Any, request: Any, timeout_s: float
+    ) -> Any:
+        reply = await real(rotation, method, request, timeout_s)
         if "request_put" in str(request):
             raise Unavailable("lost")
         return reply

@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import os
 from pathlib import Path
+from random import Random
 from typing import cast
 
 import pytest
@@ -18,9 +19,9 @@ from blindpair.ledger import layout
 from blindpair.ledger.replica.etcd import quota_bytes
 from blindpair.ledger.store import Store
 from blindpair.protocol.directory import MAX_REVOCATIONS_PER_GROUP
-from blindpair.protocol.notices import revoke
+from blindpair.protocol.notices import MAX_SPARED, revoke
 from blindpair.registry import archive
-from blindpair.registry.pages import Pages, read_all
+from blindpair.registry.pages import Pages, items_of, read_all
 from tests.registry.test_archive import Ledger, Town
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger
@@ -112,7 +113,6 @@ async def test_a_flood_of_complaints_leaves_a_registry_room_for_its_rosters(
     assert written_bytes / now_s * 360 < quota_bytes() / 10
 
 
-@known_bug("N-gate-3", "a saved notice is on no page")
 async def test_a_notice_that_moves_to_another_page_is_always_on_one(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -133,3 +133,79 @@ async def test_a_notice_that_moves_to_another_page_is_always_on_one(
     monkeypatch.setattr(ledger, "compare_and_set", watched)
     await pages.add([*earlier, saved])
     assert not missing, "a saved notice is on no page"
+
+
+class Lossy(Ledger):
+    """Some writes go unanswered, whether or not they have applied."""
+
+    def __init__(self, random: Random) -> None:
+        super().__init__()
+        self.random, self.history = random, [set[bytes]()]
+
+    async def compare_and_set(self, key: str, version: int, value: bytes) -> bool:
+        if self.random.random() < 0.05:
+            raise Unavailable("the write is lost")
+        assert len(value) <= layout.PAGE_BYTES
+        is_set = await super().compare_and_set(key, version, value)
+        self.history.append({item for page in self.values.values() for item in items_of(page)})
+        if self.random.random() < 0.05:
+            raise Unavailable("the reply is lost")
+        return is_set
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_no_order_of_notices_or_lost_reply_takes_one_off_pages_with_room(
+    monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    """They come to fill 26 of the 32 pages, and a restart gives them another order."""
+    monkeypatch.setattr(layout, "PAGE_BYTES", 1000)
+    random, items = Random(seed), list[bytes]()
+    ledger = Lossy(random)
+    pages = Pages(cast(Store, ledger), layout.NOTICES, is_kept=bool)
+    while sum(len(item) + 5 for item in items) < 26_000:
+        items += [random.randbytes(random.randint(20, 150)) for _ in range(5)]
+        random.shuffle(items)
+        with contextlib.suppress(Unavailable):
+            await pages.add(items)
+            assert ledger.history[-1] == set(items)
+    assert all(before <= after for before, after in itertools.pairwise(ledger.history))
+
+
+async def test_small_notices_that_give_way_to_a_large_one_are_first_copied(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(layout, "PAGE_BYTES", 1000)
+    random = Random(0)
+    ledger, small = Lossy(random), [random.randbytes(95) for _ in range(200)]
+    pages = Pages(cast(Store, ledger), layout.NOTICES, is_kept=bool)
+    large = [random.randbytes(900) for _ in range(8)]
+    for items in (small, large + small):
+        while ledger.history[-1] != set(items):
+            with contextlib.suppress(Unavailable):
+                await pages.add(items)
+                assert ledger.history[-1] == set(items)
+    assert all(before <= after for before, after in itertools.pairwise(ledger.history))
+
+
+async def test_on_full_pages_the_last_notices_give_way(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(layout, "PAGE_BYTES", 1000)
+    pages = Pages(cast(Store, Ledger()), layout.NOTICES, is_kept=bool)
+    items = [b"%95d" % at for at in range(10 * layout.PAGES + 50)]
+    await pages.add(items[50:])
+    await pages.add(items)
+    assert set(await pages.read()) == set(items[:-50])
+
+
+@known_bug("N-gate-1", "verdicts are on no page")
+async def test_a_registrys_pages_hold_every_verdict_of_the_largest_size(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each is on a machine of an operator that has made up some 1,500 others."""
+    monkeypatch.setattr("blindpair.registry.pages._UNPACED_BYTES", 2 * layout.PAGE_BYTES)
+    verdict, store = Town(tmp_path).verdict(), cast(Store, Ledger())
+    spared = tuple(at.to_bytes(32) for at in range(MAX_SPARED))
+    convictions = (replace(verdict.conviction, key=key, spared=spared) for key in spared[:200])
+    items = [encode(replace(verdict, conviction=each)) for each in convictions]
+    await Pages(store, layout.NOTICES, is_kept=bool).add(items)
+    missing = len(items) - len(await read_all(store, layout.NOTICES))
+    assert not missing, f"{missing} verdicts are on no page"

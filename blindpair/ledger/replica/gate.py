@@ -33,6 +33,7 @@ from blindpair.ledger.membership import Membership, Proof, decode_proof
 from blindpair.ledger.replica.comparison import Standing
 from blindpair.ledger.replica.etcd import Disk, quota_bytes
 from blindpair.ledger.replica.peer_gate import guarding_peers
+from blindpair.ledger.replica.proposer import Proposer
 from blindpair.ledger.replica.settings import REPLICA_COUNT, Settings
 from blindpair.ledger.replica.witness import WALK_TIMEOUT_S, Witnesses, decode_question
 from blindpair.ledger.rights import Caller
@@ -111,7 +112,9 @@ async def guarding(
             try:
                 async with (
                     guarding_peers(settings, membership),
-                    background(gate.keep_current(), shares.keep_saved()),
+                    background(
+                        gate.keep_current(), gate.proposer.keep_padding(), shares.keep_saved()
+                    ),
                 ):
                     yield membership
             finally:
@@ -130,6 +133,8 @@ class _Gate:
     ) -> None:
         self._etcd, self._membership, self._shares = etcd, membership, shares
         self._standing, self._witnesses = standing, witnesses
+        propose = partial(call_once, etcd.unary_unary("/etcdserverpb.KV/Txn"))
+        self.proposer = Proposer(propose, shares, time.monotonic)
         self._knows_members = False
         self._quiet_until_s: dict[Holder, float] = {}
 
@@ -225,27 +230,23 @@ class _Gate:
                 raise PeerFault("the configuration does not give its group that role")
             caller = await self._caller(holder, name_of(certificate))
             parts = call.check(caller, request) or ()
-            costs = self._shares.charge(caller.name, parts, time.monotonic())
+            send: Any = partial(call_once, upstream)
+            if isinstance(request, rpc.TxnRequest) and request.success:  # so it enters the log
+                send = partial(self.proposer.submit, caller.name, parts)
+            timeout_s = min(call.timeout_s, context.time_remaining() or call.timeout_s)
+            return await self._answer(send, request, timeout_s)
         except PeerFault as fault:
             self._note_refusal(holder, str(fault))
             await context.abort(grpc.StatusCode.PERMISSION_DENIED)
-        try:
-            timeout_s = min(call.timeout_s, context.time_remaining() or call.timeout_s)
-            reply = await self._answer(upstream, request, timeout_s)
         except Unavailable:
             await context.abort(grpc.StatusCode.UNAVAILABLE)
-        if costs:
-            for cost, each in zip(costs, rpc.TxnResponse.FromString(reply).responses, strict=True):
-                if not each.response_txn.succeeded:
-                    self._shares.refund(caller.name, cost)
-        return reply
 
     async def _answer(self, upstream: Any, request: Any, timeout_s: float) -> bytes:
         needs_data = _touches_data(request)
 
         async def send(message: Any) -> bytes:
             with self._while_sound(needs_data=needs_data):
-                return bytes(await call_once(upstream, message.SerializeToString(), timeout_s))
+                return bytes(await upstream(message.SerializeToString(), timeout_s))
 
         # A count only plans a reading, and may take longer than a witness waits.
         if not needs_data or getattr(request, "count_only", False):

@@ -6,7 +6,7 @@ import shutil
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import cast
+from typing import Self, cast
 
 import grpc
 import pytest
@@ -42,6 +42,9 @@ class PaperStore:
 
     async def revision(self) -> int:
         return 1
+
+    def lane(self, _timeout_s: float) -> contextlib.nullcontext[Self]:
+        return contextlib.nullcontext(self)
 
     async def overwrite(self, values: Mapping[str, bytes]) -> None:
         self.values |= values
@@ -83,6 +86,16 @@ async def test_a_backup_reads_no_long_range_whatever_the_keys_share(
     assert (await backup.add_up(cast(Store, store))).charged == count
     assert store.longest_range <= 300
     assert store.walked < 70 * count
+
+
+async def test_a_backup_reads_no_long_range_of_made_up_machines(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(spans, "_MOST_ELSEWHERE", 300)
+    store, paid = PaperStore(), {at.to_bytes(32): 1 + at for at in range(1500)}
+    await store.overwrite({records.payout_key(key): encode(each) for key, each in paid.items()})
+    assert (await backup.add_up(cast(Store, store))).payouts == paid
+    assert store.longest_range <= 300
 
 
 async def test_a_few_records_cannot_make_a_backup_read_countless_ranges() -> None:

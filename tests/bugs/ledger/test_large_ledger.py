@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from aetcd import rpc
 
+from blindpair.base.codec import encode
 from blindpair.ledger import backup, layout, records, rights
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.credentials import OFFICE
@@ -77,6 +78,18 @@ async def test_an_office_on_a_home_line_can_take_a_backup(ledger: LocalLedger) -
         async with Store(slow, ledger.settings.replicas) as office:
             await office.revision()
             await backup.copy_accounts(office)
+
+
+async def test_an_office_on_a_slow_line_can_restore_a_full_page(ledger: LocalLedger) -> None:
+    """It takes two seconds at 1 Mbit/s."""
+    key, page = f"{layout.NOTICES}{0:064}/0", os.urandom(layout.PAGE_BYTES)
+    async with contextlib.AsyncExitStack() as stack:
+        lines = [await stack.enter_async_context(line(a, 1)) for a in ledger.settings.replicas]
+        slow = StoreSettings(tuple(lines), ledger.settings_of("office").credentials)
+        async with Store(slow, ledger.settings.replicas) as office:
+            await backup.restore(office, {records.TOTALS: encode(records.Totals()), key: page}, [0])
+    async with Store(ledger.settings) as store:
+        assert (await backup.read(store, layout.NOTICES)) == {key: page}
 
 
 @pytest.mark.parametrize("prefix", [layout.NOTICES, layout.UPHELD, records.TOKENS])
