@@ -19,6 +19,8 @@ The two cases above now give two answers each, and the second is paid for: 600 m
 - An accomplice reads a second answer. To a gateway that is a client who was cut off, and to refuse it would let one bad host burn a token.
 - K(c): one long length can be spent on several short answers.
 - A client that has its answer can get a second if the model changes, and so pass the length plus 128. No fix can keep both that bound and one charge: an honest client with 250 of 300 needs 300 more under the new model, and one half of a second opinion needs them with all 300.
+  We tested that argument. To go on from the 250 would give an answer that neither model gives. To refuse only those who had everything stops nobody, since a cheat leaves the last output token unfetched.
+  Kept output helps only if the old committee had finished. What is left is to serve the old model until the token's key is retired, and an amendment could then not withdraw a model for weeks.
 
 **Mended.** The first fix of [H1](bug-h1-an-answer-died-with-its-gateway.md) gave a second answer whenever a gateway died, and the outside check saw a token of 100 yield 235 and 230. Receipts have ended that:
 `tests/gateway/test_receipts.py::test_a_thief_keeps_to_the_length_and_128_whenever_its_gateway_dies`. Without them, 11 of its 24 cases fail. The 230 came in the act `unfetched`, which was run again and showed no such token.

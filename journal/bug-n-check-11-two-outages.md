@@ -20,4 +20,6 @@ The ledger was back no sooner than the roster. The first 5 s are probes, a stale
 
 **Not fixed.** The test's answer also changes pairs once, on a guess, but it is as late when moves are forbidden.
 To give places first to the retries with the least time to spare might have saved this one, which lacked about 7 s. That was not built: a client states its own time left, and the order would say something of when in the second it polls.
+We went through the test's 90 s again. Its output takes 53 s and its outages 28, which leaves 7 s of the client's 88 for two restarts. Each takes 5 s or more: an offer, a boundary, a debit and the prompt. Neither waits for a recall, and kept output would save only the last second of each attempt.
+So only admission could mend it, by refusing every answer that two outages of unknown length would make late.
 The second try was answered on the same credit token.

@@ -6,4 +6,9 @@
 
 **Test.** `test_a_paid_answer_outlives_a_restore_of_the_ledger`, in `tests/bugs/outside/test_stranded_answers.py`, is expected to fail.
 
-**Not fixed**, and not tried. To honour such a token on its holder's word would honour spent ones. It takes the loss of a majority of the replicas' disks, which the ledger is not meant to outlast.
+**No fix keeps both promises,** if the gateway has restarted too, as in the test. Take two tokens that were charged after the backup: one had 50 of its 300 output tokens, and the other all of them.
+Only their holders know which is which. Any proof of a charge that the first has, the second had too at its 50th output token, and can show alone. So to give the first its 250 gives the second 550, past the length plus 128.
+
+A gateway that outlived the restore does know, for two minutes. It could write its records anew, but under a key that is retired, and it cannot know what another gateway had sent on the same token. That was not built.
+
+It takes the loss of a majority of the replicas' disks, which the ledger is not meant to outlast.

@@ -17,12 +17,21 @@ The argument took it that what a record does not show, it cannot hold. But it st
 
 **Tried before, and undone.** To keep attempts for ten minutes only moves the limit. To settle in the open at what was sent fails `test_the_ledger_ends_the_same_whether_or_not_the_client_fetches`.
 
-**What remains.** If the one reply that ends an answer is lost, and the client then stays away for two minutes, its gateway has sent everything and the record closes.
-A last acknowledgement would mend that, but any client could withhold it, and no record would then have to close. `test_receipts.py` has it as an expected failure.
+**A lost last reply.** If the one reply that ended an answer was lost, and the client stayed away for two minutes, its gateway had sent everything and the record closed for good.
+A last acknowledgement would not do, since any client could withhold it. Instead that reply now has at most 8 output tokens, and the closing write [keeps them](bug-h1-an-answer-died-with-its-gateway.md) for the second try. The record does not change again.
+Tests: `test_a_client_that_missed_only_the_last_reply_continues_three_minutes_later`, and `test_a_closed_record_keeps_a_last_reply_of_any_answer_and_no_more` in `tests/gateway/test_kept.py`.
+
+A closed record takes about 380 bytes in place of 220, and an answer from a fast committee 1 s more. To win that second back for a client that returns late, receipts are renewed more often in the last 18 s: 24 to 28 writes an answer, in place of 22 to 26.
+
+**What remains,** as expected failures in `test_receipts.py`.
+
+- Kept output opens only with its attempt's keys, which no client saves. So a second try from another process is still charged in that case.
+- A committee finishes while its client is away, and that is waste. So an answer of 300 whose client missed most of three tries is charged again, and by arithmetic two suffice if it fetched nothing.
+  A client that reads from an accomplice host sends the very same polls, so to forgive more gives back [H2](bug-h2-one-token-bought-eight-answers.md)'s eight answers. To stop the committee would show it, and the ledger, that a client had gone.
+  To keep the whole answer would take 3.6 to 12 kB a record, and would count as sent what a client without keys can now still ask for. That was not built.
 
 **An independent review** found no way to tell from the ledger whether a client had fetched, unless it retries. A new test shows that for a token that has lost output, too, with some of the ledger's replies lost.
-By reading, no pad is used twice, since each attempt has a random nonce and counts its receipts, and an issuer cannot make the signature without its salt.
-It found a further remainder, now an expected failure. A committee finishes while its client is away, and that is waste. So an answer of 300 whose client missed most of three tries was charged again, and by arithmetic two suffice if it fetched nothing.
+By reading, no pad is used twice, since each attempt has a random nonce and counts its receipts, and an issuer cannot make the signature without its salt. It also found the remainder of three tries.
 
 Seed 6224 of the simulator reported a record that was never closed, and the checker was wrong. The ledger had saved the charge and lost its replies, so the answer was accepted later, and its record closed 120 s after that.
 The checker now counts from acceptance, but only if the ledger was failing when it saved the charge, and from at most 10 s after that outage.

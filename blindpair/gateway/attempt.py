@@ -321,10 +321,12 @@ class Attempt:
             self.sent, self.debited_for_s = stop, 0.0
         return self._stream_between(index, stop)
 
-    def kept(self) -> bytes:
+    def kept(self, *, closes: bool = False) -> bytes:
         """For the receipt that was sealed last. Nothing after a wrong tag is worth keeping."""
         is_spoilt = self.ending is Ending.OBJECTED
-        return self.handover.keep(lambda at, to: self._stream_between(at, at if is_spoilt else to))
+        return self.handover.keep(
+            lambda start, stop: self._stream_between(start, start if is_spoilt else stop), closes
+        )
 
     def _stream_between(self, start: int, stop: int) -> Stream:
         return Stream(self.manifest, start, self.output.sealed(start, stop))

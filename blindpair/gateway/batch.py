@@ -283,7 +283,8 @@ def _next_write(attempt: Attempt) -> Write | None:
 def _with_receipt(attempt: Attempt, write: Write) -> Write:
     handover = attempt.handover
     if isinstance(write, Settle):
-        return write._replace(receipt=handover.seal(attempt.sent), kept=attempt.kept())
+        receipt = handover.seal(attempt.sent)
+        return write._replace(receipt=receipt, kept=attempt.kept(closes=write.closes))
     is_last = attempt.allowed < write.up_to == attempt.length
     receipt = handover.renew(attempt.sent, attempt.output.count, is_last)
     return write._replace(receipt=receipt, kept=attempt.kept())

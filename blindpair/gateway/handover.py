@@ -18,8 +18,11 @@ from blindpair.ledger import kept, meter, receipts
 from blindpair.protocol.polls import TOKENS_PER_REPLY, Stream
 
 _RENEW_EVERY = 3  # batches
+_LAST_STRETCH_S = 18.0  # in which a client that comes back can least afford to wait
 _AWAY_AFTER = 3  # batches without a fetch
 _STAKE = 2 * meter.SPARE_TOKENS // 3  # by which a receipt may be ahead of what has been sent
+# Nobody confirms an answer's last reply, so every closed record keeps it, and it must be short.
+_LAST_REPLY = 8
 _SHORTEST_TIME_S = 32  # With less, the least reply could be more than a wrong tag has left.
 
 
@@ -27,7 +30,7 @@ class Handover:
     def __init__(self, secret: bytes, nonce: bytes, length: int, left_s: int) -> None:
         self.secret, self._nonce, self._length = secret, nonce, length
         self.cap = 0  # No receipt that the ledger may hold says less.
-        self._age_s, self._is_late = 0.0, False
+        self._age_s, self._left_s = 0.0, math.inf
         # However little the slack, short replies may take only half of the client's time.
         self._least_reply = math.ceil(2 * length / max(_SHORTEST_TIME_S, left_s))
         self._slack = self._reply_slack = meter.SPARE_TOKENS
@@ -41,7 +44,7 @@ class Handover:
     @property
     def is_over(self) -> bool:
         """The cap will rise no further. A client that wants more must make another attempt."""
-        return self._is_late and self._due_in <= 0
+        return self._left_s < 0 and self._due_in <= 0
 
     @property
     def is_due(self) -> bool:
@@ -52,7 +55,8 @@ class Handover:
         stake = max(self._reply_slack // 2, self._least_reply)
         if stake > self._reply_slack:
             stake = TOKENS_PER_REPLY  # To hold back could no longer save it from a wrong tag.
-        return min(self.cap, index + min(stake, TOKENS_PER_REPLY))
+        end = self._length if self._length - index <= _LAST_REPLY else self._length - 1
+        return min(self.cap, index + min(stake, TOKENS_PER_REPLY), end)
 
     def note_fetch(self, index: int, *, is_known: bool) -> None:
         self._is_known |= is_known
@@ -62,7 +66,7 @@ class Handover:
     def tick(self, batch_s: float, deadline_s: float) -> None:
         """`deadline_s` is the rule's, since the client's own would date one of its polls."""
         self._age_s += batch_s
-        self._is_late = self._age_s > deadline_s
+        self._left_s = deadline_s - self._age_s
         self._due_in -= 1
         self._unfetched_for += 1
 
@@ -78,7 +82,8 @@ class Handover:
         else:
             cap = sent
         self.cap = min(self.cap, cap)
-        self._due_in = 1 if is_last_debit or self._is_careful else _RENEW_EVERY
+        every = _RENEW_EVERY - 1 if self._left_s <= _LAST_STRETCH_S else _RENEW_EVERY
+        self._due_in = 1 if is_last_debit or self._is_careful else every
         return self.seal(cap)
 
     def seal(self, count: int) -> bytes:
@@ -86,13 +91,15 @@ class Handover:
         self._sealed_count = count
         return receipts.seal(self.secret, self._nonce, self._serial, count)
 
-    def keep(self, stream_between: Callable[[int, int], Stream]) -> bytes:
+    def keep(self, stream_between: Callable[[int, int], Stream], closes: bool) -> bytes:
         """Once for each receipt: what it allows, from what the client says that it has."""
-        if not self._is_careful:
+        if not (self._is_careful or closes):
             return b""
+        room = kept.MOST_TOKENS if self._is_careful else _LAST_REPLY
         start = min(self._received, self._sealed_count)
-        stream = stream_between(start, min(self._sealed_count, start + kept.MOST_TOKENS))
-        return kept.seal(self.secret, self._nonce, self._serial, kept.Kept(self._length, stream))
+        stream = stream_between(start, min(self._sealed_count, start + room))
+        output = kept.Kept(self._length, stream)
+        return kept.seal(self.secret, self._nonce, self._serial, output, room)
 
     def saved(self, record: meter.Meter) -> None:
         """The ledger's answer to a debit."""

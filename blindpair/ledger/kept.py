@@ -30,9 +30,9 @@ class Kept(NamedTuple):
     stream: Stream
 
 
-def seal(secret: bytes, nonce: bytes, serial: int, kept: Kept) -> bytes:
-    """`nonce` is the attempt's, which must not use a `serial` twice."""
-    stream, size = kept.stream, min(kept.length, MOST_TOKENS) * SEALED_TOKEN_BYTES
+def seal(secret: bytes, nonce: bytes, serial: int, kept: Kept, room: int = MOST_TOKENS) -> bytes:
+    """`nonce` is the attempt's, which must not use a `serial` twice. `room` is in output tokens."""
+    stream, size = kept.stream, min(kept.length, room) * SEALED_TOKEN_BYTES
     plain = _HEAD.pack(stream.manifest, kept.length, stream.index, stream.count)
     plain += b"".join(side.ljust(size, b"\0") for side in stream.sealed)
     iv = serial.to_bytes(_IV_BYTES)

@@ -225,3 +225,27 @@ def test_an_honest_token_outlasts_seven_deaths_and_yields_no_more_for_them(
     streams = [it.stream for each in world.people for it in each.replies if it.stream]
     left = {(it.manifest, it.index + at) for it in streams for at in range(it.count)}
     assert len(left) <= tokens + SPARE_TOKENS
+
+
+@pytest.mark.parametrize("tokens", [16, 100, 300])
+@pytest.mark.parametrize("pace_s", [0.005, 0.1])
+def test_a_closed_record_keeps_a_last_reply_of_any_answer_and_no_more(
+    tokens: int, pace_s: float
+) -> None:
+    world = Rehearsal()
+    world.set_pace(pace_s)
+    person = world.ask(tokens)
+
+    def lose_the_last(reply: Reply) -> Reply:
+        person.is_cut_off = bool(reply.stream and reply.stream.has(tokens - 1))
+        return Reply() if person.is_cut_off else reply
+
+    person.alter_reply = lose_the_last
+    world.run(180)
+    closed, person.alter_reply = meter_of(world), lambda reply: reply
+    assert closed.is_closed
+    assert len(closed.kept) < 200
+    try_again(world, person)
+    assert person.is_answered, person.request.error
+    assert not ask_on_the_token_of(world, person, 16).text
+    assert meter_of(world) == closed

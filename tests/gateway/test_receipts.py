@@ -269,8 +269,12 @@ def test_an_answer_outlives_gateways_that_each_die_just_as_a_receipt_has_risen(d
     assert person.is_answered, person.request.error
 
 
-@known_bug("N-meter-1", "buys no more")
-def test_a_client_that_missed_only_the_last_reply_continues_three_minutes_later() -> None:
+@pytest.mark.parametrize(
+    "has_keys", [True, pytest.param(False, marks=known_bug("N-meter-1", "buys no more"))]
+)
+def test_a_client_that_missed_only_the_last_reply_continues_three_minutes_later(
+    has_keys: bool,
+) -> None:
     """To its gateway it has had everything, so the record closes for good."""
     world = Rehearsal()
     person = world.ask(16)
@@ -280,6 +284,8 @@ def test_a_client_that_missed_only_the_last_reply_continues_three_minutes_later(
         world.run(STEP_S)
     person.is_cut_off, person.alter_reply = True, lambda reply: reply
     world.run(180)
+    if not has_keys:  # as in another process
+        person.request._accepted = None
     try_again(world, person)
     assert person.is_answered, person.request.error
 

@@ -6,6 +6,7 @@ may be lost, its reply may be lost, or it may arrive long after the gateway gave
 is an attempt that takes no further step, so every state is also the state after any crash.
 
 A second toy takes each write as saved at once, and so has room for waste, receipts and models.
+A third has a token without spare, whose record keeps output.
 """
 
 import inspect
@@ -15,8 +16,10 @@ from typing import Any, NamedTuple
 
 import pytest
 
-from blindpair.ledger import meter, receipts
+from blindpair.ledger import kept, meter, receipts
 from blindpair.ledger.records import TokenId
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
+from blindpair.protocol.polls import Stream
 
 LENGTH, SPARE, MOST_ATTEMPTS = 4, 2, 2
 NUMBERS = (1, 1, 2, 3)
@@ -336,6 +339,88 @@ def test_a_bug_planted_in_the_rule_of_waste_is_caught(
 ) -> None:
     with pytest.raises(AssertionError, match=complaint):
         WasteToy(edit).explore()
+
+
+class KeptToy:
+    """An attempt at 3 output tokens has an entry of its own, and its client retries at any time."""
+
+    def __init__(self, edit: tuple[str, str] = ("", "")) -> None:
+        self.rules = edited(edit, SPARE_TOKENS=0)
+        self._first, self._retry = (self.rules.Attempt(at, b"", (at,)) for at in (1, 2))
+
+    def explore(self) -> set[tuple[Any, int, int]]:
+        """A state is the record, what its gateway has sent, and what another has handed over."""
+        start = (self.rules.Meter(3, (self.rules.Entry(self._first),)), 0, 0)
+        seen, unexplored = {start}, [start]
+        while unexplored:
+            state = unexplored.pop()
+            for record, sent, handed in self._steps(*state):
+                entry = record.entries[0]
+                assert self.rules.follows(state[0], record), "no step"
+                assert max(sent, handed) <= entry.most_sent(SECRET), "not counted"
+                assert not record.is_closed or entry.sent == 3, "closed too soon"
+                if (record, sent, handed) not in seen:
+                    seen.add((record, sent, handed))
+                    unexplored.append((record, sent, handed))
+        return seen
+
+    def _steps(self, record: Any, sent: int, handed: int) -> Iterator[tuple[Any, int, int]]:
+        entry = record.entries[0]
+        if entry.status is not self.rules.Status.SETTLED and sent < entry.most_sent(SECRET):
+            yield record, sent + 1, handed
+        serial = int.from_bytes(entry.receipt[:4]) + 1
+        for cap in range(sent, 4) if serial < 3 else ():
+            write = self.rules.Debit(TOKEN, self._first, 3, 3, **self._sealed(serial, cap))
+            if not isinstance(after := self.rules.apply(record, write), self.rules.Refusal):
+                yield after, sent, handed
+        for most, closes in ((sent, False), (sent, True), (3, True)) if entry.debited else ():
+            sealed = self._sealed(3, sent) | {"kept": self._sealed(3, 3)["kept"]}
+            write = self.rules.Settle(TOKEN, self._first, most, closes, 3, **sealed)
+            yield self.rules.apply(record, write), sent, handed
+        for has in range(min(3, max(sent, handed) + 1)):
+            for has_waited in (False, True):
+                yield from self._retried(record, has, has_waited, (sent, handed))
+
+    def _retried(
+        self, record: Any, has: int, has_waited: bool, left: tuple[int, int]
+    ) -> Iterator[tuple[Any, int, int]]:
+        write = self.rules.Debit(TOKEN, self._retry, 3 - has, 3, True, writes_off=has_waited)
+        after = self.rules.apply(record, write := write._replace(secret=SECRET))
+        assert after is not self.rules.Refusal.SPENT, "used up"
+        if not isinstance(after, self.rules.Refusal) and len(after.entries) == 1:
+            stream = self.rules.owed(after, write)
+            assert stream.has(has), "of no use"
+            yield after, left[0], max(left[1], stream.index + stream.count)
+
+    def _sealed(self, serial: int, count: int) -> dict[str, bytes]:
+        output = bytes(count * SEALED_TOKEN_BYTES)
+        window = kept.Kept(3, Stream(bytes(32), 0, (output, output)))
+        receipt = receipts.seal(SECRET, b"", serial, count)
+        return {"receipt": receipt, "kept": kept.seal(SECRET, b"", serial, window)}
+
+
+def test_kept_output_is_always_counted_and_no_retry_finds_its_token_used_up() -> None:
+    states = KeptToy().explore()
+    assert {(sent, handed) for _, sent, handed in states} >= {(0, 3), (1, 1), (3, 3)}
+    assert any(record.is_closed and handed for record, _, handed in states)
+
+
+@pytest.mark.parametrize(
+    ("edit", "complaint"),
+    [
+        ((" or newest.is_open or", " or"), "not counted"),
+        (("newest.attempt.nonce, newest.most_sent(secret))", "b'', 3)"), "not counted"),
+        ((" and entries[-1].sent >= settle.signed", ""), "closed too soon"),
+        (("if may_write_off else", "if False else"), "used up"),
+        (("not keeps_output", "True"), "no step"),
+        (("if found.stream.has(found.length - debit.length) else None", ""), "of no use"),
+    ],
+)
+def test_a_bug_planted_in_the_rule_of_kept_output_is_caught(
+    edit: tuple[str, str], complaint: str
+) -> None:
+    with pytest.raises(AssertionError, match=complaint):
+        KeptToy(edit).explore()
 
 
 @pytest.mark.parametrize(("length", "spare"), [(16, 16), (100, 100), (128, 128), (300, 128)])
