@@ -241,7 +241,8 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
 - [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger. **Partly fixed.**
 - [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. **Fixed.**
-- [N-ledger-6](bug-n-ledger-6-no-third-opinion.md): one rotten database can need operators. **Open.**
+- [N-ledger-6](bug-n-ledger-6-no-third-opinion.md): one rotten database can need operators. **Partly fixed.**
+- [N-ledger-8](bug-n-ledger-8-a-slow-disk.md): one slow disk stopped the ledger. **Partly fixed.**
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
 - [N-ledger-4](bug-n-ledger-4-a-fold-that-crawled.md): after a large `token_key_floor`, nothing was folded again. Fixed.

@@ -72,9 +72,24 @@ The review also found that "far behind" can be very little. A restarted etcd has
 
 **A further independent review** found that the first of those fixes had brought a hang. If one of the helper's last records was damaged, its etcd refused the log, and every plan chose it again while the third lagged or was joining.
 We had such a replica give way, and undid that, since it [could lose a confirmed write](bug-n-ledger-7-a-torn-write-passed-for-damage.md).
-So the hang **is still open**, and `test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags` is expected to fail.
+The next section has the fix that stayed.
 
 That review also killed all three just after the furthest had dropped its snapshots, and again a second later. Each time its log reached as far as before, and all three came to serve the saved value.
+
+## A helper whose etcd will not start
+
+**Fix.** The helper does not give way: it mends its log. Once etcd has refused a log, the supervisor cuts it before its first unreadable record, as etcd itself does for a torn write. The replica keeps its database, and fetches the rest again.
+
+**Why that is safe.** A report has always told only of the records before that one. So the cut changes no report and no plan, and nothing has to tell damage from a torn write.
+What is cut off was either never synced, or is on the one bad disk, and then each saved entry in it is on another disk too. If another disk is lost or written off, it may be the last copy, and nothing is cut (`recovery.may_cut_log`).
+
+**Tests,** in `tests/ledger/test_comparison.py`: `test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags`, `test_a_write_that_is_cut_from_a_damaged_log_is_kept` and `test_a_damaged_log_is_not_cut_if_it_may_be_the_last_copy`.
+
+**Cost.** One failed plan, of some seconds. If a second disk has been rewound, which nobody can see, the ledger may now start without an entry where it used to hang.
+
+**Still open** is an etcd that will not start though its log and database read as whole, while the third replica is joining or far behind.
+The supervisors then see the same whether that disk is the bad one, or is sound beside a rotten furthest database. In the second case, going on without it copies the rot to all three, as N-ledger-7 showed. So operators must say which it is.
+`test_a_helper_that_will_not_start_on_whole_files_gives_way` is expected to fail, and `test_the_runbook_gets_past_a_helper_that_will_not_start` follows the runbook on real replicas.
 
 ## The faults again
 

@@ -37,4 +37,8 @@ A second independent review found, on paper, that the cut ranges always cover ea
 With four registries' pages full, as a flood of complaints makes them, a backup's reading failed on a real ledger behind a line of 10 Mbit/s. The gate now lists them 1 MB at a time for the office too. A limit of 6 MB still failed, on busy cores (`test_full_pages_reach_an_office_on_a_home_line_in_time`).
 The counts had also made the fold of an empty epoch take 1,536 calls, so that `test_the_fold_skips_the_numbers_that_an_amendment_left_out` ran out of time on busy cores. A sparse epoch is now folded as one range, which is cut like any other if it proves long.
 
-With these changes, a backup of 401,665 tokens was taken under load in 24 s, and restored with its accounts adding up. The run of 3 million was not repeated.
+With these changes, a backup of 401,665 tokens was taken under load in 24 s, and restored with its accounts adding up.
+
+**Three million again,** at 0.4.0, with witnesses, on five cores that had much other work. The ledger held 1.2 GB. 3,007,426 tokens were copied in 222 s, while 14,508 more were spent, and the slowest batch took 1.6 s.
+The copy was restored into a new ledger, whose accounts added up, with the filled tokens' payouts exact.
+At that size one replica rejoined in 95 s, which held one batch for 16 s. After a kill of all three, the last served again in 420 s: loading took 180 s, so two plans ran out of patience first.

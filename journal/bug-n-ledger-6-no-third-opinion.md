@@ -4,6 +4,22 @@
 
 **Cause.** The two that are left differ, and the third has no database of its own by which to tell which is right. Every replica that restarts joins afresh, so one bad disk is enough.
 
-**Open.** No fix was tried. A checksum in each value would often show which is damaged, but not if a key or a page is missing. [The runbook](../docs/guides/runbook.md) has the operators' steps.
+**Fix, for a joiner.** It does have a database: the one that it set aside. If the other two differ, it takes that back and arbitrates as its old self.
 
-**Test.** `test_one_rotten_database_is_survived_while_the_third_joins`, in `tests/ledger/test_comparison.py`, is expected to fail.
+**Why that is safe.** It does so only while its old self is still a voter. Its new self has then never been one, so no commit has counted on it. All is as if the joiner had been killed just before it set its data aside, which could always happen.
+The note that tells a copied database from its own goes with the data, so a copy is still no arbiter.
+
+**Tests,** in `tests/ledger/test_comparison.py`: `test_one_rotten_database_is_survived_while_the_third_joins`, `test_a_database_that_rots_during_a_join_is_outvoted_by_the_joiners_old_self` and `test_a_copy_that_was_set_aside_does_not_come_back_as_an_arbiter`.
+
+**Cost.** One more comparison, in that case only.
+
+**Still open** is a third replica that cannot catch up from the log. It is over 5,000 entries behind, or missed a snapshot before the others restarted, or has begun its join twice, which discards the old data.
+`test_one_rotten_database_is_survived_while_the_third_is_far_behind` is expected to fail. Two databases without checksums cannot say which is right. These were weighed on paper:
+
+| Way | Why not |
+|---|---|
+| A checksum in each value | It shows no missing key or page, and no write that the rotten one applied wrongly |
+| Check the keys that differ against the logs | A log holds only the latest entries, and most keys are older |
+| Check them against the third's old database | A key may have changed since, so matching the old value proves nothing |
+
+[The runbook](../docs/guides/runbook.md) has the operators' steps, and `test_without_a_third_opinion_the_two_wait_for_an_operator` follows them on real replicas. They lose nothing if the operators know which disk is bad. If not, they restore a backup.

@@ -8,6 +8,6 @@ The recovery's helper is then the one that lags. It is sent the rotten database 
 
 **Fix.** That rule is undone.
 
-**Cost.** The wait for operators that it cured is back, and loses nothing. A rule that passed over what etcd itself would mend might end both, and was not tried.
+**Cost.** The wait for operators that it cured came back. [Cutting the log](bug-l11-one-bad-disk.md#a-helper-whose-etcd-will-not-start) has since ended that, without asking which disk is bad.
 
 **Test.** `test_a_torn_write_and_a_kill_do_not_let_a_damaged_database_be_copied`, in `tests/ledger/test_comparison.py`.

@@ -11,3 +11,7 @@ A trial is overdue 400 s after its last ask or fault, plus 1 s for each ask; an 
 The alarm needs the launcher's event loop. It does not cover a network's start or end, or a trial's audit, and neither etcd nor a paused node shows a stack.
 
 **A test of the stacks failed now and then.** The launcher wrote a line into the middle of the fork server's stack, in 2 dumps of 300. It now writes all of its own before it asks for any, and none of 300 was spoilt.
+
+**The alarm on a real network.** A trial of 32 nodes was made overdue after 20 s. Every node's log got its threads and tasks, the command failed with the reason, and no process was left.
+
+**A slow disk** can keep the ledger without a majority, which is [N-ledger-8](bug-n-ledger-8-a-slow-disk.md). It hung nothing: the ledger went on within a second of the disks' recovery. So it does not explain these runs.

@@ -75,16 +75,24 @@ class Replica:
 
     async def leads(self) -> bool:
         try:
-            if not await self._claims_lead():
+            if not await self.claims_lead():
                 return False
             await self.commit_nothing()  # A deposed leader may not know it yet.
-            return await self._claims_lead()
+            return await self.claims_lead()
         except Unavailable:
             return False
 
-    async def _claims_lead(self) -> bool:
+    async def claims_lead(self) -> bool:
         status = await self.status()
         return bool(status.leader == status.header.member_id)
+
+    async def pass_lead(self, turn: int) -> None:
+        """To one of the other voters. They take turns, since one may be away."""
+        reply = await call_once(self.cluster.MemberList, rpc.MemberListRequest())
+        voters = {each.ID for each in reply.members if not each.isLearner}
+        if others := sorted(voters - {reply.header.member_id}):
+            request = rpc.MoveLeaderRequest(targetID=others[turn % len(others)])
+            await call_once(self._maintenance.MoveLeader, request)
 
     async def close(self) -> None:
         await self._channel.close()

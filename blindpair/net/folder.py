@@ -45,11 +45,15 @@ def write_atomically(path: Path, data: bytes, *, durable: bool = True) -> None:
         Path(draft).unlink(missing_ok=True)
         raise
     if durable:  # The new name is safe only once its folder is.
-        descriptor = os.open(path.parent, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        sync_folder(path.parent)
+
+
+def sync_folder(folder: Path) -> None:
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def write_if_room(path: Path, data: bytes, *, durable: bool = True) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import os
 import re
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import grpc
@@ -20,6 +20,7 @@ from blindpair.ledger.store import ABSENT, Change, Store, StoreSettings
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, SUPERVISED
 from tests.support.ledger_faults import EVERYONE, Rig, rigged
+from tests.support.waiting import eventually
 
 A, B, C = EVERYONE
 VALUE = b"a confirmed charge"
@@ -316,8 +317,7 @@ async def test_a_copy_is_no_witness_for_its_original(tmp_path: Path) -> None:
         assert not rig.disk(leader).is_replaced(rig.disk(leader).log())  # type: ignore[arg-type]
 
 
-async def test_a_database_that_rots_after_it_was_compared_is_not_copied(tmp_path: Path) -> None:
-    patch = """
+JOINS_WHEN_TOLD = """
 from blindpair.ledger.replica import supervisor
 join = supervisor.Supervisor._join
 async def join_when_told(self):
@@ -327,7 +327,10 @@ async def join_when_told(self):
     await join(self)
 supervisor.Supervisor._join = join_when_told
 """
-    program = OFTEN_SNAPSHOTS.replace("asyncio.run(", patch + "asyncio.run(")
+
+
+async def test_a_database_that_rots_after_it_was_compared_is_not_copied(tmp_path: Path) -> None:
+    program = OFTEN_SNAPSHOTS.replace("asyncio.run(", JOINS_WHEN_TOLD + "asyncio.run(")
     async with rigged(tmp_path, program) as rig:
         await save(rig)
         joiner, leader, _ = await leave_one_behind(rig)
@@ -466,7 +469,6 @@ async def assert_recovers_alone(rig: Rig, index: int) -> None:
     await assert_all_sound(rig)
 
 
-@known_bug("N-ledger-6", "one bad disk needs operators")
 async def test_one_rotten_database_is_survived_while_the_third_joins(tmp_path: Path) -> None:
     async with rigged(tmp_path) as rig:
         await save(rig)
@@ -479,7 +481,54 @@ async def test_one_rotten_database_is_survived_while_the_third_joins(tmp_path: P
         await assert_recovers_alone(rig, C)
 
 
-@known_bug("L11", "one bad disk needs operators")
+async def test_a_database_that_rots_during_a_join_is_outvoted_by_the_joiners_old_self(
+    tmp_path: Path,
+) -> None:
+    async with rigged(
+        tmp_path, SUPERVISED.replace("asyncio.run(", JOINS_WHEN_TOLD + "asyncio.run(")
+    ) as rig:
+        await save(rig)
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        rig.ledger.start(C)
+        await logged(rig, C, "compared")
+        await spoil(rig, leader := await rig.ledger.leader())
+        for index in EVERYONE:
+            rig.disk(index).root.with_name("go").touch()
+        await logged(rig, leader, "DatabaseDamaged")
+        await assert_all_sound(rig)
+        assert_only_one_gave_way(rig, leader)
+
+
+async def test_a_copy_that_was_set_aside_does_not_come_back_as_an_arbiter(tmp_path: Path) -> None:
+    async with rigged(tmp_path, OFTEN_SNAPSHOTS) as rig:
+        await save(rig)
+        lagging, leader, sound = await leave_one_behind(rig)
+        await spoil(rig, leader)
+        await heal_until_sent_a_database(rig, lagging)
+        rig.ledger.kill(lagging)
+        rig.disk(lagging).past = Past.HANDED_OVER
+        rig.disk(lagging).set_aside()
+        rig.disk(lagging).root.with_name("log").write_text("")
+        rig.ledger.start(lagging)
+        await assert_damage_wins_no_vote(rig, sound, lagging)
+        assert not rig.disk(lagging).previous.data.exists(), "it was not taken back"
+
+
+@known_bug("N-ledger-6", "one bad disk needs operators")
+async def test_one_rotten_database_is_survived_while_the_third_is_far_behind(
+    tmp_path: Path,
+) -> None:
+    async with rigged(tmp_path, OFTEN_SNAPSHOTS) as rig:
+        await save(rig)
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        await pass_entries(rig, A, 300)
+        rig.ledger.kill(A, B)
+        rig.misspell(A, VALUE)
+        await assert_recovers_alone(rig, C)
+
+
 async def test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags(
     tmp_path: Path,
 ) -> None:
@@ -502,6 +551,90 @@ async def test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags(
         segment = max(rig.disk(B).data.glob("member/wal/*.wal"))
         segment.write_bytes(segment.read_bytes().replace(marker, marker[::-1]))
         await assert_recovers_alone(rig, B)
+
+
+async def damage_the_last_write(rig: Rig, index: int, *stopped: int) -> None:
+    """Saves it, stops those replicas, and spoils its record in the log of one."""
+    async with Store(rig.ledger.settings) as store:
+        await store.put("last", marker := os.urandom(32))
+    await pass_entries(rig, index, 5)
+    rig.ledger.kill(*stopped)
+    segment = max(rig.disk(index).data.glob("member/wal/*.wal"))
+    segment.write_bytes(segment.read_bytes().replace(marker, marker[::-1]))
+
+
+async def test_a_write_that_is_cut_from_a_damaged_log_is_kept(tmp_path: Path) -> None:
+    async with rigged(tmp_path) as rig:
+        await save(rig)
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        rig.disk(C).past = Past.HANDED_OVER
+        rig.disk(C).set_aside()
+        await damage_the_last_write(rig, B, A, B)
+        rig.ledger.start(*EVERYONE)
+        await logged(rig, B, "LogCut")
+        await assert_all_sound(rig)
+        for index in EVERYONE:
+            async with only(rig, index) as store:
+                assert await store.get("last")
+
+
+async def test_a_damaged_log_is_not_cut_if_it_may_be_the_last_copy(tmp_path: Path) -> None:
+    """Only A and B saved the write, and A's disk is lost."""
+    patch = "from blindpair.ledger.replica import supervisor\nsupervisor._PLAN_PATIENCE_S = 5\n"
+    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        await save(rig)
+        await damage_the_last_write(rig, B, A, B)
+        rig.wipe(A)
+        before, log = rig.disk(B).log(), rig.disk(B).root.with_name("log")
+        rig.ledger.start(*EVERYONE)
+        await eventually(lambda: log.read_text().count('"resume"') >= 3, PATIENCE_S)
+        assert "LogCut" not in log.read_text()
+        assert rig.disk(B).log() == before
+
+
+@contextlib.asynccontextmanager
+async def beside_a_broken_etcd(tmp_path: Path) -> AsyncIterator[Rig]:
+    """All are stopped, and C is joining. B's etcd exits at once, though its files read as whole."""
+    patch = """
+from blindpair.ledger.replica import etcd
+resume = etcd.Etcd.resume
+def resume_or_die(self):
+    resume(self)
+    if etcd.Disk(settings.folder).data.joinpath("broken").exists():
+        self.stop()
+etcd.Etcd.resume = resume_or_die
+"""
+    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        await save(rig)
+        rig.ledger.kill(A, B)
+        rig.disk(C).past = Past.HANDED_OVER
+        rig.disk(C).set_aside()
+        rig.disk(B).data.joinpath("broken").touch()
+        yield rig
+
+
+@known_bug("L11", "one bad disk needs operators")
+async def test_a_helper_that_will_not_start_on_whole_files_gives_way(tmp_path: Path) -> None:
+    async with beside_a_broken_etcd(tmp_path) as rig:
+        await assert_recovers_alone(rig, B)
+
+
+async def test_the_runbook_gets_past_a_helper_that_will_not_start(tmp_path: Path) -> None:
+    async with beside_a_broken_etcd(tmp_path) as rig:
+        rig.ledger.start(*EVERYONE)
+        await logged(rig, B, "resume")
+        rig.ledger.kill(B)
+        write_off(rig.ledger.replicas[A], B)
+        write_off(rig.ledger.replicas[C], B)
+        await rig.ledger.serving(A, C)
+        rig.wipe(B)
+        rig.ledger.start(B)
+        await assert_all_sound(rig)
 
 
 async def test_a_torn_write_and_a_kill_do_not_let_a_damaged_database_be_copied(

@@ -3,6 +3,7 @@
 import contextlib
 import random
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from hypothesis import given
@@ -13,9 +14,10 @@ from blindpair.base.errors import PeerFault
 from blindpair.ledger import records
 from blindpair.ledger.meter import decode_meter
 from blindpair.ledger.replica import recovery
-from blindpair.ledger.replica.etcd import is_suitable
+from blindpair.ledger.replica.etcd import Disk, is_suitable
 from blindpair.ledger.replica.recovery import Past, Report, Step
 from blindpair.ledger.replica.wal import Log, read_log
+from tests.support.log_copy import encode_segments
 
 RESUME, WAIT, STAND_IN, OPERATOR = Step.RESUME, Step.WAIT, Step.STAND_IN, Step.WAIT_FOR_OPERATOR
 SCHEDULES = 500
@@ -99,6 +101,36 @@ PLANS = {
 def test_plan(name: str) -> None:
     reports, expected = PLANS[name]
     assert steps(*reports) == expected
+
+
+@pytest.mark.parametrize(
+    ("third", "may_cut"),
+    [(disk(3, 2, 5), True), (JOINING, True), (BLANK, False), (disk(8, 2, 5), False), (None, False)],
+)
+def test_a_log_is_cut_only_if_no_other_disk_is_lost(third: Report | None, may_cut: bool) -> None:
+    reports = {0: disk(1, 2, 9), 1: disk(2, 2, 8)} | ({2: third} if third else {})
+    assert recovery.may_cut_log(reports) is may_cut
+
+
+@pytest.mark.parametrize(
+    ("spoilt", "kept"),
+    [(b"none", None), (b"four", (4, 3)), (b"three", (4,)), (b"two", (3,))],
+)
+def test_a_log_is_cut_after_its_last_readable_entry(
+    tmp_path: Path, spoilt: bytes, kept: tuple[int, ...] | None
+) -> None:
+    """`kept` counts each segment's records. One that would keep only its heading goes whole."""
+    heading = [(4, b""), (1, b"member")]
+    records = [[*heading, (2, b"one"), (2, b"two")], [*heading, (2, b"three"), (2, b"four")]]
+    (folder := Disk(tmp_path).data / "member/wal").mkdir(parents=True)
+    whole = [image + bytes(64) for image in encode_segments(records)]
+    for number, image in enumerate(whole):
+        (folder / f"{number}.wal").write_bytes(image.replace(spoilt, spoilt.upper()))
+    assert Disk(tmp_path).cut_log() is (kept is not None)
+    if kept:
+        cut = list(encode_segments(each[:n] for each, n in zip(records, kept, strict=False)))
+        whole = [*whole[: len(cut) - 1], cut[-1]]
+    assert [file.read_bytes() for file in sorted(folder.iterdir())] == whole
 
 
 class World:

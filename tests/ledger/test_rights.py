@@ -147,6 +147,8 @@ async def test_a_client_can_neither_watch_nor_manage(ledger: LocalLedger, role: 
             keys.Compact(rpc.CompactionRequest(revision=1)),
             rpc.LeaseStub(channel).LeaseGrant(rpc.LeaseGrantRequest(TTL=5)),
             rpc.ClusterStub(channel).MemberRemove(rpc.MemberRemoveRequest(ID=1)),
+            rpc.ClusterStub(channel).MemberUpdate(rpc.MemberUpdateRequest(ID=1)),
+            upkeep.MoveLeader(rpc.MoveLeaderRequest(targetID=1)),
         ]
         assert await asyncio.gather(*map(is_refused, calls)) == [True] * len(calls)
 

@@ -18,15 +18,15 @@ from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.replica.database import applied_index
 from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.replica.settings import Settings
-from blindpair.ledger.replica.wal import Log, read_log
-from blindpair.net.folder import write_atomically
+from blindpair.ledger.replica.wal import Log, read_log, readable_end
+from blindpair.net.folder import sync_folder, write_atomically
 
 SOCKET = "clients:0"  # etcd takes only a name of the form host:port, in its working folder
 PEER_SOCKETS = ("peers:0", "peers:1")  # behind each of our peer addresses
 
 # These two are inside etcd's folder, so that they go wherever its data goes.
-_LEDGER_NOTE = "etcd/ledger"
-_DATABASE_NOTE = "etcd/own-since"
+_LEDGER_NOTE = "{data}/ledger"
+_DATABASE_NOTE = "{data}/own-since"
 
 _TOOLS = Path(__file__).parents[3] / ".tools"  # where `make install` puts one
 # Earlier releases of 3.5 can corrupt data when killed, and 3.6 lays out its disk differently.
@@ -87,9 +87,9 @@ def alone_in(folder: Path) -> Iterator[None]:
 class Disk:
     """All that lasts is under `root`, so that losing it leaves the node's certificates alone."""
 
-    def __init__(self, folder: str | Path) -> None:
+    def __init__(self, folder: str | Path, data: str = "etcd") -> None:
         self.root = Path(folder) / "replica"
-        self.data = self.root / "etcd"
+        self.data = self.root / data
         self._database = self.data / "member/snap/db"
         self._authority = Credentials(folder).trusted_replicas
         self.sockets = Path(folder) / "sockets"  # Whoever can enter it has the whole ledger.
@@ -130,8 +130,26 @@ class Disk:
         return sorted(self.data.glob("member/snap/*.snap"))
 
     def _log_after(self, snapshots: Sequence[Path]) -> Log | None:
-        segments = sorted(self.data.glob("member/wal/*.wal"))
-        return read_log(map(Path.read_bytes, segments), map(Path.read_bytes, snapshots))
+        return read_log(map(Path.read_bytes, self._segments()), map(Path.read_bytes, snapshots))
+
+    def _segments(self) -> list[Path]:
+        return sorted(self.data.glob("member/wal/*.wal"))
+
+    def cut_log(self) -> bool:
+        """Drops what `log` cannot read, and says if there was any. etcd does that only for a torn
+        write. `log` is the same after each step, so a crash in between does no harm."""
+        segments = self._segments()
+        if (end := readable_end(map(Path.read_bytes, segments))) is None:
+            return False
+        position, offset = end
+        last, later = segments[position], segments[position + 1 :]
+        if not later and not last.read_bytes()[offset:].strip(b"\0"):
+            return False
+        for segment in reversed(later):
+            segment.unlink()
+        sync_folder(last.parent)  # After a power cut, none may follow what etcd appends.
+        os.truncate(last, offset)
+        return True
 
     def has_room(self) -> bool:
         return shutil.disk_usage(self.root).free >= _LEAST_ROOM_BYTES
@@ -189,10 +207,18 @@ class Disk:
         return None
 
     def set_aside(self) -> None:
-        """The last data that we gave up stays for an operator to look at."""
+        """The last data that we gave up stays, for `take_back` or for an operator to look at."""
         if self.data.exists():
-            shutil.rmtree(self.root / "previous", ignore_errors=True)
-            self.data.replace(self.root / "previous")
+            shutil.rmtree(self.previous.data, ignore_errors=True)
+            self.data.replace(self.previous.data)
+
+    @property
+    def previous(self) -> "Disk":
+        return Disk(self.root.parent, "previous")
+
+    def take_back(self) -> None:
+        shutil.rmtree(self.data, ignore_errors=True)
+        self.previous.data.replace(self.data)
 
     @property
     def past(self) -> Past:
@@ -224,12 +250,15 @@ class Disk:
 
     def _note(self, name: str) -> str:
         with contextlib.suppress(FileNotFoundError):
-            return (self.root / name).read_text(errors="replace")
+            return self._note_file(name).read_text(errors="replace")
         return ""
 
     def _write_note(self, name: str, text: str) -> None:
         if self._note(name) != text:
-            write_atomically(self.root / name, text.encode())
+            write_atomically(self._note_file(name), text.encode())
+
+    def _note_file(self, name: str) -> Path:
+        return self.root / name.format(data=self.data.name)
 
 
 class Etcd:

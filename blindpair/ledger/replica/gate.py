@@ -77,11 +77,13 @@ _SERVICES = {
     "etcdserverpb.Maintenance": {
         "Status": _Call(rpc.StatusRequest, rights.check_upkeep),
         "HashKV": _Call(rpc.HashKVRequest, rights.check_upkeep, HASH_TIMEOUT_S),
+        "MoveLeader": _Call(rpc.MoveLeaderRequest, rights.check_reseating),
     },
     "etcdserverpb.Cluster": {
         "MemberList": _Call(rpc.MemberListRequest, rights.check_upkeep),
         "MemberAdd": _Call(rpc.MemberAddRequest, rights.check_reseating),
         "MemberRemove": _Call(rpc.MemberRemoveRequest, rights.check_reseating),
+        "MemberUpdate": _Call(rpc.MemberUpdateRequest, rights.check_reseating),
         "MemberPromote": _Call(rpc.MemberPromoteRequest, rights.check_reseating),
     },
 }

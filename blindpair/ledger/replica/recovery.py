@@ -103,6 +103,19 @@ def log_to_spare(me: int, reports: Reports) -> Log | None:
     return next((log for log in logs if log and 0 < copied_at <= log.index), None)
 
 
+def may_cut_log(reports: Reports) -> bool:
+    """For a supervisor that resumes, and whose etcd has refused a log with an unreadable record.
+
+    Its report told only of what comes before that record, so the plan relies on nothing after it.
+    If the disk is sound, that was a torn write. If not, a saved entry there is on another disk too,
+    unless that one is lost or written off. Then ours may be the last copy, and is left as it is.
+    """
+    best = _furthest(reports)
+    if best is None or (log := reports[best].log) is None:
+        return False
+    return sum(not _is_lost(each, log) for each in reports.values()) == REPLICA_COUNT
+
+
 def _all_present(me: int, reports: Reports) -> bool:
     return all(i in reports or i == reports[me].written_off for i in range(REPLICA_COUNT))
 
@@ -112,13 +125,7 @@ def _plan(present: Reports) -> Mapping[int, Step]:
     if all(map(_never_served, present.values())):  # Any that is absent has been written off.
         return dict.fromkeys(present, Step.FOUND)
     logs = {index: each.log for index, each in present.items() if each.log}
-    electable = [index for index, log in logs.items() if log.member in log.voters]
-    # Failing to start is no proof of a bad disk, so it only decides between equal logs.
-    best = max(
-        electable,
-        key=lambda index: (logs[index].reach, not present[index].will_not_start),
-        default=None,
-    )
+    best = _furthest(present)
     if best is None or sum(_is_lost(each, logs[best]) for each in present.values()) > 1:
         return dict.fromkeys(present, Step.WAIT_FOR_OPERATOR)
     others = [index for index in present if index != best]
@@ -131,6 +138,17 @@ def _plan(present: Reports) -> Mapping[int, Step]:
     helper = max(helpers, key=lambda index: _fitness(present[index], logs[best]))
     resumes = must_check or _can_resume(present[helper], logs[best])
     return {best: Step.RESUME, helper: Step.RESUME if resumes else Step.STAND_IN}
+
+
+def _furthest(present: Reports) -> int | None:
+    logs = {index: each.log for index, each in sorted(present.items()) if each.log}
+    electable = [index for index, log in logs.items() if log.member in log.voters]
+    # Failing to start is no proof of a bad disk, so it only decides between equal logs.
+    return max(
+        electable,
+        key=lambda index: (logs[index].reach, not present[index].will_not_start),
+        default=None,
+    )
 
 
 def _never_served(report: Report) -> bool:

@@ -29,6 +29,7 @@ from blindpair.net.logs import Event, log
 _POLL_S = 0.15
 _PROBE_EVERY_S = 0.5
 _ELECTION_PATIENCE_S = 4.0  # Without a commit for this long, an election is not going to help.
+_LEADERS_TRIES = 3  # A leader that fails so many probes in a row lets another lead.
 _PLAN_PATIENCE_S = 60.0
 _CATCH_UP_PATIENCE_S = 600.0
 _LOOK_FOR_ARBITER_EVERY_S = 5.0
@@ -62,6 +63,14 @@ class DatabaseDamaged(Event):
 
 class DatabaseReplaced(Event):
     """We fell so far behind that the leader sent us its own, so we join afresh."""
+
+
+class LogCut(Event):
+    """etcd refused our log, so it now ends before its first unreadable record."""
+
+
+class LeadGivenUp(Event):
+    """We led and could not commit in time, as on a slow disk."""
 
 
 class DiskFailed(Event):
@@ -150,20 +159,25 @@ class Peers:
         """Returns etcd's reply, the learner's peer port, and the voter that is now in our seat.
 
         That is our own old self, or the replica that an amendment has put us in place of. It stays
-        while we copy, so that we can stand in for it if one of the others is lost meanwhile.
+        while we copy, at our other port, so that we can stand in for it if one of the others is
+        lost meanwhile. Both have reported to us, so both know the amendment and refuse the leaver.
         """
         cluster, mine = self.sponsor.cluster, self._settings.advertised.peer_urls()
         theirs = [url for each in self._others.values() for url in each.peer_urls()]
-        members, former = await self._members(), set()
+        members, former = await self._members(), {}
         for member in sorted(members, key=lambda each: not each.isLearner):
             if member.peerURLs[0] in mine:
                 last_port = mine.index(member.peerURLs[0])
             if member.isLearner:  # It is left from an unfinished join: both others vote.
                 await call_once(cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member.ID))
             elif member.peerURLs[0] not in theirs:
-                former.add(member.ID)
+                former[member.ID] = member.peerURLs[0]
+        has_others = sum(each.peerURLs[0] in theirs for each in members if not each.isLearner) == 2
+        if has_others and len(former) == 1 and former[leaver := min(former)] not in mine:
+            move = rpc.MemberUpdateRequest(ID=leaver, peerURLs=[mine[last_port]])
+            await call_once(cluster.MemberUpdate, move)
         request = rpc.MemberAddRequest(peerURLs=[mine[1 - last_port]], isLearner=True)
-        return await call_once(cluster.MemberAdd, request), 1 - last_port, former
+        return await call_once(cluster.MemberAdd, request), 1 - last_port, set(former)
 
     async def take_seat(self, learner: int, former: set[int]) -> None:
         cluster = self.sponsor.cluster
@@ -173,6 +187,14 @@ class Peers:
 
     async def promote(self, member: int) -> None:
         await call_once(self.sponsor.cluster.MemberPromote, rpc.MemberPromoteRequest(ID=member))
+
+    async def port_of_voter(self, member: int) -> int | None:
+        """Which of our peer addresses that member has, if it still votes."""
+        mine = self._settings.advertised.peer_urls()
+        for each in await self._members():
+            if member == each.ID and not each.isLearner and each.peerURLs[0] in mine:
+                return mine.index(each.peerURLs[0])
+        return None
 
     async def _members(self) -> Sequence[Any]:
         reply = await call_once(self.sponsor.cluster.MemberList, rpc.MemberListRequest())
@@ -222,6 +244,7 @@ class Supervisor:
         self._comparison: _Comparison | None = None
         self._checked_with: dict[int, bytes] = {}  # the others' tickets
         self._checked_at_s = 0.0
+        self._failures_as_leader = 0
         self._logged: Step | None = None
         self._decided_by: Reports = {}
         self.report: Report | None = None
@@ -313,6 +336,9 @@ class Supervisor:
         if spared and not await asyncio.to_thread(self._disk.reach_back_to, spared):
             log(Decided(Step.WAIT_FOR_OPERATOR))
             return
+        may_cut = self._will_not_start and recovery.may_cut_log(self._decided_by)
+        if may_cut and await asyncio.to_thread(self._disk.cut_log):
+            log(LogCut())
         assert self.report
         is_ahead = self.report.log is not None and self._disk.is_ahead_of(self.report.log)
         self._disk.unpin_database()
@@ -380,6 +406,23 @@ class Supervisor:
             self._amend(is_arbiter=True)
             self._etcd.resume()
             await self._watch()
+        else:
+            await self._undo_join()
+
+    async def _undo_join(self) -> None:
+        """Takes back the data that we gave up to join, so that our next ticket can arbitrate.
+
+        Our old self must still be a voter. Then our new self never was one, and acknowledged
+        nothing that counted, so all is as if we had been killed just before we set the data aside.
+        """
+        former = await asyncio.to_thread(self._disk.previous.log)
+        present = await asyncio.to_thread(self._disk.log)
+        if not former or (present and present.member == former.member):  # as after standing in
+            return
+        if (port := await self._peers.port_of_voter(former.member)) is not None:
+            self._disk.peer_port = port
+            await asyncio.to_thread(self._disk.take_back)
+            self._comparison = None
 
     async def _join(self) -> None:
         self._disk.past = Past.HANDED_OVER
@@ -407,6 +450,8 @@ class Supervisor:
                     self._etcd.stop()
 
         await self._watch(seek_promotion)
+        if self._comparison and not self._comparison.are_equal:
+            await self._undo_join()
 
     async def _watch(self, seek_promotion: Callable[[], Awaitable[None]] | None = None) -> None:
         """Returns when etcd has exited or should be stopped."""
@@ -424,13 +469,29 @@ class Supervisor:
                         await self._check_database()
                     look_at_s = time.monotonic() + _LOOK_FOR_ARBITER_EVERY_S
                 has_committed, last_commit = True, time.monotonic()
+                self._failures_as_leader = 0
             elif time.monotonic() > last_commit + _ELECTION_PATIENCE_S and await self._is_needed():
                 break
+            elif has_committed:
+                with contextlib.suppress(Unavailable):
+                    await self._lead_only_if_able()
             await asyncio.sleep(_PROBE_EVERY_S if standing.is_open else _POLL_S)
         if standing.is_outvoted:
             log(DatabaseDamaged())
         elif standing.is_replaced:
             log(DatabaseReplaced())
+
+    async def _lead_only_if_able(self) -> None:
+        """After a failed probe. A slow leader's heartbeats still prevent an election, while every
+        call times out. Raft hands the lead only to a voter that has the whole log."""
+        if not await self._own.claims_lead():
+            self._failures_as_leader = 0
+            return
+        self._failures_as_leader += 1
+        turn, rest = divmod(self._failures_as_leader, _LEADERS_TRIES)
+        if not rest:
+            log(LeadGivenUp())
+            await self._own.pass_lead(turn)
 
     async def _is_pinned(self) -> bool:
         """Up to its first commit, a plan's helper may be sent a database. None may afterwards."""

@@ -24,6 +24,7 @@ _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = range(1, 6)
 _MEMBERSHIP_ENTRY = 1
 _ADD_VOTER, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
 
+Place = tuple[int, int]  # a segment's position among the segments, and an offset in it
 _Members = Annotated[frozenset[int], Meta(max_length=64)]
 
 
@@ -52,10 +53,20 @@ def read_log(segments: Iterable[bytes], snapshots: Iterable[bytes]) -> Log | Non
     """The log up to its first damaged record, as after a power cut. None if it is unusable."""
     replay = _Replay()
     with contextlib.suppress(DecodeError):
-        for kind, data in _records(segments):
+        for kind, data, _ in _records(segments):
             replay.take(kind, _Fields(data))
     usable = [each for each in map(_snapshot, snapshots) if each and replay.vouches_for(each)]
     return replay.finish(max(usable, key=lambda each: each.index, default=_NO_SNAPSHOT))
+
+
+def readable_end(segments: Iterable[bytes]) -> Place | None:
+    """Where the log ends that `read_log` reads. That is never within a segment's own heading."""
+    end = None
+    with contextlib.suppress(DecodeError):
+        for kind, _, place in _records(segments):
+            if kind != _METADATA:
+                end = place
+    return end
 
 
 _NO_SNAPSHOT = Log(0, 0, 0, frozenset(), frozenset())
@@ -115,25 +126,27 @@ class _Replay:
         return found if self.member and voters else None
 
 
-def _records(segments: Iterable[bytes]) -> Iterator[tuple[int, bytes]]:
+def _records(segments: Iterable[bytes]) -> Iterator[tuple[int, bytes, Place]]:
+    """Each one's kind, its data, and where it ends."""
     checksum = 0
-    for segment in segments:
-        for record in map(_Fields, _frames(segment)):
+    for position, segment in enumerate(segments):
+        for frame, end in _frames(segment):
+            record = _Fields(frame)
             if record.number(1) == _CHECKSUM:
                 checksum = record.number(2) & 0xFFFFFFFF
                 continue
             checksum = google_crc32c.extend(checksum, record.data(3))
             if checksum != record.number(2):
                 return
-            yield record.number(1), record.data(3)
+            yield record.number(1), record.data(3), (position, end)
 
 
-def _frames(segment: bytes) -> Iterator[bytes]:
+def _frames(segment: bytes) -> Iterator[tuple[bytes, int]]:
     offset = 0
     while offset + 8 <= len(segment) and (header := struct.unpack_from("<Q", segment, offset)[0]):
         size, padding = header & (2**56 - 1), (header >> 56) & 7
-        yield segment[offset + 8 : offset + 8 + size]
-        offset += 8 + size + padding
+        start, offset = offset + 8, offset + 8 + size + padding
+        yield segment[start : start + size], offset
 
 
 def _snapshot(file: bytes) -> Log | None:

@@ -288,11 +288,39 @@ supervisor.Peers.promote = stall
         assert await read_within(ledger, "charge", 30) == b"saved"
 
 
-@known_bug("L8", "the ledger is still down")
+async def test_a_new_server_does_for_a_replica_that_was_lost_as_another_took_its_vote(
+    tmp_path: Path,
+) -> None:
+    """The runbook's way out of the case above, once the write-off has been tried."""
+    patch = """
+from blindpair.ledger.replica import etcd, supervisor
+promote = supervisor.Peers.promote
+async def stall(*arguments):
+    if etcd.Disk(settings.folder).root.with_name("go").exists():
+        return await promote(*arguments)
+    print("unseated", file=sys.stderr, flush=True)
+supervisor.Peers.promote = stall
+"""
+    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+        ledger = rig.ledger
+        ledger.kill(A)
+        ledger.start(A)
+        await test_comparison.logged(rig, A, "unseated")
+        await test_comparison.save(rig)
+        ledger.kill(C)
+        write_off(ledger.replicas[A], C)
+        write_off(ledger.replicas[B], C)
+        await test_comparison.logged(rig, A, "stand_in")
+        rig.disk(A).root.with_name("go").touch()
+        rig.wipe(C)
+        ledger.start(C)
+        await test_comparison.assert_all_sound(rig)
+
+
 async def test_a_write_off_works_if_the_replica_was_lost_while_a_newcomer_copied(
     tmp_path: Path,
 ) -> None:
-    """The voters are B, C and the leaver, whose seat has another address than the newcomer."""
+    """The voters are B, C and the leaver, for whom the newcomer must stand in."""
     patch = """
 from blindpair.ledger.replica import supervisor
 async def stall(*_):

@@ -1,0 +1,43 @@
+"""A slow disk may cost time, but one alone must not stop the ledger."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+import pytest
+
+from blindpair.base.errors import Unavailable
+from blindpair.ledger.store import Store
+from tests.support.known_bugs import known_bug
+from tests.support.ledger import PATIENCE_S
+from tests.support.ledger_faults import EVERYONE, rigged
+from tests.support.slow_disks import can_slow_disks, slow_disks
+
+pytestmark = pytest.mark.skipif(not can_slow_disks(), reason="needs strace")
+
+
+async def test_a_leader_with_a_slow_disk_lets_another_lead(tmp_path: Path) -> None:
+    """Its heartbeats come just often enough to prevent an election."""
+
+    async def write(store: Store, key: str) -> None:
+        while True:
+            with contextlib.suppress(Unavailable):
+                await store.put(key, b"")
+
+    async with rigged(tmp_path) as rig, Store(rig.ledger.settings) as store:
+        slow = await rig.ledger.leader()
+        with slow_disks(rig.ledger, 0.8, slow):
+            async with asyncio.timeout(PATIENCE_S), asyncio.TaskGroup() as tasks:
+                writers = [tasks.create_task(write(store, f"key-{each}")) for each in range(4)]
+                while await store.leader() in (None, slow):  # noqa: ASYNC110
+                    await asyncio.sleep(0.1)
+                for writer in writers:
+                    writer.cancel()
+            await rig.ledger.serving(*set(EVERYONE) - {slow})
+
+
+@known_bug("N-ledger-8", "the ledger has no majority")
+async def test_a_ledger_whose_disks_are_all_slow_still_saves(tmp_path: Path) -> None:
+    async with rigged(tmp_path) as rig, Store(rig.ledger.settings) as store:
+        with slow_disks(rig.ledger, 1.5, *EVERYONE):
+            await store.put("key", b"")
