@@ -22,6 +22,7 @@ from pathlib import Path
 from blindpair.ledger.node import Addresses
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.replica.etcd import Disk
+from blindpair.ledger.replica.recovery import Past
 from blindpair.net.links import split_address
 from blindpair_lab.bench.ledger_load import Findings, Load, loaded
 from blindpair_lab.local.helper import Helper
@@ -210,6 +211,25 @@ async def some_killed_and_one_disk_spoilt(rig: Rig, load: Load) -> None:
         rig.ledger.start(victim)
 
 
+async def log_damaged_during_a_join(rig: Rig, load: Load) -> None:
+    """A bit flips among one replica's last records, while another has given up its data."""
+    joiner, damaged, third = random.sample(EVERYONE, 3)
+    rig.ledger.kill(joiner)
+    await progress(load)
+    rig.disk(joiner).past = Past.HANDED_OVER
+    rig.disk(joiner).set_aside()
+    rig.ledger.kill(damaged, third)
+    segment = max(rig.disk(damaged).data.glob("member/wal/*.wal"))
+    image = bytearray(segment.read_bytes())
+    image[len(image.rstrip(b"\0")) - random.randint(1, 20_000)] ^= 1
+    segment.write_bytes(image)
+    rig.ledger.start(*EVERYONE)
+    for _ in range(random.choice((0, 1, 2))):
+        await asyncio.sleep(random.uniform(0.3, 8))
+        rig.ledger.kill(victim := random.choice(EVERYONE))
+        rig.ledger.start(victim)
+
+
 async def running_database_rots(rig: Rig, load: Load) -> None:
     """Another replica may be away. The damaged one restarts at the end, which repairs it."""
     rotten, other, _ = random.sample(EVERYONE, 3)
@@ -248,7 +268,12 @@ FAULTS: list[Fault] = [
     two_restarted,
     restarts_during_recovery,
 ]
-HARSHER: list[Fault] = [some_killed_and_one_disk_spoilt, running_database_rots, disks_full]
+HARSHER: list[Fault] = [
+    some_killed_and_one_disk_spoilt,
+    log_damaged_during_a_join,
+    running_database_rots,
+    disks_full,
+]
 
 
 @contextlib.contextmanager
