@@ -275,7 +275,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-check-3](bug-n-check-3-tracebacks-at-a-restart.md): a replica logged tracebacks at a polite restart. Fixed.
 - [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md): a usual answer is admitted on the volunteers' word, and fails if all are far slower. **Partly fixed.**
 - [N-pace-2](bug-n-pace-2-one-token-in-a-span.md): one token more or less in a measurement had homes' answers refused. Fixed.
-- [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. Fixed, but for a gap.
+- [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. **Partly fixed.**
 - [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers were told failed accepted asks. Fixed.
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Partly fixed.**
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.

@@ -1,4 +1,4 @@
-# N-pace-3: the simulator let any fault excuse every failure
+# N-pace-3: the simulator let any fault excuse every failure (partly fixed)
 
 **Showed.** An independent review found 138 failures among 6,650 asks in 2,000 seeds that had all passed. One fault, however slight, excused them, and without one a long answer was excused as too long.
 
@@ -28,8 +28,10 @@ The outside check excused nothing, not even 80 s without a gateway. It now recko
 - O7 and N-pace-4, which are only counted. O7 is allowed only if an undecided ask lost its way, and had none again for 6 s.
 - Every refusal. Only the tally of the whole run shows a network that refuses too much.
 
+`test_nothing_else_excuses_an_ask_that_went_unanswered` has an expected failure for each of these, but for the pace, for O7 and N-pace-4, which have their own, and for a role whose every machine lies, which leaves no way.
+
 In some 750 seeds, 50 asks failed. For 24 there was no way at the deadline, or too little even with no allowance, and 19 spent a token twice. Three met a whole role of liars, two were O7, and one needed the 15 s.
-The last, in seed 740294, failed the run. It is N-pace-4, which the checker recognises only if the ask was still going round its committees in its last 15 s.
+The last, in seed 740294, failed the run. It is N-pace-4, which the checker then recognised only if the ask was still going round its committees in its last 15 s. It now asks whether one of the question's last three committees was sound.
 
 At bce3551, seeds 1 to 200 pass, and one of 760001 to 760600 fails. In 760557 a gateway was cut from the ledger as its first debit was saved, and the record was reported as never closed. The checker was wrong, as in 610324: a record stays open until its client's deadline, which starts at acceptance. It now allows for a reply that is lost at the gateway's end too, and with that alone the seed passes at bce3551.
 

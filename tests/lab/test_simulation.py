@@ -4,6 +4,7 @@ import json
 import math
 from collections import Counter
 from collections.abc import Callable
+from typing import Any
 from unittest import mock
 
 import pytest
@@ -16,6 +17,7 @@ from blindpair_lab.trial.history import Attempt, Piece, Record
 from blindpair_lab.trial.violations import Kind
 from blindpair_lab.workloads.workload import Ask
 from tests.support import planted_bugs as bugs
+from tests.support.known_bugs import known_bug
 from tests.support.network import blindpair
 
 WORKERS = 2
@@ -142,6 +144,31 @@ def test_an_ask_may_end_undecided_only_if_no_way_was_left_to_hear_the_decision(
         asks=[Ask("?", 100, 0, 0)], records=[record], volunteers=[], roster_outages=[]
     )
     assert bool([*Chances(history, played, machines, []).needless_failures()]) != may_fail
+
+
+_BLIP = (5, ScheduledFault(5, Harm.SLOW, "relay", 1, delay_s=0.1), "relay-1")
+_SUSPENDED = [mock.Mock(keys=[], suspended_at=5)]
+_SUSPENDED[0].name = "volunteer-0"
+
+
+@pytest.mark.parametrize(
+    ("ask", "outcome", "played", "volunteers"),
+    [
+        pytest.param(Ask("?", 100, 0, 0, replay_early=True), "failed", [], [], id="spent twice"),
+        pytest.param(Ask("?", 400, 0, 0), "failed", [_BLIP], [], id="a blip at a spare relay"),
+        pytest.param(Ask("?", 100, 0, 0), "failed", [], _SUSPENDED, id="an honest one suspended"),
+        pytest.param(Ask("?", 100, 0, 0), "refused", [], [], id="refused on an idle network"),
+    ],
+)
+@known_bug("N-pace-3", "it was excused")
+def test_nothing_else_excuses_an_ask_that_went_unanswered(
+    ask: Ask, outcome: Any, played: list[Played], volunteers: list[object]
+) -> None:
+    machines = ["gateway-0", "relay-0", "relay-1", *(f"volunteer-{it}" for it in range(4))]
+    pieces = [Piece(3 + second, 5 * second, "?" * 5) for second in range(3)]
+    record = Record(0, 0, 2, 88, outcome, pieces=pieces)
+    history = mock.Mock(asks=[ask], records=[record], volunteers=volunteers, roster_outages=[])
+    assert [*Chances(history, played, machines, []).needless_failures()], "it was excused"
 
 
 def test_the_command_replays_one_seed_with_its_timeline() -> None:
