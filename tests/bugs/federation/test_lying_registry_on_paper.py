@@ -14,7 +14,7 @@ from blindpair.registry.agenda import Agenda, Changes, Opening, Statement
 from blindpair.registry.agreement import Memory
 from blindpair.registry.votes import Vote, open_vote, vote_digest
 from tests.registry.test_agreement import Chamber
-from tests.support.federation import GROUPS
+from tests.support.federation import GROUPS, LENDERS
 from tests.support.known_bugs import known_bug
 
 HONEST = (1, 2, 3)
@@ -94,6 +94,8 @@ def test_one_registry_cannot_make_hosts_of_machines_that_nobody_can_reach() -> N
     chamber = Liar()
     for at in range(32):
         chamber.federation.add(Role.VOLUNTEER, f"gate/nat{at}", address="192.168.1.2:7440")
+    for group in LENDERS[-2:]:  # The draw caps `gate`, and by chance may pair none of those.
+        chamber.federation.add(Role.VOLUNTEER, f"{group}/nat", address="192.168.1.2:7440")
     chamber.enrolments = tuple(map(chamber.federation.enrolment, chamber.federation.machines))
     everyone = tuple(each.machine.key for each in chamber.enrolments)
     chamber.lie = encode(Vote(chamber.enrolments, everyone, ()))
