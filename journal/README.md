@@ -250,7 +250,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. Fixed.
 - [F4](bug-f4-a-stranger-at-a-registry.md): one stranger shut a registry's door. Fixed.
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
-- [F8](bug-f8-one-lying-registry.md): one registry stops the rosters, spoils every pair, or got two of one version. **Partly fixed.**
+- [F8](bug-f8-one-lying-registry.md): one registry stopped the rosters, spoilt every pair, or got two of one version. **Partly fixed.**
 - [F7](bug-f7-caps-on-a-group.md): one group could enrol any number of services, and overfill the roster. **Partly fixed.**
 - [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six can stop the service. **Open.**
 - [F5](bug-f5-one-invitation-many-links.md): one invitation held any number of links. Fixed.

@@ -24,7 +24,7 @@ CHAINS = "registry/chain/"
 HANDOVERS = "registry/handover/"
 
 # A registry has only so many keys, and uses them again.
-TABLES = 16  # each an agenda and its statements, for one configuration
+TABLES = 16  # each the agendas and statements of one configuration
 VOTE_SLOTS = 4
 VOTE_PAGES = 100
 PAGES = 32  # of notices, and as many of upheld verdicts
@@ -71,7 +71,7 @@ KINDS = (
     Kind(records.DRAWS, f"{_NUMBER}/{_DIGEST}", _KB, _ISSUER, is_unbounded=True),
     Kind(BALLOTS, _OWN, _MB, _ISSUER, Owner.CERTIFICATE),
     Kind(COVER_DREW_AT, "", _KB, _ISSUER),
-    Kind(AGENDAS, _below(TABLES), 6 * _MB, _REGISTRY),
+    Kind(AGENDAS, f"({_NAME}):{_below(TABLES)}", 2 * _MB, _REGISTRY, Owner.GROUP),
     Kind(STATEMENTS, f"({_NAME}):{_below(TABLES)}", 384 * _KB, _REGISTRY, Owner.GROUP),
     Kind(VOTES, _VOTE, PAGE_BYTES + _KB, _REGISTRY, Owner.GROUP),
     Kind(NOTICES, f"{_OWN}/{_below(PAGES)}", PAGE_BYTES + _KB, _REGISTRY, Owner.CERTIFICATE),

@@ -34,6 +34,8 @@ Address = Annotated[str, msgspec.Meta(max_length=200)]  # "host:port" or a URL; 
 # A name or an address, a port and a path. Whoever is given one appends a path of its own.
 _URL = re.compile(r"https?://([\w.-]+|\[[0-9a-fA-F:.]+\])(:[0-9]{1,5})?(/[\w.~-]+)*", re.ASCII)
 
+MAX_REGISTRIES = 20  # so that each can read all their agendas and statements in one call
+
 
 class Role(Enum):
     VOLUNTEER = "volunteer"
@@ -216,6 +218,8 @@ class Config(Message, cache_hash=True):
         _require_one_side_each((*self.groups, *self.former_groups))
         if not self.registries:
             raise BadInput("a federation needs registries")
+        if len(self.registries) > MAX_REGISTRIES:
+            raise BadInput(f"a federation may have at most {MAX_REGISTRIES} registries")
         content_side = self.content_side()
         for group in self.groups:
             if "/" in group.name:

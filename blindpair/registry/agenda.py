@@ -1,7 +1,7 @@
 """What registries tell each other through the ledger, and what follows from it.
 
-Each has a `Statement` that only it writes. They share one `Agenda`, which any of them may move
-on, and which holds the signed claims that justify it. So nobody leads, and nobody is believed.
+Each has a `Statement` and an `Agenda` that only it writes. An agenda holds the signed claims that
+justify it, and the furthest counts, whoever wrote it. So nobody leads, and nobody is believed.
 """
 
 from collections import Counter, defaultdict
@@ -20,6 +20,7 @@ Removals = dict[int, Removal]  # by position in the listing
 Couples = set[tuple[int, int]]
 
 _GRAVITY = {removal: rank for rank, removal in enumerate(Removal)}
+_MOST_CALL_BYTES = 1 << 15  # or a liar's call could leave an agenda no room for opinions
 
 
 class Changes(NamedTuple):
@@ -47,6 +48,7 @@ class Call(Message, tag="call"):
     vote_digest: Bytes32
     commitment: Bytes32
     publication: Publication
+    follows_failure: bool = False  # The caller saw no roster of the epoch before.
 
 
 class Reveal(Message, tag="reveal"):
@@ -123,7 +125,19 @@ def commit_to(secret: bytes) -> bytes:
 def calls_for(
     config: Config, epoch: int, calls: Iterable[Signed[Call] | None]
 ) -> tuple[Signed[Call], ...]:
-    return tuple(call for call in _genuine(config, calls) if call.claim.epoch == epoch)
+    small = (call for call in calls if call and len(encode(call)) <= _MOST_CALL_BYTES)
+    return tuple(call for call in _genuine(config, small) if call.claim.epoch == epoch)
+
+
+def left_out(config: Config, opening: Opening) -> int | None:
+    """The registry whose agendas do not count in this epoch, and whose call is done without.
+
+    One registry can spoil an epoch, and the others cannot tell which it was. So after a failure
+    each is left out in turn. Any majority's calls tell of a failure that all honest ones saw.
+    """
+    count, failures = len(config.registries), sum(c.claim.follows_failure for c in opening.calls)
+    has_failed = count > config.majority and failures >= config.majority - 1
+    return opening.epoch % count if has_failed else None
 
 
 def reveals_for(

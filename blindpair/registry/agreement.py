@@ -6,10 +6,14 @@ As among Tor's directory authorities, each registry publishes a *vote* on who is
 derive the same listing from a majority's votes. Commit-and-reveal gives the draw its randomness.
 
 Calls, reveals, opinions and signatures go in a registry's own statement. Opening, drawing and
-revising move the shared agenda on, by compare-and-set, so each (epoch, version) has one meaning.
+revising go in its own agenda. Of those that are equally far, the one that the ledger saved first
+counts, so among honest registries each (epoch, version) has one meaning.
+
+A liar can spoil an epoch, by changing its agenda or taking back its vote, but not one in which it
+is `left_out`. A spoilt epoch is given up unsigned.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -41,9 +45,10 @@ from blindpair.registry.agenda import (
     Signed,
     Statement,
 )
-from blindpair.registry.votes import Vote, carried_over, derive_listing
+from blindpair.registry.votes import Vote, carried_over, derive_listing, rests_on_one
 
 STRAGGLER_S = 1.0  # how long a majority waits for the rest
+PATIENCE_S = 2.0  # and how long, if it has reason to want them
 CALL_LIFE_S = 5.0
 GIVE_UP_S = 10.0  # on an agenda that gets no majority
 
@@ -77,8 +82,10 @@ class Agreement:
         is_ours = memory.agenda and memory.agenda.opening.epoch in config.epochs
         self.agenda = memory.agenda if is_ours else None
         self.statement = Statement(partial=memory.partial)
-        self.votes: dict[bytes, Vote | None] = {}  # by digest; None for one that is no good
+        self._votes: dict[tuple[int, bytes], Vote | None] = {}  # None for one that is no good
         self._statements: Sequence[Statement] = ()
+        self._shown: Agenda | None = None  # the one that counts among those in the ledger now
+        self._contrary: Agenda | None = None  # the last that differed from what we have signed
         self._secret: tuple[int, bytes] | None = None  # for which epoch; dropped once revealed
         self._drawn: _Drawn | None = None
         self._settled: Agenda | None = None  # the last that we saw a majority sign
@@ -93,17 +100,24 @@ class Agreement:
     def next_epoch(self) -> int:
         return self.agenda.opening.epoch + 1 if self.agenda else self.config.epochs.start
 
-    def read(self, agenda: Agenda | None, statements: Sequence[Statement], now_s: float) -> None:
-        """Take in the ledger's present state. `statements` are in the configuration's order."""
+    def read(
+        self, written: Mapping[int, Agenda], statements: Sequence[Statement], now_s: float
+    ) -> None:
+        """Take in the ledger's present state. Both go by each registry's position, and the agendas
+        come in the order in which they were `written`."""
         self._statements, self._now_s = statements, now_s
-        if agenda and self._is_current(agenda) and agendas.is_justified(self.config, agenda):
-            self.agenda = agenda
+        furthest = sorted(written.items(), key=lambda each: self._rank(each[1]), reverse=True)
+        self._shown = next((each for at, each in furthest if self._counts(at, each)), None)
+        self.agenda = self._shown or self.agenda
         self._recall(statements[self.position].partial)
-        needed = {call.claim.vote_digest for call in self._calls_in_play()}
-        self.votes = {digest: vote for digest, vote in self.votes.items() if digest in needed}
+        needed = set(map(_vote_name, self._calls_in_play()))
+        self._votes = {name: vote for name, vote in self._votes.items() if name in needed}
 
     def wanted_votes(self) -> list[Signed[Call]]:
-        return [call for call in self._calls_in_play() if call.claim.vote_digest not in self.votes]
+        return [call for call in self._calls_in_play() if _vote_name(call) not in self._votes]
+
+    def take_vote(self, call: Signed[Call], vote: Vote | None) -> None:
+        self._votes[_vote_name(call)] = vote
 
     def own_votes(self) -> set[bytes]:
         """The digests of those that others may still need."""
@@ -117,6 +131,8 @@ class Agreement:
             return False
         if len(self._next_calls()) >= self.config.majority:
             return True
+        if self.agenda and self._needs_fuller_opening(self.agenda):
+            return True
         if self.agenda and not self.certified() and self.agenda != self._settled:
             return self._age_s("uncertified", self.agenda.progress) > GIVE_UP_S
         return wants_new_epoch
@@ -126,7 +142,10 @@ class Agreement:
         if not self._secret or self._secret[0] != epoch:
             self._secret = (epoch, fresh_secret)
         commitment = agendas.commit_to(self._secret[1])
-        call = self._sign(Call(epoch, int(self._now_s), vote_digest, commitment, publication))
+        is_signed = self._settled is not None and self._settled.opening.epoch == epoch - 1
+        has_failed = self.agenda is not None and not is_signed and not self.certified()
+        at_s = int(self._now_s)
+        call = self._sign(Call(epoch, at_s, vote_digest, commitment, publication, has_failed))
         self.statement = replace(self.statement, call=call)
         self._since_s["call"] = (call, self._now_s)
 
@@ -144,13 +163,12 @@ class Agreement:
             self.statement = replace(self.statement, opinion=opinion)
 
     def motion(self) -> Agenda | None:
-        """What the ledger's agenda should be. It may only restore one that was lost or spoilt."""
-        if opened := self._open():
-            return opened
-        if not self.agenda:
-            return None
-        moved = self._revise(self.agenda) if self.agenda.reveals else self._draw(self.agenda)
-        return moved or self.agenda
+        """What we should write as our agenda: a further step, or one that the ledger has lost."""
+        steps = [self._open()]
+        if agenda := self.agenda:
+            steps += [self._revise(agenda) if agenda.reveals else self._draw(agenda), agenda]
+        new = (step for step in steps if step and step != self._shown)
+        return next((step for step in new if self._may_write(self.position, step)), None)
 
     def certified(self) -> SignedRoster | None:
         """The agenda's roster, once the ledger shows a majority's signatures on it."""
@@ -169,22 +187,73 @@ class Agreement:
         self._settled = self.agenda
         return SignedRoster(self._drawn.encoded, Certificate(version, signatures))
 
+    def _rank(self, agenda: Agenda) -> tuple[tuple[int, bool, int], bool]:
+        """After a restart we may find a liar's first, and then the one that we signed."""
+        return agenda.progress, agenda != self._contrary
+
+    def _counts(self, writer: int, agenda: Agenda) -> bool:
+        return (
+            self._may_write(writer, agenda)
+            and self._is_current(agenda)
+            and agendas.is_justified(self.config, agenda)
+        )
+
+    def _may_write(self, writer: int, agenda: Agenda) -> bool:
+        return writer != agendas.left_out(self.config, agenda.opening)
+
     def _is_current(self, agenda: Agenda) -> bool:
         """Whoever could undo a settled agenda would get the new draw that a stuck one brings."""
-        if self._settled and not agendas.extends(self.config, agenda, self._settled):
+        settled = self._settled
+        if settled and agenda != settled and not agendas.extends(self.config, agenda, settled):
             return False
         return not self.agenda or agenda.progress >= self.agenda.progress
 
     def _open(self) -> Agenda | None:
-        calls = tuple(call for call in self._next_calls() if self.votes.get(call.claim.vote_digest))
+        calls = self._usable_calls()
         if agendas.agreed_publication(self.config, calls) is None:
             return None
-        if not self._has_waited("open", self.next_epoch, len(calls), len(self._statements)):
-            return None
-        return Agenda(Opening(self.next_epoch, calls))
+        opening, everyone, wait_s = (
+            Opening(self.next_epoch, calls),
+            len(self._statements),
+            STRAGGLER_S,
+        )
+        if (suspect := agendas.left_out(self.config, opening)) is not None:
+            rest = replace(opening, calls=tuple(call for call in calls if call.registry != suspect))
+            if agendas.agreed_publication(self.config, rest.calls) and not self._is_doubtful(rest):
+                opening, everyone = rest, everyone - 1
+            else:
+                wait_s = PATIENCE_S
+        has_waited = self._has_waited("open", opening.epoch, len(opening.calls), everyone, wait_s)
+        return Agenda(opening) if has_waited else None
+
+    def _is_doubtful(self, opening: Opening) -> bool:
+        """A liar may have chosen these calls, so as to fill the pairs with dead machines."""
+        votes = {call.registry: self._votes.get(_vote_name(call)) for call in opening.calls}
+        known = {registry: vote for registry, vote in votes.items() if vote}
+        is_short = len(known) == len(votes) < len(self._statements)
+        return is_short and rests_on_one(self.config, known)
+
+    def _needs_fuller_opening(self, agenda: Agenda) -> bool:
+        """Whoever is missing from a doubtful one says so by a call, and the others give it up."""
+        opening, reveal = agenda.opening, self.statement.reveal
+        if agenda.reveals or agendas.reveals_for(self.config, opening, [reveal]):
+            return False
+        if all(call.registry != self.position for call in opening.calls):
+            return self._opened_votes() is None or self._is_doubtful(opening)
+        return self._is_challenged(opening) and self._is_doubtful(opening)
+
+    def _is_challenged(self, opening: Opening) -> bool:
+        callers = {call.registry for call in self._usable_calls()}
+        return not callers.issubset(call.registry for call in opening.calls)
 
     def _reveal(self, opening: Opening) -> None:
         if not self._secret or abs(opening.at_s - self._now_s) > MAX_CLOCK_SKEW_S:
+            return
+        if self._secret[0] != opening.epoch:
+            return
+        if self._is_doubtful(opening) and (
+            self._age_s("doubt", opening) < PATIENCE_S or self._is_challenged(opening)
+        ):
             return
         reveal = self._sign(Reveal(opening.digest(), self._secret[1]))
         if agendas.reveals_for(self.config, opening, [reveal]):
@@ -202,6 +271,8 @@ class Agreement:
             signature = sign_version(self.config, self._signer, version)
             partial = Certificate(version, ((self.position, signature),))
             self.statement = replace(self.statement, partial=partial)
+        elif version != self.statement.partial.version:
+            self._contrary = self.agenda
 
     def _revise(self, agenda: Agenda) -> Agenda | None:
         said = (statement.opinion for statement in self._statements)
@@ -245,18 +316,23 @@ class Agreement:
         said = (statement.call for statement in self._statements)
         return agendas.calls_for(self.config, self.next_epoch, said)
 
+    def _usable_calls(self) -> tuple[Signed[Call], ...]:
+        return tuple(call for call in self._next_calls() if self._votes.get(_vote_name(call)))
+
     def _calls_in_play(self) -> tuple[Signed[Call], ...]:
         return (self.agenda.opening.calls if self.agenda else ()) + self._next_calls()
 
     def _opened_votes(self) -> list[Vote] | None:
         calls = self.agenda.opening.calls if self.agenda else ()
-        votes = [vote for call in calls if (vote := self.votes.get(call.claim.vote_digest))]
+        votes = [vote for call in calls if (vote := self._votes.get(_vote_name(call)))]
         return votes if len(votes) == len(calls) else None
 
-    def _has_waited(self, step: str, subject: object, count: int, everyone: int) -> bool:
+    def _has_waited(
+        self, step: str, subject: object, count: int, everyone: int, wait_s: float = STRAGGLER_S
+    ) -> bool:
         if count < self.config.majority:
             return False
-        return count == everyone or self._age_s(step, subject) >= STRAGGLER_S
+        return count == everyone or self._age_s(step, subject) >= wait_s
 
     def _age_s(self, timer: str, subject: object) -> float:
         """The time since `timer` was first asked about `subject`."""
@@ -266,6 +342,11 @@ class Agreement:
 
     def _sign(self, claim: Claim) -> Signed[Claim]:
         return agendas.sign_claim(self.config, self._signer, self.position, claim)
+
+
+def _vote_name(call: Signed[Call]) -> tuple[int, bytes]:
+    """Not by digest alone: a liar could name another's vote as its own, and have it missed."""
+    return call.registry, call.claim.vote_digest
 
 
 def _place(version: RosterVersion) -> tuple[int, int]:

@@ -22,6 +22,7 @@ from blindpair.protocol import rotation
 from blindpair.protocol.config import Config
 from blindpair.protocol.roster import Listing, Publication, Roster, SignedRoster
 from blindpair.registry.agenda import (
+    Agenda,
     Changes,
     Statement,
     agreed_publication,
@@ -67,9 +68,7 @@ class Seat:
 
     async def run(self, page_hash: bytes, publish: Callable[[SignedRoster], None]) -> None:
         """Without the ledger nothing new is signed, and the server gives out what we have."""
-        table = _table(self._config)
-        statements = (f"{layout.STATEMENTS}{it.operator}:{table}" for it in self._config.registries)
-        keys = [f"{layout.AGENDAS}{table}", *statements]
+        keys = _keys(layout.AGENDAS, self._config) + _keys(layout.STATEMENTS, self._config)
         last, changed_s, thought_s = None, 0.0, 0.0
         while True:
             with contextlib.suppress(Unavailable):
@@ -93,11 +92,10 @@ class Seat:
         page_hash: bytes,
         publish: Callable[[SignedRoster], None],
     ) -> tuple[int, bytes] | None:
-        """`entries` are the agenda and each statement. Returns which to replace, and with what."""
-        agreement = self._agreement
-        agenda = _parse(decode_agenda, entries[0])
-        statements = [_parse(decode_statement, entry) or Statement() for entry in entries[1:]]
-        agreement.read(agenda, statements, time.time())
+        """`entries` are the agendas, then the statements. Returns which to replace, and how."""
+        agreement, count = self._agreement, len(self._config.registries)
+        statements = [_parse(decode_statement, entry) or Statement() for entry in entries[count:]]
+        agreement.read(_as_written(entries[:count]), statements, time.time())
         await self._load_votes()
         if signed := agreement.certified():
             publish(signed)
@@ -108,9 +106,9 @@ class Seat:
             await asyncio.to_thread(write_atomically, self._memory_file, encode(memory))
             self._saved = memory
         if agreement.statement != statements[agreement.position]:
-            return 1 + agreement.position, encode(agreement.statement)
+            return count + agreement.position, encode(agreement.statement)
         motion = agreement.motion()
-        return (0, encode(motion)) if motion and motion != agenda else None
+        return (agreement.position, encode(motion)) if motion else None
 
     def _changes(self, listing: Listing) -> Changes:
         """This takes a pass over every machine, which is too dear for each busy round."""
@@ -174,7 +172,7 @@ class Seat:
                     encoded = _joined(slot, await self._store.list(slot + "/"))
                     vote = open_vote(self._config, encoded, digest)
                     self._attendance.recall_judges(vote)
-            self._agreement.votes[digest] = vote
+            self._agreement.take_vote(call, vote)
 
     async def _put_vote(self, vote: bytes) -> None:
         """In place of one that nobody needs. Others may need three: that of the agenda, that of our
@@ -199,13 +197,20 @@ class Seat:
 
 async def has_opened(store: Store, config: Config) -> bool:
     """Whether a majority of its registries have called for an epoch under it."""
-    agenda = _parse(decode_agenda, await store.get(f"{layout.AGENDAS}{_table(config)}"))
-    return agenda is not None and is_justified(config, agenda)
+    written = _as_written(await store.get_together(_keys(layout.AGENDAS, config)))
+    return any(is_justified(config, agenda) for agenda in written.values())
 
 
-def _table(config: Config) -> int:
-    """Each recent configuration has its own, since registries change over one by one."""
-    return config.version % layout.TABLES
+def _keys(prefix: str, config: Config) -> list[str]:
+    """Each recent configuration has its own table, since registries change over one by one."""
+    table = config.version % layout.TABLES
+    return [f"{prefix}{registry.operator}:{table}" for registry in config.registries]
+
+
+def _as_written(entries: Sequence[Entry | None]) -> dict[int, Agenda]:
+    """By position, and the oldest first: a version is the ledger's revision at that write."""
+    order = sorted((entry.version, at) for at, entry in enumerate(entries) if entry)
+    return {at: agenda for _, at in order if (agenda := _parse(decode_agenda, entries[at]))}
 
 
 def _joined(slot: str, entries: Mapping[str, Entry]) -> bytes:

@@ -7,7 +7,7 @@ of fewer, though never of one.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import accumulate
 from statistics import median_low
 from typing import TypeVar
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
-from blindpair.protocol.config import Config, Name, Role
+from blindpair.protocol.config import Config, Name, Role, group_of
 from blindpair.protocol.draw import draw
 from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, check_enrolment
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, Listing, Machine
@@ -26,6 +26,7 @@ from blindpair.registry.agenda import Agenda, Couples, agreed_publication
 T = TypeVar("T")
 
 _MACHINES_BYTES = MAX_ROSTER_BYTES // 2  # the rest is for the draw, the removals and the chain
+_DOUBTFUL_SHARE = 0.05
 
 
 class Vote(Message):
@@ -72,6 +73,24 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
     expires_at_s = int(opening.at_s + rules.epoch_s + rules.roster_grace_s)
     return Listing(
         opening.epoch, opening.at_s, expires_at_s, randomness, publication, machines, pairs, dealers
+    )
+
+
+def rests_on_one(config: Config, votes: Mapping[int, Vote]) -> bool:
+    """Whether many volunteers, or many addresses, would be listed on a single registry's word.
+
+    `votes` go by position. The group of a registry that has none is not counted, or it could make
+    its own vote needed, by showing its volunteers to one of the others.
+    """
+    if len(votes) > config.majority:
+        return False
+    absent = {group_of(it.operator) for at, it in enumerate(config.registries) if at not in votes}
+    machines = (each.machine for vote in votes.values() for each in vote.enrolments)
+    heard = Counter(m.key for m in machines if m.role is Role.VOLUNTEER and m.group not in absent)
+    reached = Counter(key for vote in votes.values() for key in vote.reachable if key in heard)
+    return any(
+        sum(count == 1 for count in words.values()) > _DOUBTFUL_SHARE * len(words)
+        for words in (heard, reached)
     )
 
 

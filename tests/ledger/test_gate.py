@@ -29,6 +29,7 @@ from blindpair.ledger.replica.etcd import Disk, quota_bytes
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.shares import Shares
 from blindpair.ledger.store import Change, Store, _Overtaken, _read, _transaction
+from blindpair.protocol.config import MAX_REGISTRIES
 from blindpair.protocol.rotation import BALLOTS
 from tests.support.known_bugs import known_bug
 from tests.support.ledger import PATIENCE_S, SUPERVISED, LocalLedger
@@ -37,7 +38,7 @@ from tests.support.ledger_fuzz import CLIENTS, fuzz
 COMMITTEE = (b"a" * 32, b"b" * 32, b"c" * 32, b"d" * 32)
 TOKEN = TokenId(0, bytes(32))
 RECORD, DRAW, ACCOUNT = records.token_key(TOKEN), f"{records.DRAWS}0/{0:064}", records.GROUPS + "a"
-GRANT, AGENDA = f"{records.GRANTS}{0:064}", layout.AGENDAS + "1"
+GRANT, AGENDA = f"{records.GRANTS}{0:064}", layout.AGENDAS + "alder:1"
 OURS, THEIRS = "1" * 64, "2" * 64
 MOST = 2**32 - 1
 
@@ -114,7 +115,8 @@ def test_a_machine_has_one_key_of_its_own_and_a_registry_its_own_votes() -> None
         assert not is_allowed(role, put(prefix + THEIRS))
         assert not is_allowed(role, put(prefix + OURS, 1 << 20))
     for group in ("alder", "birch", "alder/x"):
-        for key in (f"{layout.VOTES}{group}:0/0", f"{layout.STATEMENTS}{group}:0"):
+        tables = (f"{prefix}{group}:0" for prefix in (layout.AGENDAS, layout.STATEMENTS))
+        for key in (f"{layout.VOTES}{group}:0/0", *tables):
             assert is_allowed("registry", put(key)) == (group == "alder")
 
 
@@ -126,7 +128,7 @@ def test_a_registry_has_only_so_many_keys_and_can_touch_no_others() -> None:
     for prefix in (layout.CHAINS, layout.HANDOVERS):
         assert is_allowed("registry", put(prefix + OURS))
         assert not is_allowed("registry", put(prefix + THEIRS))
-    assert not is_allowed("registry", put(f"{layout.AGENDAS}{layout.TABLES}"))
+    assert not is_allowed("registry", put(f"{layout.AGENDAS}alder:{layout.TABLES}"))
     assert not is_allowed("registry", put(f"{layout.VOTES}alder:{layout.VOTE_SLOTS}/0"))
     assert not is_allowed("registry", _transaction(Change({}, {AGENDA: None}), bytes(8)))
 
@@ -174,7 +176,8 @@ def test_a_small_call_cannot_ask_for_a_huge_reply() -> None:
     assert is_allowed("registry", rpc.TxnRequest(success=[read]))
     assert not is_allowed("registry", rpc.TxnRequest(success=[read] * 1000))
     assert not is_allowed("registry", *[rpc.TxnRequest(failure=[read])] * 1000)
-    table = [AGENDA, *(f"{layout.STATEMENTS}group-{at}:1" for at in range(100))]
+    prefixes = (layout.AGENDAS, layout.STATEMENTS)
+    table = [f"{prefix}group-{at}:1" for prefix in prefixes for at in range(MAX_REGISTRIES)]
     assert is_allowed("registry", rpc.TxnRequest(success=map(_read, table)))
 
 

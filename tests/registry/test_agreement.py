@@ -34,11 +34,26 @@ class Chamber:
         self.clock_error_s = [0] * size
         self.evicted_mirrors: list[tuple[str, ...]] = [()] * size
         self.wants_epoch = [1] * size
-        self.agenda: Agenda | None = None
+        self.written: dict[int, Agenda] = {}  # by its writer, and the oldest first
         self.statements = [Statement()] * size
         self.votes: dict[bytes, bytes] = {}
+        self.withholding: set[int] = set()  # those whose votes are not in the ledger
         self.signed: dict[tuple[int, int], set[RosterVersion]] = defaultdict(set)
         self.now_s, self.chance = 1000.0, random.Random(0)
+
+    @property
+    def agenda(self) -> Agenda | None:
+        return max(self.written.values(), key=lambda each: each.progress, default=None)
+
+    @agenda.setter
+    def agenda(self, agenda: Agenda | None) -> None:
+        """The ledger shows no other."""
+        self.written = {0: agenda} if agenda else {}
+
+    def write(self, index: int, motion: Agenda | None) -> None:
+        if motion:
+            self.written.pop(index, None)
+            self.written[index] = motion
 
     def seat(self, index: int, memory: Memory) -> Agreement:
         return Agreement(self.config, self.federation.registries[index], memory)
@@ -46,10 +61,11 @@ class Chamber:
     def think(self, index: int) -> Agreement:
         agreement = self.agreements[index]
         now_s = self.now_s + self.clock_error_s[index]
-        agreement.read(self.agenda, list(self.statements), now_s)
+        agreement.read(self.written, list(self.statements), now_s)
         for call in agreement.wanted_votes():
             digest = call.claim.vote_digest
-            agreement.votes[digest] = open_vote(self.config, self.votes[digest], digest)
+            opened = open_vote(self.config, self.votes[digest], digest)
+            agreement.take_vote(call, None if call.registry in self.withholding else opened)
         agreement.speak(lambda _: Changes(self.removals[index], self.separated[index]))
         if agreement.should_call(agreement.next_epoch <= self.wants_epoch[index]):
             seen = self.sees[index]
@@ -68,7 +84,7 @@ class Chamber:
         for _ in range(rounds):
             self.now_s += 0.3
             for index in indexes or self.seats:
-                self.agenda = self.think(index).motion()
+                self.write(index, self.think(index).motion())
                 self.say(index)
 
     def roster(self, index: int = 1) -> Roster:
@@ -226,7 +242,7 @@ def _most_rosters_of_one_version(size: int) -> int:
             chamber.now_s += 0.3
             for index in chamber.seats:
                 motion = chamber.think(index).motion()
-                chamber.agenda = chamber.agenda if motion and motion.reveals else motion
+                chamber.write(index, None if motion and motion.reveals else motion)
                 chamber.say(index)
         assert chamber.agenda
         opening, said = chamber.agenda.opening, (each.reveal for each in chamber.statements)
@@ -251,7 +267,7 @@ def test_one_liar_can_fork_three_registries_but_not_the_four_that_we_run() -> No
 @pytest.mark.parametrize("seed", range(10))
 def test_any_schedule_of_races_and_wipes_agrees_and_then_recovers(seed: int) -> None:
     chamber, chance = Chamber(), random.Random(seed)
-    motions: dict[int, tuple[Agenda | None, Agenda | None]] = {}
+    motions: dict[int, Agenda | None] = {}
     for _ in range(500):
         index, luck = chance.randrange(3), chance.random()
         chamber.now_s += chance.expovariate(5)
@@ -263,10 +279,9 @@ def test_any_schedule_of_races_and_wipes_agrees_and_then_recovers(seed: int) -> 
             chamber.removals[index] = {chance.randrange(3, 6): chance.choice(list(Removal))}
             chamber.separated[index] = {(6, chance.randrange(7, 9))}
         elif index in motions:
-            read, motion = motions.pop(index)
-            chamber.agenda = motion if chamber.agenda is read else chamber.agenda
+            chamber.write(index, motions.pop(index))
         else:
-            motions[index] = (chamber.agenda, chamber.think(index).motion())
+            motions[index] = chamber.think(index).motion()
             chamber.say(index)
     chamber.sit(rounds=60)
     assert len(chamber.signed) > 3
@@ -289,9 +304,9 @@ def test_a_damaged_ledger_entry_or_file_raises_only_typed_errors(
     data, agreement = data[:at] + patch + data[at + cut :], SAT.seat(0, Memory())
     with contextlib.suppress(PeerFault):
         if kind == 0:
-            agreement.read(agendas.decode_agenda(data), SAT.statements, 0)
+            agreement.read({0: agendas.decode_agenda(data)}, SAT.statements, 0)
         elif kind == 1:
-            agreement.read(SAT.agenda, [agendas.decode_statement(data)] * 3, 0)
+            agreement.read(SAT.written, [agendas.decode_statement(data)] * 3, 0)
         elif kind == 2:
             decode_memory(data)
         else:

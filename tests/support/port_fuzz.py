@@ -363,7 +363,10 @@ class Fuzzer:
             for _ in range(2 * self._rounds):
                 with self._counting("ledger, agenda read"):
                     table = self._roster.config.version % layout.TABLES
-                    entry = await store.get(f"{layout.AGENDAS}{table}")
+                    names = (each.operator for each in self._roster.config.registries)
+                    keys = [f"{layout.AGENDAS}{name}:{table}" for name in names]
+                    entries = filter(None, await store.get_together(keys))
+                    entry = max(entries, key=lambda each: each.version, default=None)
                     for key, value in self._records(node, table, entry.value if entry else b""):
                         with self._counting(f"ledger, record in {key.split('/')[1]}"):
                             await store.put(key, value)
@@ -395,7 +398,7 @@ class Fuzzer:
         yield f"{layout.CHAINS}{own}", forger.frame(Chain)
         yield f"{layout.HANDOVERS}{own}", forger.frame(SignedRoster)
         if self._rng.random() < 0.3:
-            yield f"{layout.AGENDAS}{table}", forger.frame(agenda.Agenda)
+            yield f"{layout.AGENDAS}{operator}:{table}", forger.frame(agenda.Agenda)
 
     # Impostors, for what a node takes only on links that it has dialled
 

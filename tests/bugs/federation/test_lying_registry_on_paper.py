@@ -32,21 +32,21 @@ class Liar(Chamber):
     def step(self, index: int) -> None:
         """As `Seat._round`, where a vote that cannot be fetched is `None`."""
         agreement = self.agreements[index]
-        agreement.read(self.agenda, list(self.statements), self.now_s)
+        agreement.read(self.written, list(self.statements), self.now_s)
         for call in agreement.wanted_votes():
             digest = call.claim.vote_digest
             try:
-                agreement.votes[digest] = open_vote(
-                    self.config, self.votes.get(digest, b""), digest
+                agreement.take_vote(
+                    call, open_vote(self.config, self.votes.get(digest, b""), digest)
                 )
             except PeerFault:
-                agreement.votes[digest] = None
+                agreement.take_vote(call, None)
         agreement.speak(lambda _: Changes({}, set()))
         if agreement.should_call(agreement.next_epoch == 1):
             vote = encode(Vote(self.enrolments, self.reachable, ()))
             self.votes[vote_digest(vote)] = vote
             agreement.call(vote_digest(vote), Publication(), os.urandom(32))
-        self.agenda = agreement.motion() or self.agenda
+        self.write(index, agreement.motion())
         self.say(index)
 
     def meddle(self) -> None:
@@ -64,7 +64,7 @@ class Liar(Chamber):
             )
             opening = Opening(epoch, (agendas.sign_claim(self.config, signer, 0, call), *calls[:2]))
             reveal = agendas.Reveal(opening.digest(), self._secret)
-            self.agenda = Agenda(opening)
+            self.write(0, Agenda(opening))
             self.statements[0] = Statement(
                 reveal=agendas.sign_claim(self.config, signer, 0, reveal)
             )
@@ -77,7 +77,6 @@ class Liar(Chamber):
             self.meddle()
 
 
-@known_bug("F8", "nothing signed in 900 s")
 def test_a_registry_that_withholds_its_vote_does_not_stop_the_rosters() -> None:
     """After 15 minutes without one, the last roster has expired and nobody can ask."""
     chamber = Liar()
@@ -88,7 +87,6 @@ def test_a_registry_that_withholds_its_vote_does_not_stop_the_rosters() -> None:
     )
 
 
-@known_bug("F8", r"\d+ of \d+ pairs cannot work")
 def test_one_registry_cannot_make_hosts_of_machines_that_nobody_can_reach() -> None:
     """They send heartbeats, so they are never removed, and every pair with one of them is dead."""
     chamber = Liar()
@@ -117,7 +115,7 @@ def test_a_wiped_registry_beside_a_liar_signs_no_second_roster_of_one_version(
         chamber.now_s += 0.3
         for index in chamber.seats:
             motion = chamber.think(index).motion()
-            chamber.agenda = chamber.agenda if motion and motion.reveals else motion
+            chamber.write(index, None if motion and motion.reveals else motion)
             chamber.say(index)
     opening = chamber.agenda.opening  # type: ignore[union-attr]
     reveals = agendas.reveals_for(chamber.config, opening, (s.reveal for s in chamber.statements))
