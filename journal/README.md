@@ -252,7 +252,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
 - [F8](bug-f8-one-lying-registry.md): one registry stopped the rosters, spoilt every pair, or got two of one version. **Partly fixed.**
 - [F7](bug-f7-caps-on-a-group.md): one group could enrol any number of services, and overfill the roster. **Partly fixed.**
-- [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six can stop the service. **Open.**
+- [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six could stop the service.
 - [F5](bug-f5-one-invitation-many-links.md): one invitation held any number of links. Fixed.
 - [L10](bug-l10-one-key-ended-the-issuers.md): one issuer ended or hung the others. Fixed.
 - [C6](bug-c6-one-relay-crashed-the-page.md): one relay crashed the page. Fixed.

@@ -1,10 +1,14 @@
-# N-trust-3: one judge of six can stop the service (open)
+# N-trust-3: one judge of six could stop the service
 
-**How it showed.** On paper, in an independent review. A judge said that it was draining, the next epoch listed five, and there was no committee. No answer is wrong, and nothing is read.
+**How it showed.** On paper, in an independent review. A judge said that it was draining, the next epoch listed five, and there was no committee. No answer was wrong, and nothing was read.
 
-**Cause.** A committee needs six listed judges. Registries keep a silent one listed, but not one that takes itself off. By reading, the same holds for ten judges whose groups are the lenders.
+**Cause.** A committee needs six listed judges, or ten where their groups lend. Registries kept a silent one listed, but not one that took itself off.
+It could also enrol its key in another role, push itself out with an invitation for one machine, or show each registry another key, so that none was seen twice.
 
-**Not fixed.** Ignoring its word is not enough: it could enrol its key in another role, or show each registry another key, so that none is seen twice.
-A cure would count the judges that the configuration names, and not those listed, which changes both clients and the panels. One more judge than the least ends it.
+**Fix.** A judge's word that it is draining counts for nothing, and its place at a registry goes only to another judge. The listing counts sightings of judges by group: if enough votes have any of a group's judges, one is listed, before any other machine with that key.
 
-**Test.** `bugs/federation/test_one_group.py::test_one_of_six_judges...` is expected to fail.
+**Tests.** `test_one_of_six_judges...` and `test_nor_can_it_by_enrolling_anew`, in `bugs/federation/test_one_group.py`.
+
+**Cost.** None that we know of: no honest judge drains. No format has changed.
+
+**Its limit.** Registries remember a judge only while they run, or from the last epoch's votes. A judge that never enrols is not listed, so six of six must have come once.

@@ -1,5 +1,7 @@
 """One registry's own view: who is here, who should be removed, and whether to draw anew."""
 
+import math
+from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -9,7 +11,12 @@ from blindpair.base.errors import PeerFault
 from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, has_committee
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, MAX_EPOCHS, Directory
-from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, check_enrolment
+from blindpair.protocol.enrolment import (
+    MAX_MACHINES_PER_GROUP,
+    MAX_SERVICES_PER_GROUP,
+    Enrolment,
+    check_enrolment,
+)
 from blindpair.protocol.roster import Listing, Machine, Removal, Roster
 from blindpair.registry.agenda import Changes, Removals
 from blindpair.registry.stalls import resting, separated
@@ -32,6 +39,11 @@ LISTED_PER_SECOND = 250
 # One group can bring epochs about, so after this many in quick succession they are spaced out.
 _HASTY_EPOCHS = MAX_EPOCHS - 8
 _SPACED_EPOCHS = 6
+# A group gains by drawing until it likes the pairs. So its machines of one role end only so many
+# epochs at once, within the length of one. Any further epoch stands for a deadline first.
+_PROMPTINGS = 2
+
+_Party = tuple[str, Role]  # a group's machines of one role
 
 
 @dataclass
@@ -60,6 +72,7 @@ class Attendance:
         )
         self.suspended: tuple[bytes, ...] = ()  # as we tell the gateways
         self._needed: set[bytes] = set()
+        self._prompted: dict[int, tuple[float, set[_Party]]] = {}  # when, and who ended an epoch
         self.lying_mirrors: set[str] = set()  # their operators, by this registry's own watcher
         self.evicted_mirrors: set[str] = set()  # those of them that a majority has caught
         self._ticked_s, self._clock_s, self._last_arrival_s = now_s, 0.0, 0.0
@@ -106,6 +119,9 @@ class Attendance:
             raise PeerFault("the enrolment is another machine's")
         check_enrolment(self.directory.latest, enrolment)
         self._require_invited(machine)
+        known = self.machine(peer)
+        if known and known.role is Role.JUDGE and machine.role is not Role.JUDGE:
+            raise PeerFault("the key is a judge's, whom committees may need")
         ousted = self._take_place(machine)
         self._make_room(enrolment)
         earlier = self._presences.get(peer)
@@ -178,10 +194,27 @@ class Attendance:
         newcomers = [p.enrolment.machine for p in self._fit() if not _is_listed(roster, p)]
         if newcomers and self._clock_s < STARTUP_S:
             return True
-        # A mirror serves without being listed, so it cannot have the draw repeated by coming back.
-        if any(not roster.serving(role) for role in {m.role for m in newcomers} - {Role.MIRROR}):
+        if _has_lost_judges(roster) or self._lacks_committee(roster, newcomers):
             return True
-        return _has_lost_judges(roster) or self._is_upheaval(roster, newcomers)
+        unheeded = self._restless(roster.epoch, now_s) if age_s < self._rules.deadline_s else set()
+        newcomers = [machine for machine in newcomers if _party(machine) not in unheeded]
+        # A mirror serves without being listed, so it cannot have the draw repeated by coming back.
+        missed = {role for role in Role if not roster.serving(role)} - {Role.MIRROR}
+        parties = {_party(machine) for machine in newcomers if machine.role in missed}
+        causes = [parties] if parties else self._upheaval(roster, newcomers, unheeded)
+        if causes:
+            counts = Counter(party for cause in causes for party in cause)
+            foremost = {party for party, count in counts.items() if 2 * count > len(causes)}
+            self._prompted[roster.epoch] = now_s, foremost
+        return bool(causes)
+
+    def _restless(self, epoch: int, now_s: float) -> set[_Party]:
+        """Those who have ended their share of the epochs before that one."""
+        kept = self._prompted.items()
+        self._prompted = {at: it for at, it in kept if 0 <= now_s - it[0] < self._rules.epoch_s}
+        earlier = (parties for at, (_, parties) in self._prompted.items() if at != epoch)
+        counts = Counter(party for parties in earlier for party in parties)
+        return {party for party, count in counts.items() if count >= _PROMPTINGS}
 
     def _suspended(self) -> tuple[bytes, ...]:
         """Listed or not, since one registry's vote can list a machine again for a moment.
@@ -199,17 +232,36 @@ class Attendance:
         recent = sum(now_s - each.listing.starts_at_s < needed_s for each in rosters)
         return needed_s / _SPACED_EPOCHS if recent >= _HASTY_EPOCHS else 0.0
 
-    def _is_upheaval(self, roster: Roster, newcomers: list[Machine]) -> bool:
-        """Pairs count as well as machines, since a lost or accused host idles its partner too."""
-        volunteers = roster.listed(Role.VOLUNTEER)
-        changed = {machine.key for machine in newcomers if machine.role is Role.VOLUNTEER}
-        changed |= {machine.key for machine in volunteers if machine.key in roster.removals}
+    def _lacks_committee(self, roster: Roster, newcomers: list[Machine]) -> bool:
+        """Where another draw might give one."""
         parted = roster.separated & self._recent_quarrels(roster.epoch)
-        idle = sum(not changed.isdisjoint(p) or frozenset(p) in parted for p in roster.pairs)
-        shares = ((len(changed), len(volunteers)), (idle, len(roster.pairs)))
-        if any(part and part >= UPHEAVAL_SHARE * total for part, total in shares):
-            return True
-        return bool(parted or changed) and not has_committee(roster)
+        return bool(parted or _changed(roster, newcomers)) and not has_committee(roster)
+
+    def _upheaval(
+        self, roster: Roster, newcomers: list[Machine], unheeded: set[_Party]
+    ) -> list[set[_Party]]:
+        """If there is one, who is behind each of its changes.
+
+        Pairs count as well as machines, since a lost or accused host idles its partner too. A group
+        can make up any number of machines, so its own count for half an upheaval at most.
+        """
+        changed = {
+            m.key: _party(m) for m in _changed(roster, newcomers) if _party(m) not in unheeded
+        }
+        parted = roster.separated & self._recent_quarrels(roster.epoch)
+        idlers = []  # of each idle pair
+        for pair in roster.pairs:
+            parties = {_party(roster[key]) for key in pair}
+            if gone := {changed[key] for key in pair if key in changed}:
+                idlers.append(gone)
+            elif frozenset(pair) in parted and parties.isdisjoint(unheeded):
+                idlers.append(parties)
+        if idlers and len(idlers) >= UPHEAVAL_SHARE * len(roster.pairs):
+            return idlers
+        counts = Counter(changed.values())
+        enough = UPHEAVAL_SHARE * len(roster.listed(Role.VOLUNTEER))
+        counted = sum(min(count, math.ceil(enough / 2)) for count in counts.values())
+        return [{party} for party in changed.values()] if counted >= enough else []
 
     def _recent_quarrels(self, epoch: int) -> set[frozenset[bytes]]:
         accusations = (complaint.accusation for complaint in self.directory.complaints.values())
@@ -274,7 +326,7 @@ class Attendance:
         if machine.role is Role.VOLUNTEER and self.suspensions.holds(machine):
             return Removal.SUSPENDED
         presence = self._presences.get(machine.key)
-        if presence and presence.draining:
+        if presence and presence.draining and machine.role is not Role.JUDGE:  # It may be needed.
             return Removal.DRAINING
         return Removal.GONE if self._is_silent(machine) else None
 
@@ -313,24 +365,36 @@ class Attendance:
 
     def _make_room(self, enrolment: Enrolment) -> None:
         terms = enrolment.invitation.terms
-        others = {
+        group = enrolment.machine.group
+        kin = {
             key: presence
             for key, presence in self._presences.items()
-            if presence.enrolment.machine.operator == terms.operator
-            and key != enrolment.machine.key
+            if presence.enrolment.machine.group == group and key != enrolment.machine.key
+        }
+        others = {
+            key: it for key, it in kin.items() if it.enrolment.machine.operator == terms.operator
         }
         if (role := enrolment.machine.role) is not Role.VOLUNTEER:
             alike = [key for key, each in others.items() if each.enrolment.machine.role is role]
             if len(alike) >= MAX_SERVICES_PER_GROUP:
-                self._drop_one(alike, "the group has as many machines in that role as it may")
+                self._drop_one(alike, role, "the group has as many machines in that role as it may")
                 return
         if len(others) >= terms.machine_limit:
             self._drop_one(
-                list(others), "the operator has as many machines as its invitation allows"
+                others, role, "the operator has as many machines as its invitation allows"
             )
+        elif len(kin) >= MAX_MACHINES_PER_GROUP:
+            self._drop_one(kin, role, "the group has as many machines as a registry hears")
 
-    def _drop_one(self, keys: list[bytes], objection: str) -> None:
-        departed = next((key for key in keys if not self._presences[key].linked), None)
+    def _drop_one(self, keys: Iterable[bytes], role: Role, objection: str) -> None:
+        """For a newcomer in that `role`. A judge may be needed, so it gives way only to a judge."""
+        is_judge = role is Role.JUDGE
+        spare = (
+            key
+            for key in keys
+            if is_judge or self._presences[key].enrolment.machine.role is not Role.JUDGE
+        )
+        departed = next((key for key in spare if not self._presences[key].linked), None)
         if departed is None:
             raise PeerFault(objection)
         del self._presences[departed]
@@ -346,6 +410,16 @@ def _succeeds(machine: Machine, earlier: Presence) -> bool:
     return (
         old.operator == machine.operator and is_same_place and bool(machine.address or machine.url)
     )
+
+
+def _party(machine: Machine) -> _Party:
+    return machine.group, machine.role
+
+
+def _changed(roster: Roster, newcomers: list[Machine]) -> list[Machine]:
+    """The volunteers that have come or gone."""
+    gone = [each for each in roster.listed(Role.VOLUNTEER) if each.key in roster.removals]
+    return gone + [each for each in newcomers if each.role is Role.VOLUNTEER]
 
 
 def _has_lost_judges(roster: Roster) -> bool:

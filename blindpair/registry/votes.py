@@ -19,7 +19,12 @@ from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
 from blindpair.protocol.config import Config, Name, Role, group_of
 from blindpair.protocol.draw import draw
-from blindpair.protocol.enrolment import MAX_SERVICES_PER_GROUP, Enrolment, check_enrolment
+from blindpair.protocol.enrolment import (
+    MAX_MACHINES_PER_GROUP,
+    MAX_SERVICES_PER_GROUP,
+    Enrolment,
+    check_enrolment,
+)
 from blindpair.protocol.roster import MAX_ROSTER_BYTES, Listing, Machine
 from blindpair.registry.agenda import Agenda, Couples, agreed_publication
 
@@ -54,6 +59,10 @@ def open_vote(config: Config, encoded: bytes, expected_digest: bytes) -> Vote:
     _check_distinct(vote.reachable)
     # With many former partners for one machine, a liar could choose its next.
     _check_distinct([key for pair in vote.former_pairs for key in pair])
+    sizes = Counter(enrolment.machine.group for enrolment in vote.enrolments)
+    # Before their signatures cost us time. The slack is for a judge that was recalled.
+    if max(sizes.values(), default=0) > 2 * MAX_MACHINES_PER_GROUP:
+        raise PeerFault("the vote has too many of one group's machines")
     for enrolment in vote.enrolments:
         check_enrolment(config, enrolment)
     return vote
@@ -137,8 +146,31 @@ def _machines(votes: Sequence[Vote], needed: int) -> tuple[Machine, ...]:
         replace(machine, address="")
         if machine.role is Role.VOLUNTEER and reached[machine.key] < needed
         else machine
-        for machine in _within_roster(list(_within_limits(seen)))
+        for machine in _within_roster(_with_judges(list(_within_limits(seen)), votes, needed))
     )
+
+
+def _with_judges(machines: list[Machine], votes: Sequence[Vote], needed: int) -> list[Machine]:
+    """A group has a judge listed if enough votes have any of its judges.
+
+    Committees may need it, and it could show each registry another key, or the same in other roles.
+    """
+    shown = [
+        {
+            each.machine.group: each.machine
+            for each in vote.enrolments
+            if each.machine.role is Role.JUDGE
+        }
+        for vote in votes
+    ]
+    counts = Counter(group for each in shown for group in each)
+    listed = {machine.group for machine in machines if machine.role is Role.JUDGE}
+    by_key = {machine.key: machine for machine in machines}
+    for group in sorted(counts.keys() - listed):
+        if counts[group] >= needed:
+            judge = min((each[group] for each in shown if group in each), key=encode)
+            by_key[judge.key] = judge
+    return [by_key[key] for key in sorted(by_key)]
 
 
 def _likeliest(sightings: list[Enrolment]) -> Enrolment:

@@ -36,6 +36,30 @@ def test_a_registry_hears_few_of_one_groups_relays() -> None:
     join(Role.RELAY, "front")
 
 
+def test_a_registry_hears_and_reads_only_so_many_of_one_groups_volunteers(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    for module in ("attendance", "votes"):
+        monkeypatch.setattr(f"blindpair.registry.{module}.MAX_MACHINES_PER_GROUP", 5)
+    federation = Federation()
+    attendance = Attendance(Directory(federation.config), 0)
+
+    def join(operator: str) -> Presence:
+        machine = federation.add(Role.VOLUNTEER, operator)
+        return attendance.join(machine.key, federation.enrolment(machine))
+
+    first, *_ = [join(f"gate/v{at}") for at in range(5)]
+    join("lender1/v0")
+    for at in range(5, 11):
+        with pytest.raises(PeerFault, match="as a registry hears"):
+            join(f"gate/v{at}")
+    first.linked = False
+    join("gate/v11")
+    padded = encode(votes.Vote(tuple(map(federation.enrolment, federation.machines)), (), ()))
+    with pytest.raises(PeerFault, match="too many"):
+        votes.open_vote(federation.config, padded, votes.vote_digest(padded))
+
+
 def test_a_group_that_would_overfill_the_roster_alone_loses_machines(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:

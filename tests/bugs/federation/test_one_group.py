@@ -1,9 +1,11 @@
 """SECURITY promises protection against any one group. These are on paper, with the real enrolment
 check, draw and committees."""
 
+import contextlib
 import itertools
 import os
 import random
+from collections.abc import Callable, Iterable
 
 import pytest
 from msgspec.structs import replace
@@ -177,7 +179,6 @@ def settled(federation: Federation) -> tuple[Attendance, int]:
     return attendance, listing.starts_at_s
 
 
-@known_bug("F7", "made-up volunteers have the draw repeated")
 def test_a_groups_made_up_volunteers_cannot_have_the_draw_repeated_at_will() -> None:
     """It gains by drawing until it likes the pairs."""
     federation = Federation().populate(100)
@@ -190,9 +191,42 @@ def test_a_groups_made_up_volunteers_cannot_have_the_draw_repeated_at_will() -> 
     assert not is_wanted, "made-up volunteers have the draw repeated"
 
 
-def test_repeated_draws_drop_no_roster_before_its_disputes_are_over() -> None:
-    """Machines keep 32 epochs. A group has a reason for a new one ready at every moment."""
+def early_epochs(federation: Federation, leave: Callable[[Roster], Iterable[bytes]]) -> list[int]:
+    """When each begins, in three minutes. Those that `leave` at once are always back in time."""
+    attendance, began_s = settled(federation)
+    directory, starts_s = attendance.directory, [0]
+    for at_s in range(180):
+        roster = directory.newest
+        removals = dict.fromkeys(leave(roster), Removal.DRAINING)
+        directory.add_roster(federation.sign(roster.listing, removals))
+        if attendance.wants_new_epoch(directory.newest, began_s + at_s):
+            starts_s.append(at_s)
+            later = replace(federation.listing(len(starts_s)), starts_at_s=began_s + at_s)
+            directory.add_roster(federation.sign(later))
+    return starts_s[1:]
+
+
+def test_the_only_gateway_is_listed_again_at_once_only_twice() -> None:
     federation = Federation().populate(8)
+    gateway = federation.add(Role.GATEWAY, "gate", url="https://gate.example.org")
+    assert early_epochs(federation, lambda _: [gateway.key]) == [2, 4, 94]
+
+
+def test_a_group_that_keeps_withdrawing_its_hosts_ends_few_epochs() -> None:
+    federation = Federation().populate(10)
+    ours = [federation.add(Role.VOLUNTEER, f"lender20/v{at}", address="x:1").key for at in range(8)]
+    assert early_epochs(federation, lambda _: ours) == [2, 4, 94]
+
+
+def test_losses_of_many_groups_end_each_epoch_at_once() -> None:
+    starts_s = early_epochs(Federation().populate(16), lambda it: (a for a, _ in it.pairs[:2]))
+    assert starts_s[:10] == list(range(2, 22, 2))
+
+
+def test_repeated_draws_drop_no_roster_before_its_disputes_are_over() -> None:
+    """Machines keep 32 epochs. A group has a reason for a new one ready at every moment, since
+    there is no committee without it."""
+    federation = Federation().populate(3)
     attendance, began_s = settled(federation)
     directory, listing = attendance.directory, federation.listing()
     for at in range(30):
@@ -210,7 +244,6 @@ def test_repeated_draws_drop_no_roster_before_its_disputes_are_over() -> None:
     assert max(later - earlier for earlier, later in itertools.pairwise(starts_s)) <= 30
 
 
-@known_bug("N-trust-3", "one judge has stopped the service")
 def test_one_of_six_judges_cannot_stop_the_service() -> None:
     """A silent one stays listed. This one says that it is draining, as no honest judge does."""
     federation = Federation().populate(8)
@@ -221,6 +254,30 @@ def test_one_of_six_judges_cannot_stop_the_service() -> None:
     attendance.tick(100)
     federation.machines = [each.machine for each in attendance.vote().enrolments]
     assert has_committee(federation.roster(2)), "one judge has stopped the service"
+
+
+@pytest.mark.parametrize("trick", ["other keys", "another role", "a limit of one", "crossed roles"])
+def test_nor_can_it_by_enrolling_anew(trick: str) -> None:
+    federation = with_groups(Federation(), both=(Role.JUDGE, Role.GATEWAY)).populate(8)
+    del federation.machines[0]
+    judges = [federation.add(Role.JUDGE, "both") for _ in range(3)]
+    del federation.machines[-3:]
+    credential, votes = federation.credential("both", 1 if trick == "a limit of one" else 9), []
+    for at in range(3):
+        attendance, _ = settled(federation)
+        judge = judges[at if trick in ("other keys", "crossed roles") else 0]
+        attendance.join(judge.key, federation.enrolment(judge)).linked = False
+        others = {"other keys": [], "another role": [judge]}.get(trick, set(judges) - {judge})
+        for each in others:
+            gateway = replace(each, role=Role.GATEWAY)
+            with contextlib.suppress(PeerFault):
+                attendance.join(each.key, enrol(credential, federation.signers[each.key], gateway))
+        attendance.tick(100)
+        votes.append(attendance.vote())
+    call = agendas.Call(1, 1000, bytes(32), bytes(32), Publication())
+    calls = tuple(agendas.Signed(at, call, bytes(64)) for at in range(3))
+    listing = derive_listing(federation.config, agendas.Agenda(agendas.Opening(1, calls)), votes)
+    assert has_committee(Roster(federation.config, federation.sign(listing)))
 
 
 def test_under_plain_http_a_service_cannot_point_others_at_a_private_network() -> None:
