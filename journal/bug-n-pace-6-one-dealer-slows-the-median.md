@@ -1,11 +1,21 @@
-# N-pace-6: one slow dealer and a few tokens close a quiet gateway (open)
+# N-pace-6: one slow dealer and a few tokens closed a quiet gateway
 
 **Showed.** In an independent review, in the rehearsal. One dealer took 1 s a token, and a client named it beside several pairs. Every newcomer was then refused, as busy or too long.
 That took two tokens among 8 volunteers, three among 24 and five among 48. It is the same at 112b46f. The refusals are free.
 
 **Cause.** Admission goes by the median of the pairs at work, made up to a third of all. On a quiet day a sixth of the pairs are most of those, and a client may name any dealer for any pair.
 
-**Why it is open.** The pairs that share one machine should have one say. But in a small network nearly any two committees share one, so it would seldom have a pace, which widens [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md), and there the askers pay.
-The pace for long answers and the count of silent pairs would need the same rule. It was not built.
+**Fix.** A pair's measurement keeps the machines that took part in all of its slower attempts. If one machine is in the median and in everything slower, the gateway goes on to the first measurement without it, or else to its guess.
+So a single answer without that machine is enough to show that the whole network is slow.
 
-**Test.** `test_one_slow_dealer_and_five_tokens_close_a_quiet_gateway_to_nobody`, in `tests/gateway/test_admission.py`, an expected failure.
+**Rejected.** Giving the pairs that share a machine one say, and making up the rest with guesses. In a small network nearly any two committees share one, so it would seldom have a pace, which widens [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md), and there the askers pay.
+
+**Tests.** `test_one_slow_dealer_and_five_tokens...` and `test_one_answer_without_that_dealer...`, in `tests/gateway/test_admission.py`.
+
+**Cost.** A gateway goes by its guess for as long as all that it has measured share a machine. Where all are slow, it may thus admit an answer or two more on trust.
+
+**Still open,** as `test_nor_does_one_among_four_pairs...` shows for the first two.
+
+- With four pairs or fewer the rule is off, since honest committees there mostly share a machine.
+- Two slow dealers second each other. To count by group would leave a federation of four lenders with no pace at all.
+- By reading, long answers still go by all that was measured, so one dealer can have them refused; and one that stalls beside most of the pairs still counts as silence.

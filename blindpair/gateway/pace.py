@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from blindpair.gateway.attempt import Attempt
 from blindpair.gateway.health import Hosts, Pair, Volunteer
+from blindpair.protocol.assignment import MEMBERS
 from blindpair.protocol.config import Rules
 
 START_S = 4.0
@@ -35,6 +36,7 @@ class _Measurement(NamedTuple):
     load: float  # how many attempts the gateway had meanwhile
     at_s: float
     sustained_s: float = 0.0  # the better of two spans, if there have been two
+    members: frozenset[bytes] = frozenset()  # any one of whom may be why it was no faster
 
 
 class Estimate(NamedTuple):
@@ -127,7 +129,9 @@ class Paces:
         recent = [each for each in self._measurements.values() if now_s - each.at_s < _RECENT_S]
         latest = nlargest(max(quorum, len(by_pair)), recent, key=lambda each: each.at_s)
         guess = _Measurement(median_low(list(map(self._guess_s, pairs)) or [0.0]), 0, 0)
-        usual = median_low(latest + [guess] * (quorum - len(latest)))
+        voices = latest + [guess] * (quorum - len(latest))
+        # Among so few pairs, any one machine is in half of the committees.
+        usual = median_low(voices) if len(pairs) <= MEMBERS else _seconded_median(voices, guess)
 
         # Pairs that have all but stopped complete no measurement, and would seem as fast as ever.
         silences_s = [median_low(each.silence_s for each in some) for some in by_pair.values()]
@@ -166,7 +170,12 @@ class Paces:
             if paces_s := [each.pace.latest_s for each in attempts if each.pace.latest_s]:
                 sustained = [each.pace.sustained_s for each in attempts if each.pace.sustained_s]
                 sustained_s = median_low(sustained) if sustained else 0.0
-                known[hosts] = _Measurement(median_low(paces_s), load, now_s, sustained_s)
+                token_s = median_low(paces_s)
+                slower = (each for each in attempts if (each.pace.latest_s or 0.0) >= token_s)
+                members = frozenset.intersection(
+                    *(frozenset(it.committee.members) for it in slower)
+                )
+                known[hosts] = _Measurement(token_s, load, now_s, sustained_s, members)
             elif attempts[0].idle_s > START_S and hosts in known:
                 # It is slow to read their prompts, which is no reason to guess that it is fast.
                 known[hosts] = known[hosts]._replace(at_s=now_s)
@@ -176,3 +185,17 @@ class Paces:
         """By the hosts' lower claim, so that one cannot have questions turned away as too long."""
         round_trip_s = min(host.heartbeat.round_trip_ms for host in members[:2]) / 1000
         return self._rules.exchanges_per_token * round_trip_s / 2 + _COMPUTING_S
+
+
+def _seconded_median(voices: list[_Measurement], guess: _Measurement) -> _Measurement:
+    """The median, unless one machine took part in it and in all that are slower.
+
+    A client may name a slow dealer beside any pair. So we then go on to the first without it.
+    """
+    slowest_first = sorted(voices, reverse=True)
+    shared = slowest_first[0].members
+    for rank, each in enumerate(slowest_first):
+        shared &= each.members
+        if rank >= len(voices) // 2 and not shared:
+            return each
+    return min(guess, slowest_first[-1])

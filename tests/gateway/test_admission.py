@@ -13,7 +13,9 @@ from blindpair.base.signing import Signer
 from blindpair.client.events import Accepted, BadToken, TooLong
 from blindpair.gateway import core as core_module
 from blindpair.gateway.attempt import Ending
+from blindpair.gateway.health import Hosts
 from blindpair.mpc.job import Job, masked_input_bytes
+from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import AdvertisedCapacity, Outcome
 from blindpair.protocol.envelopes import seal_question
 from blindpair.protocol.polls import (
@@ -193,7 +195,6 @@ def test_a_spurt_of_16_tokens_admits_no_answer_that_needs_that_pace_throughout()
     assert isinstance(person.request.error, TooLong)
 
 
-@known_bug("N-pace-6", "only an answer of up to|the network is busy")
 def test_one_slow_dealer_and_five_tokens_close_a_quiet_gateway_to_nobody() -> None:
     """Its client names it beside a sixth of the 24 pairs, and one more."""
     world = Rehearsal(volunteers=48, seats=20)
@@ -207,6 +208,42 @@ def test_one_slow_dealer_and_five_tokens_close_a_quiet_gateway_to_nobody() -> No
     person = world.ask()
     world.run(60)
     assert person.is_answered, person.request.error
+
+
+@known_bug("N-pace-6", "only an answer of up to|the network is busy")
+@pytest.mark.parametrize(("volunteers", "dealers"), [(8, 1), (48, 2)])
+def test_nor_does_one_among_four_pairs_nor_two_together(volunteers: int, dealers: int) -> None:
+    world = Rehearsal(volunteers=volunteers, seats=20)
+    slow = world.draw_committee().dealers[:dealers]
+    drawn = [world.draw_committee() for _ in range(2000)]
+    named: dict[Hosts, Committee] = {}
+    for key in slow:
+        world.volunteers[key].pace_s = 1.0
+        fresh = {it.hosts: it for it in drawn if set(slow) & set(it.dealers) == {key}}
+        named |= dict([each for each in fresh.items() if each[0] not in named][:3])
+    for committee in named.values():
+        world.ask(committee=committee)
+    world.run(20)
+    person = world.ask()
+    world.run(60)
+    assert person.is_answered, person.request.error
+
+
+def test_one_answer_without_that_dealer_shows_that_all_are_slow() -> None:
+    world = Rehearsal(volunteers=48, seats=20)
+    world.set_pace(0.5)
+    drawn = [world.draw_committee() for _ in range(500)]
+    dealer = drawn[0].dealers[0]
+    by_pair = {each.hosts: each for each in drawn if dealer in each.dealers}
+    named = list(by_pair.values())[:5]
+    for committee in named:
+        world.ask(100, committee=committee)
+    taken = {dealer, *(key for each in named for key in each.members)}
+    world.ask(100, committee=next(each for each in drawn if taken.isdisjoint(each.members)))
+    world.run(20)
+    person = world.ask()
+    world.run(5)
+    assert isinstance(person.request.error, TooLong)
 
 
 @pytest.mark.parametrize(
