@@ -40,3 +40,9 @@ Adopting a suspension from the roster would keep a machine out after a verdict h
 
 **What it leaves.** One vote of three still lists a suspended machine that no roster has shown as such, because a new epoch left it out first. That is the second expected failure, in `registry/test_restarts.py`.
 The same goes for a cheater's new key, for the other machines of an operator that has fallen, and for any suspension while only one of those that vote holds it. Catching up is as it was.
+
+**A third fix.** A vote now names all whom its registry holds. That keeps nobody out, but a registry marks its own suspension once a majority of an epoch's votes name it, as if a roster had shown it.
+So a machine that a new epoch left out first now stays out too (`test_nor_one_that_a_majoritys_votes...`, and `registry/test_catching_up.py` with real registries). It costs one more field in `Vote`.
+The second expected failure remains for a suspension that no majority ever held together, since one registry lied and another was away. Two votes cannot settle that: they look just like a liar that seconds a false accusation.
+
+**Rejected: taking only marked suspensions at a start,** so that a liar could second no accusation there. A wiped registry would then lose a true one that is not yet marked, which trades an honest machine's hour for a cheater's work.

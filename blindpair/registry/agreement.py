@@ -45,7 +45,13 @@ from blindpair.registry.agenda import (
     Signed,
     Statement,
 )
-from blindpair.registry.votes import Vote, carried_over, derive_listing, rests_on_one
+from blindpair.registry.votes import (
+    Vote,
+    carried_over,
+    derive_listing,
+    held_by_majority,
+    rests_on_one,
+)
 
 STRAGGLER_S = 1.0  # how long a majority waits for the rest
 PATIENCE_S = 2.0  # and how long, if it has reason to want them
@@ -71,6 +77,7 @@ class _Drawn(NamedTuple):
     encoded: bytes
     digest: bytes
     changes: Changes  # of version 0
+    suspended: frozenset[bytes]
 
 
 class Agreement:
@@ -99,6 +106,11 @@ class Agreement:
     @property
     def next_epoch(self) -> int:
         return self.agenda.opening.epoch + 1 if self.agenda else self.config.epochs.start
+
+    @property
+    def suspended(self) -> frozenset[bytes]:
+        """By a majority of the votes of the last draw."""
+        return self._drawn.suspended if self._drawn else frozenset()
 
     def read(
         self, written: Mapping[int, Agenda], statements: Sequence[Statement], now_s: float
@@ -292,7 +304,8 @@ class Agreement:
             encoded = encode(listing)
             first = Changes({}, carried_over(self.config, listing, votes))
             digest = listing_digest(encoded)
-            self._drawn = _Drawn(agenda.randomness(), listing, encoded, digest, first)
+            suspended = held_by_majority(self.config, votes)
+            self._drawn = _Drawn(agenda.randomness(), listing, encoded, digest, first, suspended)
         agreed = agendas.agreed_changes(self.config, agenda.opinions)
         changes = agreed.joined(self._drawn.changes).in_order()
         return RosterVersion(agenda.opening.epoch, agenda.version, self._drawn.digest, *changes)

@@ -168,6 +168,7 @@ class Attendance:
             tuple(sorted(self.suspensions.spent.items())),
             tuple(sorted(self.evicted_mirrors)),
             self.suspensions.signed(),
+            tuple(sorted(self.suspensions.keys())),
         )
 
     def changes(self, listing: Listing) -> Changes:

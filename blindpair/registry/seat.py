@@ -99,6 +99,7 @@ class Seat:
         await self._load_votes()
         if signed := agreement.certified():
             publish(signed)
+            self._attendance.suspensions.note_majority(agreement.suspended)
         agreement.speak(self._changes)
         if self._may_call() and agreement.should_call(await self._wants_new_epoch()):
             await self._call(page_hash)

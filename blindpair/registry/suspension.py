@@ -70,7 +70,7 @@ class Suspension(Message):
     parts: Annotated[tuple[Part, ...], msgspec.Meta(max_length=len(Part))] = ()
     # If verdicts in all of these would free it.
     cases: Annotated[tuple[Case, ...], msgspec.Meta(max_length=MOST_CASES)] = ()
-    is_signed: bool = False  # a roster has shown it, so it is not our own mistake
+    is_signed: bool = False  # by a majority, in a roster or in votes, so it is not our own mistake
 
 
 class OpenConflict(Message):
@@ -184,12 +184,17 @@ class Suspensions:
             is_signed = ours.is_signed or suspension.is_signed
             self._held[key] = replace(ours, until_s=until_s, parts=parts, is_signed=is_signed)
 
+    def note_majority(self, keys: Set[bytes]) -> None:
+        """A majority has suspended them, so those that we hold are not our own mistake."""
+        for key in self._held.keys() & keys:
+            if not self._held[key].is_signed:
+                self._held[key] = replace(self._held[key], is_signed=True)
+
     def _note_signed(self) -> None:
         """A roster makes us hold nobody: it tells neither until when, nor which verdict frees."""
         for roster in list(self.directory.rosters.values())[-2:]:
-            for key in roster.removals.keys() & self._held.keys():
-                if roster.removals[key] is Removal.SUSPENDED and not self._held[key].is_signed:
-                    self._held[key] = replace(self._held[key], is_signed=True)
+            shown = roster.removals.keys() & self._held.keys()
+            self.note_majority({key for key in shown if roster.removals[key] is Removal.SUSPENDED})
 
     def _settle_complaints(self, volunteers: Sequence[Machine]) -> None:
         complaints = (c for c in self.directory.complaints.values() if c.accusation.is_deliberate)

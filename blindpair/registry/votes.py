@@ -41,7 +41,8 @@ class Vote(Message):
     separated: tuple[tuple[Bytes32, Bytes32], ...] = ()  # for longer than an epoch
     spent: tuple[tuple[Name, Count], ...] = ()  # of each group's allowance of quarrels, in percent
     evicted_mirrors: tuple[Name, ...] = ()  # operators, whom a majority has caught before
-    suspended: tuple[Bytes32, ...] = ()  # whom we still hold, and a roster has shown as suspended
+    suspended: tuple[Bytes32, ...] = ()  # whom we still hold, and a majority has suspended
+    held: tuple[Bytes32, ...] = ()  # all whom we hold; it keeps nobody out
 
 
 _decode_vote: Decoder[Vote] = Decoder(Vote)
@@ -83,6 +84,12 @@ def derive_listing(config: Config, agenda: Agenda, votes: Sequence[Vote]) -> Lis
     return Listing(
         opening.epoch, opening.at_s, expires_at_s, randomness, publication, machines, pairs, dealers
     )
+
+
+def held_by_majority(config: Config, votes: Sequence[Vote]) -> frozenset[bytes]:
+    """No roster shows these as suspended, since the listing leaves them out."""
+    counts = Counter(key for vote in votes for key in set(vote.held))
+    return frozenset(key for key, count in counts.items() if count >= config.majority)
 
 
 def rests_on_one(config: Config, votes: Mapping[int, Vote]) -> bool:

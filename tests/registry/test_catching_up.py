@@ -65,6 +65,27 @@ async def test_a_wiped_and_a_rewound_registry_list_nobody_that_was_out(
             assert not roster.machine(key(cheater)), "the cheater is listed"
 
 
+async def test_a_suspension_that_no_roster_shows_is_marked_by_the_next_epochs_votes(
+    world: World, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    marked: set[bytes] = set()
+    signed = Suspensions.signed
+
+    def watch(suspensions: Suspensions) -> tuple[bytes, ...]:
+        marked.update(keys := signed(suspensions))
+        return keys
+
+    monkeypatch.setattr(Suspensions, "_note_signed", lambda _: None)
+    monkeypatch.setattr(Suspensions, "signed", watch)
+    monkeypatch.setattr("blindpair.registry.attendance.STARTUP_S", 3600.0)  # for the later epoch
+    accuser = world.volunteers[0]
+    cheater = world.volunteer(world.roster.partner(key(accuser)) or b"")
+    await world.complain(accuser, cheater)
+    await world.until(lambda: not world.roster.machine(key(cheater)))
+    await world.until_later_epoch()
+    await world.until(lambda: key(cheater) in marked)
+
+
 async def test_a_wiped_registry_regains_a_mirrors_eviction(world: World, tmp_path: Path) -> None:
     await world.registries.stop(0, 2, 3)
     await world.registries.wipe(1)

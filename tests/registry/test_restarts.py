@@ -8,7 +8,7 @@ from blindpair.protocol.roster import Publication, Removal
 from blindpair.registry.agenda import Agenda, Call, Opening, Signed
 from blindpair.registry.attendance import STARTUP_S, Attendance
 from blindpair.registry.suspension import VERDICT_DUE_S, Record
-from blindpair.registry.votes import Vote, derive_listing
+from blindpair.registry.votes import Vote, derive_listing, held_by_majority
 from tests.registry.test_suspension import Town
 from tests.support.known_bugs import known_bug
 
@@ -46,12 +46,21 @@ def is_listed(town: Town, holders: int) -> bool:
     "is_shown", [True, pytest.param(False, marks=known_bug("N-check-1", "the cheater is listed"))]
 )
 def test_one_vote_cannot_list_a_suspended_machine_while_a_registry_is_away(is_shown: bool) -> None:
-    """No roster shows the suspension of one that a new epoch has left out first."""
+    """No majority has suspended it yet, if the third has lied and the fourth been away since."""
     town = Town(registries=4).accuse((2, CHEATER))
     if is_shown:
         show_suspended(town)
     assert CHEATER in town.out()
     assert not is_listed(town, holders=2), "the cheater is listed"
+
+
+@pytest.mark.parametrize("holders", [2, 3])
+def test_nor_one_that_a_majoritys_votes_have_left_out_of_an_epoch(holders: int) -> None:
+    town = Town(registries=4).accuse((2, CHEATER))
+    assert CHEATER in town.out()
+    votes = [restarted(town).vote()] * holders + [Vote((), (), ())] * (4 - holders)
+    town.suspensions.note_majority(held_by_majority(town.federation.config, votes))
+    assert is_listed(town, holders=2) == (holders == 2)
 
 
 def test_one_vote_cannot_keep_a_machine_out_by_calling_it_suspended() -> None:
