@@ -10,7 +10,7 @@ If its last write lands only after that reading, it now gives up what it has sig
 An independent review followed a reused table, and a replaced registry's keys, on paper, and found no second roster of one version.
 
 **Fixed: stopping the rosters.** Each registry has an agenda of its own. The furthest counts, and among equals the one that the ledger saved first, so no write can be blocked or undone by another.
-A call says whether the epoch before failed. If so, one registry is left out, by the epoch's number: its agendas do not count, and its call is done without if the rest are a majority. Nobody is blamed, so nobody can be framed.
+A call says how many epochs in a row have failed. From two on, one registry is left out, by the epoch's number: its agendas do not count, and its call is done without if the rest are a majority. Nobody is blamed, so nobody can be framed.
 
 A new test found one more way. Votes were kept by digest alone, so a liar could name an honest vote as its own, withhold it, and have both taken for missing. They now go by registry and digest.
 
@@ -19,12 +19,12 @@ No rule for listing a machine has changed, so a liar can thin the roster no more
 
 **Tests.** `bugs/federation/test_lying_registry_on_paper.py`, and `registry/test_liar.py`, whose liar acts at random between any two steps of the others.
 
-**Cost.** The agendas' keys and `Call` have changed, and a federation may have at most 20 registries. After a failed epoch, the next has one vote fewer, or waits 2 s and not 1 s for a registry that is away.
+**Cost.** The agendas' keys and `Call` have changed, and a federation may have at most 20 registries. After two failed epochs, the next has one vote fewer, or waits 2 s and not 1 s for a registry that is away.
 A bare majority whose votes differ much waits 2 s more.
 
 **Still open,** with two expected failures in `registry/test_liar.py`.
 
-- A liar can spoil each epoch until its turn comes: 10 s each, and at most four in a row among four registries. Meanwhile the last roster stays good, but nobody is removed from it. It can also do so after any removal.
+- A liar can spoil each epoch until its turn comes: 10 s each, and at most five in a row among four registries. Meanwhile the last roster stays good, but nobody is removed from it. It can also do so after any removal.
   Staying with the one that was left out last would shorten that, but would leave an honest vote out for good after any power cut.
 - While another of four is away, the liar's signature is needed, so it can stop the rosters, or spoil the pairs. With all up, it can add dead machines up to that 5%, and those of the missing registry's group.
 

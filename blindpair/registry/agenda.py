@@ -20,6 +20,7 @@ Removals = dict[int, Removal]  # by position in the listing
 Couples = set[tuple[int, int]]
 
 _GRAVITY = {removal: rank for rank, removal in enumerate(Removal)}
+_FAILURES = 2  # Any restart can cause one, and that should not cost the next epoch a vote.
 _MOST_CALL_BYTES = 1 << 15  # or a liar's call could leave an agenda no room for opinions
 
 
@@ -48,7 +49,7 @@ class Call(Message, tag="call"):
     vote_digest: Bytes32
     commitment: Bytes32
     publication: Publication
-    follows_failure: bool = False  # The caller saw no roster of the epoch before.
+    failures: Count = 0  # of the epochs just before, how many in a row gave the caller no roster
 
 
 class Reveal(Message, tag="reveal"):
@@ -132,12 +133,18 @@ def calls_for(
 def left_out(config: Config, opening: Opening) -> int | None:
     """The registry whose agendas do not count in this epoch, and whose call is done without.
 
-    One registry can spoil an epoch, and the others cannot tell which it was. So after a failure
-    each is left out in turn. Any majority's calls tell of a failure that all honest ones saw.
+    One registry can spoil an epoch, and the others cannot tell which it was. So while epochs
+    keep failing, each is left out in turn.
     """
-    count, failures = len(config.registries), sum(c.claim.follows_failure for c in opening.calls)
-    has_failed = count > config.majority and failures >= config.majority - 1
-    return opening.epoch % count if has_failed else None
+    count = len(config.registries)
+    keeps_failing = count > config.majority and failures_before(config, opening) >= _FAILURES
+    return opening.epoch % count if keeps_failing else None
+
+
+def failures_before(config: Config, opening: Opening) -> int:
+    """By all but one of a majority, so that a liar can hide none by its choice of calls."""
+    told = sorted((call.claim.failures for call in opening.calls), reverse=True)
+    return min([_FAILURES, *told[: config.majority - 1]])
 
 
 def reveals_for(

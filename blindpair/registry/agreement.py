@@ -154,10 +154,8 @@ class Agreement:
         if not self._secret or self._secret[0] != epoch:
             self._secret = (epoch, fresh_secret)
         commitment = agendas.commit_to(self._secret[1])
-        is_signed = self._settled is not None and self._settled.opening.epoch == epoch - 1
-        has_failed = self.agenda is not None and not is_signed and not self.certified()
-        at_s = int(self._now_s)
-        call = self._sign(Call(epoch, at_s, vote_digest, commitment, publication, has_failed))
+        at_s, failures = int(self._now_s), self._failures()
+        call = self._sign(Call(epoch, at_s, vote_digest, commitment, publication, failures))
         self.statement = replace(self.statement, call=call)
         self._since_s["call"] = (call, self._now_s)
 
@@ -198,6 +196,13 @@ class Agreement:
             return None
         self._settled = self.agenda
         return SignedRoster(self._drawn.encoded, Certificate(version, signatures))
+
+    def _failures(self) -> int:
+        agenda = self.agenda
+        if not agenda or self.certified():
+            return 0
+        is_signed = self._settled and self._settled.opening.epoch == agenda.opening.epoch
+        return 0 if is_signed else 1 + agendas.failures_before(self.config, agenda.opening)
 
     def _rank(self, agenda: Agenda) -> tuple[tuple[int, bool, int], bool]:
         """After a restart we may find a liar's first, and then the one that we signed."""

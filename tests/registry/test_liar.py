@@ -55,7 +55,7 @@ class Meddled(Chamber):
         self.withholding = {0} if luck.random() < 0.5 else set()
         epoch = (agenda.opening.epoch if agenda else 0) + (not agenda or luck.random() < 0.7)
         digest, commitment = vote_digest(luck.choice(self.lies)), agendas.commit_to(_SECRET)
-        call = Call(epoch, int(self.now_s), digest, commitment, Publication(), luck.random() < 0.5)
+        call = Call(epoch, int(self.now_s), digest, commitment, Publication(), luck.randrange(3))
         statement = Statement(self.signed_by_liar(call))
         calls = agendas.calls_for(config, epoch, (each.call for each in self.statements[1:]))
         if len(calls) >= config.majority - 1:
@@ -92,7 +92,7 @@ def test_each_roster_that_is_due_comes_within_one_turn_of_all_and_is_sound(
         due = max(chamber.published, default=0) + 1
         chamber.wants_epoch, since_s = [due] * size, chamber.now_s
         while max(chamber.published, default=0) < due:
-            assert chamber.now_s - since_s < size * (GIVE_UP_S + 2 * PATIENCE_S)
+            assert chamber.now_s - since_s < (size + 1) * (GIVE_UP_S + 2 * PATIENCE_S)
             chamber.run(1, *honest)
     assert all(len(roster.pairs) == 4 for roster in chamber.published.values())
     assert not chamber.dead_pairs()
@@ -121,20 +121,23 @@ def test_nor_does_it_spoil_the_pairs_while_another_is_away() -> None:
 
 @pytest.mark.parametrize("away", range(4))
 @pytest.mark.parametrize("is_half_blind", [False, True])
-def test_after_a_failed_epoch_a_bare_majority_still_makes_the_next(
+def test_after_two_failed_epochs_a_bare_majority_still_makes_the_next(
     away: int, is_half_blind: bool
 ) -> None:
     """Whether or not the one whose turn it is to be left out is among them."""
     chamber, present = Chamber(4), [at for at in range(4) if at != away]
     if is_half_blind:
         chamber.sees[present[0]] = chamber.sees[present[1]] = chamber.enrolments[:-4]
-    while not chamber.agenda:
-        chamber.sit(rounds=1)
-    chamber.agreements = [chamber.seat(at, Memory()) for at in chamber.seats]  # without secrets
-    chamber.statements = [replace(each, reveal=None) for each in chamber.statements]
+    for epoch in (1, 2):
+        while not chamber.agenda or chamber.agenda.opening.epoch < epoch:
+            chamber.sit(rounds=1)
+        chamber.agreements = [chamber.seat(at, Memory()) for at in chamber.seats]  # without secrets
+        chamber.statements = [replace(each, reveal=None) for each in chamber.statements]
     chamber.sit(*present, rounds=int((GIVE_UP_S + 3 * PATIENCE_S + 1) / 0.3))
     roster = chamber.roster(present[0])
-    assert (roster.epoch, len(roster.pairs)) == (2, 4)
+    assert (roster.epoch, len(roster.pairs)) == (3, 4)
+    assert chamber.agenda
+    assert agendas.left_out(chamber.config, chamber.agenda.opening) == 3
 
 
 def test_a_registry_cannot_make_its_vote_needed_by_showing_its_volunteers_to_one_other() -> None:
