@@ -36,6 +36,7 @@ A registry shares at most 8,192 notices through the ledger: withdrawals first, t
 
 **An independent review** counted what honest writers need. A token takes 387 bytes until its key is retired, and its 26 writes take 11 kB for up to six minutes.
 So one gateway can carry 300 answers a second beside 7.9 million tokens, or 4.2 million while a replica is down. At five questions a week, 40,000 people and the cover make 2.6 million in a key's life.
+A closed record has since grown by about 160 bytes, and an answer by two writes. By the same sums, that leaves room for 5.4 million, or 2.8 million while a replica is down.
 The review found four holes. Each is fixed, and has a test in `ledger/test_gate.py` or `registry/test_flood.py` that failed before.
 
 - **A write that did not apply still counted, until its key was retired.** Any gateway can spoil another's slice twice by rewriting one record, and so could treble its count. The gate now gives the room back when etcd says that a write did not apply. A try that gets no answer still counts.
