@@ -121,11 +121,7 @@ async def leave_one_behind(rig: Rig) -> tuple[int, int, int]:
     leader = await ledger.leader()
     lagging = (leader + 1) % 3
     await rig.cut(lagging)
-    own = Replica(ledger.settings.replicas[leader], Credentials(ledger.settings.credentials))
-    until = (await own.status()).raftIndex + 6000  # etcd keeps 5,000 entries for stragglers.
-    while (await own.status()).raftIndex < until:
-        await asyncio.gather(*(own.commit_nothing() for _ in range(100)), return_exceptions=True)
-    await own.close()
+    await pass_entries(rig, leader, 6000)  # etcd keeps 5,000 entries for stragglers.
     leader = await ledger.leader()
     (third,) = set(EVERYONE) - {leader, lagging}
     return lagging, leader, third
