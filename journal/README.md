@@ -240,7 +240,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. Fixed.
 - [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
 - [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger. **Partly fixed.**
-- [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. **Fixed.**
+- [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. **Partly fixed.**
 - [N-ledger-6](bug-n-ledger-6-no-third-opinion.md): one rotten database can need operators. **Partly fixed.**
 - [N-ledger-8](bug-n-ledger-8-a-slow-disk.md): one slow disk stopped the ledger. **Partly fixed.**
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.

@@ -45,3 +45,6 @@ The review found four holes. Each is fixed, and has a test in `ledger/test_gate.
 - **An issuer whose draws had filled its share could not vote** for the key that would free it. A quarter of a share is now always left for writes outside the accounts, so a cheating writer can take 5 GiB for some minutes.
 
 **A further independent review** read the refund, the reserved quarter and the fold of sparse epochs, and found no way to lose or double a charge or a payout. It found [N-gate-2](bug-n-gate-2-filling-the-log.md) and [N-gate-3](bug-n-gate-3-a-notice-between-pages.md).
+
+A third found, on paper, no way to dodge a share by leaving a write unanswered: every try that reaches etcd is counted first, and only etcd's own reply refunds it.
+An outage can still count a few tries, since each gate counts its own, and holds the next back only once etcd has given up on one.

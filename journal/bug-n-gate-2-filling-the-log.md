@@ -7,13 +7,13 @@ A call may have 8 MiB, and etcd keeps 5,000 to 15,000 entries on disk and in mem
 etcd bounds its log by the number of entries, and has no setting for their bytes.
 
 **Fix.** The gate bounds an entry's mean size (`ledger/replica/proposer.py`). It follows a caller's large batches with empty ones, one for each 128 kB, unless the caller's own small batches make up for them.
-So the log holds about 2 GB at most, however many callers cheat. Each caller may be 16 MB ahead of its padding at each gate, and then its large batches wait. A store has one megabyte in flight, and waits for no other caller.
+So the log on disk holds about 2 GB at most, however many callers cheat. Each caller may be 16 MB ahead of its padding at each gate, and then its large batches wait. A store has one megabyte in flight, and waits for no other caller.
 
 **Rejected.** Undoing the refund would leave compared values free, and let one gateway use up another's share again.
 A limit on each writer's bytes in the log would have to be several gigabytes, since an honest gateway's batches are large. It would grow with the number of cheaters, and one that spoils another's writes could drive that one to its limit.
 
-**Tests.** `test_writes_that_fail_cannot_fill_the_log` in `ledger/test_gate.py`, and `ledger/test_proposer.py`.
-The first was replaced. It had allowed one writer eight times a quota of 1 MiB, which is less than one of etcd's log files. It now reads the real log, and allows half of the real quota for 15,000 entries.
+**Tests.** `test_the_log_keeps_to_a_mean_size_of_entry` in `ledger/test_gate.py`, and `ledger/test_proposer.py`.
+The first reads the real log, and allows half of the real quota for the entries that etcd keeps.
 
 By hand, a gateway sent 7,000 MiB of compared values through all three gates in 198 s. The log's files were never seen above 1.9 GB, nor an etcd above 3.8 GB of memory. Both rose and fell with each snapshot.
 An honest gateway wrote 225 batches meanwhile. None failed, and the longest took 1.2 s.
@@ -26,3 +26,12 @@ An honest gateway wrote 225 batches meanwhile. None failed, and the longest took
 | Entries in the log, for 60,000 writes | 193; 201; 186 | 442; 453; 435 |
 
 Under such a load, a replica that is away falls 5,000 entries behind about twice as soon, and must then be sent a database. A caller whose batches are small on the whole causes no padding.
+
+**An independent review** found the bug only partly fixed. The new test had replaced the first one, and was not as strict: the first one's batches of 128 kB pass the new limit without any fix.
+So `test_writes_that_fail_cannot_fill_the_log` is back as it was, and is expected to fail.
+
+- Writes that fail still use none of their writer's share. One writer can bring about the figures above, and a server with less memory loses its etcd.
+- etcd drops no entry from memory while it sends a snapshot, as to a replica that rejoins. A flood is unbounded for that long. This is known by reading, and was not run.
+
+On paper, the review found no harm in the empty entries. They make no revision, recovery treats them as it does the supervisors' probes, and any caller could already send as many itself.
+Nor did it find any in a write that outlasts its caller. Each write to the accounts compares what it read, and a debit compares its token's bar too.

@@ -13,3 +13,7 @@ A page that is not as its writer last saw it, as after a lost reply, makes it pl
 
 **Cost.** None in format. A large verdict that must displace small notices takes one write for each page that they go to.
 When no page has room for a notice, it still gives way to a more important one: that limit is [N-gate-1](bug-n-gate-1-filling-the-ledger.md)'s.
+
+**An independent review** found a hole. If the write that displaced some notices went unanswered, the registry believed each to be on two pages, and its next plan could drop the only real copy.
+That lasted until its next reading of the ledger, up to 30 s. Now it first rewrites each such page as it knows it, which shows a write that applied, and defeats one that is late.
+`test_a_copy_stays_though_the_write_that_displaced_its_original_went_unanswered` failed before. Of 400 random histories with late writes, lost replies, restarts and expiry, 6 lost a notice before, and none does now.

@@ -6,6 +6,7 @@ import asyncio
 import bisect
 import contextlib
 import itertools
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Annotated
 
@@ -53,6 +54,11 @@ class Pages:
     async def _try_to_add(self, wanted: Collection[bytes]) -> bool:
         """False if a page was not as we last saw it, as after a write that went unanswered."""
         keys = [f"{self._prefix}{self._store.name}/{number}" for number in range(layout.PAGES)]
+        # A move was cut short, and its last write may have applied, or may yet. Before the plan
+        # drops either copy, a write of each page as we know it rules that out.
+        for key in self._sharing_an_item(keys):
+            if not await self._replace(key, self._own.get(key, ())):
+                return False
         pages = [
             [item for item in self._own.get(key, ()) if item in wanted or self._is_kept(item)]
             for key in keys
@@ -62,6 +68,10 @@ class Pages:
                 if page != self._own.get(key, ()) and not await self._replace(key, page):
                     return False
         return True
+
+    def _sharing_an_item(self, keys: list[str]) -> list[str]:
+        copies = Counter(item for key in keys for item in self._own.get(key, ()))
+        return [key for key in keys if any(copies[item] > 1 for item in self._own.get(key, ()))]
 
     async def _replace(self, key: str, page: Page) -> bool:
         entry = await self._store.get(key)

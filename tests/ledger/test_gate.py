@@ -25,7 +25,7 @@ from blindpair.ledger.folding import fold_retired_epoch
 from blindpair.ledger.meter import Attempt, Debit, Entry, Meter, Refusal, Settle, Status
 from blindpair.ledger.metering import read_recalls, write_batch
 from blindpair.ledger.records import Group, TokenId, Transfer
-from blindpair.ledger.replica.etcd import Disk, quota_bytes
+from blindpair.ledger.replica.etcd import _FIXED_FLAGS, Disk, quota_bytes
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.shares import Shares
 from blindpair.ledger.store import Change, Store, _Overtaken, _read, _transaction
@@ -402,16 +402,38 @@ async def test_a_write_that_another_has_spoilt_takes_no_room(tmp_path: Path) -> 
             await spend(honest, 1)
 
 
+@known_bug("N-gate-2", "took 8 MiB of each replica's log")
 @pytest.mark.parametrize("where", ["written", "compared"])
-async def test_writes_that_fail_cannot_fill_the_log(unshared: LocalLedger, where: str) -> None:
-    """etcd keeps 15,000 entries, on disk and in memory, whether or not they applied. They must not
-    take over half of one writer's quota. Only a fixed excess may await its padding."""
-    large = b"x" * (2 << 20)
-    change = Change({AGENDA: 1}, {AGENDA: large})
-    if where == "compared":
-        change = Change({AGENDA: 1}, {AGENDA: b"x"}, {AGENDA: large})
-    batch, sent = through_log([_transaction(change, bytes(8))]), 0
+async def test_writes_that_fail_cannot_fill_the_log(tmp_path: Path, where: str) -> None:
+    """etcd keeps thousands of entries, on disk and in memory, whether or not they applied."""
+    large = b"x" * (128 << 10)
+    with LocalLedger(tmp_path, SMALL_QUOTA.replace("8 << 20", "1 << 20")) as ledger:
+        ledger.start(0, 1, 2)
+        await ledger.serving(0, 1, 2)
+        async with Store(ledger.settings_of("gateway")) as rogue:
+            key = records.BATCHES + rogue.name
+            change = Change({key: 1}, {key: large[:-100]})
+            if where == "compared":
+                change = Change({key: 1}, {key: b"x"}, {key: large})
+            for _ in range(130):
+                with contextlib.suppress(_Overtaken, Unavailable):
+                    await rogue.commit(change)
+        segments = Disk(ledger.replicas[0].folder).data.glob("member/wal/*.wal")
+        logged_bytes = sum(each.read_bytes().count(b"x") for each in segments)
+    assert logged_bytes < 8 << 20, "a writer with a share of 1 MiB took 8 MiB of each replica's log"
+
+
+@pytest.mark.parametrize("where", ["written", "compared"])
+async def test_the_log_keeps_to_a_mean_size_of_entry(unshared: LocalLedger, where: str) -> None:
+    """etcd keeps the entries since its snapshot and 5,000 more, whether or not they applied. They
+    must not take over half of one writer's quota. Only a fixed excess may await its padding."""
+    large, kept = b"x" * (2 << 20), int(str(_FIXED_FLAGS["snapshot-count"])) + 5000
     async with Store(unshared.settings_of("registry")) as rogue, asyncio.timeout(2 * PATIENCE_S):
+        key = layout.CHAINS + rogue.name
+        change = Change({key: 1}, {key: large})
+        if where == "compared":
+            change = Change({key: 1}, {key: b"x"}, {key: large})
+        batch, sent = through_log([_transaction(change, bytes(8))]), 0
         while sent < 40:
             with contextlib.suppress(Unavailable):
                 await call_once(rogue.replicas[0].keys.Txn, batch, PATIENCE_S)
@@ -423,7 +445,7 @@ async def test_writes_that_fail_cannot_fill_the_log(unshared: LocalLedger, where
     assert logged_bytes > 36 * len(large)
     log = disk.log()
     assert log
-    most_bytes = log.index * quota_bytes() // 2 // 15_000 + (20 << 20)
+    most_bytes = log.index * quota_bytes() // 2 // kept + (20 << 20)
     assert logged_bytes < most_bytes, f"{log.index} entries took {logged_bytes >> 20} MiB"
 
 

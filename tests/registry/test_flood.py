@@ -187,6 +187,39 @@ async def test_small_notices_that_give_way_to_a_large_one_are_first_copied(
     assert all(before <= after for before, after in itertools.pairwise(ledger.history))
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+async def test_a_copy_stays_though_the_write_that_displaced_its_original_went_unanswered(
+    monkeypatch: pytest.MonkeyPatch, is_late: bool
+) -> None:
+    """That write has applied, or applies after the next save. By then a page of complaints has
+    expired, so that the large notice need displace nothing."""
+    monkeypatch.setattr(layout, "PAGE_BYTES", 1000)
+    ledger, large, small = Ledger(), bytes(900), [b"%95d" % at for at in range(8 * layout.PAGES)]
+    keys = [f"{layout.NOTICES}{ledger.name}/{number}" for number in range(layout.PAGES)]
+    ledger.values = {key: encode(small[8 * at : 8 * at + 8]) for at, key in enumerate(keys)}
+    pages = Pages(cast(Store, ledger), layout.NOTICES, is_kept=small.__contains__)
+    write, written, unanswered = ledger.compare_and_set, set[str](), dict[str, bytes]()
+
+    async def lose_reply(key: str, version: int, value: bytes) -> bool:
+        if large in value and not unanswered:
+            unanswered[key] = value
+            written.clear()
+            raise Unavailable("no reply")
+        written.add(key)
+        return await write(key, version, value)
+
+    monkeypatch.setattr(ledger, "compare_and_set", lose_reply)
+    await pages.read()
+    with pytest.raises(Unavailable):
+        await pages.add([large, *small])
+    if not is_late:
+        ledger.values |= unanswered
+    del small[80:88]
+    await pages.add([large, *small])
+    ledger.values |= {key: value for key, value in unanswered.items() if key not in written}
+    assert set(await pages.read()) == {large, *small}
+
+
 async def test_on_full_pages_the_last_notices_give_way(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(layout, "PAGE_BYTES", 1000)
     pages = Pages(cast(Store, Ledger()), layout.NOTICES, is_kept=bool)

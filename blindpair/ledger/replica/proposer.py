@@ -3,7 +3,8 @@
 The database is bounded by `shares.py`. The log needs a bound of its own, since it holds every batch
 whole, even one that only reads, or whose comparisons fail. etcd keeps its last 15,000 entries in
 memory and on disk, whatever their size. So we follow large batches with empty ones, until their
-mean is `ENTRY_BYTES`. That holds the log to about 2 GB, however many callers cheat.
+mean is `ENTRY_BYTES`. That holds the log to about 2 GB, however many callers cheat. While etcd
+sends its database to another replica, it drops no entry from memory, which is then not bounded.
 """
 
 import asyncio
