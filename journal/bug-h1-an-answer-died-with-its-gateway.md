@@ -87,7 +87,11 @@ Only an attempt that is settled or written off is handed over, and only as far a
 
 The crawl came from keeping replies short, to survive a wrong tag. A token that could not survive one in any case now gets full replies.
 
-**Tests:** `tests/gateway/test_kept.py`, and the two cases in `test_receipts.py` that were expected to fail.
+**Tests:** `tests/gateway/test_kept.py`, and the two cases in `test_receipts.py` that were expected to fail. A third toy in `tests/ledger/test_meter.py` checks in every state that what is handed over is counted.
+In 300 more rehearsals with seven deaths and lost replies, no token ran short of output. Eight used up their attempts, having lost one more in another way. The outside check's case was not run again on real processes for this entry.
+
+Of 1,600 new seeds of the simulator (95200000 to 95201599), only 95201184 broke a rule, as it does at c7d8548. That was the simulator's fault: when two spells of aborting gateways overlapped, the first never ended. It now does.
+Those seeds seldom need kept output. So 30 schedules with two to five lost gateways were also run with the meter set to hand it over more often: 16 did, and none broke a rule.
 
 **Cost.** The record has a new field, and may be 6.5 kB in place of 5. There are no more writes, but those of a token that has lost output are 1.2 kB larger, for 90 s. By arithmetic, a gateway that dies with 6,000 answers adds 7 MB a second to the ledger's writes, which was not measured.
 To fetch kept output takes about 3 s. The gate lets a write-off stand without a new attempt if the record keeps output.

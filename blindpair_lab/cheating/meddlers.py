@@ -52,13 +52,15 @@ class Meddler:
 
         mock.patch.object(Core, "poll", poll).start()
 
-    def abort_attempts(self) -> AbstractContextManager[object]:
+    def abort_attempts(
+        self, is_on: Callable[[], bool] = lambda: True
+    ) -> AbstractContextManager[object]:
         """In each batch it ends one running attempt in `one_in`, as if a member were lost."""
         honest = Core.tick
 
         def tick(core: Core, now_s: float) -> None:
             for attempt in list(core.in_flight):
-                if attempt.state is State.RUNNING and self._strikes():
+                if attempt.state is State.RUNNING and is_on() and self._strikes():
                     self.on_lie(attempt.manifest)
                     core._fail(attempt, Ending.MEMBER_LOST, now_s)
             honest(core, now_s)

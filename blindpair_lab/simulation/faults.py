@@ -135,8 +135,13 @@ class FaultPlayer:
 
     async def _abort(self, _: Machine, fault: ScheduledFault) -> None:
         """Every gateway ends attempts as soon as it likes, to be shown more committees."""
-        with Meddler(_ABORTS_ONE_IN, self._note_mismatch, self._world.random).abort_attempts():
+        meddler, is_on = Meddler(_ABORTS_ONE_IN, self._note_mismatch, self._world.random), True
+        # The patch stays: of two that overlap, the later would put the earlier back for good.
+        self._lasting.enter_context(meddler.abort_attempts(lambda: is_on))
+        try:
             await asyncio.sleep(fault.for_s)
+        finally:
+            is_on = False
 
     async def _frame(self, *_: object) -> None:
         self._lasting.enter_context(framing_client(self._note_mismatch))
