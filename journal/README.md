@@ -232,6 +232,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
 - [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. Fixed.
 - [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lay outside the deadline. Fixed.
+- [N-worker-1](bug-n-worker-1-a-frozen-worker-rested-honest-pairs.md): a gateway's frozen worker had honest pairs rested. Fixed.
 
 ### Crashes, hangs, and one party stopping the service
 

@@ -32,3 +32,8 @@ So does a restarted `serve`. It keeps no mark, since one that serves many nearly
 
 **A second independent review** attacked the sockets. A stuck process without a mark costs an ask a few seconds, and a socket in another user's folder is never called (`test_a_stuck_process_holds_up_no_ask...`).
 But the other process's rosters were checked on the loop that sends the polls, so one could leave late and show a relay when the question came. They are now checked in a thread (`test_taking_in_another_process_shortlist...`). At 2,500 machines, on a loaded computer, the loop's longest wait fell from 49 ms to 11 ms (medians of 15). So a poll can still be a little late.
+
+**A third independent review** weighed the mark. Someone who had to switch a device off could ask nothing for ten minutes, and was told of no way out. `serve` in the same folder is shut too.
+To hold up only the same words would take a trace of them: even one bit refutes half of all wrong guesses. But the person knows whether the words differ. So the refusal now names the link, and deleting that ends the wait (`test_a_refusal_names_the_file...`).
+By reading, the mark of a try that is killed runs from the try's start, so a committee that it named later counts for that much less than ten minutes.
+It read the change of model as well, and found no way to a wrong answer or conviction. A manifest names its model by digest, and a judge that lacks that model rules nothing.

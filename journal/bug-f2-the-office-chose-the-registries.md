@@ -24,3 +24,5 @@ The same attack also worked through an amendment ([N-trust-1](bug-n-trust-1-a-pr
 
 No check of the bundle can close this. The office can run `group apply` itself under another founder's name, with keys, addresses and certificates of its own. What every other founder then gets is exactly the bundle of an honest founding in which that group had chosen those, and must be accepted in that case.
 So something must reach a founder by a way that the office does not carry, which is what the call is. To have `accept` demand a fingerprint would not force the call, since the office can supply that too. Comparing the genesis with the bundle's applications would pass the test, and stop nobody.
+
+A later independent review checked that argument on paper, and found no way round it.

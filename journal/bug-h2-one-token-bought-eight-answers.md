@@ -17,6 +17,7 @@ The two cases above now give two answers each, and the second is paid for: 600 m
 
 - The spare buys one short second answer. It must exist, because output that follows a wrong tag is sent in vain, and any client can claim a wrong tag.
 - An accomplice reads a second answer. To a gateway that is a client who was cut off, and to refuse it would let one bad host burn a token.
+- If it can also delay the honest host's link until the whole answer is made, it reads four. Since [N-credit-2](bug-n-credit-2-two-wrong-tags.md), only 96 output tokens of each later attempt then count (`test_a_client_that_delays_the_cancellations...`).
 - K(c): one long length can be spent on several short answers.
 - A client that has its answer can get a second if the model changes, and so pass the length plus 128. No fix can keep both that bound and one charge: an honest client with 250 of 300 needs 300 more under the new model, and one half of a second opinion needs them with all 300.
   We tested that argument. To go on from the 250 would give an answer that neither model gives. To refuse only those who had everything stops nobody, since a cheat leaves the last output token unfetched.

@@ -10,3 +10,5 @@
 
 **Cost.** A gateway with workers needs `memfd_create`, which Linux has. It remembers a million polls in all, and no longer a million for each worker.
 There is no lock, since a frozen worker could keep it. Two workers that look at one entry within the same fraction of a microsecond would both take the poll.
+
+**An independent review** read the fix and ran its test, and found no hole. The table ends with the gateway's own process, so each restart of that lets a poll be opened once more.

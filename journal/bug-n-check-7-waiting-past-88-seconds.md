@@ -13,3 +13,5 @@ But acceptance takes an ask, a submission, a batch and a write. Of 6,629 honest 
 In those records 55 honest asks ended over 90 s after they were sent. That rule would have failed the 17 of them that were answered, to tell the other 38 of their failure up to about 6 s sooner. O4 is the worse bug.
 
 **In the outside check,** 22 asks of the whole schedule at c2b7ba7 ended over 90 s after they were sent, and 14 of those were answered.
+
+**An independent review** checked the argument on paper. It holds for any ask that is accepted late and needs its whole time. To give up at 88 s only while no output is coming would fail answers that are between two attempts, and still not keep D37.

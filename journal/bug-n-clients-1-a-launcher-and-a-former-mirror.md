@@ -12,3 +12,5 @@ No change to the launcher can end it. Until it has called someone, a saved file 
 An end date on its list of mirrors would only shorten the time, and would break the promise that a launcher outlives amendments.
 
 **Test.** `tests/bugs/clients/test_page.py::test_a_saved_launcher_stops_calling_a_former_mirror`, an expected failure.
+
+**An independent review** checked the argument on paper, and found no way round it.

@@ -13,10 +13,19 @@ A short answer now survives three wrong tags. To give output back on the judges'
 
 **Junk.** Two hosts that each signed a whole answer of junk also used a token up. To a gateway, each is an honest host whose partner reads the output to the client, so it all counted as waste.
 But a gateway can stop an honest host. If a token could not pay for all of an attempt and then for another, that attempt must now *keep in step*: it is cancelled as soon as one host is over 64 output tokens ahead. Hosts report at least every 32, so an honest one gets at most 96 ahead, and no more than that counts.
-The tests are `test_an_answer_outlives_two_hosts_that_each_sign...` in `test_receipts.py`, the last two of `tests/gateway/test_waste.py`, and the last of `tests/volunteer/test_core.py`.
+The tests are `test_an_answer_outlives_two_hosts_that_each_sign...` in `test_receipts.py`, those from `after_junk` on in `tests/gateway/test_waste.py`, and the last of `tests/volunteer/test_core.py`.
 It costs such a token an attempt, and no output, if its gateway reads honest hosts that far out of step. What an honest host makes before the cancellation reaches it goes uncounted, as after any cancellation. So a client with an accomplice gains if it can also delay that host's link.
 
 **What remains.** An answer of 300 outlasts three hosts' junk, and not a fourth's, which is an expected failure. By arithmetic, one of 200 outlasts only two, and a fourth wrong tag passes the limit on waste.
 Some number must be the last: a token has eight attempts, and a gateway cannot tell these from a client that reads through an accomplice. To cancel sooner would hit honest hosts.
 
 **An independent review** read the limit on a reply, and found no hole.
+
+**A second independent review** attacked keeping in step, in the rehearsal, and found that it could use up a token whose present hosts were honest:
+
+- The fix's test gave the gateway one large report from each host. Real ones come 32 output tokens at a time, so a paused gateway cancelled at 96 and then read the rest from both. That could no longer be sent, and 204 counted as waste. After two junk hosts the token was spent. Now what counts is fixed when the attempt ends. An accomplice gains nothing by that, since it could leave the rest unreported.
+- A token's eighth attempt was cancelled too, with none to follow. It now need not keep in step.
+
+The tests are `test_what_honest_hosts_report_after_the_cancellation...` and `test_a_tokens_last_attempt...`, which fail without these changes.
+It also measured what a client gains by delaying the honest host's link: four answers of 300, where the limit on waste allowed two ([H2](bug-h2-one-token-bought-eight-answers.md)). The fix stays, since to lose an honest token is worse.
+By reading, an honest pair whose attempt is cancelled so is also rested for 160 s, if the late reports miss the next batch.

@@ -18,3 +18,5 @@ The cost is that an answer which really loses six gateways needs a second try.
 
 **What remains.** At 0.03 s for each output token, each attempt that is left has made most of an answer, and the limit on waste is reached before the fifth move. Six rehearsals of eight lost the token so, and one is an expected failure.
 A lower limit on moves would fail answers whose gateways really die, which to a client looks the same. Nor can any rule outlast relays that go on for ever: they carry every poll, so they can waste each attempt, and a token has eight.
+
+**A second independent review** read the limit on moves in both clients, and found no way to mark an asker by it. The count stays with the token, so a later try on that token follows no change of gateway once it has submitted.

@@ -182,11 +182,13 @@ class Offered:
                 writer.write(encode(_record_of(held)))
 
     async def _call_others(self, call: _Call, take: Callable[[bytes], None]) -> None:
-        links = self._folder.glob("*") if self._folder else ()
-        calls = (_call(link, call, take) for link in links if link != self._link)
-        if wait_s := max(await asyncio.gather(*calls), default=0):
+        links = [it for it in self._folder.glob("*") if it != self._link] if self._folder else []
+        waits_s = await asyncio.gather(*(_call(link, call, take) for link in links))
+        wait_s, link = max(zip(waits_s, links, strict=True), default=(0, None))
+        if wait_s:
+            # Only the person can say that the words differ, and leave no trace of them.
             reason = "an earlier run has an unanswered question, and is stuck or was killed"
-            raise Refused(reason, wait_s)
+            raise Refused(f"{reason} (if this is another, delete {link} to ask it now)", wait_s)
 
 
 async def _call(link: Path, call: _Call, take: Callable[[bytes], None]) -> float:

@@ -23,6 +23,7 @@ _FIRST_TOKEN_WITHIN_S = 15.0
 _NEXT_TOKEN_WITHIN_S = 8.0
 _SILENCE_COUNTS_S = 5.0  # by then, a member would have reported a neighbour that is cut off
 _MOST_LEAD_TOKENS = 64  # by which one honest host's reports may be ahead of its partner's
+_MOST_COUNTED_LEAD_TOKENS = _MOST_LEAD_TOKENS + TOKENS_PER_REPORT
 _GONE_AFTER_S = 5.0  # without a poll
 _SPAN_S = 3.5  # a pace is measured over at least this long
 _SPANS_JOINED = 4
@@ -238,6 +239,8 @@ class Attempt:
         self.setback: meter.Setback | None = None  # the worst
         # Its token could not pay for all of it as waste, and then for another. See `reach`.
         self.must_keep_in_step = False
+        self._most_counted = self.length
+        self.has_lost_reports = False  # by our own fault, so its pair may be lopsided and honest
         self.short_for_s = 0.0  # the balance has not covered it, while others' debits are recalled
         self.debited_for_s = 0.0  # it has been ended and all debited, and no more has left
         self.is_refused = False  # by the ledger, which will debit it no further
@@ -258,7 +261,8 @@ class Attempt:
         *earlier, ours = record.entries
         if not self.ordinal:
             made = sum(entry.made for entry in earlier)
-            self.must_keep_in_step = made + 2 * self.length > 2 * record.allowance
+            is_at_risk = made + 2 * self.length > 2 * record.allowance
+            self.must_keep_in_step = is_at_risk and record.attempts < meter.MAX_ATTEMPTS
         self.allowed = ours.debited
         self.ordinal = record.attempts
         self.handover.saved(record)
@@ -281,9 +285,10 @@ class Attempt:
 
         What one host alone has signed is junk, or else its partner could pass it to the client. An
         attempt that must keep in step is cancelled by the first report that makes it lopsided. An
-        honest host gets no further than that, so any more is junk.
+        honest host gets no further than that, so any more is junk. What both report after the end
+        adds nothing either: it is never sent, and an accomplice would just leave it unreported.
         """
-        most = self.output.count + _MOST_LEAD_TOKENS + TOKENS_PER_REPORT
+        most = min(self.output.count + _MOST_COUNTED_LEAD_TOKENS, self._most_counted)
         return min(self.output.reach, most) if self.must_keep_in_step else self.output.reach
 
     def awaits_retry(self, now_s: float) -> bool:
@@ -368,5 +373,6 @@ class Attempt:
         self.ending = ending
         # A host's last words may still come, and a wrong tag among them must reach its client.
         self.limit = min(self.limit, max(self.output.reach, self.allowed))
+        self._most_counted = max(self.limit, self.output.count + _MOST_COUNTED_LEAD_TOKENS)
         seated = [seat for seat in Seat if self.vacate(seat)]
         return seated if is_cut_short else []

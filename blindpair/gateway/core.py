@@ -415,6 +415,11 @@ class Core:
                 self._note_setback(attempt, [volunteer], setbacks.QUIT)
                 self._fail(attempt, Ending.MEMBER_LOST, now_s)
 
+    def excuse(self, volunteers: set[bytes]) -> None:
+        """A server of ours has failed, and with it whatever these had reported to it."""
+        for attempt in self.attempts.values():
+            attempt.has_lost_reports |= not volunteers.isdisjoint(attempt.committee.hosts)
+
     def _take_output(self, attempt: Attempt, seat: Seat, delivery: Delivery, now_s: float) -> None:
         """Even after the attempt has failed: a liar may quit before its partner's word has come."""
         try:
@@ -604,7 +609,7 @@ class Core:
         """One host can sign a whole answer of junk and quit. That is the pair's fault."""
         lopsided, self._lopsided = self._lopsided, {}
         for attempt in lopsided:
-            if attempt.is_settling or not attempt.is_lopsided:
+            if attempt.is_settling or attempt.has_lost_reports or not attempt.is_lopsided:
                 continue
             if attempt.state is State.ENDED or attempt.is_stalled:
                 self.health.note_failure(attempt.committee.hosts, health.JUNK, now_s)

@@ -131,7 +131,9 @@ class Gateway:
         self._carry_out()
 
     def close(self, server: Post) -> None:
-        for volunteer in [key for key, (post, _) in self._links.items() if post == server]:
+        lost = {key for key, (post, _) in self._links.items() if post == server}
+        self.core.excuse(lost)
+        for volunteer in lost:
             self._drop(volunteer)
         self._carry_out()
 

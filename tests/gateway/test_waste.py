@@ -5,6 +5,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from blindpair.client.request import State
 from blindpair.gateway.core import Core
 from blindpair.ledger.meter import (
     MAX_ENTRIES,
@@ -20,13 +21,13 @@ from blindpair.ledger.meter import (
 )
 from blindpair.ledger.records import TokenId
 from blindpair.model import catalogue
-from blindpair.protocol.dispatch import Ended, FromVolunteer, Outcome, Tokens
+from blindpair.protocol.dispatch import TOKENS_PER_REPORT, Ended, FromVolunteer, Outcome, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.roster import Roster
 from tests.support.amending import amended, roster_under
 from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Person, Rehearsal, midway
-from tests.support.stand_ins import Volunteer
+from tests.support.stand_ins import Volunteer, Work
 
 TOKEN = TokenId(0, bytes(32))
 OLD, NEW = b"o" * 32, b"n" * 32
@@ -302,3 +303,90 @@ def test_honest_hosts_whose_reports_are_read_out_of_step_lose_nothing(has_met_ju
     assert person.is_answered, person.request.error
     assert len(person.attempts) == (3 if has_met_junk else 1)
     assert not any(entry.waste for entry in meter_of(world).entries[has_met_junk:])
+
+
+def all_reports(work: Work) -> list[tuple[Volunteer, FromVolunteer]]:
+    """Of each host in turn, at a pace of 0.01 s."""
+    reports = list[tuple[Volunteer, FromVolunteer]]()
+    while not work.is_done:
+        reports += work.run(0.01 * TOKENS_PER_REPORT)
+    return reports
+
+
+def read_out_of_step(world: Rehearsal) -> None:
+    """A paused gateway finds all that is left of the answer waiting, and reads one link first."""
+    world.run_until(lambda: any(not each.is_done for each in world.work[world.core].values()))
+    [work] = [each for each in world.work[world.core].values() if not each.is_done]
+    reports = all_reports(work)
+    for host, tokens in reports[::2] + reports[1::2]:
+        world.tell(world.core, host, tokens)
+    world.carry_out(world.core)
+
+
+@pytest.mark.parametrize("junk_hosts", [1, 2])
+def test_what_honest_hosts_report_after_the_cancellation_is_not_waste(junk_hosts: int) -> None:
+    """Their reports come in pieces, so the attempt is cancelled with most of them unread."""
+    world = Rehearsal(volunteers=40)
+    world.set_pace(0.01)
+    person = after_junk(world)
+    if junk_hosts == 2:
+        sign_junk_and_quit(world, person.attempts[-1].manifest)
+    read_out_of_step(world)
+    world.finish()
+    assert person.is_answered, person.request.error
+    assert meter_of(world).entries[junk_hosts].waste < TOKENS_PER_REPORT
+
+
+def test_a_tokens_last_attempt_need_not_keep_in_step(monkeypatch: pytest.MonkeyPatch) -> None:
+    """There is no other to save anything for."""
+    monkeypatch.setattr("blindpair.ledger.meter.MAX_ATTEMPTS", 2)
+    world = Rehearsal(volunteers=40)
+    world.set_pace(0.01)
+    person = after_junk(world)
+    read_out_of_step(world)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@known_bug("H2", "its committees made 1200 output tokens")
+def test_a_client_that_delays_the_cancellations_keeps_to_the_limit_on_waste() -> None:
+    """Its accomplice signs nothing, and the honest host's link is held up until all is made."""
+    world, made = Rehearsal(volunteers=40), 0
+    world.set_pace(0.01)
+    request = world.ask().request
+    while request.state is not State.SPENT:
+        if request.is_over:
+            world.run(600)  # The question then has new committees.
+            request.resume(request.credit, world.now_s)
+        world.run_until(lambda: world.work[world.core] or request.is_over)
+        if world.work[world.core]:
+            manifest, work = world.work[world.core].popitem()
+            for host, tokens in all_reports(work)[::2]:
+                world.tell(world.core, host, tokens)
+            world.tell(world.core, work.committee[1], Ended(manifest, Outcome.FULL))
+            made += 300
+    assert made <= 2 * meter_of(world).allowance, f"its committees made {made} output tokens"
+
+
+def test_a_frozen_worker_rests_no_pair() -> None:
+    """It has host B of every pair, so all four look as if host A had signed junk."""
+    world = Rehearsal(volunteers=8, seats=8)
+    world.set_pace(0.05)
+    people = [world.ask(200) for _ in range(12)]
+    world.run_until(lambda: all(each.text for each in people))
+    hosts = {manifest: work.committee[1].key for manifest, work in world.work[world.core].items()}
+    unheard, tell = set(hosts.values()), world.tell
+    assert len(unheard) == 4
+
+    def lose_reports(core: Core, volunteer: Volunteer, message: FromVolunteer) -> None:
+        if not (isinstance(message, Tokens) and hosts.get(message.manifest) == volunteer.key):
+            tell(core, volunteer, message)
+
+    world.tell = lose_reports  # type: ignore[method-assign]
+    world.run(5)
+    assert all(each.is_lopsided for each in world.core.in_flight)
+    world.core.excuse(unheard)
+    for key in sorted(unheard):
+        world.core.lose(key, world.now_s)
+    world.finish()
+    assert [each.request.error for each in people if not each.is_answered] == []

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import re
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -115,3 +116,17 @@ async def test_a_killed_run_holds_nobody_up_without_need(
         kill(first)
         await later.shortlist(query, world.roster)
         assert not [*(tmp_path / WALLET_FILE).with_suffix(".offered").iterdir()]
+
+
+async def test_a_refusal_names_the_file_whose_removal_ends_the_wait(tmp_path: Path) -> None:
+    """Whoever had to switch a device off may have another question that cannot wait."""
+    world = Rehearsal(volunteers=40)
+    query, later = asked(world).query, run_in(tmp_path).wallet.offered
+    async with failed_run(world, tmp_path) as first:
+        kill(first)
+        with pytest.raises(Refused) as refusal:
+            await later.shortlist(query, world.roster)
+        named = re.search(r"delete (\S+) ", refusal.value.reason)
+        assert named, refusal.value.reason
+        Path(named[1]).unlink()  # noqa: ASYNC240
+        await later.shortlist(query, world.roster)
