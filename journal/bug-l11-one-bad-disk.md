@@ -123,3 +123,16 @@ A ledger had once failed to start under load, and left no logs. Here 68 of 68 we
 **The review's own random faults,** `python -m tests.support.ledger_storm SECONDS SEED`, overlap kills, pauses and partitions with one disk wiped, rewound, torn, rotten or replaced, and check every reply. They fill no disk.
 Before its fixes, three runs gave no wrong reply, but each ended with the ledger down: two waited for operators over a rotten database, as told above, and one found [a hole in L7](bug-l7-replacing-a-replica.md). So the trial now follows the runbook when a replica asks for that.
 After them, seeds 3 and 4 ran for 230 s each, with 8,945 writes and 5,332 reads. None was lost, doubled, stale or damaged, and no operator was needed.
+
+**After the cut of a damaged log,** and the changes for N-ledger-6, L8 and N-ledger-8, no charge was lost or doubled, and no round needed an operator. The last two rows also had the changes for N-gate-2. The cores were overloaded.
+
+| Faults | Rounds | Charges | Slowest batch |
+|---|---|---|---|
+| The nine | 2 each | 4,667 | 10 s |
+| Some killed, and one disk wiped, rewound, torn, flipped or zeroed | 16 | 5,589 | 16 s |
+| A running database rots | 6 | 2,905 | 18 s |
+| Disks full | 6 | 1,742 | 20 s |
+| A log is damaged during a join, which is new | 12 | 3,997 | 20 s |
+| One rewound; all killed and one wiped; one disk spoilt; disks full | 5 each | 5,137 | 13 s |
+
+The overlapping faults ran for 200 s with seed 5, and none of 5,322 writes and 3,219 reads was lost, doubled, stale or damaged.

@@ -42,3 +42,5 @@ With these changes, a backup of 401,665 tokens was taken under load in 24 s, and
 **Three million again,** at 0.4.0, with witnesses, on five cores that had much other work. The ledger held 1.2 GB. 3,007,426 tokens were copied in 222 s, while 14,508 more were spent, and the slowest batch took 1.6 s.
 The copy was restored into a new ledger, whose accounts added up, with the filled tokens' payouts exact.
 At that size one replica rejoined in 95 s, which held one batch for 16 s. After a kill of all three, the last served again in 420 s: loading took 180 s, so two plans ran out of patience first.
+
+That run came before the changes for N-gate-2 and N-gate-3, which touch the backup and the restore. One more, after them, did not finish: other work filled the disk, all three etcd stopped, and the backup gave up after its two minutes.
