@@ -29,6 +29,6 @@ An uncharged ask that loses its gateway starts about 3 s later, and if the next 
 It ends as `Unconfirmed`, with a hint, and the next try has the same token. `test_an_ask_is_decided_though_no_gateway_is_left_to_ask` is an expected failure.
 Only the need for a committee could be lifted, by a step that bars without submitting. That was not built.
 
-**The checkers** allow that ending only then. The simulator used to allow it after any fault on the way.
-The outside check allowed it never. It now works out from the record whether every way was lost within 6 s of a submission, and none came back for 11 s, and it counts all such asks as `unconfirmed`.
+**The checkers.** The simulator allows that ending only then. It used to allow it after any fault on the way.
+The outside check never allows it, since it breaks promise B6. Its finding now says whether every way was lost within 6 s of a submission, and none came back for 11 s.
 In the four records of d5fd883 that covers all but three, which were asked just before a restore.

@@ -18,7 +18,7 @@ text of prompts or answers was found, which node ended by itself, and which logg
 A restored ledger forgets what came after its backup. So from a restore on, `restores` and `backups`
 judge what the new one kept, in place of the rule that adds up the payouts:
 {"is": "restored", "at": FROM, "until": TO}
-An ask may fail only if it had no way to an answer for long enough. `Ways` works that out
+An accepted ask may fail only if it had no way to an answer for long enough. `Ways` works that out
 from the players' notes of their nodes and faults, and from any cuts between machines:
 {"is": "cut", "at": FROM, "until": TO, "sides": [[MACHINE, ...], ...]}
 """
@@ -304,7 +304,8 @@ class Ways:
     def hid_the_decision(self, ask: Ask) -> bool:
         """Whether every way was lost as its question was on one, and none was back in time.
 
-        Then nobody could have told its client whether the ledger had saved the charge.
+        Then nobody could have told its client whether the ledger had saved the charge. That
+        explains a broken promise, and does not excuse it.
         """
         until = ask.end["at"]
         for attempt in ask.every("attempt") if self._machines else ():
@@ -353,8 +354,8 @@ def survival(record: Record) -> Iterator[str]:
             if not ways.were_too_few(first):
                 yield f"survival: {first.name} was accepted, and failed"
         elif first.outcome == "failed":
-            if not ways.hid_the_decision(first):
-                yield f"admission: {first.name} was neither accepted nor refused"
+            cause = ", with no way left to hear which" if ways.hid_the_decision(first) else ""
+            yield f"admission: {first.name} was neither accepted nor refused{cause}"
         elif first.was_served and not first.accepted:
             yield f"admission: {first.name} was served, and never accepted"
         is_paid = any(_paid_by(record, ask) for ask in (first, *later))

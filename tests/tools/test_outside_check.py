@@ -135,6 +135,7 @@ TWO = WHOLE._replace(entries=[FIRST, entry(2, COMMITTEE)])
 LOST = entry(2, COMMITTEE, 26)._replace(status=WRITTEN_OFF, sent=26)
 NEVER_RAN = entry(2, COMMITTEE)._replace(status=DECLINED)
 RETRIED = closed(FIRST._replace(status=WRITTEN_OFF, sent=16), entry(2, COMMITTEE, 16))
+KEEPING = WHOLE._replace(kept="sealed")
 HANDED_OVER = Meter(16, RETRIED.entries[:1], is_closed=False, kept="sealed")
 AFRESH = closed(FIRST._replace(status=FORFEITED, waste=16), entry(2, COMMITTEE, 16))
 
@@ -354,6 +355,9 @@ PLANTS: list[tuple[str, dict[str, Any]]] = [
     ("without a recall", changed_from(WHOLE, RETRIED) | {"retry": RETRY | {"at": 292.6}}),
     ("without a recall", changed_from(WHOLE, HANDED_OVER) | {"retry": RETRY | {"at": 292.6}}),
     ("without a recall", changed_from(WHOLE, HANDED_OVER._replace(kept="")) | {"retry": RETRY}),
+    ("without a recall", changed_from(WHOLE, RETRIED) | {"retry": RETRY | {"number": 3}}),
+    ("without a recall", changed_from(KEEPING, RETRIED) | {"retry": RETRY | {"at": 292.6}}),
+    ("without a recall", changed_from(KEEPING, HANDED_OVER)),
     ("refilled", changed_from(PAID._replace(is_closed=False), RETRIED)),
     ("refilled", changed_from(PAID._replace(is_closed=False), AFRESH)),
     ("before the ledger had debited", changed_from(PAID, reopened(3))),
@@ -529,7 +533,7 @@ def test_an_accepted_ask_may_fail_only_if_it_had_no_way_for_long_enough(
 
 
 @pytest.mark.parametrize(
-    ("faults", "sealed_at", "may_fail"),
+    ("faults", "sealed_at", "had_no_way"),
     [
         ([], 101, False),
         ([down(3, "d/gateway")], 101, False),
@@ -540,8 +544,8 @@ def test_an_accepted_ask_may_fail_only_if_it_had_no_way_for_long_enough(
         ([down(2, "c/gateway"), down(3, "d/gateway", for_s=25)], 101, False),
     ],
 )
-def test_an_ask_may_end_undecided_only_if_no_way_was_left_to_hear_the_decision(
-    faults: list[dict[str, Any]], sealed_at: float | None, may_fail: bool
+def test_an_undecided_ask_is_always_named_and_so_is_the_lack_of_a_way_to_hear_the_decision(
+    faults: list[dict[str, Any]], sealed_at: float | None, had_no_way: bool
 ) -> None:
     players = [
         {"is": "playing", "at": 0, "machine": machine, "nodes": nodes, "asks": not nodes}
@@ -550,4 +554,5 @@ def test_an_ask_may_end_undecided_only_if_no_way_was_left_to_hear_the_decision(
     sealed = [ATTEMPT | {"at": sealed_at, "ask": "2", "manifest": "n"}] if sealed_at else []
     lines = {f"line {number}": line for number, line in enumerate(players + faults + sealed)}
     found = judged(lines | {"sent 2": {"at": 94}, "end 2": FAILED | {"at": 139}})
-    assert any(each.startswith("admission") for each in found) != may_fail
+    (finding,) = (each for each in found if each.startswith("admission"))
+    assert ("no way left" in finding) == had_no_way
