@@ -42,14 +42,16 @@ def separated(directory: Directory, epoch: int | None = None) -> set[frozenset[b
     return couples
 
 
-def withholdings(directory: Directory) -> dict[bytes, list[Complaint]]:
-    """Partners' complaints of a withheld opening, by the accused, and the earliest first."""
-    found: dict[bytes, list[Complaint]] = defaultdict(list)
+def withholdings(directory: Directory) -> Iterator[Complaint]:
+    """The stalls that count as deliberate: those with which withheld openings reach six points."""
+    groups: dict[bytes, set[str]] = defaultdict(set)  # of the accusers, by the accused
     complaints = directory.complaints.values()
     withheld = (c for c in complaints if c.accusation.is_withheld and c.accusation.is_partner)
     for complaint in sorted(withheld, key=lambda each: (each.accusation.at_s, each.name)):
-        found[complaint.accusation.accused].append(complaint)
-    return found
+        accusers = groups[complaint.accusation.accused]
+        accusers.add(complaint.accuser.enrolment.machine.group)
+        if PARTNER_POINTS * len(accusers) >= POINTS_TO_REST:
+            yield complaint
 
 
 def resting(

@@ -1,11 +1,10 @@
 """Who is kept out without a verdict. There is no I/O here.
 
 "B sent garbage" and "A lies that B did" look alike to everyone else. So a *quarrel* suspends all
-its parties, of whom at least one has cheated. It is one of these:
+its parties, of whom at least one has cheated. It is either of these:
 
     a complaint of deliberate misconduct         its maker or the accused has cheated
     a conflict that no verdict accounts for      one of the hosts has, or both dealers
-    three reports of a withheld opening          the accused has, or one of their makers
 
 A machine that is out must not go on taking others with it. Nor may it shield whoever cheats it. So
 each has a limited say: two quarrels, in different parts. A quarrel is void only if whoever cheated
@@ -27,9 +26,8 @@ from msgspec.structs import replace
 from blindpair.base.codec import Bytes32, Message
 from blindpair.protocol.config import Role, group_of
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.notices import Complaint
 from blindpair.protocol.roster import Machine, Removal
-from blindpair.registry.stalls import PARTNER_POINTS, POINTS_TO_REST, withholdings
+from blindpair.registry.stalls import withholdings
 
 VERDICT_DUE_S = 20.0  # time for a second judge, and still for the roster to change within 30 s
 QUARRELS_PER_MACHINE = 2
@@ -153,9 +151,7 @@ class Suspensions:
             self._weigh_groups(volunteers)
         if self.directory.rosters:  # Otherwise we have just started, and know nobody.
             self._settle_conflicts(volunteers)
-            self._taken &= {each.name for each in self.directory.complaints.values()}
             self._settle_complaints(volunteers)
-            self._settle_withholdings(volunteers)
             self._note_signed()
         causes = {m.key: fall for m in volunteers if self._held and (fall := self._fall_of(m))}
         causes |= {key: each.cause for key, each in self._held.items()}
@@ -199,6 +195,8 @@ class Suspensions:
     def _settle_complaints(self, volunteers: Sequence[Machine]) -> None:
         complaints = (c for c in self.directory.complaints.values() if c.accusation.is_deliberate)
         deliberate = {complaint.name: complaint.accusation for complaint in complaints}
+        deliberate |= {each.name: each.accusation for each in withholdings(self.directory)}
+        self._taken &= deliberate.keys()
         for name, accusation in deliberate.items():
             if name in self._taken:
                 continue
@@ -215,35 +213,6 @@ class Suspensions:
                 self._hold(accused, Part.ACCUSED)
                 self._weigh_groups(volunteers)
             self._taken.add(name)
-
-    def _settle_withholdings(self, volunteers: Sequence[Machine]) -> None:
-        """Any of the reports may be the false one, so each costs its maker, or does not count.
-
-        The accused takes three with it, as by a conflict, and so this uses its say as a host.
-        """
-        for key, reports in withholdings(self.directory).items():
-            if not (accused := self.directory.machine(key)):
-                continue
-            if not self._stays_out(accused):
-                accusers = self._enough_accusers(reports)
-                if not (accusers and self._has_say(accused, Part.HOST, self._pledged[key])):
-                    continue
-                for accuser in accusers:
-                    self._hold(accuser, Part.ACCUSER)
-                self._hold(accused, Part.HOST)
-                self._weigh_groups(volunteers)
-            self._taken.update(each.name for each in reports)
-
-    def _enough_accusers(self, reports: Sequence[Complaint]) -> list[Machine]:
-        """The first of each group that has its say, or none if they are too few."""
-        by_group: dict[str, Machine] = {}
-        for report in (each for each in reports if each.name not in self._taken):
-            accuser = report.accuser.enrolment.machine  # It may have left the rosters since.
-            if self._has_say(accuser, Part.ACCUSER, self._pledged[accuser.key]):
-                by_group.setdefault(accuser.group, accuser)
-            if PARTNER_POINTS * len(by_group) >= POINTS_TO_REST:
-                return list(by_group.values())
-        return []
 
     def _settle_conflicts(self, volunteers: Sequence[Machine]) -> None:
         unsettled = [each for each in self._conflicts.values() if not self._is_decided(each.case)]
