@@ -194,6 +194,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [D1, E1](bug-d1-false-coins.md): two dealers made honest hosts accuse each other. Fixed.
 - [D9, O9](bug-d9-quarrels.md): cheaters that signed nothing went on working. **Partly fixed.**
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Partly fixed.**
+- [N-disputes-7](bug-n-disputes-7-split-complaints.md): two accusers that tell different registries put a dealer out for nothing. **Open.**
 - [N-disputes-6](bug-n-disputes-6-backdated-withholdings.md): colluders make one true stall suspend two honest hosts. **Open.**
 - [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md): a convict that signed two lies took its honest partner with it. Fixed.
 - [N-disputes-4](bug-n-disputes-4-a-quarrel-at-two-registries.md): with a lying registry's help, a conflict suspended only its honest parties. Fixed.

@@ -21,3 +21,11 @@ The outside check no longer excuses that suspension. The trials' checker does so
 
 **Cost.** Judges replay each of a convict's lies. A partner that colludes with the judge of the convict's view can read each question in which the convict lied, and one more, for which it is suspended.
 The hearings come one after another, so several slow ones can pass the 20 s, as in [D8](bug-d8-lies-that-went-free.md). A convict can still take one machine with it on purpose, as any cheater can by a false complaint.
+
+## What an independent review found
+
+- **A convict's verdicts had no bound.** With its partner and a dealer it could bring true charges without end. Judges would replay each, and every registry and judge keep each verdict for good. Only the first reaches the ledger or a roster.
+  A machine now has at most 64, after which judges replay no more. `test_a_convict_cannot_fill_a_registry_with_verdicts` and `test_a_convict_is_tried_again_only_while_there_is_room_for_the_verdict` show it.
+- **By reading, no honest machine's view opens in a further hearing,** unless two judges have convicted it falsely. Those two and its partner could then read up to 64 of the pair's questions, where they could read two. We keep the fix, since two such judges can already evict whom they like.
+  Otherwise the gain is the convict's lies beyond the first, and it goes to a partner or a dealer that has a judge's help.
+- In 36 simulated runs, one or two hosts lied at every chance, up to 11 times in all. Each was evicted, and nobody was suspended.

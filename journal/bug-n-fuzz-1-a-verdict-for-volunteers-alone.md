@@ -14,3 +14,6 @@ A registry that does not accept a verdict now says so and keeps the link, since 
 **Tests.** `test_a_verdict_from_one_registry_fails_no_accepted_ask`, in `bugs/federation/test_hidden_verdict.py`, and `test_a_verdict_that_does_not_hold_costs_its_reporter_no_link` there.
 
 **Cost.** A gateway or a judge that starts sends every verdict back once, one at a time.
+
+**An independent review** found no loop between machines, since each passes a verdict on only when it is news, and one at a time. But a machine that took a verdict before it heard that its judges had left would offer it every 2 s for good. It now gives that up.
+`test_a_verdict_that_we_heard_is_passed_on_only_while_a_registry_might_take_it`, in `net/test_follower.py`, shows it.

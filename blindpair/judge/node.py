@@ -186,7 +186,7 @@ class Node:
         """A convict is tried for each conflict, which would otherwise suspend its partner."""
         directory = self._follower.directory
         if isinstance(case.charge, HostCharge):
-            return directory.is_accounted_for(case.charge.manifest.id(), [key])
+            return not directory.has_room_for(key, case.charge.manifest.id())
         return key in directory.verdicts
 
     async def _hear(self, case: Case, accuser: Link, witness: Link) -> Conviction | None:

@@ -198,7 +198,8 @@ class Follower:
             try:
                 await self.report(verdict)
             except (Unavailable, PeerFault):  # Its judges may be of an amendment yet to reach us.
-                self._untold[lie] = verdict
+                if lie in self._verdicts or self.directory.would_take(verdict):
+                    self._untold[lie] = verdict
                 await asyncio.sleep(REPORT_PAUSE_S)
 
     async def _follow_forever(self, registry: Registry) -> None:

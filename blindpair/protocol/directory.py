@@ -1,5 +1,6 @@
 """All that a machine knows of the federation: the last few rosters, and the notices in force."""
 
+import contextlib
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
@@ -23,6 +24,8 @@ MAX_EPOCHS = 32
 # Bounds what one host can make us keep. It is of each kind, or stalls could use up its voice.
 MAX_COMPLAINTS_PER_ACCUSER = 64
 MAX_REVOCATIONS_PER_GROUP = 1024
+# A convict and two accomplices can make up any number of true charges, and no verdict lapses.
+MAX_LIES_PER_CONVICT = 64
 MAX_CLOCK_SKEW_S = 60
 CONFLICT_KEPT_S = 30.0  # long enough to reach a member whose link to a registry was just renewed
 
@@ -49,6 +52,7 @@ class Directory:
         self.revocations: dict[str, Revocation] = {}  # by operator; none lapses
         self.suspended: dict[bytes, frozenset[bytes]] = {}  # by registry, on its own word
         self._by_operator: dict[str, list[Verdict]] = defaultdict(list)
+        self._convictions: Counter[bytes] = Counter()  # by the convict
         self._accusations: Counter[tuple[bytes, bool]] = Counter()  # by accuser and kind
         self._breaches: Counter[tuple[bytes, bytes]] = Counter()  # by accuser and accused
 
@@ -114,13 +118,26 @@ class Directory:
         The first on a machine evicts it. A further one only accounts for its own attempt.
         """
         conviction = verdict.conviction
-        if conviction.lie in self.lies:
+        if not self.has_room_for(*conviction.lie):
             return False
         self.lies[conviction.lie] = verdict
+        self._convictions[conviction.key] += 1
         if conviction.key not in self.verdicts:
             self.verdicts[conviction.key] = verdict
             self._by_operator[conviction.operator].append(verdict)
         return True
+
+    def has_room_for(self, key: bytes, manifest: bytes) -> bool:
+        """Whether a verdict on that machine, for that attempt, would be news."""
+        return (key, manifest) not in self.lies and self._convictions[key] < MAX_LIES_PER_CONVICT
+
+    def would_take(self, verdict: Verdict) -> bool:
+        """Whether its judges are still the federation's, so that a registry might take it."""
+        for config in (self.config, self.latest):
+            with contextlib.suppress(PeerFault):
+                check_notice(config, verdict)
+                return True
+        return False
 
     def is_further(self, verdict: Verdict) -> bool:
         """Whether its machine was first convicted of another lie."""

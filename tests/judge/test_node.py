@@ -22,6 +22,7 @@ from blindpair.net.judges import keeping_alive
 from blindpair.net.links import Handler, Link, Links
 from blindpair.protocol.assignment import AMPLE_JUDGES, HEARERS, View, panel
 from blindpair.protocol.config import with_model
+from blindpair.protocol.directory import MAX_LIES_PER_CONVICT
 from blindpair.protocol.dispatch import Dispute, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
 from blindpair.protocol.evidence import (
@@ -87,6 +88,29 @@ async def test_judges_convict_a_cheater_on_the_model_before_its_epochs(live: Liv
         live.ask(length=20)
         await eventually(lambda: verdicts)
     assert set(verdicts) == {committee.hosts[0]}
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+async def test_a_convict_is_tried_again_only_while_there_is_room_for_the_verdict(
+    live: LiveCommittee, has_room: bool
+) -> None:
+    committee = live.committee()
+    liar, judge = committee.hosts[0], live.judges[committee.judges[View.HOST_A]]
+    for number in range(MAX_LIES_PER_CONVICT - has_room):
+        conviction = convict(live.roster, liar, bytes(32), manifest=number.to_bytes(32))
+        word = judge.member.attest(conviction)
+        judge.member.follower.directory.uphold(Verdict(conviction, (word, word)))
+    take_turn, rulings = judge._take_turn, list[object]()
+
+    async def note(*arguments: Any) -> Any:
+        rulings.append(conviction := await take_turn(*arguments))
+        return conviction
+
+    live.orders[liar] = Orders(1, (Trick.OPENING,))
+    with mock.patch.object(judge, "_take_turn", note):
+        live.ask(length=20)
+        await eventually(lambda: rulings)
+    assert bool(rulings[0]) == has_room
 
 
 async def test_judges_whose_disks_are_full_still_convict(live: LiveCommittee) -> None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import Outdated, Unavailable
+from blindpair.net import follower as following
 from blindpair.net.follower import REQUEST_TIMEOUT_S, Follower
 from blindpair.net.links import FRAMES_PER_S, Handler, Link, Links
 from blindpair.net.member import background
@@ -26,7 +27,7 @@ from blindpair.protocol.notices import (
 )
 from blindpair.protocol.roster import Machine, SignedRoster
 from blindpair_lab.local.ports import LOOPBACK, Ports
-from tests.support.amending import amended
+from tests.support.amending import amended, roster_under
 from tests.support.federation import Federation
 from tests.support.waiting import eventually
 
@@ -202,6 +203,39 @@ async def test_a_verdict_is_told_again_to_a_registry_that_comes_back(
             await follower.insist(verdict)
         async with registry(federation, 1, taking(told)):
             assert await told.get() == verdict
+
+
+async def test_a_verdict_that_we_heard_is_passed_on_only_while_a_registry_might_take_it(
+    federation: Federation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A registry can replay former judges' verdicts to a machine that has yet to hear of that."""
+    follower, config, judges = follower_of(federation), federation.config, federation.machines[:2]
+    conviction = convict(federation.roster(), federation.machines[-2].key, bytes(32))
+    first, second = (
+        attest(federation.signers[judge.key], federation.enrolment(judge), conviction)
+        for judge in judges
+    )
+    groups = tuple(group for group in config.groups if group.name != judges[0].group)
+    later, chain = amended(config, federation.groups.values(), groups=groups)
+    tries: list[Notice] = []
+
+    async def refuse(notice: Notice) -> None:
+        tries.append(notice)
+        if len(tries) == 3:
+            listing = federation.listing()
+            follower.directory.add_roster(
+                roster_under(later, chain, listing, federation.registries)
+            )
+        raise Unavailable("too few registries took the report")
+
+    monkeypatch.setattr(following, "REPORT_PAUSE_S", 0)
+    monkeypatch.setattr(follower, "tell", refuse)
+    update = heartbeat.Update(notices=(Verdict(conviction, (first, second)),))
+    async with registry(federation, 0, telling(update)), background(follower.run()):
+        await eventually(lambda: len(tries) >= 3)
+        for _ in range(20):
+            await asyncio.sleep(0)
+    assert len(tries) == 3
 
 
 async def test_a_registry_that_never_replies_holds_no_report_up(federation: Federation) -> None:

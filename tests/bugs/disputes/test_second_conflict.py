@@ -7,7 +7,7 @@ from typing import cast
 import pytest
 
 from blindpair.ledger.store import Store
-from blindpair.protocol.directory import Directory
+from blindpair.protocol.directory import MAX_LIES_PER_CONVICT, Directory
 from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.notices import ConflictNotice, Notice
 from blindpair.registry.archive import Archive
@@ -137,3 +137,11 @@ async def test_a_host_that_was_evicted_for_another_lie_is_still_tried_for_its_co
     await pair.archive.take(pair.town.verdict(), b"")
     await pair.report(Seat.HOST_A, Seat.HOST_B)
     assert pair.opened() == {Seat.HOST_B: [0], Seat.DEALER_B: [0]}
+
+
+async def test_a_convict_cannot_fill_a_registry_with_verdicts(tmp_path: Path) -> None:
+    pair = Pair(tmp_path)
+    for number in range(2 * MAX_LIES_PER_CONVICT):
+        await pair.archive.take(pair.town.verdict(number.to_bytes(32)), b"")
+    assert len(pair.directory.lies) == MAX_LIES_PER_CONVICT
+    assert len(list((tmp_path / "verdicts").iterdir())) == MAX_LIES_PER_CONVICT
