@@ -91,6 +91,8 @@ What is cut off was either never synced, or is on the one bad disk, and then eac
 The supervisors then see the same whether that disk is the bad one, or is sound beside a rotten furthest database. In the second case, going on without it copies the rot to all three, as N-ledger-7 showed. So operators must say which it is.
 `test_a_helper_that_will_not_start_on_whole_files_gives_way` is expected to fail, and `test_the_runbook_gets_past_a_helper_that_will_not_start` follows the runbook on real replicas.
 
+**An independent review** found, on paper, no loss by the cut with one bad disk. Without `may_cut_log`, the test of the last copy fails.
+
 ## The faults again
 
 `python -m tests.support.ledger_faults ROUNDS 100` has two new faults: kills with one disk wiped, rewound, torn, flipped or zeroed, and full disks.

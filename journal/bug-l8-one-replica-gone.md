@@ -28,3 +28,6 @@ The open cases' tests are expected failures in `tests/bugs/ledger/test_recovery_
 
 **An independent review** read the founding by two, and found no way for a replica that has served to take part with its own disk.
 A second read the new order of a join. No voter is removed but by its own replica or its successor, after both others have committed, and no cluster is forced.
+
+**An independent review** found, on paper, no loss by the move, also across a second amendment. One step of the argument above is too quick: the gates refuse only the leaver's own dials, so one that keeps running can vote until the move.
+But it is no witness, so each confirmed write is on both others even then.

@@ -35,3 +35,6 @@ So `test_writes_that_fail_cannot_fill_the_log` is back as it was, and is expecte
 
 On paper, the review found no harm in the empty entries. They make no revision, recovery treats them as it does the supervisors' probes, and any caller could already send as many itself.
 Nor did it find any in a write that outlasts its caller. Each write to the accounts compares what it read, and a debit compares its token's bar too.
+
+It then froze one replica's etcd under a debit whose caller left. The debit landed when etcd woke, but not if a retry had barred it meanwhile.
+Seven kills, pauses, wipes and rewinds, beside 44 batches of 2 MB that were padded, lost and doubled none of 324 charges.

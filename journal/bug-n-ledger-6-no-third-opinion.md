@@ -23,3 +23,5 @@ The note that tells a copied database from its own goes with the data, so a copy
 | Check them against the third's old database | A key may have changed since, so matching the old value proves nothing |
 
 [The runbook](../docs/guides/runbook.md) has the operators' steps, and `test_without_a_third_opinion_the_two_wait_for_an_operator` follows them on real replicas. They lose nothing if the operators know which disk is bad. If not, they restore a backup.
+
+**An independent review** followed the taking back through a stand-in, an interrupted promotion and a crash between its steps, on paper, and found no loss. If the copy's note is dropped, the damaged value is served and the test fails.

@@ -25,3 +25,5 @@ A leader that syncs in under a second still sends enough heartbeats to prevent a
 **Cost.** A leader that is held up for some seconds by something else, such as hashing a large database, also gives way. Calls under way may then have to be repeated.
 
 **Still open.** Every commit needs two disks, so with two that slow nothing is confirmed in time. Longer deadlines would delay every move away from a dead replica, and we left them. `test_a_ledger_whose_disks_are_all_slow_still_saves` is expected to fail.
+
+**An independent review** found, on paper, no loop of transfers that feeds itself. Without the transfer, the test fails.
