@@ -19,18 +19,18 @@ from blindpair.registry import catching_up
 from blindpair.registry.catching_up import CatchingUp, Exclusions, agreed
 from blindpair.registry.suspension import Cause, Part, Suspension, Suspensions
 from blindpair.registry.watcher import Watcher
-from tests.registry.test_registries import World, key
+from tests.registry.test_registries import World, key, startup
 from tests.support.federation import Federation
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import Registries
 
-__all__ = ["ledger"]
+__all__ = ["ledger", "startup"]
 
 NOBODY_THERE = [f"127.0.0.1:{port}" for port in range(1, 5)]
 
 
 @pytest.fixture
-async def world(ledger: LocalLedger, tmp_path: Path) -> AsyncIterator[World]:
+async def world(ledger: LocalLedger, tmp_path: Path, startup: None) -> AsyncIterator[World]:
     async with await ledger.empty_store():
         pass
     registries = Registries(tmp_path, ledger.settings, 4, heartbeat_s=0.5, silence_s=3.0)
@@ -77,7 +77,6 @@ async def test_a_suspension_that_no_roster_shows_is_marked_by_the_next_epochs_vo
 
     monkeypatch.setattr(Suspensions, "_note_signed", lambda _: None)
     monkeypatch.setattr(Suspensions, "signed", watch)
-    monkeypatch.setattr("blindpair.registry.attendance.STARTUP_S", 3600.0)  # for the later epoch
     accuser = world.volunteers[0]
     cheater = world.volunteer(world.roster.partner(key(accuser)) or b"")
     await world.complain(accuser, cheater)

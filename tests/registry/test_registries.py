@@ -1,6 +1,7 @@
 """Three registries, a real ledger and real members, through crashes, wipes and outages."""
 
 import asyncio
+import math
 import re
 import time
 from collections.abc import AsyncIterator
@@ -111,7 +112,14 @@ def state(member: Member) -> State | None:
 
 
 @pytest.fixture
-async def world(ledger: LocalLedger, tmp_path: Path) -> AsyncIterator[World]:
+def startup(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A `World` gets its epochs by adding a newcomer, which works only while registries start up.
+    So that must not end in the middle of a test, however slow the machine."""
+    monkeypatch.setattr("blindpair.registry.attendance.STARTUP_S", math.inf)
+
+
+@pytest.fixture
+async def world(ledger: LocalLedger, tmp_path: Path, startup: None) -> AsyncIterator[World]:
     async with await ledger.empty_store():
         pass
     async with Registries(tmp_path, ledger.settings, heartbeat_s=0.5, silence_s=3.0) as registries:
