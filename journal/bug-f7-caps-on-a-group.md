@@ -22,7 +22,9 @@ A second independent review checked the spacing on paper, and found no roster th
 **Fewer draws.** One group's volunteers count for at most half of an upheaval, so made-up ones end no epoch, unless four or fewer are listed. And each registry notes whose machines were behind most of the changes for which it wanted an epoch.
 After two such epochs in five minutes, that group's machines of that role end an epoch only once it is 90 s old. That makes three draws in three minutes, where there were 30 (`test_the_only_gateway_is_listed_again...`, `test_a_group_that_keeps_withdrawing...`).
 
-**A bound on a group.** A registry hears at most 1,024 of a group's machines, and refuses a vote with over twice as many before it checks a signature (`registry/test_caps.py`).
+**A bound on a group.** A registry hears at most 1,024 of a group's volunteers, and refuses a vote with over twice as many before it checks a signature (`registry/test_caps.py`).
+
+A third independent review found that this bound at first counted services too. So 1,024 volunteers that reached a registry first kept their group's gateway or judge out, and one more took a restarting gateway's place. It now counts volunteers alone (`test_a_groups_volunteers_leave_room...`).
 
 **What those cost.** A large group's new volunteers wait up to five minutes, as any few do. A sole service that needs listing for the third time in five minutes waits up to 90 s, also if somebody else has knocked it off.
 

@@ -12,8 +12,8 @@ from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, has_com
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.directory import MAX_CLOCK_SKEW_S, MAX_EPOCHS, Directory
 from blindpair.protocol.enrolment import (
-    MAX_MACHINES_PER_GROUP,
     MAX_SERVICES_PER_GROUP,
+    MAX_VOLUNTEERS_PER_GROUP,
     Enrolment,
     check_enrolment,
 )
@@ -384,8 +384,10 @@ class Attendance:
             self._drop_one(
                 others, role, "the operator has as many machines as its invitation allows"
             )
-        elif len(kin) >= MAX_MACHINES_PER_GROUP:
-            self._drop_one(kin, role, "the group has as many machines as a registry hears")
+        elif role is Role.VOLUNTEER:  # Services have their own bound, and are never crowded out.
+            lent = [key for key, each in kin.items() if each.enrolment.machine.role is role]
+            if len(lent) >= MAX_VOLUNTEERS_PER_GROUP:
+                self._drop_one(lent, role, "the group has as many volunteers as a registry hears")
 
     def _drop_one(self, keys: Iterable[bytes], role: Role, objection: str) -> None:
         """For a newcomer in that `role`. A judge may be needed, so it gives way only to a judge."""

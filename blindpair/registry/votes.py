@@ -20,8 +20,8 @@ from blindpair.base.hashing import digest
 from blindpair.protocol.config import Config, Name, Role, group_of
 from blindpair.protocol.draw import draw
 from blindpair.protocol.enrolment import (
-    MAX_MACHINES_PER_GROUP,
     MAX_SERVICES_PER_GROUP,
+    MAX_VOLUNTEERS_PER_GROUP,
     Enrolment,
     check_enrolment,
 )
@@ -61,8 +61,8 @@ def open_vote(config: Config, encoded: bytes, expected_digest: bytes) -> Vote:
     # With many former partners for one machine, a liar could choose its next.
     _check_distinct([key for pair in vote.former_pairs for key in pair])
     sizes = Counter(enrolment.machine.group for enrolment in vote.enrolments)
-    # Before their signatures cost us time. The slack is for a judge that was recalled.
-    if max(sizes.values(), default=0) > 2 * MAX_MACHINES_PER_GROUP:
+    # Before their signatures cost us time. The slack is for its services.
+    if max(sizes.values(), default=0) > 2 * MAX_VOLUNTEERS_PER_GROUP:
         raise PeerFault("the vote has too many of one group's machines")
     for enrolment in vote.enrolments:
         check_enrolment(config, enrolment)

@@ -40,7 +40,7 @@ def test_a_registry_hears_and_reads_only_so_many_of_one_groups_volunteers(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     for module in ("attendance", "votes"):
-        monkeypatch.setattr(f"blindpair.registry.{module}.MAX_MACHINES_PER_GROUP", 5)
+        monkeypatch.setattr(f"blindpair.registry.{module}.MAX_VOLUNTEERS_PER_GROUP", 5)
     federation = Federation()
     attendance = Attendance(Directory(federation.config), 0)
 
@@ -58,6 +58,21 @@ def test_a_registry_hears_and_reads_only_so_many_of_one_groups_volunteers(
     padded = encode(votes.Vote(tuple(map(federation.enrolment, federation.machines)), (), ()))
     with pytest.raises(PeerFault, match="too many"):
         votes.open_vote(federation.config, padded, votes.vote_digest(padded))
+
+
+def test_a_groups_volunteers_leave_room_for_its_gateway(monkeypatch: pytest.MonkeyPatch) -> None:
+    """They may reach a restarted registry first, or come while the gateway restarts."""
+    monkeypatch.setattr("blindpair.registry.attendance.MAX_VOLUNTEERS_PER_GROUP", 5)
+    federation = Federation()
+    attendance = Attendance(Directory(federation.config), 0)
+    *five, sixth = (federation.add(Role.VOLUNTEER, f"gate/v{at}") for at in range(6))
+    gateway = federation.add(Role.GATEWAY, "gate")
+    for machine in five:
+        attendance.join(machine.key, federation.enrolment(machine))
+    attendance.join(gateway.key, federation.enrolment(gateway)).linked = False
+    with pytest.raises(PeerFault, match="as a registry hears"):
+        attendance.join(sixth.key, federation.enrolment(sixth))
+    assert attendance.machine(gateway.key)
 
 
 def test_a_group_that_would_overfill_the_roster_alone_loses_machines(
