@@ -290,3 +290,4 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-check-12](bug-n-check-12-a-restore-voids-paid-answers.md): a restore voids the answers that were paid for and unfinished. **Open.**
 - [N-registry-1](bug-n-registry-1-a-group-fell-at-a-restart.md): a registry that restarted took an honest group for fallen. Fixed.
 - [N-registry-2](bug-n-registry-2-the-simulator-stopped-early.md): the simulator stopped the nodes before a verdict could arrive. Fixed.
+- [N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md): a restore in the middle of an agreement stopped the rosters. Fixed.

@@ -89,7 +89,8 @@ class Agreement:
         is_ours = memory.agenda and memory.agenda.opening.epoch in config.epochs
         self.agenda = memory.agenda if is_ours else None
         self.statement = Statement(partial=memory.partial)
-        self._votes: dict[tuple[int, bytes], Vote | None] = {}  # None for one that is no good
+        self._votes: dict[tuple[int, bytes], Vote] = {}
+        self._missed: set[Signed[Call]] = set()  # A later call may bring the same vote.
         self._statements: Sequence[Statement] = ()
         self._shown: Agenda | None = None  # the one that counts among those in the ledger now
         self._contrary: Agenda | None = None  # the last that differed from what we have signed
@@ -122,14 +123,21 @@ class Agreement:
         self._shown = next((each for at, each in furthest if self._counts(at, each)), None)
         self.agenda = self._shown or self.agenda
         self._recall(statements[self.position].partial)
-        needed = set(map(_vote_name, self._calls_in_play()))
+        calls = self._calls_in_play()
+        needed = set(map(_vote_name, calls))
         self._votes = {name: vote for name, vote in self._votes.items() if name in needed}
+        self._missed.intersection_update(calls)
 
     def wanted_votes(self) -> list[Signed[Call]]:
-        return [call for call in self._calls_in_play() if _vote_name(call) not in self._votes]
+        untried = (call for call in self._calls_in_play() if call not in self._missed)
+        return [call for call in untried if _vote_name(call) not in self._votes]
 
     def take_vote(self, call: Signed[Call], vote: Vote | None) -> None:
-        self._votes[_vote_name(call)] = vote
+        """None for one that is not in the ledger, or is no good."""
+        if vote:
+            self._votes[_vote_name(call)] = vote
+        else:
+            self._missed.add(call)
 
     def own_votes(self) -> set[bytes]:
         """The digests of those that others may still need."""

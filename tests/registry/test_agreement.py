@@ -233,6 +233,20 @@ def test_a_registry_never_signs_a_second_roster_for_one_version(
     assert chamber.roster().epoch == (2 if restart_together else 1)
 
 
+def test_votes_that_a_restore_has_lost_count_again_once_they_are_called_anew() -> None:
+    """No machine has come or gone, so each new vote has the digest of the one that was missed."""
+    chamber = Chamber(4)
+    while not chamber.agenda or not all(each.agenda for each in chamber.agreements):
+        chamber.sit(rounds=1)
+    chamber.agenda, chamber.statements = None, [Statement()] * 4
+    chamber.agreements = [chamber.seat(at, chamber.agreements[at].memory) for at in chamber.seats]
+    chamber.withholding = set(chamber.seats)
+    chamber.sit(rounds=1)
+    chamber.withholding = set()
+    chamber.sit(rounds=60)
+    assert chamber.roster().epoch == 2
+
+
 def _most_rosters_of_one_version(size: int) -> int:
     """Registry 0 shows each other one either of two draws, hides what they sign, and signs all."""
     most = 0
