@@ -22,11 +22,18 @@ No rule for listing a machine has changed, so a liar can thin the roster no more
 **Cost.** The agendas' keys and `Call` have changed, and a federation may have at most 20 registries. After two failed epochs, the next has one vote fewer, or waits 2 s and not 1 s for a registry that is away.
 A bare majority whose votes differ much waits 2 s more.
 
-**Still open,** with two expected failures in `registry/test_liar.py`.
+**Still open,** with four expected failures in `registry/test_liar.py`.
 
 - A liar can spoil each epoch until its turn comes: 10 s each, and at most five in a row among four registries. Meanwhile the last roster stays good, but nobody is removed from it. It can also do so after any removal.
   Staying with the one that was left out last would shorten that, but would leave an honest vote out for good after any power cut.
 - While another of four is away, the liar's signature is needed, so it can stop the rosters, or spoil the pairs. With all up, it can add dead machines up to that 5%, and those of the missing registry's group.
+- If over 5% of the volunteers reach only one honest registry, the honest three's opening is always in doubt. The liar objects to it, takes its call back, and so stops the rosters with all up. One stray volunteer among nine is enough.
+  To ignore the objection after a full turn of failures would let it spoil the pairs instead.
+- It can sign an epoch, and take its vote back before a third registry has read it, or read it again after a restart. That one can then give no opinion, so nobody is removed until the epoch ends. Gateways still hear of verdicts and suspensions directly.
+  If the other two then joined any call, the liar could have a new draw whenever they disagree with the third. We did not risk that.
+
+**An independent review** found those last two. It ran real seats on a ledger in memory, with three to five registries, under random kills, wipes, rewinds, pauses and partitions. It found no stall, and no second roster of an epoch.
+With restores it found [N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md). By reading, giving up an opening or being left out gives a liar no choice among draws that it did not have.
 
 **Cures that we rejected.**
 

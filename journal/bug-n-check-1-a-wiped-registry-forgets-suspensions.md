@@ -46,3 +46,5 @@ So a machine that a new epoch left out first now stays out too (`test_nor_one_th
 The second expected failure remains for a suspension that no majority ever held together, since one registry lied and another was away. Two votes cannot settle that: they look just like a liar that seconds a false accusation.
 
 **Rejected: taking only marked suspensions at a start,** so that a liar could second no accusation there. A wiped registry would then lose a true one that is not yet marked, which trades an honest machine's hour for a cheater's work.
+
+**An independent review** of the third fix found, by reading, that a mark still takes two honest registries of four, as a roster's removal does.

@@ -19,3 +19,5 @@ So a single answer without that machine is enough to show that the whole network
 - With four pairs or fewer the rule is off, since honest committees there mostly share a machine.
 - Two slow dealers second each other. To count by group would leave a federation of four lenders with no pace at all.
 - By reading, long answers still go by all that was measured, so one dealer can have them refused; and one that stalls beside most of the pairs still counts as silence.
+
+**An independent review** read the rule, and found no further remainder.

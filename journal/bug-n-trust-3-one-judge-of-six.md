@@ -12,3 +12,5 @@ It could also enrol its key in another role, push itself out with an invitation 
 **Cost.** None that we know of: no honest judge drains. No format has changed.
 
 **Its limit.** Registries remember a judge only while they run, or from the last epoch's votes. A judge that never enrols is not listed, so six of six must have come once.
+
+**An independent review** found, by reading, no way for a judge's group to displace another's machine, since an enrolment needs the machine's own signature.

@@ -106,6 +106,33 @@ def test_a_liar_delays_no_roster() -> None:
         assert chamber.published, "the liar delayed a roster"
 
 
+@pytest.mark.parametrize("strays", [0, pytest.param(1, marks=known_bug("F8", "no roster came"))])
+def test_nor_does_it_stop_them_beside_a_volunteer_that_only_one_other_hears(strays: int) -> None:
+    """All are up. It objects to each opening that lacks its call, and takes the call back."""
+    chamber = Meddled(4, seed=0)
+    more = [chamber.federation.add(Role.VOLUNTEER, operator_of(8), address="x:1")][:strays]
+    chamber.sees[1] = (*chamber.enrolments, *map(chamber.federation.enrolment, more))
+    for index in (1, 2, 3) * 300:
+        chamber.sit(index, rounds=1)
+        epoch = chamber.agenda.opening.epoch + 1 if chamber.agenda else 0
+        calls = agendas.calls_for(chamber.config, epoch, (it.call for it in chamber.statements[1:]))
+        call = Call(epoch, int(chamber.now_s), vote_digest(chamber.lies[0]), _SECRET, Publication())
+        chamber.statements[0] = Statement(chamber.signed_by_liar(call) if len(calls) < 2 else None)
+    assert chamber.signed, "no roster came"
+
+
+@known_bug("F8", "the dead volunteer is still in service")
+def test_nor_does_it_stop_the_removals_by_taking_back_a_vote_that_another_has_yet_to_read() -> None:
+    """It signs in that one's place, so the epoch stands, and then gives no opinion."""
+    chamber = Chamber(4)
+    chamber.sit()
+    dead = chamber.roster().listing.pairs[0][0]
+    chamber.withholding, chamber.agreements[3] = {0}, chamber.seat(3, chamber.agreements[3].memory)
+    chamber.removals = [{dead: Removal.GONE}] * 4
+    chamber.sit(1, 2, 3, rounds=400)
+    assert chamber.roster().removals, "the dead volunteer is still in service"
+
+
 @known_bug("F8", "pairs cannot work")
 def test_nor_does_it_spoil_the_pairs_while_another_is_away() -> None:
     chamber = Chamber(4)
