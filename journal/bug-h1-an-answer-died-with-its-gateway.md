@@ -96,8 +96,18 @@ Those seeds seldom need kept output. So 30 schedules with two to five lost gatew
 **Cost.** The record has a new field, and may be 6.5 kB in place of 5. There are no more writes, but those of a token that has lost output are 1.2 kB larger, for 90 s. By arithmetic, a gateway that dies with 6,000 answers adds 7 MB a second to the ledger's writes, which was not measured.
 To fetch kept output takes about 3 s. The gate lets a write-off stand without a new attempt if the record keeps output.
 
-**What remains,** with the first two as expected failures.
+**An independent review** of kept output found that it charged a question twice where c7d8548 had not. A run of `ask` gave the next its token and its answer so far, but not the keys to its last attempt.
+So one death, and then an outage that outlasted the try, could leave up to 96 output tokens counted and unreadable. With a fast committee that used up 2 tokens in 20 after two deaths, and 5 after three, where c7d8548 lost none.
+The keys now pass with the rest (`Keys`, in `client/attempt.py`), unless a wrong tag has spoilt them: `test_the_next_run_reads_what_was_kept_for_one_that_a_long_outage_ended`. A process that is killed loses its token in any case.
+
+It then played 1,000 rehearsals at both commits, each with up to four of: deaths, lost replies, wrong tags, partitions, long outages and replayed polls. Half of them changed process between tries.
+Tokens used up fell from 77 to 27. All 27 had met a wrong tag, and c7d8548 had saved 6 of those. No token yielded over its length plus 128 or its debits, and every write kept the gate's rules.
+Kept output that is moved, swapped or taken from another attempt adds nothing to an answer. By reading, no IV is used twice, and a record's size shows only that a retried token has lost something, as the pace of its writes did before.
+`tests/gateway/test_kept_network.py` now hands output over on real processes, and four conversations in `tests/web/scenes.py` hand it to the TypeScript client.
+
+**What remains,** each as an expected failure.
 
 - A token has eight attempts, which is a promise too. So the eighth death uses it up.
 - The first death can still take the whole spare, and one wrong tag then uses the token up. We tried holding 16 back. That slowed every answer from a fast committee, from 8 s to 10, and broke the time limits of three fault tests. To keep output from the start would put 1.2 kB in every write.
-- Kept output is of no use to a client whose process has ended, since its keys went with it. If its gateway dies within the same three batches, the token loses up to 96 more.
+- What is kept after a wrong tag counts as sent, and is of no use. So a death, and then a wrong tag just before another, can use up a token that c7d8548 saved. To give it back on the client's word would break the bound, and only the dead gateway had the hosts' signatures. We keep the fix, which saved 56 tokens for those 6.
+- A gateway that was written off can come back and close the record, if its receipt allowed the whole answer. A client that is away just then, and lacks more than the 96 that are kept, loses the rest. Not to close would break the promise that a finished answer's record closes. This was shown on the meter alone, and no fix was tried.

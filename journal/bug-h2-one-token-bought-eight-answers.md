@@ -31,3 +31,6 @@ The prompt would not be enough either: a retry's input ends with the answer so f
 
 **An independent review** found that the smaller spare let one bad host use up a short answer's token, and fixed that ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)). Two could ([N-credit-2](bug-n-credit-2-two-wrong-tags.md)).
 Another found one way past the receipts, [a debit that lands late](bug-h1-an-answer-died-with-its-gateway.md), and closed it.
+
+**Across models there is a proof with one premise, and no attempt,** by a third review. If the answer must start afresh on the same token, an honest client alone passes the bound, with 250 and then 300.
+The premise is that the old model cannot finish it. To serve that model for some minutes more would mend every second try that comes in that time, though not a later one. Nobody has tried that.

@@ -12,3 +12,6 @@ Only their holders know which is which. Any proof of a charge that the first has
 A gateway that outlived the restore does know, for two minutes. It could write its records anew, but under a key that is retired, and it cannot know what another gateway had sent on the same token. That was not built.
 
 It takes the loss of a majority of the replicas' disks, which the ledger is not meant to outlast.
+
+**A proof for one case, and no attempt at the other,** by an independent review. The argument is sound if nothing that counted the output survives, and a retry can be for any question ([H2](bug-h2-one-token-bought-eight-answers.md)). That is the test's case.
+It does not cover a gateway that lives through the restore, nor one that kept its counts on a disk, which none does. For those nothing was tried. Any such fix would also have to square with the promise that a restored backup honours no spent token.

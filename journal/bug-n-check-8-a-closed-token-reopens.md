@@ -10,9 +10,13 @@ So whoever holds a token whose answer was left unfetched can spend the rest on a
 **Not fixed.** N-meter-1 was worse: it charged an honest question twice. Leaving such a record open would keep the promise's words, but would show the ledger which clients had fetched.
 
 **Kept output does not end it.** A closed record could keep all its unfetched output, which only the first asker can read, and never reopen. Every record would then take 12 bytes an output token, since its size may not show what was fetched: 11 GB for 3 million answers of 300, where the ledger holds 4.
-A second try from another process lacks the keys, and would be charged again. So a closed record keeps only [its last reply](bug-n-meter-1-a-late-second-try.md). That yields nothing new, though the outside check would name it as served on a closed token.
+So a closed record keeps only [its last reply](bug-n-meter-1-a-late-second-try.md). That yields nothing new, though the outside check would name it as served on a closed token.
 
 **Another independent review** found that the same fix keeps a whole answer's record from ever closing, if its client objects. That breaks the promise that a finished answer's record closes after 120 s, and is an expected failure in `tests/gateway/test_receipts.py`.
 A client that meets a wrong tag in its last reply cannot be told from one that claims so, and needs its token. The trials' checker now excuses a reopening only if the receipt covers all that the token had given.
 
 **In the outside check,** at d5fd883, a client hung up with 14 of its 50 output tokens. About three minutes after its record had closed, a thief showed that token and was given an answer of 38 to another question.
+
+**Neither a proof nor an attempt,** by an independent review of the arguments above. The three rules conflict only if a late retry must be computed again. To keep the unfetched output would end the reopening, and what speaks against that is its size, which is a cost.
+A second objection, that another process lacks the keys, [no longer holds](bug-n-meter-1-a-late-second-try.md). Nobody has built it. Nothing was tried either for the record that an objection keeps open.
+An answer that ends with kept output from a dead gateway also leaves its record open.

@@ -28,3 +28,5 @@ But a gateway that died in that hurry used the token up, where the try would hav
 
 An independent review also found that the hurry let one host use a token up, by holding a second wrong tag back until a reply carried more than the spare had left.
 Its test stays: `test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry`, in `tests/gateway/test_setbacks.py`.
+
+**An independent review** added a third death to the answer of 1,000 with writes of 1 s, at three timings. It took 72 to 82 s, and ran out of time at c7d8548.

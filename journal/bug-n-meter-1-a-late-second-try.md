@@ -23,12 +23,13 @@ Tests: `test_a_client_that_missed_only_the_last_reply_continues_three_minutes_la
 
 A closed record takes about 380 bytes in place of 220, and an answer from a fast committee 1 s more. To win that second back for a client that returns late, receipts are renewed more often in the last 18 s: 24 to 28 writes an answer, in place of 22 to 26.
 
-**What remains,** as expected failures in `test_receipts.py`.
+Kept output opens only with its attempt's keys, so a second try from another process was still charged. An independent review found that the keys can pass as the token does, in memory, and [they now do](bug-h1-an-answer-died-with-its-gateway.md). The first test above has that case.
 
-- Kept output opens only with its attempt's keys, which no client saves. So a second try from another process is still charged in that case.
+**What remains,** as an expected failure in `test_receipts.py`.
+
 - A committee finishes while its client is away, and that is waste. So an answer of 300 whose client missed most of three tries is charged again, and by arithmetic two suffice if it fetched nothing.
   A client that reads from an accomplice host sends the very same polls, so to forgive more gives back [H2](bug-h2-one-token-bought-eight-answers.md)'s eight answers. To stop the committee would show it, and the ledger, that a client had gone.
-  To keep the whole answer would take 3.6 to 12 kB a record, and would count as sent what a client without keys can now still ask for. That was not built.
+  To keep the whole answer would take 3.6 to 12 kB a record. That was not built, so this remainder has neither an attempt nor a proof.
 
 **An independent review** found no way to tell from the ledger whether a client had fetched, unless it retries. A new test shows that for a token that has lost output, too, with some of the ledger's replies lost.
 By reading, no pad is used twice, since each attempt has a random nonce and counts its receipts, and an issuer cannot make the signature without its salt. It also found the remainder of three tries.

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field, replace
 from functools import partial
 
+from blindpair.base.codec import Bytes32, Count, Message
 from blindpair.base.errors import PeerFault
 from blindpair.base.signing import Signer
 from blindpair.client.shortlist import Choice
@@ -15,6 +16,7 @@ from blindpair.protocol.config import ModelCard
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import (
     SEALED_TOKEN_BYTES,
+    ReplyKey,
     Terms,
     is_authentic,
     open_tokens,
@@ -59,43 +61,29 @@ class Query:
         """What the network is asked for. Only the client knows how much of it is padding."""
         return lengths.round_up(self.max_tokens)
 
+    def asker(self, given: str, master: bytes) -> Asker:
+        alphabet, most = self.model.alphabet, self.max_tokens
+        spare = self.length - most
+        return Asker(alphabet, self.prompt, self.seed, most, given, master, spare, self.temperature)
 
-class Attempt:
-    """An attempt at the tokens that follow `given`. `master` is fresh from the operating system."""
 
-    def __init__(
-        self,
-        query: Query,
-        given: str,
-        choice: Choice,
-        offer: Offer,
-        holder: Signer,
-        master: bytes,
-    ) -> None:
-        roster, committee = choice.roster, choice.committee
-        spare = query.length - query.max_tokens
-        asker = Asker(
-            query.model.alphabet,
-            query.prompt,
-            query.seed,
-            query.max_tokens,
-            given,
-            master,
-            spare,
-            query.temperature,
-        )
-        terms = Terms(query.model.digest, roster.epoch, asker.job, committee, offer.nonces)
-        sealing_keys = [roster[member].sealing_key for member in committee.members]
-        sealed = seal_question(terms, holder, sealing_keys, master, asker.masked_input)
-        self._asker, self._keys, self._start = asker, sealed.reply_keys, len(given)
-        self.choice, self.offer, self.question = choice, offer, sealed.question
-        self.manifest = sealed.question.manifest.id()
-        self._holder = holder
+class Keys(Message):
+    """All that it takes, beside the query and the answer so far, to read an attempt's output."""
+
+    manifest: Bytes32
+    start: Count  # in the answer
+    master: Bytes32
+    replies: tuple[ReplyKey, ReplyKey]
+
+
+class Reader:
+    """It outlasts the attempt's gateway, since the token's record may keep some of the output."""
+
+    def __init__(self, keys: Keys, asker: Asker, holder: Signer) -> None:
+        self.keys, self.manifest, self._start = keys, keys.manifest, keys.start
+        self._asker, self._holder = asker, holder
         self.is_spoilt = False
         self.objection: TagMismatch | Expose | None = None
-        self._expected = query.expected[len(given) :]
-        judges = [roster[judge].sealing_key for judge in committee.judges]
-        self._expose = partial(expose, self.manifest, holder, master, sealed.input_key, judges)
 
     def fetch(self, have: int) -> Fetch:
         return Fetch(self.manifest, have - self._start)
@@ -116,22 +104,54 @@ class Attempt:
             except PeerFault:
                 self.is_spoilt, self.objection = True, self._mismatch(stream, index)
                 break
-            if index < len(self._expected) and token != self._expected[index]:
-                self.is_spoilt, self.objection = True, self._expose()
+            if exposure := self._exposure(index, token):
+                self.is_spoilt, self.objection = True, exposure
                 break
             text += token
         return text
 
+    def _exposure(self, _index: int, _token: str) -> Expose | None:
+        return None
+
     def _open(self, stream: Stream, index: int) -> str:
-        [masked] = open_tokens(self._keys, index, *_sealed_at(stream, index))
+        [masked] = open_tokens(self.keys.replies, index, *_sealed_at(stream, index))
         return self._asker.unmask(index, masked)
 
     def _mismatch(self, stream: Stream, index: int) -> TagMismatch | None:
         """Our signature can open a host's view, so it goes only on a tag that is really wrong."""
         for side, sealed in zip(Side, _sealed_at(stream, index), strict=True):
-            if not is_authentic(self._keys[side], index, sealed):
+            if not is_authentic(self.keys.replies[side], index, sealed):
                 return TagMismatch.signed(self._holder, self.manifest, side, index, sealed)
         return None
+
+
+class Attempt(Reader):
+    """An attempt at the tokens that follow `given`. `master` is fresh from the operating system."""
+
+    def __init__(
+        self,
+        query: Query,
+        given: str,
+        choice: Choice,
+        offer: Offer,
+        holder: Signer,
+        master: bytes,
+    ) -> None:
+        roster, committee = choice.roster, choice.committee
+        asker = query.asker(given, master)
+        terms = Terms(query.model.digest, roster.epoch, asker.job, committee, offer.nonces)
+        sealing_keys = [roster[member].sealing_key for member in committee.members]
+        sealed = seal_question(terms, holder, sealing_keys, master, asker.masked_input)
+        keys = Keys(sealed.question.manifest.id(), len(given), master, sealed.reply_keys)
+        super().__init__(keys, asker, holder)
+        self.choice, self.offer, self.question = choice, offer, sealed.question
+        self._expected = query.expected[len(given) :]
+        judges = [roster[judge].sealing_key for judge in committee.judges]
+        self._expose = partial(expose, self.manifest, holder, master, sealed.input_key, judges)
+
+    def _exposure(self, index: int, token: str) -> Expose | None:
+        is_wrong = index < len(self._expected) and token != self._expected[index]
+        return self._expose() if is_wrong else None
 
 
 def _sealed_at(stream: Stream, index: int) -> tuple[bytes, bytes]:

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from blindpair.base.codec import Count, Message
 from blindpair.base.errors import BlindpairError, PeerFault, Refused
 from blindpair.base.hashing import digest
-from blindpair.client.attempt import Attempt, Query
+from blindpair.client.attempt import Attempt, Keys, Query, Reader
 from blindpair.client.events import (
     Accepted,
     Attempting,
@@ -124,6 +124,7 @@ class Progress(Message):
     moves: Count
     operators: tuple[str, ...]  # who have served it, and so may not serve the other opinion
     series: bytes
+    keys: Keys | None  # Output that the token has paid for may still be on its way.
 
 
 class Request:
@@ -156,6 +157,7 @@ class Request:
         self._moves = 0  # away from a gateway that had an attempt on this token
         self._series = b""  # of the submissions since the token was last known to be unspent
         self._accepted: Attempt | None = None  # the latest, which is the one to fetch
+        self._inherited: Reader | None = None  # another process's, until there is one of our own
         self._submitted: Attempt | None = None  # awaits a gateway's decision
         self._place = 0  # on the shortlist, of the committee to ask for next
         self._asked: Choice | None = None
@@ -188,7 +190,11 @@ class Request:
     def progress(self) -> Progress:
         operators = tuple(sorted(self._operators))
         counts = (self._attempts, self._moves)
-        return Progress(self.credit, self.state, self.output, *counts, operators, self._series)
+        reader = None if self._query.expected else self._reader  # A canary's must expose, too.
+        keys = reader.keys if reader and not reader.is_spoilt else None
+        return Progress(
+            self.credit, self.state, self.output, *counts, operators, self._series, keys
+        )
 
     def restore(self, progress: Progress) -> None:
         """For a request that has just been made, on that credit token. `resume` comes next."""
@@ -196,6 +202,9 @@ class Request:
         self._attempts, self._operators = progress.attempts, set(progress.operators)
         self._moves = progress.moves
         self._series = progress.series
+        if keys := progress.keys:
+            asker = self._query.asker(self.output[: keys.start], keys.master)
+            self._inherited = Reader(keys, asker, self._holder)
 
     def take_events(self) -> list[Event]:
         events, self._events = self._events, []
@@ -257,14 +266,14 @@ class Request:
         self._query, self._shortlist = query, shortlist
         self._rules = shortlist.roster.config.rules
         self.output, self._place = "", 0
-        self._accepted = self._submitted = self._asked = None
+        self._accepted = self._inherited = self._submitted = self._asked = None
         self._operators = set()
         self._change(_Change.NEW_MODEL)
 
     def resume(self, credit: Credit, now_s: float) -> None:
         """Ask for the rest, with a new deadline. `credit` is our own, unless `needs_credit`."""
         if self.needs_credit:
-            self._accepted = self._submitted = None
+            self._accepted = self._inherited = self._submitted = None
             self._moves = 0
         self._change(_Change.RESUMED)
         self._begin(credit, now_s)
@@ -287,6 +296,10 @@ class Request:
         return self._rules.deadline_s - _MARGIN_POLLS * self._rules.poll_period_s
 
     @property
+    def _reader(self) -> Reader | None:
+        return self._accepted or self._inherited
+
+    @property
     def _is_bound(self) -> bool:
         """Whether the other opinion may be charged, so that a refusal would not be free."""
         return self.other is not None and not self.other.is_free
@@ -302,7 +315,7 @@ class Request:
         if first_half and not is_retry:
             beside = companion_pass(first_half.credit.token) + first_half._endorsement
         # It goes with a submit too, since an offer may have come with the very output at fault.
-        objection = self._accepted.objection if self._accepted else None
+        objection = self._reader.objection if self._reader else None
         if attempt := self._submitted:
             run = self._run if self.state is State.SUBMITTED else b""
             token, question = self.credit.token, attempt.question
@@ -315,8 +328,8 @@ class Request:
             epoch, version = choice.roster.epoch, choice.roster.version
             missing = self._query.length - have
             ask = Ask(epoch, version, choice.committee, missing, left_s, is_retry, beside)
-        if attempt := self._accepted:
-            return Poll(None if attempt.is_spoilt else attempt.fetch(have), ask, objection)
+        if reader := self._reader:
+            return Poll(None if reader.is_spoilt else reader.fetch(have), ask, objection)
         # A roster without a committee is replaced as soon as volunteers return, so idle until then.
         return Poll(step=ask) if ask else None
 
@@ -388,8 +401,8 @@ class Request:
     def _take_stream(self, stream: Stream, now_s: float) -> None:
         if self._submitted and stream.manifest == self._submitted.manifest:
             self._accept(self._submitted, now_s)
-        if self._accepted and stream.manifest == self._accepted.manifest:
-            self.output += self._accepted.read(stream, len(self.output))
+        if self._reader and stream.manifest == self._reader.manifest:
+            self.output += self._reader.read(stream, len(self.output))
         if self.is_whole:
             self._change(_Change.ANSWERED)
 

@@ -3,6 +3,8 @@
 They pass by the sockets of `offered.py`, and are never written to a disk.
 """
 
+from msgspec.structs import replace
+
 from blindpair.base.codec import Bytes32, Decoder, Message, encode
 from blindpair.base.hashing import digest
 from blindpair.client.attempt import Query
@@ -48,6 +50,8 @@ def pack(question: Question) -> bytes:
 def unpack_into(question: Question, packed: bytes) -> None:
     """`question` is new, and of the same name. Raises `PeerFault`, and then leaves it so."""
     record = _decode_record(packed)
-    question.restore(record.progresses)
-    if record.model != question.query.model.digest:
+    if record.model == question.query.model.digest:
+        question.restore(record.progresses)
+    else:
+        question.restore([replace(each, keys=None) for each in record.progresses])
         question.change_model(question.query, question.shortlist)

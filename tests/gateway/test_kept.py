@@ -12,11 +12,11 @@ from blindpair.ledger import kept, meter, receipts
 from blindpair.ledger.meter import SPARE_TOKENS, Debit, Entry, Meter, Refusal, Settle, Status
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
 from blindpair.protocol.polls import Reply, Stream
-from tests.gateway.test_receipts import SECRET, restart, try_again
+from tests.gateway.test_receipts import SECRET, pass_to_another_process, restart, try_again
 from tests.gateway.test_setbacks import wrong_tags
 from tests.gateway.test_waste import NEW, TOKEN, ask_on_the_token_of, meter_of, name
 from tests.support.known_bugs import known_bug
-from tests.support.rehearsal import Person, Rehearsal
+from tests.support.rehearsal import Person, Rehearsal, midway
 
 MANIFEST = b"m" * 32
 
@@ -125,6 +125,17 @@ def suffer_the_worst_death(world: Rehearsal) -> Person:
     return person
 
 
+def lose_a_gateway_and_no_reply(world: Rehearsal) -> Person:
+    """It costs 64 of the spare, which a receipt allowed while the client was away."""
+    person = midway(world)
+    person.is_cut_off = True
+    world.run(2)
+    restart(world)
+    person.is_cut_off = False
+    world.run_until(lambda: (it := attempt_of(world, person)) and it.ordinal)
+    return person
+
+
 def test_an_answer_does_not_crawl_after_the_worst_death() -> None:
     """The outside check saw 4 output tokens a second."""
     world = Rehearsal()
@@ -141,6 +152,34 @@ def test_an_answer_outlives_the_worst_death_and_then_a_wrong_tag() -> None:
     go_on_until(world, person, lambda: False)
     assert any(each.setback for each in meter_of(world).entries)
     assert person.is_answered, person.request.error
+
+
+@known_bug("H1", "buys no more")
+def test_an_answer_outlives_a_death_and_then_a_wrong_tag_just_before_another() -> None:
+    """What is kept after a wrong tag counts as sent, and is of no use."""
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.01)
+    person = lose_a_gateway_and_no_reply(world)
+    wrong_tags(world, host := world.committee_of(person)[0])
+    lie = host.alter
+    host.alter = lambda it: lie(it) if it.index >= 32 else it
+    world.run_until(lambda: (it := attempt_of(world, person)) and it.handover.cap > 32)
+    restart(world)
+    go_on_until(world, person, lambda: False)
+    assert person.is_answered, person.request.error
+
+
+@known_bug("H1", "its rest was refused")
+def test_a_late_closing_by_a_gateway_that_was_written_off_leaves_the_rest_to_be_had() -> None:
+    """Its receipt allowed the whole answer, which is 64 more than it has kept."""
+    nonce = name(2).nonce
+    debit = keeping(5, 40, 136)._replace(up_to=200, receipt=receipts.seal(SECRET, nonce, 5, 200))
+    record = after(Meter(300, (Entry(name(1), 300, Status.WRITTEN_OFF, 128),)), debit)
+    ended = after(record, retry(160))
+    assert meter.owed(ended, retry(160)) == stream(40, 136)
+    assert len(after(ended, retry(64)).entries) == 3
+    closed = after(ended, Settle(TOKEN, name(2), 200, True, 200))
+    assert meter.apply(closed, retry(64)) is not Refusal.SPENT, "its rest was refused"
 
 
 @pytest.mark.parametrize("deaths", [7, pytest.param(8, marks=known_bug("H1", "buys no more"))])
@@ -188,6 +227,54 @@ def test_a_client_without_the_keys_to_kept_output_is_not_kept_waiting() -> None:
     person.request._accepted = None
     try_again(world, person)
     assert person.request.state is State.SPENT
+
+
+@pytest.mark.parametrize("processes", [2, 3])
+def test_the_next_run_reads_what_was_kept_for_one_that_a_long_outage_ended(processes: int) -> None:
+    """No reply is lost. Of three, the second run has failed without reaching a gateway."""
+    world = Rehearsal()
+    world.set_pace(0.01)
+    person = lose_a_gateway_and_no_reply(world)
+    world.run_until(lambda: (it := attempt_of(world, person)) and it.handover.cap > it.sent)
+    world.down.add(world.core)
+    for _ in range(processes - 1):
+        world.run_until(lambda: person.request.is_over)
+        pass_to_another_process(world, person)
+        person.request.resume(person.request.credit, world.now_s)
+    restart(world)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("is_same_process", [True, False])
+@pytest.mark.parametrize(
+    "alter",
+    [
+        lambda it, _: replace(it, index=it.index - 1),
+        lambda it, _: replace(it, sealed=it.sealed[::-1]),
+        lambda it, earlier: replace(it, sealed=earlier.sealed),
+        lambda it, _: replace(it, sealed=(it.sealed[0], bytes(len(it.sealed[1])))),
+    ],
+    ids=["moved", "sides swapped", "another attempt's", "one host's alone"],
+)
+def test_kept_output_that_a_gateway_has_altered_adds_nothing(
+    alter: Callable[[Stream, Stream], Stream], is_same_process: bool
+) -> None:
+    world = Rehearsal()
+    person = suffer_the_worst_death(world)
+    earlier = next(it.stream for it in person.replies if it.stream and it.stream.count)
+    lose_replies_and_the_gateway(world, person)
+    world.run_until(lambda: world.core._owing)
+    [refused], had = world.core._owing.values(), person.text
+    assert refused.owed
+    refused.owed = alter(refused.owed, earlier)
+    if not is_same_process:
+        person.request.stop("its process ends")
+        pass_to_another_process(world, person)
+        person.request.resume(person.request.credit, world.now_s)
+    world.run_until(lambda: (it := person.request._reader) and it.is_spoilt)
+    assert person.text == had
+    assert person.request.progress().keys is None, "a forger would get a second guess"
 
 
 def story(seed: int, tokens: int) -> tuple[Rehearsal, Person]:

@@ -99,7 +99,9 @@ class Outsider:
         return await self.exchange(gateway, polls.pack_poll(self.mirror.config.rules, poll), times)
 
     async def converse(self, gateway: Machine, credit: Credit) -> Request:
-        request = self.request(credit)
+        return await self.finish(gateway, self.request(credit))
+
+    async def finish(self, gateway: Machine, request: Request) -> Request:
         async with asyncio.timeout(PATIENCE_S):
             while not request.is_over:
                 if reply := await self.poll(gateway, request):

@@ -6,8 +6,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from blindpair.base.codec import encode
-from blindpair.client.request import State
+from blindpair.base.codec import Decoder, encode
+from blindpair.client.request import Progress, Request, State
 from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core
 from blindpair.ledger import kept, layout, meter, receipts, records
@@ -39,6 +39,12 @@ def try_again(world: Rehearsal, person: Person) -> None:
     person.is_cut_off = False
     person.request.resume(person.request.credit, world.now_s)
     world.finish()
+
+
+def pass_to_another_process(world: Rehearsal, person: Person) -> None:
+    old = person.request
+    person.request = Request(old._query, old.credit, old._shortlist, world.now_s, os.urandom)
+    person.request.restore(Decoder[Progress](Progress)(encode(old.progress())))
 
 
 def test_a_receipt_opens_only_with_its_own_opening() -> None:
@@ -75,6 +81,8 @@ def test_no_write_follows_the_polls_of_a_token_that_has_lost_output(seed: int) -
             world.ledger.loses_replies = faults.random() < 0.1
             world.run(1)
         assert attempt.handover._is_careful
+        ivs = [it.kept[:12] for _, batch in world.ledger.batches for it in batch if it.kept]
+        assert len(set(ivs)) == len(ivs) > 20
         assert (attempt.sent == 0) == (share_lost == 1)
         return world.ledger.view()
 
@@ -269,11 +277,9 @@ def test_an_answer_outlives_gateways_that_each_die_just_as_a_receipt_has_risen(d
     assert person.is_answered, person.request.error
 
 
-@pytest.mark.parametrize(
-    "has_keys", [True, pytest.param(False, marks=known_bug("N-meter-1", "buys no more"))]
-)
+@pytest.mark.parametrize("is_same_process", [True, False])
 def test_a_client_that_missed_only_the_last_reply_continues_three_minutes_later(
-    has_keys: bool,
+    is_same_process: bool,
 ) -> None:
     """To its gateway it has had everything, so the record closes for good."""
     world = Rehearsal()
@@ -284,8 +290,8 @@ def test_a_client_that_missed_only_the_last_reply_continues_three_minutes_later(
         world.run(STEP_S)
     person.is_cut_off, person.alter_reply = True, lambda reply: reply
     world.run(180)
-    if not has_keys:  # as in another process
-        person.request._accepted = None
+    if not is_same_process:
+        pass_to_another_process(world, person)
     try_again(world, person)
     assert person.is_answered, person.request.error
 

@@ -50,6 +50,7 @@ class Scene:
         self.gateway, self.opinion, self.now_s = 0, 0, 0.0
         self._named: list[Committee] = []
         self._sealed: dict[int, envelopes.Question] = {}  # each opinion's latest
+        self._earlier: dict[int, envelopes.Question] = {}  # and the one before that
         self.ask(opinions)
 
     def ask(self, opinions: int = 1, seed: int = SEED, is_afresh: bool = False) -> None:
@@ -78,6 +79,8 @@ class Scene:
             poll = request.poll(gateway, self._roster, self.now_s)
         step = poll.open(gateway).step if poll else None
         if isinstance(step, Submit):
+            if (latest := self._sealed.get(self.opinion)) and latest != step.question:
+                self._earlier[self.opinion] = latest
             self._sealed[self.opinion] = step.question
         elif isinstance(step, Ask):
             self._named.append(step.committee)
@@ -103,10 +106,14 @@ class Scene:
         alter: Alter = lambda a, b: (a, b),
         text: str = PADDED,
         decision: Offer | Refusal | None = None,
+        is_kept: bool = False,
     ) -> None:
+        """Output that `is_kept` is of the attempt before the latest."""
+
         def reply() -> Reply:
             secrets = self._world.sealing_secrets
-            stream = stream_of(self._sealed[self.opinion], secrets, text, first, last)
+            question = (self._earlier if is_kept else self._sealed)[self.opinion]
+            stream = stream_of(question, secrets, text, first, last)
             endorsement = b"" if first else b"endorsed"
             return Reply(replace(stream, sealed=alter(*stream.sealed)), decision, b"", endorsement)
 
@@ -380,6 +387,15 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
             finish,
         ],
     )
+    owed = [begin, _move, _refuses(Reason.STALE)]
+
+    def kept(last: int, alter: Alter = lambda a, b: (a, b)) -> Play:
+        return lambda s: s.stream(2, last, alter, decision=OFFER, is_kept=True)
+
+    yield "kept output comes with an offer", [*owed, kept(9), finish]
+    yield "kept output ends the answer", [*owed, kept(len(PADDED)), Scene.turn]
+    yield "kept output in another try", [*owed, _silence, again, kept(len(PADDED))]
+    yield "kept output has its sides swapped", [*owed, kept(9, lambda a, b: (b, a)), finish]
     for name, lie in _LIES.items():
         yield f"the gateway {name}", _lied_to(lie)
     for reason in Reason:
