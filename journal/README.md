@@ -165,6 +165,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L9](bug-l9-a-certificate-outlived-its-role.md): a ledger certificate needed no amendment, and outlived one. **Partly fixed.**
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.**
 - [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passed for a bad disk, so a rotten database was copied. Fixed.
+- [N-ledger-9](bug-n-ledger-9-a-cut-beside-an-old-disk.md): cutting a damaged log could lose a confirmed write. Fixed.
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
 - [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moved between pages was on none for a moment. **Fixed.**
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.

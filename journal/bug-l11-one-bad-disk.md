@@ -81,13 +81,15 @@ That review also killed all three just after the furthest had dropped its snapsh
 **Fix.** The helper does not give way: it mends its log. Once etcd has refused a log, the supervisor cuts it before its first unreadable record, as etcd itself does for a torn write. The replica keeps its database, and fetches the rest again.
 
 **Why that is safe.** A report has always told only of the records before that one. So the cut changes no report and no plan, and nothing has to tell damage from a torn write.
-What is cut off was either never synced, or is on the one bad disk, and then each saved entry in it is on another disk too. If another disk is lost or written off, it may be the last copy, and nothing is cut (`recovery.may_cut_log`).
+What is cut off may be the last copy of a saved entry. So nothing is cut unless the furthest log reaches as far as the damaged one did, and no other disk is lost or written off (`recovery.may_cut_log`).
+At first only the second was asked, and an independent review [lost a confirmed write](bug-n-ledger-9-a-cut-beside-an-old-disk.md) beside a rewound disk.
 
 **Tests,** in `tests/ledger/test_comparison.py`: `test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags`, `test_a_write_that_is_cut_from_a_damaged_log_is_kept` and `test_a_damaged_log_is_not_cut_if_it_may_be_the_last_copy`.
 
-**Cost.** One failed plan, of some seconds. If a second disk has been rewound, which nobody can see, the ledger may now start without an entry where it used to hang.
+**Cost.** One failed plan, of some seconds.
 
-**Still open** is an etcd that will not start though its log and database read as whole, while the third replica is joining or far behind.
+**Still open** are two cases, while the third replica is joining or far behind. One is a damaged log that may have reached furthest: `test_a_helper_whose_very_last_record_is_damaged_gives_way` is expected to fail.
+The other is an etcd that will not start though its log and database read as whole.
 The supervisors then see the same whether that disk is the bad one, or is sound beside a rotten furthest database. In the second case, going on without it copies the rot to all three, as N-ledger-7 showed. So operators must say which it is.
 `test_a_helper_that_will_not_start_on_whole_files_gives_way` is expected to fail, and `test_the_runbook_gets_past_a_helper_that_will_not_start` follows the runbook on real replicas.
 

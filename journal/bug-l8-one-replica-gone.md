@@ -31,3 +31,5 @@ A second read the new order of a join. No voter is removed but by its own replic
 
 **An independent review** found, on paper, no loss by the move, also across a second amendment. One step of the argument above is too quick: the gates refuse only the leaver's own dials, so one that keeps running can vote until the move.
 But it is no witness, so each confirmed write is on both others even then.
+A third left the leaver running and unaware of the amendment, once as leader and once not. It paused one replica under writes, and then lost and wrote off the other while the newcomer copied. None of 259 confirmed writes was lost: each needs a witness, and the leaver is none.
+Like every write-off, this one trusts the disk that is left.

@@ -24,4 +24,7 @@ The note that tells a copied database from its own goes with the data, so a copy
 
 [The runbook](../docs/guides/runbook.md) has the operators' steps, and `test_without_a_third_opinion_the_two_wait_for_an_operator` follows them on real replicas. They lose nothing if the operators know which disk is bad. If not, they restore a backup.
 
+**An independent review** followed the taking back after a stand-in, an interrupted promotion and a crash at each step, on paper. It happens only after both others have committed without the joiner, so they hold all that it had.
+On real replicas under writes, it killed all three just as the joiner found the difference, and none of 611 confirmed writes was lost. With a rewound old self beside the rotten database, the ledger waited for operators.
+
 **An independent review** followed the taking back through a stand-in, an interrupted promotion and a crash between its steps, on paper, and found no loss. If the copy's note is dropped, the damaged value is served and the test fails.

@@ -27,3 +27,6 @@ A leader that syncs in under a second still sends enough heartbeats to prevent a
 **Still open.** Every commit needs two disks, so with two that slow nothing is confirmed in time. Longer deadlines would delay every move away from a dead replica, and we left them. `test_a_ledger_whose_disks_are_all_slow_still_saves` is expected to fail.
 
 **An independent review** found, on paper, no loop of transfers that feeds itself. Without the transfer, the test fails.
+
+**An independent review** used a replica's credentials to move the lead 200 times under load, among calls that named unknown members and bad addresses. None of 601 charges was lost or doubled, and the longest pause was 1.5 s.
+A replica that runs changed code gains nothing by the two new calls, since it could already remove members. The tests are skipped where `strace` is missing, and also where it may not attach.

@@ -543,20 +543,28 @@ async def test_a_helper_whose_etcd_will_not_start_gives_way_to_one_that_lags(
             if log and 20 < log.index - log.snapshot_at < 70:
                 break
             await pass_entries(rig, A, 25)
-        rig.ledger.kill(A, B)
-        segment = max(rig.disk(B).data.glob("member/wal/*.wal"))
-        segment.write_bytes(segment.read_bytes().replace(marker, marker[::-1]))
-        await assert_recovers_alone(rig, B)
+        await assert_recovers_alone(rig, await damage_the_shorter_log(rig, marker))
 
 
-async def damage_the_last_write(rig: Rig, index: int, *stopped: int) -> None:
-    """Saves it, stops those replicas, and spoils its record in the log of one."""
-    async with Store(rig.ledger.settings) as store:
-        await store.put("last", marker := os.urandom(32))
-    await pass_entries(rig, index, 5)
-    rig.ledger.kill(*stopped)
+async def damage_the_shorter_log(rig: Rig, marker: bytes) -> int:
+    """Stops A and B, and returns the one in whose log a saved write's record is then spoilt."""
+    await pass_entries(rig, A, 5)
+    rig.ledger.kill(A, B)
+    index = min((B, A), key=lambda each: rig.disk(each).log().reach)  # type: ignore[union-attr]
+    damage_log(rig, index, marker)
+    return index
+
+
+def damage_log(rig: Rig, index: int, marker: bytes) -> Path:
     segment = max(rig.disk(index).data.glob("member/wal/*.wal"))
     segment.write_bytes(segment.read_bytes().replace(marker, marker[::-1]))
+    return segment
+
+
+async def damage_the_last_write(rig: Rig) -> int:
+    async with Store(rig.ledger.settings) as store:
+        await store.put("last", marker := os.urandom(32))
+    return await damage_the_shorter_log(rig, marker)
 
 
 async def test_a_write_that_is_cut_from_a_damaged_log_is_kept(tmp_path: Path) -> None:
@@ -566,9 +574,9 @@ async def test_a_write_that_is_cut_from_a_damaged_log_is_kept(tmp_path: Path) ->
         await rig.ledger.serving(A, B)
         rig.disk(C).past = Past.HANDED_OVER
         rig.disk(C).set_aside()
-        await damage_the_last_write(rig, B, A, B)
+        damaged = await damage_the_last_write(rig)
         rig.ledger.start(*EVERYONE)
-        await logged(rig, B, "LogCut")
+        await logged(rig, damaged, "LogCut")
         await assert_all_sound(rig)
         for index in EVERYONE:
             async with only(rig, index) as store:
@@ -576,19 +584,65 @@ async def test_a_write_that_is_cut_from_a_damaged_log_is_kept(tmp_path: Path) ->
 
 
 async def test_a_damaged_log_is_not_cut_if_it_may_be_the_last_copy(tmp_path: Path) -> None:
-    """Only A and B saved the write, and A's disk is lost."""
+    """Only A and B saved the write, and the other one's disk is lost."""
     patch = "from blindpair.ledger.replica import supervisor\nsupervisor._PLAN_PATIENCE_S = 5\n"
     async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
         rig.ledger.kill(C)
         await rig.ledger.serving(A, B)
         await save(rig)
-        await damage_the_last_write(rig, B, A, B)
-        rig.wipe(A)
-        before, log = rig.disk(B).log(), rig.disk(B).root.with_name("log")
+        disk = rig.disk(damaged := await damage_the_last_write(rig))
+        rig.wipe(A + B - damaged)
+        before, log = disk.log(), disk.root.with_name("log")
         rig.ledger.start(*EVERYONE)
         await eventually(lambda: log.read_text().count('"resume"') >= 3, PATIENCE_S)
         assert "LogCut" not in log.read_text()
-        assert rig.disk(B).log() == before
+        assert disk.log() == before
+
+
+@pytest.mark.parametrize("rewound_to", ["before the damage", "after the damage"])
+async def test_a_damaged_log_is_not_cut_beside_an_old_disk(tmp_path: Path, rewound_to: str) -> None:
+    """Only A and B saved the write, and nobody can see that A has come back from a backup."""
+    patch = "from blindpair.ledger.replica import supervisor\nsupervisor._PLAN_PATIENCE_S = 5\n"
+    program = SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")
+    async with rigged(tmp_path, program) as rig, Store(rig.ledger.settings) as store:
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        rig.back_up(A)
+        await pass_entries(rig, A, 5)  # So no plan can do without B's log, even up to its damage.
+        await store.put("earlier", marker := os.urandom(32))
+        await pass_entries(rig, A, 5)
+        if rewound_to == "after the damage":
+            rig.back_up(A)
+        await store.put("key", VALUE)
+        rig.ledger.kill(A, B)
+        rig.rewind(A)
+        segment = damage_log(rig, B, marker)
+        if rewound_to == "after the damage":
+            rig.disk(C).past = Past.HANDED_OVER
+            rig.disk(C).set_aside()
+        log = rig.disk(B).root.with_name("log")
+        rig.ledger.start(*EVERYONE)
+        async with asyncio.timeout(3 * PATIENCE_S):
+            while log.read_text().count('"resume"') < 3:
+                await assert_no_damage_is_served(rig)
+        assert VALUE in segment.read_bytes()
+
+
+@known_bug("L11", "one bad disk needs operators")
+async def test_a_helper_whose_very_last_record_is_damaged_gives_way(tmp_path: Path) -> None:
+    """All is as if that record were a saved write, and the other disk had been rewound."""
+    async with rigged(tmp_path) as rig:
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        await save(rig)
+        rig.ledger.kill(A, B)
+        rig.disk(C).past = Past.HANDED_OVER
+        rig.disk(C).set_aside()
+        segment = max(rig.disk(B).data.glob("member/wal/*.wal"))
+        image = bytearray(segment.read_bytes())
+        image[len(image.rstrip(b"\0")) - 1] ^= 0x80
+        segment.write_bytes(image)
+        await assert_recovers_alone(rig, B)
 
 
 @contextlib.asynccontextmanager

@@ -16,7 +16,7 @@ from blindpair.ledger.meter import decode_meter
 from blindpair.ledger.replica import recovery
 from blindpair.ledger.replica.etcd import Disk, is_suitable
 from blindpair.ledger.replica.recovery import Past, Report, Step
-from blindpair.ledger.replica.wal import Log, read_log
+from blindpair.ledger.replica.wal import Log, Reach, read_log, readable_end, written_reach
 from tests.support.log_copy import encode_segments
 
 RESUME, WAIT, STAND_IN, OPERATOR = Step.RESUME, Step.WAIT, Step.STAND_IN, Step.WAIT_FOR_OPERATOR
@@ -109,7 +109,37 @@ def test_plan(name: str) -> None:
 )
 def test_a_log_is_cut_only_if_no_other_disk_is_lost(third: Report | None, may_cut: bool) -> None:
     reports = {0: disk(1, 2, 9), 1: disk(2, 2, 8)} | ({2: third} if third else {})
-    assert recovery.may_cut_log(reports) is may_cut
+    assert recovery.may_cut_log(reports, (2, 9)) is may_cut
+
+
+@pytest.mark.parametrize("written", [None, (2, 10), (3, 9)])
+def test_a_log_is_not_cut_if_it_may_have_reached_furthest(written: Reach | None) -> None:
+    reports = {0: disk(1, 2, 9), 1: disk(2, 2, 8), 2: JOINING}
+    assert not recovery.may_cut_log(reports, written)
+
+
+def entries(*indexes: int) -> list[tuple[int, bytes]]:
+    return [(2, bytes([16, 2, 24, index, 34, 4]) + b"x%03d" % index) for index in indexes]
+
+
+TWO_SEGMENTS = list(encode_segments([entries(1, 2), [(4, b""), *entries(3, 4, 5), (3, b"\x18\4")]]))
+
+
+@pytest.mark.parametrize(("index", "reach"), [(1, (2, 5)), (2, (2, 5)), (4, (2, 5)), (5, None)])
+def test_a_log_shows_how_far_it_reached_unless_its_last_entry_is_damaged(
+    index: int, reach: Reach | None
+) -> None:
+    spoilt = [each.replace(b"x%03d" % index, b"oops") + bytes(64) for each in TWO_SEGMENTS]
+    assert written_reach(spoilt) == reach
+
+
+def test_no_flipped_bit_or_zeroed_word_makes_a_log_that_is_cut_seem_shorter() -> None:
+    first, last = TWO_SEGMENTS[0], TWO_SEGMENTS[1] + bytes(64)
+    end = readable_end([first, last])
+    for at, old in enumerate(last):
+        for new in (*(bytes([old ^ 1 << bit]) for bit in range(8)), bytes(8)):
+            spoilt = [first, last[:at] + new + last[at + len(new) :]]
+            assert written_reach(spoilt) in (None, (2, 5)) or readable_end(spoilt) == end
 
 
 @pytest.mark.parametrize(

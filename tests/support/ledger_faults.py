@@ -19,6 +19,7 @@ import tempfile
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 
+from blindpair.ledger.founding import write_off
 from blindpair.ledger.node import Addresses
 from blindpair.ledger.records import TokenId
 from blindpair.ledger.replica.etcd import Disk
@@ -223,6 +224,15 @@ async def log_damaged_during_a_join(rig: Rig, load: Load) -> None:
     image = bytearray(segment.read_bytes())
     image[len(image.rstrip(b"\0")) - random.randint(1, 20_000)] ^= 1
     segment.write_bytes(image)
+    written, sound = rig.disk(damaged).written_reach(), rig.disk(third).log()
+    if not written or not sound or written > sound.reach:  # It is not cut, so follow the runbook.
+        for index in (joiner, third):
+            write_off(rig.ledger.replicas[index], damaged)
+        rig.ledger.start(joiner, third)
+        await rig.ledger.serving(joiner, third)
+        rig.wipe(damaged)
+        rig.ledger.start(damaged)
+        return
     rig.ledger.start(*EVERYONE)
     for _ in range(random.choice((0, 1, 2))):
         await asyncio.sleep(random.uniform(0.3, 8))

@@ -20,7 +20,7 @@ from collections.abc import Mapping
 
 from blindpair.base.codec import Bytes32, Decoder, Message
 from blindpair.ledger.replica.settings import REPLICA_COUNT
-from blindpair.ledger.replica.wal import Log
+from blindpair.ledger.replica.wal import Log, Reach
 
 _FOUNDING_TERM = 1  # No leader has been elected in it, so nothing has been saved.
 
@@ -103,17 +103,18 @@ def log_to_spare(me: int, reports: Reports) -> Log | None:
     return next((log for log in logs if log and 0 < copied_at <= log.index), None)
 
 
-def may_cut_log(reports: Reports) -> bool:
+def may_cut_log(reports: Reports, written: Reach | None) -> bool:
     """For a supervisor that resumes, and whose etcd has refused a log with an unreadable record.
 
     Its report told only of what comes before that record, so the plan relies on nothing after it.
-    If the disk is sound, that was a torn write. If not, a saved entry there is on another disk too,
-    unless that one is lost or written off. Then ours may be the last copy, and is left as it is.
+    But that may be the last copy of a saved entry, since another disk may be old, and not know it.
+    So the furthest log must reach as far as ours was `written`, and no other disk may be lost.
     """
     best = _furthest(reports)
-    if best is None or (log := reports[best].log) is None:
+    if best is None or (log := reports[best].log) is None or written is None:
         return False
-    return sum(not _is_lost(each, log) for each in reports.values()) == REPLICA_COUNT
+    are_all_kept = sum(not _is_lost(each, log) for each in reports.values()) == REPLICA_COUNT
+    return are_all_kept and written <= log.reach
 
 
 def _all_present(me: int, reports: Reports) -> bool:

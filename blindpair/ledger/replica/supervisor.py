@@ -336,9 +336,11 @@ class Supervisor:
         if spared and not await asyncio.to_thread(self._disk.reach_back_to, spared):
             log(Decided(Step.WAIT_FOR_OPERATOR))
             return
-        may_cut = self._will_not_start and recovery.may_cut_log(self._decided_by)
-        if may_cut and await asyncio.to_thread(self._disk.cut_log):
-            log(LogCut())
+        if self._will_not_start:
+            written = await asyncio.to_thread(self._disk.written_reach)
+            may_cut = recovery.may_cut_log(self._decided_by, written)
+            if may_cut and await asyncio.to_thread(self._disk.cut_log):
+                log(LogCut())
         assert self.report
         is_ahead = self.report.log is not None and self._disk.is_ahead_of(self.report.log)
         self._disk.unpin_database()

@@ -25,6 +25,7 @@ _MEMBERSHIP_ENTRY = 1
 _ADD_VOTER, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
 
 Place = tuple[int, int]  # a segment's position among the segments, and an offset in it
+Reach = tuple[int, int]  # an entry's term and index
 _Members = Annotated[frozenset[int], Meta(max_length=64)]
 
 
@@ -40,7 +41,7 @@ class Log(Message):
     snapshot_term: int = 0
 
     @property
-    def reach(self) -> tuple[int, int]:
+    def reach(self) -> Reach:
         """Raft's order: a log that reaches further holds every committed entry of the other."""
         return self.term, self.index
 
@@ -67,6 +68,32 @@ def readable_end(segments: Iterable[bytes]) -> Place | None:
             if kind != _METADATA:
                 end = place
     return end
+
+
+def written_reach(segments: Iterable[bytes]) -> Reach | None:
+    """How far the log reached before it was damaged. None unless it ends in an entry that is whole,
+    with no damage after it. A record's checksum goes on from that of the one before."""
+    checksum, reach = 0, None
+    for segment in segments:
+        frames = list(_frames(segment))
+        for frame, _ in frames:
+            try:
+                record = _Fields(frame)
+                expected = google_crc32c.extend(checksum, record.data(3))
+                checksum = record.number(2) & 0xFFFFFFFF
+                kind, fields = record.number(1), _Fields(record.data(3))
+            except DecodeError:
+                reach = None
+                continue
+            if checksum != expected:
+                reach = None
+            elif kind == _ENTRY:
+                reach = fields.number(2), fields.number(3)
+            elif kind == _SNAPSHOT and reach:
+                reach = max(reach, (fields.number(2), fields.number(1)))
+        if segment[frames[-1][1] if frames else 0 :].strip(b"\0"):
+            reach = None
+    return reach
 
 
 _NO_SNAPSHOT = Log(0, 0, 0, frozenset(), frozenset())
