@@ -25,13 +25,14 @@ The outside check excused nothing, not even 80 s without a gateway. It now recko
 - A failure for want of four volunteers, even if suspensions of honest ones caused that.
 - Any slowness, even of 0.1 s, counts as an outage. A fault at any gateway or relay costs 15 s, even at one that was not in use. So one blip excuses an answer that needs over 75 s.
 - The pace is the run's own, so where output came only between retries, an ask seems to have needed more time.
-- O7 and N-pace-4, which are only counted. O7 is allowed only if an undecided ask lost its way, and had none again for 6 s.
+- O7 and N-pace-4, which are only counted. O7 is allowed only if a gateway, relay, client or the ledger had a fault while an undecided ask was out, and that ask had no way again for 6 s.
 - Every refusal. Only the tally of the whole run shows a network that refuses too much.
 
 `test_nothing_else_excuses_an_ask_that_went_unanswered` has an expected failure for each of these, but for the pace, for O7 and N-pace-4, which have their own, and for a role whose every machine lies, which leaves no way.
 
 In some 750 seeds, 50 asks failed. For 24 there was no way at the deadline, or too little even with no allowance, and 19 spent a token twice. Three met a whole role of liars, two were O7, and one needed the 15 s.
-The last, in seed 740294, failed the run. It is N-pace-4, which the checker then recognised only if the ask was still going round its committees in its last 15 s. It now asks whether one of the question's last three committees was sound.
+The last, in seed 740294, failed the run. It is N-pace-4, which the checker recognises only if the ask was still going round its committees in its last 15 s.
+For a while it excused any ask whose last three committees each had some faulty machine. An independent review restored the narrower rule, and found the allowance for 760557, below, to be sound.
 
 At bce3551, seeds 1 to 200 pass, and one of 760001 to 760600 fails. In 760557 a gateway was cut from the ledger as its first debit was saved, and the record was reported as never closed. The checker was wrong, as in 610324: a record stays open until its client's deadline, which starts at acceptance. It now allows for a reply that is lost at the gateway's end too, and with that alone the seed passes at bce3551.
 

@@ -9,7 +9,6 @@ The order follows from a secret that never leaves the client, so a gateway canno
 get by refusing.
 """
 
-import contextlib
 import copy
 from collections.abc import Set
 from dataclasses import dataclass
@@ -83,22 +82,9 @@ class Shortlist:
             committee = draw_committee(roster, seed, tried, avoided)
         except Unavailable:
             return None
-        for member in _in_all_but_the_last(counted):
-            # It could fail all three, and stay on the roster.
-            without = {*avoided, roster[member].operator}
-            with contextlib.suppress(Unavailable):
-                committee, avoided = draw_committee(roster, seed, tried, without), without
         self.named.append(Choice(place, committee, roster, now_s))
         return self.named[-1]
 
     def _is_whole(self, choice: Choice) -> bool:
         members = choice.committee.members
         return choice.roster.allows(members) and self.roster.allows(members)
-
-
-def _in_all_but_the_last(counted: list[Choice]) -> list[bytes]:
-    """If the last is now to be drawn. Only in a small network is there any such machine."""
-    if len(counted) != MAX_COMMITTEES - 1:
-        return []
-    first, *others = (choice.committee.members for choice in counted)
-    return [member for member in first if all(member in each for each in others)]

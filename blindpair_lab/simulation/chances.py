@@ -6,7 +6,7 @@ journal/bug-n-pace-3-any-fault-excused-every-failure.md.
 """
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Set
 from dataclasses import dataclass
 from itertools import pairwise
 from statistics import median
@@ -72,16 +72,26 @@ class Chances:
             # Admission must not take what would not finish even if nothing were to go wrong.
             if had_s < min(needed_s, DEADLINE_S):
                 continue
-            if self._served_s(record, self._last_committees(record)) < min(needed_s, had_s):
+            if self._served_s(record, self._in_all_its_committees(record)) < min(needed_s, had_s):
                 self.stranded.append(record)
             else:
                 said = f"{record.error}; it needed {needed_s:.0f} s, and had a way for {had_s:.0f}"
                 yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", said)
 
+    def _lost_its_gateway(self, record: Record) -> bool:
+        """Before it heard a decision on its question, so that it cannot be called unpaid."""
+        on_the_way = ("gateway", "relay", "ledger", "client")
+        return record.accepted_at is None and any(
+            each.machine.startswith(on_the_way)
+            and each.from_s < (record.ended_at or math.inf)
+            and each.until_s > min((it.at for it in record.attempts), default=math.inf)
+            for each in self._outages
+        )
+
     def _could_hear_no_decision(self, record: Record) -> bool:
         """It lost its way as its question was on it, and had none for long enough to ask again."""
         until_s = record.ended_at or math.inf
-        if record.accepted_at is not None:
+        if not self._lost_its_gateway(record):
             return False
         served = [at_s for at_s in self._served_at(record) if at_s < until_s]
         for attempt in record.attempts:
@@ -94,23 +104,25 @@ class Chances:
         steps = (step for record in self._history.records for step in pairwise(record.pieces))
         return median([(new.at - old.at) / len(new.text) for old, new in steps] or [0.0])
 
-    def _last_committees(self, record: Record) -> list[set[str]]:
-        """If it ended with as many as a question may be shown to, and the roster kept them."""
-        named = (choice for _, client, choice in self._named if client == f"client-{record.ask}")
-        last = sorted({choice.place: choice for choice in named}.items())[-MAX_COMMITTEES:]
-        whole = [each for _, each in last if each.roster.allows(each.committee.members)]
-        members = [{self._names[key.hex()] for key in each.committee.members} for each in whole]
-        return members if len(members) == MAX_COMMITTEES else []
+    def _in_all_its_committees(self, record: Record) -> set[str]:
+        """If it ended by going round as many as a question may be shown to."""
+        until_s = record.ended_at or math.inf
+        last = {
+            choice.place: {self._names[key.hex()] for key in choice.committee.members}
+            for at_s, client, choice in self._named
+            if client == f"client-{record.ask}" and until_s - RECOVERY_S <= at_s <= until_s
+        }
+        return set.intersection(*last.values()) if len(last) >= MAX_COMMITTEES else set()
 
-    def _served_s(self, record: Record, among: Sequence[set[str]] = ()) -> float:
-        return _STEP_S * len(list(self._served_at(record, among)))
+    def _served_s(self, record: Record, needed: Set[str] = frozenset()) -> float:
+        return _STEP_S * len(list(self._served_at(record, needed)))
 
-    def _served_at(self, record: Record, among: Sequence[set[str]] = ()) -> Iterator[float]:
+    def _served_at(self, record: Record, needed: Set[str] = frozenset()) -> Iterator[float]:
         """The steps of its time in which it had a way, less `RECOVERY_S` after each loss of one."""
         resumes_at_s = since_s = record.accepted_at or record.sent_at
         for step in range(round(DEADLINE_S / _STEP_S)):
             at_s = since_s + step * _STEP_S
-            if self._is_struck(record, at_s) or not self._has_way(record, at_s, among):
+            if self._is_struck(record, at_s) or not self._has_way(record, at_s, needed):
                 resumes_at_s = at_s + RECOVERY_S
             if at_s >= resumes_at_s:
                 yield at_s
@@ -126,7 +138,7 @@ class Chances:
             if each.machine in in_use
         )
 
-    def _has_way(self, record: Record, at_s: float, among: Sequence[set[str]]) -> bool:
+    def _has_way(self, record: Record, at_s: float, needed: Set[str]) -> bool:
         outages = [each for each in self._outages if each.from_s <= at_s < each.until_s]
 
         def meet(one: str, other: str) -> bool:
@@ -142,7 +154,7 @@ class Chances:
                     lost = {name for at, name in self._restarts if from_s - RECOVERY_S < at <= at_s}
                     known = ({self._names[key] for key in it.committee} for it in record.attempts)
                     return gateway not in lost and any(each <= well - lost for each in known)
-            return any(map(well.issuperset, among)) if among else len(well) >= MEMBERS
+            return len(well) >= MEMBERS and needed <= well
 
         return any(
             meet(f"client-{record.ask}", relay) and meet(relay, gateway)

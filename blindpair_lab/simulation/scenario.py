@@ -87,7 +87,7 @@ class Scenario:
             *self._node_violations(),
         ]
         known = {
-            "stranded": len(chances.stranded),
+            "stranded by one machine": len(chances.stranded),
             "in doubt": len(chances.in_doubt),
         }
         return Result(

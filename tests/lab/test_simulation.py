@@ -132,6 +132,7 @@ def test_an_ask_may_fail_only_if_it_had_no_way_for_long_enough(
         ([fault(Harm.KILL, "gateway-0")], False),
         ([fault(Harm.NO_MAJORITY, "ledger", 10)], False),
         ([fault(Harm.NO_MAJORITY, "ledger", 30)], True),
+        ([(40, ScheduledFault(40, Harm.PAUSE, "volunteer", 3), "volunteer-0")], False),
     ],
 )
 def test_an_ask_may_end_undecided_only_if_no_way_was_left_to_hear_the_decision(

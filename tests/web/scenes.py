@@ -3,7 +3,6 @@
 import hashlib
 import os
 from collections.abc import Callable, Iterator, Mapping
-from functools import partial
 from random import Random
 from typing import Any
 from unittest import mock
@@ -160,13 +159,6 @@ class Scene:
         pairs, dealers = draw(rules, left, bytes(32))
         later = replace(listing, machines=left, pairs=pairs, dealers=dealers)
         self.follow(roster_under(config, chain, later, federation.registries))
-
-    def shrink(self, volunteers: int) -> None:
-        listing, gone = self._world.listing, self._world.volunteers[volunteers:]
-        left = tuple(each for each in listing.machines if each not in gone)
-        pairs, dealers = draw(self._world.config.rules, left, bytes(32))
-        later = replace(listing, epoch=4, machines=left, pairs=pairs, dealers=dealers)
-        self.follow(self._world.federation.sign(later))
 
     def begin(self) -> None:
         self.decide(OFFER)
@@ -347,8 +339,6 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     yield "a token is spent after that", [offer, Scene.turn, _move, _refuses(Reason.TOKEN_SPENT)]
     yield "a restart while a question is undecided", [offer, _restart, Scene.turn, finish]
     yield "every committee is full, twice", [full, again, full, lambda s: s.ask(seed=1), finish]
-    for count in (5, 6, 7):
-        yield f"three committees among {count}", [partial(Scene.shrink, volunteers=count), full]
     yield "a question that was refused long ago", [full, _forget, again, finish]
     yield "the roster removes committees", [*[Scene.remove] * 4, finish]
     yield "a minority removes committees", [lambda s: s.remove(registries=(2,))] * 4

@@ -83,15 +83,8 @@ export class Shortlist {
       tried = new Set(counted.flatMap(({ committee }) => committee.hosts));
     }
     const seed = concat(this.#secret, littleEndian(place, 4));
-    let drawn = drawCommittee(roster, seed, tried, avoided);
+    const drawn = drawCommittee(roster, seed, tried, avoided);
     if (!drawn) return null;
-    let excluded = avoided;
-    for (const { operator } of inAllButTheLast(counted)) {
-      // It could fail all three, and stay on the roster.
-      const without = new Set([...excluded, operator]);
-      const other = drawCommittee(roster, seed, tried, without);
-      if (other) [drawn, excluded] = [other, without];
-    }
     const choice = { ...drawn, place, roster, rules, namedAtS: nowS };
     this.#named.push(choice);
     return choice;
@@ -100,12 +93,4 @@ export class Shortlist {
   #isWhole({ roster, members }: Choice): boolean {
     return roster.allows(members) && this.roster.allows(members);
   }
-}
-
-/** If the last is now to be drawn. Only in a small network is there any such machine. */
-function inAllButTheLast([first, ...others]: readonly Choice[]): Choice["members"][number][] {
-  if (!first || others.length !== MAX_COMMITTEES - 2) return [];
-  return first.members.filter(({ key }) =>
-    others.every(({ members }) => members.some((each) => each.key === key)),
-  );
 }
