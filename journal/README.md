@@ -283,6 +283,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.**
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.
 - [N-pace-6](bug-n-pace-6-one-dealer-slows-the-median.md): one slow dealer and a few tokens closed a quiet gateway. **Partly fixed.**
+- [N-admission-1](bug-n-admission-1-a-kept-submission.md): a kept submission displaced the token's next question. **Partly fixed.**
 - [N-check-7](bug-n-check-7-waiting-past-88-seconds.md): since O4's fix, a client can wait 133 s, where 88 were promised. **Open.**
 - [N-check-8](bug-n-check-8-a-closed-token-reopens.md): since N-meter-1's fix, a closed token can yield again. **Open.**
 - [N-check-9](bug-n-check-9-seats-that-were-not-there.md): after a change to a cheaper model, volunteers offered seats that they then refused. Fixed.

@@ -29,6 +29,10 @@ An uncharged ask that loses its gateway starts about 3 s later, and if the next 
 It ends as `Unconfirmed`, with a hint, and the next try has the same token. `test_an_ask_is_decided_though_no_gateway_is_left_to_ask` is an expected failure.
 Only the need for a committee could be lifted, by a step that bars without submitting. That was not built.
 
+**An independent review** found no way for an honest gateway to call a charged token free, and 3,000 first debits and bars in one batch were saved rightly. A token's bar takes under 400 bytes however often it is written.
+It found one hole, [N-admission-1](bug-n-admission-1-a-kept-submission.md).
+The bar also has a cost in privacy, which [SECURITY.md](../docs/SECURITY.md) now lists: the ledger sees a token at the moment that its client changes gateways, and that token may pay for a later question.
+
 **The checkers.** The simulator allows that ending only then. It used to allow it after any fault on the way.
 The outside check never allows it, since it breaks promise B6. Its finding now says whether every way was lost within 6 s of a submission, and none came back for 11 s.
 In the four records of d5fd883 that covers all but three, which were asked just before a restore.

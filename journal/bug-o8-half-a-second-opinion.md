@@ -27,5 +27,7 @@ The tests are `test_a_second_opinion_is_whole_though_its_gateway_dies_after_the_
 | The first half fetches nothing until the second is accepted | Each try that ends so would waste a whole answer, and the third would use the token up |
 | Hold the first half in the queue, and save both charges in one transaction | It would end most of what remains. But the halves come a poll apart, so the wait for a batch could pass 2 s, and the ledger would see which two tokens are one question. Not built |
 
-**An independent review** found three more ways to charge one half alone, and each has a test that failed. The second half had named the first's manifest, which a member of its committee knew, and could use first.
+**An independent review** read the endorsement, and found no way past the eight places. A pass is good once at each gateway, and again after its restart. It ties together only the two halves, as it did before.
+
+An earlier one found three more ways to charge one half alone, and each has a test that failed. The second half had named the first's manifest, which a member of its committee knew, and could use first.
 The place was also lost if the second half lost a member while it was queued, or if the first had had to retry. The place now belongs to the first half's token, and then to the one token that takes it.

@@ -207,7 +207,7 @@ class Attempt:
         self.members = members
         self.seats = dict(zip(terms.committee.members, Seat, strict=True))
         self.is_retry = submit.is_retry
-        self.series = submit.series.ljust(SERIES_BYTES) if submit.series else b""
+        self.series = _series_of(submit)
         # A newcomer that was admitted on its own may bring one more, as its second opinion.
         self.may_bring_another = not (submit.is_retry or submit.beside)
         self.companion_pass = companion_pass(submit.token)
@@ -290,6 +290,12 @@ class Attempt:
         """
         most = min(self.output.count + _MOST_COUNTED_LEAD_TOKENS, self._most_counted)
         return min(self.output.reach, most) if self.must_keep_in_step else self.output.reach
+
+    def shuts_out(self, submit: Submit) -> bool:
+        """A relay may have kept a barred retry of the token's last question, of any number."""
+        is_wanted = self.state is not State.ENDED or self.sent < self.output.count
+        is_of_another_series = _series_of(submit) not in (b"", self.series)
+        return submit.is_retry and is_of_another_series and is_wanted and not self.is_settling
 
     def awaits_retry(self, now_s: float) -> bool:
         """It ended unfinished, and its client has neither given it up nor gone elsewhere."""
@@ -376,3 +382,7 @@ class Attempt:
         self._most_counted = max(self.limit, self.output.count + _MOST_COUNTED_LEAD_TOKENS)
         seated = [seat for seat in Seat if self.vacate(seat)]
         return seated if is_cut_short else []
+
+
+def _series_of(submit: Submit) -> bytes:
+    return submit.series.ljust(SERIES_BYTES) if submit.series else b""

@@ -354,7 +354,7 @@ class Core:
             return self._refusal(reason)
         # The ledger would refuse this too, but only after the later attempt had been given up.
         latest = self._queued.get(token.handle) or self._newest.get(token.handle)
-        if latest and submit.number <= latest.name.number:
+        if latest and (submit.number <= latest.name.number or latest.shuts_out(submit)):
             return self._refusal(Reason.STALE)
         terms = submit.question.manifest.terms
         if not self._directory.config_of_model(terms.model):

@@ -162,6 +162,48 @@ def test_its_token_pays_for_another_question_which_the_first_cannot_displace() -
     assert len(meter.entries) == len(again.attempts) == 1
 
 
+def replay_into_the_next_question(*, is_retry: bool, is_made: bool) -> None:
+    """The ledger refuses the copy, but a gateway withdraws the attempt before it asks."""
+    world, kept = Rehearsal(gateways=2), list[Poll]()
+    person = world.ask()
+
+    def keep(poll: Poll) -> Poll:
+        if isinstance(poll.step, Submit) and not kept:
+            kept.append(replace(poll, step=replace(poll.step, number=5, is_retry=is_retry)))
+            world.unreachable.add(world.core_of(person))
+            for core in world.cores.values():
+                close_to_newcomers(core)
+            return Poll()
+        return poll
+
+    person.alter_poll = keep
+    world.finish()
+    assert person.is_refused
+    [first] = world.unreachable
+    world.unreachable = set(world.cores.values()) - {first}
+    reopen(first)
+    again = world.ask(credit=person.request.credit)
+    world.run_until(lambda: again.text)
+    again.is_present = False
+    world.run_until(lambda: not (is_made and first.in_flight))
+    first.poll(again.holder, kept[0], world.now_s)
+    again.is_present = True
+    world.finish()
+    assert again.is_answered, again.request.error
+    [meter] = world.ledger.meters.values()
+    assert len(meter.entries) == 1, "it was displaced"
+
+
+@pytest.mark.parametrize("is_made", [False, True])
+def test_nor_can_a_retry_of_the_first_that_a_relay_has_kept(is_made: bool) -> None:
+    replay_into_the_next_question(is_retry=True, is_made=is_made)
+
+
+@known_bug("N-admission-1", "it was displaced")
+def test_nor_can_a_submission_that_was_no_retry() -> None:
+    replay_into_the_next_question(is_retry=False, is_made=False)
+
+
 def test_only_the_ledger_calls_a_token_uncharged() -> None:
     """A gateway that has tired of a token repeats its last refusal, and writes nothing."""
     world = Rehearsal()
