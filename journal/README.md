@@ -197,7 +197,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-disputes-2](bug-n-disputes-2-one-volunteer-fells-its-group.md): one volunteer can have its whole group suspended. **Partly fixed.**
 - [N-disputes-7](bug-n-disputes-7-split-complaints.md): two accusers that tell different registries put a dealer out for nothing. **Open.**
 - [N-disputes-6](bug-n-disputes-6-backdated-withholdings.md): colluders make one true stall suspend two honest hosts. **Open.**
-- [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md): a convict that signed two lies took its honest partner with it. Fixed.
+- [N-disputes-3](bug-n-disputes-3-a-convicts-partner.md): a convict that signed two lies took its honest partner with it. **Partly fixed.**
 - [N-disputes-4](bug-n-disputes-4-a-quarrel-at-two-registries.md): with a lying registry's help, a conflict suspended only its honest parties. Fixed.
 - [N-disputes-5](bug-n-disputes-5-the-next-liar.md): a signed lie went free if its victim's last partner had lied twice. Fixed.
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.**
@@ -234,7 +234,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [G11](bug-g11-a-retry-on-a-slow-pair.md): on a quiet day a retry was never moved off a slow pair. Fixed.
 - [X4](bug-x4-half-of-the-processor.md): with half of the processor taken, later asks fail. Fixed.
 - [X5](bug-x5-waiting-for-an-issuer.md): waiting for an issuer lay outside the deadline. Fixed.
-- [N-worker-1](bug-n-worker-1-a-frozen-worker-rested-honest-pairs.md): a gateway's frozen worker had honest pairs rested. Fixed.
+- [N-worker-1](bug-n-worker-1-a-frozen-worker-rested-honest-pairs.md): a gateway's frozen worker had honest pairs rested. **Partly fixed.**
 
 ### Crashes, hangs, and one party stopping the service
 
@@ -248,6 +248,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-ledger-8](bug-n-ledger-8-a-slow-disk.md): one slow disk stopped the ledger. **Partly fixed.**
 - [N-ledger-2](bug-n-ledger-2-one-contested-token.md): one gateway could stop every batch of another. Fixed.
 - [N-ledger-3](bug-n-ledger-3-an-old-ballot.md): one issuer of three could stop every election. Fixed.
+- [N-issuer-1](bug-n-issuer-1-a-late-ballot.md): a ballot that landed late replaced a newer one. Fixed.
 - [N-ledger-4](bug-n-ledger-4-a-fold-that-crawled.md): after a large `token_key_floor`, nothing was folded again. Fixed.
 - [G2](bug-g2-spent-tokens.md): spent tokens closed a gateway, and forged its anonymity set. Fixed.
 - [G3](bug-g3-six-tokens-shut-a-network.md): six tokens shut a small network for eight minutes. Fixed.
@@ -293,3 +294,4 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-registry-1](bug-n-registry-1-a-group-fell-at-a-restart.md): a registry that restarted took an honest group for fallen. Fixed.
 - [N-registry-2](bug-n-registry-2-the-simulator-stopped-early.md): the simulator stopped the nodes before a verdict could arrive. Fixed.
 - [N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md): a restore in the middle of an agreement stopped the rosters. Fixed.
+- [N-registry-4](bug-n-registry-4-lost-disks-and-a-restore.md): lost disks and a restore together can give two rosters of one version. **Open.**

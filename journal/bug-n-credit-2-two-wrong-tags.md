@@ -28,4 +28,6 @@ Some number must be the last: a token has eight attempts, and a gateway cannot t
 
 The tests are `test_what_honest_hosts_report_after_the_cancellation...` and `test_a_tokens_last_attempt...`, which fail without these changes.
 It also measured what a client gains by delaying the honest host's link: four answers of 300, where the limit on waste allowed two ([H2](bug-h2-one-token-bought-eight-answers.md)). The fix stays, since to lose an honest token is worse.
-By reading, an honest pair whose attempt is cancelled so is also rested for 160 s, if the late reports miss the next batch.
+An honest pair whose attempt is cancelled so is also rested for 160 s, if the late reports miss the next batch ([N-worker-1](bug-n-worker-1-a-frozen-worker-rested-honest-pairs.md)).
+
+**A third independent review** read those two changes, and found no hole. What can still leave after the end is always counted, and the last attempt's output counts in full.

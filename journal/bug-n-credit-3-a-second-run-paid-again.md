@@ -26,4 +26,5 @@ No fix is possible that keeps the question from whoever searches the device:
 **An independent review** read the fix, and found no hole. It ran no new attack on it.
 A second review found that `serve` still drew a new seed for a repeated request without one, and so paid again. It now asks as `ask` does (`test_a_request_without_a_seed_takes_that_of_a_failed_one`).
 
-A third review took out the acknowledgement, and then the mark, and saw the tests of a stuck process fail each time. By reading, a killed run's mark can outlast a live process that holds another failed question. That question then pays again, unless the link is deleted as the refusal says.
+A third review took out the acknowledgement, and then the mark, and saw the tests of a stuck process fail each time. A killed run's mark can outlast a live process that holds another failed question. That question then pays again, unless the link is deleted as the refusal says.
+A fourth review showed that: `test_a_killed_run_costs_no_other_question_its_credit` is an expected failure. The live process could stay until the mark ends. That was not built, since it would keep the words in memory for longer than the ten minutes of which people are told.

@@ -29,3 +29,10 @@ The hearings come one after another, so several slow ones can pass the 20 s, as 
 - **By reading, no honest machine's view opens in a further hearing,** unless two judges have convicted it falsely. Those two and its partner could then read up to 64 of the pair's questions, where they could read two. We keep the fix, since two such judges can already evict whom they like.
   Otherwise the gain is the convict's lies beyond the first, and it goes to a partner or a dealer that has a judge's help.
 - In 36 simulated runs, one or two hosts lied at every chance, up to 11 times in all. Each was evicted, and nobody was suspended.
+
+## What remains
+
+**Partly fixed.** A host keeps the record of one ended attempt for each seat, as in [N-evidence-1](bug-n-evidence-1-a-lie-held-back.md). If its partner lies in more attempts than that before the first verdict, it cannot bring the rest, and is suspended for them.
+A second independent review showed that with real volunteers: `test_a_partner_can_bring_each_lie...`, in `bugs/disputes/test_dropped_cases.py`, is an expected failure. It needs gateways to go on using the pair after its first dispute. In eight simulated runs with one seat for each volunteer, no liar got to tell a second lie.
+By reading, a partner that never hears of a conflict is suspended too. No fix was built: more records would pass a volunteer's memory limit, and the rules above were found unsound.
+That review also read the bound of 64, and found that it shields no liar: a machine's first verdict always has room.

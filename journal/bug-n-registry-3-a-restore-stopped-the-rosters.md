@@ -10,4 +10,6 @@
 
 **Cost.** A vote that is no good is read once for each call that names it.
 
-**What a restore still does.** A registry that had not read the lost votes sits out the rest of that epoch. One that loses its disk as well forgets what it signed: with that, one schedule among three registries gave two rosters of one epoch.
+**What a restore still does.** A registry that had not read the lost votes sits out the rest of that epoch. One that loses its disk as well forgets what it signed: with that, one schedule among three registries gave two rosters of one epoch ([N-registry-4](bug-n-registry-4-lost-disks-and-a-restore.md)).
+
+**A second independent review** read the fix. A liar gains no choice by showing a vote late, since a registry that restarts already reads it again.

@@ -9,4 +9,7 @@
 **Test.** `test_a_frozen_worker_rests_no_pair`, in `tests/gateway/test_waste.py`. Without the fix, all of its 12 answers fail. The test that first showed the bug is unchanged. Three traced runs of it then passed with six lopsided attempts, three of them in one run, and rested no pair.
 
 **Cost.** A host whose junk meets the loss of a worker is not rested for it. The junk still counts as waste.
-An attempt that must [keep in step](bug-n-credit-2-two-wrong-tags.md) can be cancelled, and its pair rested, before the worker is found frozen.
+
+**What remains.** Partly fixed. An attempt that must [keep in step](bug-n-credit-2-two-wrong-tags.md) is cancelled as soon as it is lopsided. If the other host's reports then miss the next batch, the pair is rested for 160 s, though both are honest. A slow link does that, and so does a frozen worker before it is found.
+A second independent review showed it: `test_an_honest_pair_is_not_rested_for_reports_that_miss_one_batch`, in the same file, is an expected failure.
+No fix was built. To excuse every such cancellation would let a host sign junk for free on the tokens that can least afford it. To wait for late reports would let it meet more tokens first.

@@ -60,13 +60,16 @@ async def _keep_voting(member: Member, store: Store) -> None:
     while True:
         with contextlib.suppress(Unavailable):
             roster = member.follower.roster
-            entries = [entry.value for entry in (await store.list(BALLOTS)).values()]
-            ballots = open_ballots(roster, entries)
+            entries = await store.list(BALLOTS)
+            ballots = open_ballots(roster, [entry.value for entry in entries.values()])
             ours = voter.ballot(roster, ballots)
             # Off the roster we cannot open our last ballot, which may have the keys' only copy.
             is_listed = member.signer.public in ours.sealed
             if is_listed and ours != ballots.get(member.signer.public):
-                await store.put(BALLOTS + store.name, sign_ballot(member.signer, ours))
+                # By version, or one that went unanswered could land later, and replace the next.
+                key = BALLOTS + store.name
+                version = entries[key].version if key in entries else ABSENT
+                await store.compare_and_set(key, version, sign_ballot(member.signer, ours))
         await asyncio.sleep(_LOOK_EVERY_S)
 
 

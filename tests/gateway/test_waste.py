@@ -390,3 +390,23 @@ def test_a_frozen_worker_rests_no_pair() -> None:
         world.core.lose(key, world.now_s)
     world.finish()
     assert [each.request.error for each in people if not each.is_answered] == []
+
+
+@pytest.mark.parametrize(
+    "has_met_junk", [False, pytest.param(True, marks=known_bug("N-worker-1", "pair is rested"))]
+)
+def test_an_honest_pair_is_not_rested_for_reports_that_miss_one_batch(has_met_junk: bool) -> None:
+    """Host B's link is held up. If the token is at risk, the attempt is cancelled meanwhile."""
+    world = Rehearsal(volunteers=40)
+    world.set_pace(0.01)
+    _ = after_junk(world) if has_met_junk else world.ask()
+    world.run_until(lambda: world.work[world.core])
+    _, work = world.work[world.core].popitem()
+    [attempt], reports = world.core.in_flight, all_reports(work)
+    for of_one_host in (reports[::2], reports[1::2]):
+        for host, tokens in of_one_host:
+            world.tell(world.core, host, tokens)
+        world.run(2)
+    assert not attempt.is_lopsided
+    members = world.core.health.members(attempt.committee, world.now_s, attempt.epoch)
+    assert members, "the honest pair is rested"

@@ -1,10 +1,13 @@
 """Three issuers elect token keys. None alone may bring one forward, or keep it to itself."""
 
+import asyncio
 import math
 import os
 import shutil
 import time
 from pathlib import Path
+from typing import cast
+from unittest import mock
 
 import gmpy2
 import pytest
@@ -13,16 +16,20 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from msgspec.structs import replace
 from nacl.public import PrivateKey, PublicKey, SealedBox
 
-from blindpair.base.errors import BadInput
+from blindpair.base.errors import BadInput, Unavailable
 from blindpair.base.signing import Signer
+from blindpair.issuer import node
 from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.keys import Voter
+from blindpair.ledger.store import ABSENT, Change, Entry, Store
+from blindpair.net.member import background
 from blindpair.protocol.config import Group, Role
 from blindpair.protocol.privacy_pass import IssuerKey, keyring
 from blindpair.protocol.roster import Machine, Publication
 from blindpair.protocol.rotation import Ballot, open_ballots, rotated, sign_ballot
 from tests.support.federation import Federation
 from tests.support.issuers import issuer_key
+from tests.support.paper import on_paper
 
 GROUPS = ("first", "second", "third")
 LIFE_S = 1000
@@ -256,3 +263,50 @@ def test_a_liar_cannot_hide_a_vote_behind_an_old_ballot(
     election.ledger[b"the liar's"] = old
     election.age()
     assert len(election.run(*honest).token_keys) == 2
+
+
+class SlowLedger:
+    """The first write goes unanswered, and lands when the test says so."""
+
+    name = "ours"
+    put, compare_and_set = Store.put, Store.compare_and_set
+
+    def __init__(self) -> None:
+        self.entries: dict[str, Entry] = {}
+        self.late: Change | None = None
+
+    async def list(self, _prefix: str) -> dict[str, Entry]:
+        return dict(self.entries)
+
+    async def commit(self, change: Change) -> bool:
+        if self.late is None:
+            self.late = change
+            raise Unavailable("no reply")
+        [(key, value)] = change.write.items()
+        version = self.entries[key].version if key in self.entries else ABSENT
+        if holds := change.expect.get(key, version) == version:
+            self.entries[key] = Entry(value or b"", version + 1)
+        return holds
+
+
+def test_a_ballot_that_lands_late_does_not_replace_a_newer_one(election: Election) -> None:
+    """The newer may have a key's only copy outside this issuer's disk."""
+    issuer, ledger, federation = election.issuers[0], SlowLedger(), election.federation
+    member = mock.Mock(signer=federation.signers[issuer.key])
+    member.folder.path = election.folder / issuer.key.hex()
+    member.sealing_secret = election._secrets[issuer.key]
+    member.follower.roster = federation.roster()
+
+    async def play() -> None:
+        async with background(node._keep_voting(member, cast(Store, ledger))):
+            await asyncio.sleep(1)
+            election.age()
+            member.follower.roster = federation.roster()
+            await asyncio.sleep(2)
+        [newer] = ledger.entries.values()
+        assert open_ballots(member.follower.roster, [newer.value])[issuer.key].vote
+        assert ledger.late
+        await ledger.commit(ledger.late)
+        assert list(ledger.entries.values()) == [newer], "the older ballot has replaced it"
+
+    on_paper(play())

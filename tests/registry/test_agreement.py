@@ -19,6 +19,7 @@ from blindpair.registry.agreement import Agreement, Memory, decode_memory
 from blindpair.registry.votes import Vote, open_vote, vote_digest
 from blindpair_lab.local.plan import FEDERATION
 from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
 
 
 class Chamber:
@@ -245,6 +246,26 @@ def test_votes_that_a_restore_has_lost_count_again_once_they_are_called_anew() -
     chamber.withholding = set()
     chamber.sit(rounds=60)
     assert chamber.roster().epoch == 2
+
+
+@pytest.mark.parametrize("size", [3, 4])
+@pytest.mark.parametrize(
+    "is_restored", [False, pytest.param(True, marks=known_bug("N-registry-4", "two rosters"))]
+)
+def test_lost_disks_and_a_restore_together_bring_no_second_roster(
+    size: int, is_restored: bool
+) -> None:
+    """The last registry misses the first roster. Then only registry 0, now away, remembers it."""
+    chamber = Chamber(size)
+    chamber.sit(*chamber.seats[:-1])
+    first = chamber.roster()
+    for index in chamber.seats[1:-1]:
+        chamber.agreements[index] = chamber.seat(index, Memory())
+    if is_restored:
+        chamber.agenda, chamber.statements = None, [Statement()] * size
+    chamber.sit(*chamber.seats[1:], rounds=60)
+    second = chamber.roster()
+    assert second.epoch > first.epoch or second.listing == first.listing, "two rosters of one epoch"
 
 
 def _most_rosters_of_one_version(size: int) -> int:

@@ -5,6 +5,7 @@ import contextlib
 import re
 import time
 from collections.abc import AsyncIterator
+from dataclasses import replace
 from pathlib import Path
 from unittest import mock
 
@@ -130,3 +131,28 @@ async def test_a_refusal_names_the_file_whose_removal_ends_the_wait(tmp_path: Pa
         assert named, refusal.value.reason
         Path(named[1]).unlink()  # noqa: ASYNC240
         await later.shortlist(query, world.roster)
+
+
+@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=PAYS_AGAIN)])
+async def test_a_killed_run_costs_no_other_question_its_credit(
+    is_killed: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its question failed five minutes after ours, whose process is well. The asker obeys hints."""
+    world, other = Rehearsal(volunteers=40), run_in(tmp_path)
+    async with contextlib.AsyncExitStack() as stack:
+        ours = await stack.enter_async_context(contextlib.AsyncExitStack())
+        holder = (await ours.enter_async_context(failed_run(world, tmp_path))).wallet.offered
+        pass_time(monkeypatch, MEMORY_S / 2)
+        await stack.enter_async_context(other.wallet.offered.shared(keeps_mark=True))
+        with other.wallet.offered.asking():
+            question = fail(world, opinions=1)
+            other.wallet.offered.keep(replace(question.query, prompt="how"), question.shortlist)
+        if is_killed:
+            kill(other)
+        try:
+            await run_in(tmp_path).wallet.offered.shortlist(question.query, world.roster)
+        except Refused as refusal:
+            pass_time(monkeypatch, refusal.retry_after_s)
+            if not any(map(offered._counts, holder._held.values())):  # as in `outlive`
+                await ours.aclose()
+        assert not await credits_needed(world, tmp_path), "the second run takes a new credit token"

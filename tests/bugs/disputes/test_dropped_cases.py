@@ -26,6 +26,7 @@ from blindpair.protocol.envelopes import Seat
 from blindpair.protocol.evidence import HEARING_S as LONGEST_HEARING_S
 from blindpair.protocol.evidence import KEPT_S, HostCharge
 from blindpair.volunteer import evidence
+from blindpair.volunteer.capacity import seats_for
 from blindpair_lab.cheating.orders import Orders, Trick
 from tests.judge.test_rulings import (
     culprits,
@@ -39,6 +40,7 @@ from tests.support.committee import LiveCommittee
 from tests.support.federation import LENDERS
 from tests.support.known_bugs import known_bug
 from tests.support.paper import on_paper
+from tests.support.rig import SEATS
 from tests.support.waiting import eventually
 
 HEARING_S = 1.0
@@ -207,3 +209,22 @@ def test_a_lie_that_is_signed_once_the_record_has_gone_is_convicted_or_opens_no_
     if rig.member(Seat.DEALER_B).submissions:
         assert rig.member(Seat.HOST_A).submissions, "a view opens, and its partner has no record"
         assert asking.committee.hosts[Side.B] in culprits(rig, asking)
+
+
+@pytest.mark.parametrize(
+    "extra", [0, pytest.param(1, marks=known_bug("N-disputes-3", "1 of the convict's lies"))]
+)
+def test_a_partner_can_bring_each_lie_that_was_told_before_the_first_verdict(extra: int) -> None:
+    """It is suspended for any conflict that no verdict accounts for."""
+    rig, first = play(Seat.HOST_A, Trick.OPENING)
+    liar, askings, lies = first.committee.hosts[Side.A], [first], seats_for(SEATS) + extra
+    while len(askings) < lies:
+        askings.append(rig.ask())
+        rig.until(lambda: len(askings[-1].ended) >= 3)
+        rig.wait(0.5)
+    partner = rig.member(Seat.HOST_B)
+    assert len({each.name for each in partner.conflicts}) == lies
+    rig.pass_on()
+    lost = lies - len(partner.submissions)
+    assert not lost, f"{lost} of the convict's lies cannot be brought"
+    assert liar in culprits(rig, first)
