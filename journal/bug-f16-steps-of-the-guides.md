@@ -12,7 +12,7 @@
 | A founder could never change its keys | `accept` compared them with the genesis | `--rejoin`: see [F2](bug-f2-the-office-chose-the-registries.md) |
 | `leave=` kept the relay | | See [C16](bug-c16-a-url-outlived-its-group.md) |
 | An unreadable `--tls` file stopped all roles | The supervisor read it unguarded | Only the roles that need it fail |
-| "The server is gone" failed after a restore | The copy's certificates were stale | The runbook has the group accept the latest bundle. We did not run it again |
+| "The server is gone" failed after a restore | The copy's certificates were stale | The runbook has the group accept the latest bundle. It was run again: see below |
 | A role could read the group's key through `/proc` | The units' processes shared a user with others outside their mounts | `PrivateUsers=true`. We checked with `unshare` that a user namespace closes that path; the units themselves have still never been started |
 | nginx and the relay's `tls` and URL | | See [C4](bug-c4-nginx-as-a-relay.md), and `relays=GROUP=URL` |
 | An epoch dated tomorrow lasted until then | Its age was negative | An epoch dated over a minute ahead is due at once |
@@ -24,3 +24,23 @@
 **An independent review** followed the founding and upgrading guides on loopback, without TLS: it changed the model and the rules, replaced a registry and a replica, changed a group's keys and withdrew a volunteer.
 Two steps failed as written. A rehearsal's volunteers all took one port, and the example published with one signature. Both guides now say what to do.
 With the model `small`, four volunteers and an overloaded machine, most asks were refused, at no cost. They were answered again with `tiny`.
+
+**A second independent review** ran `make demo` in a fresh clone, installed the wheel, and followed the guides with it, on loopback and without TLS.
+After each remedy the status was clean, and after most of them a question was compared with the reference.
+
+| Followed | Outcome |
+|---|---|
+| Founding, steps 2 to 6, and every command under "Afterwards" | As written |
+| Amending `token_key_after_s` with `page=release`; a new group that replaces a replica, a registry and a judge | As written |
+| A replica's data deleted, and its database overwritten | As written |
+| "The server is gone", after a restore, from the copy made at founding; the same with a second replica restarted | As written |
+| `write-off`, and the replica's return; two replicas lost, and all four steps of a restore | As written. The first answer after the restore took 60 s, which the runbook now allows for |
+| An issuer put back from a copy; `revoke`; `withdraw` | As written |
+| More `workers` | **Failed.** The file already has that line, and a second one keeps the gateway from starting. The runbook now says to change it |
+| `token_key_floor` | **Failed.** The status prints the number with commas, and `propose` refuses those. The runbook now says so |
+
+systemd was not running there. `systemd-analyze verify` objects only that the program is not installed. With the unit's mount over `signing.key`, a user namespace and no capabilities,
+all made by `unshare`, a group's four roles served, and the key could not be read directly, through `/proc`, or by unmounting. `status --page` works on a read-only office folder.
+
+Not run: the units themselves, the container, `--tls`, nginx, a new model, release or protocol, `pardon`, `relays=`, an amendment of `token_key_floor`, a missing mirror, a full disk, overload, founding anew after a theft,
+and the faults behind the rows from `DatabaseDamaged` to `wait_for_operator`. Those rows' commands are among the ones above.
