@@ -85,7 +85,7 @@ With no slack, the retry streamed 4 output tokens a second. So it was still runn
 A retry that could not well afford them again is refused as stale, and its client's next fetch of the old attempt is answered from the record. Neither client changed.
 Only an attempt that is settled or written off is handed over, and only as far as the meter counts it as sent, so the bound stands as before. The least stake is gone: after the first loss, no death takes the last 32 of the slack.
 
-The crawl came from keeping replies short, to survive a wrong tag. A token that could not survive one in any case now gets full replies.
+The crawl came from keeping replies short, to survive a wrong tag. A token that could not survive one in any case now gets full replies. One with a little more slack [can still crawl](bug-n-credit-6-receipts-slow-output.md).
 
 **Tests:** `tests/gateway/test_kept.py`, and the two cases in `test_receipts.py` that were expected to fail. A third toy in `tests/ledger/test_meter.py` checks in every state that what is handed over is counted.
 In 300 more rehearsals with seven deaths and lost replies, no token ran short of output. Eight used up their attempts, having lost one more in another way. The outside check's case was not run again on real processes for this entry.
@@ -105,9 +105,14 @@ Tokens used up fell from 77 to 27. All 27 had met a wrong tag, and c7d8548 had s
 Kept output that is moved, swapped or taken from another attempt adds nothing to an answer. By reading, no IV is used twice, and a record's size shows only that a retried token has lost something, as the pace of its writes did before.
 `tests/gateway/test_kept_network.py` now hands output over on real processes, and four conversations in `tests/web/scenes.py` hand it to the TypeScript client.
 
+**That regression is mostly mended.** A receipt now also stays within the slack of what the client has, so the slack pays even if all that is kept follows a wrong tag.
+It does not if the slack is under eight seconds' worth of the answer's pace (its length over its time, about 28 for a whole answer of 300), since rises so small would crawl.
+In 2,000 new rehearsals with the same kinds of fault, half of them with every other poll as in a second opinion, tokens used up fell from 41 to 21, and none was newly used up. Rehearsals with a try that ran out of time rose from 35 to 39.
+With [longer replies on little slack](bug-n-credit-6-receipts-slow-output.md) they were 32. Tests: `test_the_slack_pays_for_kept_output_that_begins_with_a_wrong_tag`, and the case that was expected to fail.
+
 **What remains,** each as an expected failure.
 
 - A token has eight attempts, which is a promise too. So the eighth death uses it up.
 - The first death can still take the whole spare, and one wrong tag then uses the token up. We tried holding 16 back. That slowed every answer from a fast committee, from 8 s to 10, and broke the time limits of three fault tests. To keep output from the start would put 1.2 kB in every write.
-- What is kept after a wrong tag counts as sent, and is of no use. So a death, and then a wrong tag just before another, can use up a token that c7d8548 saved. To give it back on the client's word would break the bound, and only the dead gateway had the hosts' signatures. We keep the fix, which saved 56 tokens for those 6.
+- What is kept after a wrong tag counts as sent, and is of no use. So a death that leaves little slack, and then a wrong tag just before another, can still use up a token, and c7d8548 may have saved some of those. To give it back on the client's word would break the bound, and only the dead gateway had the hosts' signatures.
 - A gateway that was written off can come back and close the record, if its receipt allowed the whole answer. A client that is away just then, and lacks more than the 96 that are kept, loses the rest. Not to close would break the promise that a finished answer's record closes. This was shown on the meter alone, and no fix was tried.

@@ -30,3 +30,8 @@ An independent review also found that the hurry let one host use a token up, by 
 Its test stays: `test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the_hurry`, in `tests/gateway/test_setbacks.py`.
 
 **An independent review** added a third death to the answer of 1,000 with writes of 1 s, at three timings. It took 72 to 82 s, and ran out of time at c7d8548.
+
+**The outside check met a crawl** at fd8ccc0. A death left half of a second opinion a slack of 15, so its replies had 7 output tokens, to survive a wrong tag. The halves take turns to poll, so that was 3.5 a second, and after a second death it ran out of time.
+Under a slack of 32, a reply may now be twice the least, as far as the slack goes. That still pays for one wrong tag, but no longer for two. The outside check was not run again for this entry.
+In [2,000 rehearsals](bug-h1-an-answer-died-with-its-gateway.md), this alone cut the halves that ran out of time from 29 to 23, and used up no more tokens. Full replies cut them to 18, but used up two more tokens, so we did not take those.
+So a slack of about 7 to 13 still crawls. `test_half_a_second_opinion_does_not_crawl_on_a_little_slack`, in `tests/gateway/test_kept.py`, has that as an expected failure.

@@ -23,6 +23,7 @@ _AWAY_AFTER = 3  # batches without a fetch
 _STAKE = 2 * meter.SPARE_TOKENS // 3  # by which a receipt may be ahead of what has been sent
 # Nobody confirms an answer's last reply, so every closed record keeps it, and it must be short.
 _LAST_REPLY = 8
+_REPLIES_PER_RISE = 4  # Half a second opinion takes as many seconds to fetch and confirm one.
 _SHORTEST_TIME_S = 32  # With less, the least reply could be more than a wrong tag has left.
 
 
@@ -55,6 +56,9 @@ class Handover:
         stake = max(self._reply_slack // 2, self._least_reply)
         if stake > self._reply_slack:
             stake = TOKENS_PER_REPLY  # To hold back could no longer save it from a wrong tag.
+        elif self._slack < meter.RESERVE_TOKENS:
+            # The halves of a second opinion take turns to poll. One wrong tag is still paid for.
+            stake = max(stake, min(2 * self._least_reply, self._reply_slack))
         end = self._length if self._length - index <= _LAST_REPLY else self._length - 1
         return min(self.cap, index + min(stake, TOKENS_PER_REPLY), end)
 
@@ -78,7 +82,11 @@ class Handover:
         elif self._unfetched_for < _AWAY_AFTER:
             # Until a client knows that it was accepted, it may drop the keys to what is kept.
             safe = self._received + (kept.MOST_TOKENS if self._is_known else 0)
-            cap = max(sent, min(made, safe + max(0, self._slack - meter.RESERVE_TOKENS)))
+            cap = safe + max(0, self._slack - meter.RESERVE_TOKENS)
+            if self._slack >= _REPLIES_PER_RISE * self._least_reply:
+                # What is kept after a wrong tag is of no use, so the slack must cover that too.
+                cap = min(cap, self._received + self._slack)
+            cap = max(sent, min(made, cap))
         else:
             cap = sent
         self.cap = min(self.cap, cap)

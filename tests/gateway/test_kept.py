@@ -1,6 +1,7 @@
 """Kept output: once a token has lost anything, no death of a gateway can use it up."""
 
 from collections.abc import Callable
+from itertools import cycle
 from random import Random
 
 import pytest
@@ -11,7 +12,7 @@ from blindpair.gateway.attempt import Attempt
 from blindpair.ledger import kept, meter, receipts
 from blindpair.ledger.meter import SPARE_TOKENS, Debit, Entry, Meter, Refusal, Settle, Status
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
-from blindpair.protocol.polls import Reply, Stream
+from blindpair.protocol.polls import Poll, Reply, Stream
 from tests.gateway.test_receipts import SECRET, pass_to_another_process, restart, try_again
 from tests.gateway.test_setbacks import wrong_tags
 from tests.gateway.test_waste import NEW, TOKEN, ask_on_the_token_of, meter_of, name
@@ -154,7 +155,65 @@ def test_an_answer_outlives_the_worst_death_and_then_a_wrong_tag() -> None:
     assert person.is_answered, person.request.error
 
 
-@known_bug("H1", "buys no more")
+def suffer_a_death_that_leaves(world: Rehearsal, slack: int) -> Person:
+    """The dead gateway's last receipt is made to say so."""
+    person = midway(world)
+    person.is_cut_off = True
+    world.run(8)
+    restart(world)
+    [(token, record)] = world.ledger.meters.items()
+    [entry], count = record.entries, len(person.text) + SPARE_TOKENS - slack
+    receipt = receipts.seal(person.request.credit.token.signature, entry.attempt.nonce, 99, count)
+    world.ledger.meters[token] = replace(record, entries=(replace(entry, receipt=receipt),))
+    person.is_cut_off = False
+    world.run_until(lambda: (it := attempt_of(world, person)) and it.ordinal)
+    assert meter_of(world).entries[0].sent == count
+    return person
+
+
+@pytest.mark.parametrize(
+    "slack", [pytest.param(8, marks=known_bug("N-credit-6", "it crawled")), 10, 15]
+)
+def test_half_a_second_opinion_does_not_crawl_on_a_little_slack(slack: int) -> None:
+    """It has every other poll. The outside check saw 3.5 output tokens a second, at 15.
+
+    This one lacks 188, and needs 5 a second to have them in half of its time.
+    """
+    world, turns = Rehearsal(), cycle((True, False))
+    world.set_pace(0.01)
+    person = suffer_a_death_that_leaves(world, slack)
+    person.alter_poll = lambda poll: poll if next(turns) else Poll()
+    world.run(4)
+    had = len(person.text)
+    world.run(20)
+    assert len(person.text) - had >= 5 * 20, "it crawled"
+
+
+@pytest.mark.parametrize("slack", [8, 15, 20])
+def test_a_little_slack_still_pays_for_a_wrong_tag(slack: int) -> None:
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.01)
+    person = suffer_a_death_that_leaves(world, slack)
+    wrong_tags(world, world.committee_of(person)[0])
+    go_on_until(world, person, lambda: False)
+    assert any(each.setback for each in meter_of(world).entries)
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("slack", [20, 64, pytest.param(15, marks=known_bug("H1", "buys no more"))])
+def test_the_slack_pays_for_kept_output_that_begins_with_a_wrong_tag(slack: int) -> None:
+    world = Rehearsal(volunteers=24)
+    world.set_pace(0.01)
+    person = suffer_a_death_that_leaves(world, slack)
+    wrong_tags(world, world.committee_of(person)[0])
+    person.alter_reply = lambda reply: Reply() if reply.stream and reply.stream.count else reply
+    world.run(5)
+    restart(world)
+    person.alter_reply = lambda reply: reply
+    go_on_until(world, person, lambda: False)
+    assert person.is_answered, person.request.error
+
+
 def test_an_answer_outlives_a_death_and_then_a_wrong_tag_just_before_another() -> None:
     """What is kept after a wrong tag counts as sent, and is of no use."""
     world = Rehearsal(volunteers=24)
