@@ -44,3 +44,5 @@ The copy was restored into a new ledger, whose accounts added up, with the fille
 At that size one replica rejoined in 95 s, which held one batch for 16 s. After a kill of all three, the last served again in 420 s: loading took 180 s, so two plans ran out of patience first.
 
 That run came before the changes for N-gate-2 and N-gate-3, which touch the backup and the restore. One more, after them, did not finish: other work filled the disk, all three etcd stopped, and the backup gave up after its two minutes.
+An independent review ran it again at c802311, on five overloaded cores. 3,010,593 tokens were copied in 481 s, while 19,720 more were spent, and the slowest batch took 8.5 s. The copy was restored, and its accounts added up.
+One replica rejoined in 125 s, which held one batch for 20 s. After a kill of all three, two served again in 385 s, and the last in 583 s.
