@@ -5,12 +5,21 @@ to every port that listens. `python -m tests.support.port_fuzz SEED ROUNDS` runs
 prints what was reached. The seed fixes the forger's generator, but not the keys or the timing.
 
 Messages are built from their declared types, and signed with real members' keys: those of one
-committee, its judges, a gateway, a mirror and a registry. A gateway, a host and a registry are then
-replaced by impostors, to reach what a node reads only on links that it has dialled. The registry's
-impostor also writes each kind of record that a registry may. No other process may end, no node may log
+committee, its judges, a gateway, a mirror and a registry. A judge, a gateway, a host, a registry and a
+replica's supervisor are then replaced by impostors, to reach what a node reads only on links that it has dialled.
+Each kind of ledger record is written under its writer's certificate. One gateway makes up a token's bar, meter,
+kept output and endorsement, and a retry then has the other read them. No other process may end, no node may log
 a `Bug`, and an honest question must get the right answer before, beside the strangers, and afterwards.
 
-It found no crash.
+Each of six stages of the insiders' attack goes on until an honest question, begun within it, has had the right answer.
+The insiders are more than the promises cover, so there an ask may fail and be asked again. No piece may ever be wrong.
+
+The test fails unless the ledger took each of `layout.KINDS`, and every subclass of `Message` went out, well formed,
+on an open connection. `tests/support/census.py` lists those that are excused, with the reasons. That a message went out
+does not show that its reader got past its first checks.
+
+It found no crash. With a registry restarted just after the impostor had overwritten its vote, nobody was removed for the
+40 s that we waited. By reading, that is the last open case of [F8](bug-f8-one-lying-registry.md), so the restart comes after the turncoats have left.
 
 In one run the last question was charged and did not finish: in each of four attempts two members ended
 it at once. The logs were not kept, so the cause is not proved. The turncoats were then still on the
@@ -24,11 +33,10 @@ cover. It also showed that such a verdict does fail accepted asks, which is
 
 ## What it does not reach
 
-- An honest question *while* the turncoats and impostors are at work: none is asked until they have gone.
+- An honest question beside the replica's impostor, or in the seconds in which only dealers are led to a host's.
 - A revocation or an amendment that is really signed: the forger has no group's key.
-- Forged answers to `Excluding`, `Upholding` and `Download`, and a judge's forged replies.
+- Forged answers to `Upholding` and `Download`, and a replica's answer to `Amend`: only an amendment makes anyone ask.
 - A replay in a hearing or a canary: openings are read, but few exhibits are.
-- The records of gateways, issuers and the office, which `tests/support/ledger_fuzz.py` fuzzes on a
-  ledger with no nodes around it.
-- Well-formed Raft messages, and supervisors' reports: those ports get only junk.
+- Malformed calls to the gate, which `tests/support/ledger_fuzz.py` makes on a ledger with no nodes around it.
+- Well-formed Raft messages: those ports get only junk.
 - What a client reads, and a client's own local port.

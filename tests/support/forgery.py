@@ -17,13 +17,14 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
 from blindpair.base.signing import Signer
-from blindpair.mpc import check, dealer
+from blindpair.mpc import check, dealer, host
 from blindpair.mpc.job import Job, Side, masked_input_bytes
-from blindpair.protocol import dispatch, envelopes, evidence, notices
+from blindpair.protocol import committee_messages, dispatch, envelopes, evidence, notices
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.enrolment import Credential, Enrolment, enrol
 from blindpair.protocol.envelopes import Manifest, Question, Terms
 from blindpair.protocol.roster import Machine, Roster
+from tests.support import census
 
 # Some are dialled, so none names a host beyond loopback.
 _TEXTS = ("", "a", "a/b", "/", "\0", "é" * 30, "[::1", "127.0.0.1:1", "127.0.0.1:99999", "http://[")
@@ -42,6 +43,7 @@ _STRAYS: Any = (
     True,
 )
 _ODDS_OF_CHANGE = 0.12
+_MOST_TRIES = 5000
 _JOB = Job(64, 16)
 
 type_of = functools.cache(inspect.type_info)
@@ -65,6 +67,7 @@ class Forger:
         self, rng: Random, roster: Roster, committee: Committee, turncoats: Mapping[bytes, Turncoat]
     ) -> None:
         self.rng, self.roster, self.committee, self.turncoats = rng, roster, committee, turncoats
+        self.contents: dict[bytes, set[type]] = {}  # of each frame that we have made
         self.holder = Signer(rng.randbytes(32))
         self.nonces: Any = (bytes(8),) * 4
         self.speaker = turncoats[committee.hosts[0]]
@@ -102,12 +105,29 @@ class Forger:
 
     def frame(self, kind: Any) -> bytes:
         """One in ten no longer fits its type."""
-        data = encode(self.make(kind))
+        data = self.encoded(self.make(kind), kind)
         if self.rng.random() < 0.9:
             return data
         at = self.rng.randrange(len(data))
         stray = encode(self.rng.choice(_STRAYS))
         return self.rng.choice([data[:at], data[:at] + stray + data[at + 1 :], stray])
+
+    def encoded(self, message: object, kind: Any = None) -> bytes:
+        data = encode(message)
+        self.contents[data] = census.found_in(kind or type(message), data)
+        return data
+
+    def covering(self, kind: Any, *, in_one: bool = False) -> list[bytes]:
+        """A few frames that fit `kind`, and hold between them every type that it can."""
+        wanted, frames = census.declared_in(type_of(kind)), []
+        for _ in range(_MOST_TRIES):
+            data = self.encoded(self.make(kind), kind)
+            found = self.contents[data]
+            if wanted <= found or (wanted & found and not in_one):
+                frames.append(data)
+                if not (wanted := wanted - found):
+                    return frames
+        raise AssertionError(f"the forger cannot make {wanted}")
 
     def _value(self, kind: inspect.Type, name: str) -> Any:
         match kind:
@@ -139,6 +159,8 @@ class Forger:
             case inspect.BytesType(min_length=least, max_length=most):
                 size = max(least or 0, min(most or 600, rng.choice((0, 1, 6, 6, 12, 64, 112, 600))))
                 return rng.randbytes(size)
+            case inspect.StrType(pattern=str(pattern)) if "[0-9a-f]" in pattern:
+                return rng.choice([*self.turncoats, rng.randbytes(64)]).hex()
             case inspect.EnumType(cls=members):
                 return rng.choice(list(members))
         choices: dict[type, tuple[object, ...]] = {
@@ -163,6 +185,8 @@ class Forger:
             return [*([kind.tag] if kind.tag else []), *values.values()]
         if isinstance(message, Manifest):
             self._manifest = message
+        if isinstance(message, committee_messages.Frame):
+            return committee_messages.Frame(encode(self._value(type_of(host.Frame), "")))
         return message if self.rng.random() < 0.05 else self._signed(message)
 
     def _signed(self, message: Any) -> Any:
@@ -214,9 +238,9 @@ class Forger:
     def _attest(self, key: bytes, claim: Any) -> notices.Attestation:
         return notices.attest(self.turncoats[key].signer, self.turncoats[key].enrolment, claim)
 
-    def _tokens(self, tokens: dispatch.Tokens, host: bytes) -> dispatch.Tokens:
+    def _tokens(self, tokens: dispatch.Tokens, key: bytes) -> dispatch.Tokens:
         manifest, index, sealed, _, transcript, _ = msgspec.structs.astuple(tokens)
-        signer = self.turncoats[host].signer
+        signer = self.turncoats[key].signer
         return dispatch.Tokens.signed(signer, manifest, index, sealed, transcript)
 
     def _statement(self, statement: check.Statement) -> check.SignedStatement:

@@ -1,4 +1,4 @@
-"""Forged messages and junk at every port of a running network, and from three nodes' impostors.
+"""Forged messages and junk at every port of a running network, and from five nodes' impostors.
 
 Run this module for a longer trial than the tests have time for:
 
@@ -12,15 +12,20 @@ import itertools
 import os
 import signal
 import ssl
+import subprocess
 import sys
 import tempfile
 import time
 import tomllib
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from random import Random
 from typing import Any, get_args
+
+import grpc
+from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, PeerFault, Refused, Unavailable
@@ -28,21 +33,38 @@ from blindpair.base.signing import Signer
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
-from blindpair.ledger import layout
+from blindpair.ledger import kept, layout, meter, receipts, records
+from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.store import Store, StoreSettings
+from blindpair.ledger.membership import Proof
+from blindpair.ledger.metering import Recall, write_batch
+from blindpair.ledger.replica import recovery, witness
+from blindpair.ledger.reports import HourlyReport
+from blindpair.ledger.store import Store, StoreSettings, Transaction
 from blindpair.model import catalogue, reference
+from blindpair.mpc.job import Side
 from blindpair.net import tls
 from blindpair.net.calls import Caller
 from blindpair.net.folder import Folder
 from blindpair.net.links import Handler, Link, Links, split_address
+from blindpair.net.member import background
+from blindpair.ops.office import Office
 from blindpair.protocol import committee_messages as members
-from blindpair.protocol import dispatch, evidence, heartbeat, launching, ohttp, polls, privacy_pass
+from blindpair.protocol import (
+    dispatch,
+    evidence,
+    heartbeat,
+    launching,
+    ohttp,
+    polls,
+    privacy_pass,
+    rotation,
+)
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.enrolment import decode_credential
-from blindpair.protocol.envelopes import Seat
+from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Question, Seat
 from blindpair.protocol.notices import Verdict
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
@@ -53,10 +75,13 @@ from blindpair.protocol.roster import (
 )
 from blindpair.registry import agenda, votes
 from blindpair.registry.archive import LastingNotice
+from blindpair.registry.catching_up import Exclusions
 from blindpair.registry.upholding import Upheld
 from blindpair_lab.local import control
-from tests.support.forgery import Forger, Turncoat
-from tests.support.network import LocalNetwork
+from blindpair_lab.local.processes import die_with
+from tests.support import census
+from tests.support.forgery import Forger, Turncoat, type_of
+from tests.support.network import COMMAND, LocalNetwork
 from tests.support.waiting import PATIENCE_S
 
 VOLUNTEERS = "--volunteers=12"  # The turncoats' committee may be put out, and eight remain.
@@ -74,6 +99,21 @@ _HEADERS = (
     b"X: " + b"x" * 70_000,
 )
 
+_FINDINGS = tuple[evidence.Finding, ...]
+_ACCOUNT = "fuzzed"  # An issuer may spend any group's credit, so it leaves the asker's alone.
+
+_REPORTS = dispatch.FromVolunteer | dispatch.Bundle
+_ON_LINKS = (
+    *(heartbeat.Request, evidence.Opening, *_EXHIBITS, _REPORTS, dispatch.FromGateway),
+    *(members.FromPartner, members.FromDealer, members.Hello, polls.Poll),
+)
+_IN_ACCOUNTS = (
+    *("gateway", "issuer", "office", meter.Meter, HourlyReport, rotation.Ballot),
+    *(records.Group, records.Transfer, records.Totals, Proof, witness.Question),
+)
+_IN_REGISTRIES = ("registry", votes.Vote, agenda.Statement, agenda.Agenda, LastingNotice, Upheld)
+
+Attack = Callable[[], Awaitable[None]]
 Meddle = Callable[[], Iterable[Any]]  # gives calls to make while an attempt is under way
 
 
@@ -81,6 +121,7 @@ class Node:
     def __init__(self, status: control.NodeStatus) -> None:
         self.name, self.role, self.pid = status.name, status.role, status.pid
         self.dir = Path(status.dir)
+        self.successor: subprocess.Popen[bytes] | None = None  # once we have started it again
         self.settings = tomllib.loads((self.dir / "settings.toml").read_text())
 
     @property
@@ -91,6 +132,9 @@ class Node:
         credential = decode_credential((self.dir / "credential").read_bytes())
         return Turncoat(self.signer, credential, roster[self.signer.public])
 
+    def store(self) -> Store:
+        return Store(StoreSettings(tuple(self.settings["store"]["replicas"]), str(self.dir)))
+
     def raw_ports(self) -> list[str]:
         listen = self.settings["listen"]
         if self.role == "ledger":
@@ -100,11 +144,18 @@ class Node:
 
 
 class Fuzzer:
-    """`reached` counts what the nodes were seen to take: handshakes, statuses and replies."""
+    """`reached` counts what the nodes were seen to take: handshakes, statuses and replies.
+
+    `sent` has the types that went out, well formed, on a connection that a node had accepted or
+    made. `stored` has the kinds of record that the ledger took from a forger.
+    """
 
     def __init__(self, network: LocalNetwork, roster: Roster, seed: int, rounds: int) -> None:
         self.reached = Counter[str]()
+        self.sent: set[type] = set()
+        self.stored: set[layout.Kind | None] = set()
         self.killed: set[str] = set()
+        self._network = network
         self._seed, self._rng, self._roster, self._rounds = seed, Random(seed), roster, rounds
         self._code = client_settings.load(network.layout.client_file).code
         self._nodes = [Node(each) for each in control.status(network.layout).nodes]
@@ -116,6 +167,7 @@ class Fuzzer:
         keys = (*committee.members, *committee.judges, *services)
         self._turncoats = {key: self._by_key[key].turncoat(roster) for key in keys}
         self._adverts: dict[bytes, tuple[Link, bytes]] = {}  # to the gateway's impostor
+        self._to_tell: dict[Any, list[bytes]] = {}  # by type: for an impostor's next callers
         self._forger = Forger(self._rng, roster, committee, self._turncoats)
 
     async def as_outsiders(self) -> None:
@@ -128,21 +180,72 @@ class Fuzzer:
             )
 
     async def as_insiders(self) -> None:
-        """The registries come last, since they will put the turncoats out."""
-        async with self._impostor(self._of("gateway")[-1], self._as_gateway):
-            await self._dispatch()
-            # Whichever lies come first leave the committee less work for the others to spoil.
-            if self._seed % 2:
-                await self._dispatch(self._as_colleagues)
-            async with Caller() as caller:
-                await self._poll(caller, self._as_reporters)
-            await self._dispatch(self._as_colleagues)
-            async with self._impostor(self._by_key[self._committee.hosts[1]], self._as_host):
-                await self._dispatch()
-            await asyncio.gather(*map(self._bring_cases, self._of("judge")))
+        """First what needs a committee in good standing. The registries will put it out."""
+        async with (
+            Caller() as caller,
+            self._impostor(self._by_key[self._committee.judges[0]], self._as_judge),
+        ):
+            objecting = partial(self._object, caller)
+            await self._beside_an_answer(objecting, evidence.Proceed, evidence.ShowTo)
+            async with self._impostor(self._of("gateway")[-1], self._as_gateway):
+                await self._lead_dealers_astray()
+                await self._beside_an_answer(partial(self._as_committee, caller))
+                await self._beside_an_answer(self._sweep_links, *_ON_LINKS)
+                await self._beside_an_answer(partial(self._write_accounts, caller), *_IN_ACCOUNTS)
         async with self._impostor(self._of("registry")[-1], self._as_registry):
-            *honest, turncoat = self._of("registry")
-            await asyncio.gather(self._write_records(turncoat), *map(self._attend, honest))
+            self._prepare(heartbeat.Reply)
+            await self._beside_an_answer(self._as_colleague, heartbeat.Reply, *_IN_REGISTRIES)
+
+    async def restart_a_registry(self) -> None:
+        """Only then does it ask for `Exclusions`. It cannot read the vote that the impostor has
+        taken back, so nobody is removed for the rest of the epoch (F8): `withdraw` comes first.
+        """
+        self._to_tell[Exclusions] = self._forger.covering(Exclusions, in_one=True)
+        async with self._impostor(self._of("registry")[-1], self._as_registry):
+            self._restart(self._of("registry")[0])
+            await self._beside_an_answer(partial(asyncio.sleep, 0.5), Exclusions)
+
+    async def as_replica(self) -> None:
+        """The ledger does not withstand a replica that lies, so this comes after the last ask."""
+        node = self._of("ledger")[-1]
+        context = Credentials(node.dir).among_replicas(server=True)
+        reports = itertools.cycle(self._forger.covering(recovery.Report, in_one=True))
+
+        def report(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            self.reached["replica's impostor, asked"] += 1
+            writer.write(self._noted(next(reports)))
+            writer.close()
+
+        self._kill(node)
+        address = split_address(node.settings["listen"]["supervisor"])
+        async with asyncio.timeout(PATIENCE_S):
+            while True:
+                with contextlib.suppress(OSError):  # until the port is free
+                    server = await asyncio.start_server(report, *address, ssl=context)
+                    break
+                await asyncio.sleep(0.1)
+        with contextlib.closing(server):
+            await self._until_sent(partial(asyncio.sleep, 0.5), recovery.Report)
+            await asyncio.sleep(1)  # for the last to be read
+
+    def left_out(self) -> list[str]:
+        messages = map(census.name_of, census.to_be_fuzzed() - self.sent)
+        return sorted([*messages, *(k.prefix for k in layout.KINDS if k not in self.stored)])
+
+    def check_health(self) -> None:
+        nodes = control.status(self._network.layout).nodes
+        logs = {node.name: (Path(node.dir) / "node.log").read_text() for node in nodes}
+        lines = ((name, line) for name, log in logs.items() for line in log.splitlines())
+        bugs = [f"{name}: {line}" for name, line in lines if '"Bug"' in line or "Traceback" in line]
+        assert not bugs, "\n".join(bugs)
+        stopped = {node.name for node in nodes if node.state == "stopped"}
+        stopped -= {n.name for n in self._nodes if n.successor and n.successor.poll() is None}
+        assert stopped <= self.killed
+
+    def close(self) -> None:
+        for node in self._nodes:
+            if node.successor:
+                self._kill(node)
 
     async def withdraw(self, mirror: Mirror) -> None:
         """A third of the volunteers, with two judges and a registry, are more than any promise
@@ -162,7 +265,57 @@ class Fuzzer:
     def _kill(self, node: Node) -> None:
         if node.name not in self.killed:
             self.killed.add(node.name)
-            os.kill(node.pid, signal.SIGKILL)
+            if node.successor:
+                node.successor.kill()
+                node.successor.wait()
+            else:
+                os.kill(node.pid, signal.SIGKILL)
+
+    def _restart(self, node: Node) -> None:
+        self._kill(node)
+        self.killed.remove(node.name)
+        with (node.dir / "node.log").open("ab") as log:
+            node.successor = subprocess.Popen(
+                [*COMMAND, node.role, str(node.dir / "settings.toml")],
+                stdout=log,
+                stderr=log,
+                preexec_fn=partial(die_with, os.getpid()),
+            )
+
+    async def _beside_an_answer(self, attack: Attack, *kinds: Any) -> None:
+        """The attack goes on until an honest question, begun after it, has had its answer."""
+        async with asyncio.TaskGroup() as tasks:
+            asking = tasks.create_task(_ask_amid_insiders(self._network, self.reached))
+            await self._until_sent(attack, *kinds)
+            while not asking.done():
+                await attack()
+
+    async def _until_sent(self, attack: Attack, *kinds: Any) -> None:
+        """`kinds` are types of message, and writers of the ledger."""
+        types = (census.declared_in(type_of(k)) for k in kinds if not isinstance(k, str))
+        wanted = set[type]().union(*types)
+        to_store = {each for each in layout.KINDS if each.writers[0] in kinds}
+        until_s = time.monotonic() + PATIENCE_S
+        await attack()
+        while missing := (wanted - self.sent) | (to_store - self.stored):
+            assert time.monotonic() < until_s, f"no node was sent {missing}"
+            await attack()
+
+    def _noted(self, frame: bytes) -> bytes:
+        self.sent |= self._forger.contents.get(frame, set())
+        return frame
+
+    def _prepare(self, *kinds: Any) -> None:
+        self._to_tell |= {kind: self._forger.covering(kind) for kind in kinds}
+
+    def _tell(self, link: Link, kind: Any) -> None:
+        """What was prepared comes first, and waits for another link if this one has closed."""
+        prepared = self._to_tell.get(kind)
+        link.post(frame := prepared[-1] if prepared else self._forger.frame(kind))
+        self._noted(prepared.pop() if prepared else frame)
+
+    def _plenty(self, kind: Any) -> list[bytes]:
+        return [*self._forger.covering(kind), *(self._forger.frame(kind) for _ in range(2))]
 
     def _of(self, role: str) -> list[Node]:
         return [node for node in self._nodes if node.role == role]
@@ -233,28 +386,54 @@ class Fuzzer:
 
     async def _poll(self, caller: Caller, meddle: Meddle = tuple) -> None:
         """Each round pays for an attempt, so that the polls and reports after it find one."""
-        forger = self._forger
-        wallet, roster = Wallet(self._code, caller, batch=1), self._roster
         for _ in range(self._rounds // 2):
             with contextlib.suppress(Refused, Unavailable):
-                credit = await wallet.take(roster)
-                forger.holder = credit.holder
-                ask = polls.Ask(roster.epoch, roster.version, self._committee, 16, 60, False)
-                reply = await self._send_poll(caller, encode(polls.Poll(step=ask)))
-                if reply and isinstance(reply.decision, polls.Offer):
-                    forger.nonces = reply.decision.nonces
-                question = forger.ask(is_sound=self._rng.random() < 0.6)
-                step = polls.Submit(
-                    credit.token, 0, question, 60, False, reply.run if reply else b""
-                )
-                fetch = polls.Fetch(question.manifest.id(), 0)
-                forger.take_as_example(ask, step, fetch, credit.token)
-                for _ in range(8):  # until the next batch has started
-                    reply = await self._send_poll(caller, encode(polls.Poll(fetch, step)))
-                    if reply and (reply.stream or reply.decision):
-                        break
-            sent = (self._send_poll(caller, forger.frame(polls.Poll)) for _ in range(20))
-            await asyncio.gather(*sent, *meddle())
+                token = await self._take_token(caller)
+                await self._submit(caller, token, is_sound=self._rng.random() < 0.6)
+            polled = [self._forger.frame(polls.Poll) for _ in range(20)]
+            await asyncio.gather(*(self._send_poll(caller, poll) for poll in polled), *meddle())
+
+    async def _take_token(self, caller: Caller) -> privacy_pass.Token:
+        credit = await Wallet(self._code, caller, batch=1).take(self._roster)
+        self._forger.holder = credit.holder
+        return credit.token
+
+    async def _submit(
+        self, caller: Caller, token: privacy_pass.Token, *, is_sound: bool, **changes: Any
+    ) -> polls.Reply | None:
+        forger, roster = self._forger, self._roster
+        ask = polls.Ask(roster.epoch, roster.version, self._committee, 16, 60, False)
+        ask = replace(ask, beside=changes.get("beside", b""))
+        reply = await self._send_poll(caller, forger.encoded(polls.Poll(step=ask)))
+        if reply and isinstance(reply.decision, polls.Offer):
+            forger.nonces = reply.decision.nonces
+        question = forger.ask(is_sound=is_sound)
+        step = polls.Submit(token, 0, question, 60, False, reply.run if reply else b"")
+        step, fetch = replace(step, **changes), polls.Fetch(question.manifest.id(), 0)
+        forger.take_as_example(ask, step, fetch, token)
+        for _ in range(8):  # until the next batch has started
+            reply = await self._send_poll(caller, forger.encoded(polls.Poll(fetch, step)))
+            if reply and (reply.stream or reply.decision):
+                break
+        return reply
+
+    async def _object(self, caller: Caller) -> None:
+        """A false alarm, which sends two members to the first judge, and costs nobody a seat."""
+        self._prepare(evidence.Proceed, evidence.ShowTo)
+        with contextlib.suppress(Refused, Unavailable):
+            reply = await self._submit(caller, await self._take_token(caller), is_sound=True)
+            for _ in range(20):
+                if not (reply and (stream := reply.stream)):
+                    break
+                poll = polls.Poll(polls.Fetch(stream.manifest, 0))
+                if stream.has(0):
+                    claim = (stream.manifest, Side.A, 0, stream.sealed[0][:SEALED_TOKEN_BYTES])
+                    mismatch = dispatch.TagMismatch.signed(self._forger.holder, *claim)
+                    await self._send_poll(caller, encode(replace(poll, objection=mismatch)))
+                    break
+                reply = await self._send_poll(caller, encode(poll))
+                await asyncio.sleep(0.2)
+        await asyncio.sleep(1)
 
     async def _send_poll(self, caller: Caller, poll: bytes) -> polls.Reply | None:
         holder, rules = self._forger.holder, self._roster.config.rules
@@ -267,6 +446,8 @@ class Fuzzer:
         url = self._rng.choice(self._of("relay")).settings["url"] + ohttp.relay_path(gateway.key)
         with self._counting("relay, poll"):
             data = await caller.post(url, ohttp.REQUEST_TYPE, body, timeout_s=5, max_bytes=2**16)
+            self.sent.add(polls.SignedPoll)
+            self._noted(poll)
             reply = polls.unpack_reply(exchange.open_response(data))
             decision = reply and reply.decision
             name = decision.reason.name if isinstance(decision, polls.Refusal) else repr(decision)
@@ -291,6 +472,7 @@ class Fuzzer:
                 self.reached[f"{node.role} link, member"] += 1
                 for frame in frames:
                     link.post(frame)
+                    self._noted(frame)
                 for _ in range(12):
                     await link.receive(_REPLY_S)
                     self.reached[f"{node.role} link, reply"] += 1
@@ -307,18 +489,57 @@ class Fuzzer:
                 while not self._adverts.keys() >= set(committee.members):  # noqa: ASYNC110
                     await asyncio.sleep(0.1)
         for _ in range(self._rounds):
-            adverts = [self._adverts.get(key, (None, bytes(8))) for key in committee.members]
-            forger.nonces = tuple(nonce for _, nonce in adverts)
-            question = forger.ask(is_sound=rng.random() < 0.6)
-            for seat, (link, _) in zip(Seat, adverts, strict=True):
+            question, links = self._question(is_sound=rng.random() < 0.6)
+            for seat, link in links.items():
                 forger.take_as_example(question.part(seat))
                 with contextlib.suppress(Unavailable):
-                    if link:
-                        link.post(encode(dispatch.Run(question.part(seat))))
-                        link.post(forger.frame(dispatch.Run | dispatch.Dispute))
-                        link.post(forger.frame(dispatch.FromGateway))
+                    link.post(encode(dispatch.Run(question.part(seat))))
+                    self._tell(link, dispatch.Run | dispatch.Dispute)
+                    self._tell(link, dispatch.FromGateway)
             await asyncio.gather(*meddle())
             await asyncio.sleep(0.1)
+
+    def _question(self, *, is_sound: bool) -> tuple[Question, dict[Seat, Link]]:
+        adverts = [self._adverts.get(key, (None, bytes(8))) for key in self._committee.members]
+        self._forger.nonces = tuple(nonce for _, nonce in adverts)
+        links = {seat: link for seat, (link, _) in zip(Seat, adverts, strict=True) if link}
+        return self._forger.ask(is_sound=is_sound), links
+
+    async def _as_committee(self, caller: Caller) -> None:
+        await self._dispatch()
+        # Whichever lies come first leave the committee less work for the others to spoil.
+        if self._seed % 2:
+            await self._dispatch(self._as_colleagues)
+        await self._poll(caller, self._as_reporters)
+        await self._dispatch(self._as_colleagues)
+        async with self._impostor(self._by_key[self._committee.hosts[1]], self._as_host):
+            await self._dispatch()
+        await asyncio.gather(*map(self._bring_cases, self._of("judge")))
+
+    async def _sweep_links(self) -> None:
+        """Each type on a link of its own, since a node hangs up at the first that it dislikes."""
+        forger, (a, b), (dealer, _) = self._forger, self._committee.hosts, self._committee.dealers
+        self._prepare(dispatch.FromGateway)
+        for link, _ in list(self._adverts.values()):
+            with contextlib.suppress(Unavailable):
+                self._tell(link, dispatch.FromGateway)
+        host, judge = self._by_key[a], self._by_key[self._committee.judges[1]]
+        join = heartbeat.Join(self._turncoats[dealer].enrolment)
+        sweeps: list[tuple[Node, bytes, list[Any], Any]] = [
+            (self._of("registry")[0], dealer, [join], heartbeat.Request),
+            (self._of("gateway")[0], a, [dispatch.AdvertisedCapacity(bytes(8), 1, 1)], _REPORTS),
+            (host, b, [members.Hello(is_partner=True)], members.FromPartner),
+            (host, dealer, [members.Hello(is_partner=False)], members.FromDealer),
+            (judge, b, [], evidence.Opening),
+            *((judge, dealer, [forger.make(evidence.Witness)], kind) for kind in _EXHIBITS),
+        ]
+        for node, key, first, kind in sweeps:
+            forger.speaker = self._turncoats[key]
+            for frame in forger.covering(kind):
+                await self._call(node, forger.speaker.signer, [*map(forger.encoded, first), frame])
+        async with Caller() as caller:
+            for frame in forger.covering(polls.Poll):
+                await self._send_poll(caller, frame)
 
     def _as_colleagues(self) -> Iterable[Any]:
         (a, b), (dealer_a, dealer_b) = self._committee.hosts, self._committee.dealers
@@ -331,7 +552,7 @@ class Fuzzer:
     def _as_reporters(self) -> Iterable[Any]:
         for key in self._committee.members:
             advert = encode(dispatch.AdvertisedCapacity(bytes(8), 1, 1))
-            signer, frames = self._speak(key, [dispatch.FromVolunteer | dispatch.Bundle] * 8)
+            signer, frames = self._speak(key, [_REPORTS] * 8)
             yield self._call(self._of("gateway")[0], signer, [advert, *frames])
 
     async def _bring_cases(self, judge: Node) -> None:
@@ -357,9 +578,28 @@ class Fuzzer:
 
     # The ledger, with a registry's certificate
 
+    async def _as_colleague(self) -> None:
+        *honest, turncoat = self._of("registry")
+        await asyncio.gather(self._write_records(turncoat), *map(self._attend, honest))
+
+    async def _put(self, store: Store, key: str, value: bytes, *items: bytes) -> None:
+        """`items` are frames within the value. A refused write spoils its batch, so it has one."""
+
+        async def write(transaction: Transaction) -> None:
+            await transaction.read(key)
+            transaction.write[key] = value
+
+        kind = layout.kind_of(key)
+        with self._counting(f"ledger, record in {kind.prefix if kind else key}"):
+            with store.lane() as lane:
+                await lane.revision()
+                for frame in (value, *items):
+                    self._noted(frame)
+                await lane.transact(write)
+            self.stored.add(kind)
+
     async def _write_records(self, node: Node) -> None:
-        settings = StoreSettings(tuple(node.settings["store"]["replicas"]), str(node.dir))
-        async with Store(settings) as store:
+        async with node.store() as store:
             for _ in range(2 * self._rounds):
                 with self._counting("ledger, agenda read"):
                     table = self._roster.config.version % layout.TABLES
@@ -367,12 +607,11 @@ class Fuzzer:
                     keys = [f"{layout.AGENDAS}{name}:{table}" for name in names]
                     entries = filter(None, await store.get_together(keys))
                     entry = max(entries, key=lambda each: each.version, default=None)
-                    for key, value in self._records(node, table, entry.value if entry else b""):
-                        with self._counting(f"ledger, record in {key.split('/')[1]}"):
-                            await store.put(key, value)
+                    for record in self._records(node, table, entry.value if entry else b""):
+                        await self._put(store, *record)
                 await asyncio.sleep(0.2)
 
-    def _records(self, node: Node, table: int, current: bytes) -> Iterator[tuple[str, bytes]]:
+    def _records(self, node: Node, table: int, current: bytes) -> Iterator[Any]:
         """The vote is the one that its statement's call names, so that the others open it."""
         forger, config, signer = self._forger, self._roster.config, node.signer
         position = [each.key for each in config.registries].index(signer.public)
@@ -391,14 +630,128 @@ class Fuzzer:
         signed = [agenda.sign_claim(config, signer, position, claim) for claim in claims]
         yield f"{layout.VOTES}{operator}:0/0", vote
         yield f"{layout.VOTES}{operator}:0", votes.vote_digest(vote)
-        partial = forger.make(Certificate | None)
-        yield f"{layout.STATEMENTS}{operator}:{table}", encode([*signed, partial])
-        yield f"{layout.NOTICES}{own}/0", encode([forger.frame(LastingNotice) for _ in range(3)])
-        yield f"{layout.UPHELD}{own}/0", encode([forger.frame(Upheld) for _ in range(3)])
+        statement = forger.encoded([*signed, forger.make(Certificate | None)], agenda.Statement)
+        yield f"{layout.STATEMENTS}{operator}:{table}", statement
+        for prefix, kind in ((layout.NOTICES, LastingNotice), (layout.UPHELD, Upheld)):
+            items = [forger.frame(kind) for _ in range(3)]
+            yield f"{prefix}{own}/0", encode(items), *items
         yield f"{layout.CHAINS}{own}", forger.frame(Chain)
         yield f"{layout.HANDOVERS}{own}", forger.frame(SignedRoster)
         if self._rng.random() < 0.3:
             yield f"{layout.AGENDAS}{operator}:{table}", forger.frame(agenda.Agenda)
+
+    # The ledger, with every other certificate
+
+    async def _write_accounts(self, caller: Caller) -> None:
+        async with (
+            self._of("gateway")[-1].store() as gateway,
+            self._of("issuer")[-1].store() as issuer,
+            Office(self._network.layout.office).store() as office,
+        ):
+            await self._call_gates(gateway)
+            await self._write_beside_tokens(gateway, issuer, office)
+            for _ in range(self._rounds // 2):
+                with contextlib.suppress(Refused, Unavailable):
+                    await self._retry_on_forgery(caller, gateway)
+
+    async def _call_gates(self, store: Store) -> None:
+        """Only a replica may call a witness."""
+        replicas = tuple(self._of("gateway")[-1].settings["store"]["replicas"])
+        async with Store(StoreSettings(replicas, str(self._of("ledger")[-1].dir))) as own:
+            calls: list[tuple[Any, type]] = [(each.amend, Proof) for each in store.replicas]
+            calls += [(each.testify, witness.Question) for each in own.replicas]
+            for call, kind in calls:
+                for frame in self._plenty(kind):
+                    code = grpc.StatusCode.OK
+                    try:
+                        await call(frame, timeout=5)
+                    except grpc.aio.AioRpcError as error:
+                        code = error.code()
+                    assert code is not grpc.StatusCode.UNKNOWN, "the gate let an exception out"
+                    self.reached[f"ledger, {kind.__name__}: {code.name}"] += 1
+                    if code in (grpc.StatusCode.OK, grpc.StatusCode.PERMISSION_DENIED):
+                        self._noted(frame)
+
+    async def _write_beside_tokens(self, gateway: Store, issuer: Store, office: Store) -> None:
+        rng, forger, name = self._rng, self._forger, self._rng.randbytes(32).hex()
+        epoch = self._roster.listing.publication.token_key_floor
+        with self._counting("ledger, grant and draw"):  # The gate takes only those that add up.
+            await Accounts(office).grant(_ACCOUNT, rng.choice((2, 2**40)), rng.randbytes(8))
+            await Accounts(issuer).draw(_ACCOUNT, 1, rng.randbytes(8), epoch)
+            keys = (records.GROUPS + _ACCOUNT, records.GRANTS + name, f"{records.DRAWS}0/{name}")
+            self.stored.update(map(layout.kind_of, keys))
+        writes = [
+            (gateway, records.BATCHES + gateway.name, list[Recall]),
+            (gateway, layout.REPORTS + gateway.name, HourlyReport),
+            (gateway, f"{records.TOKENS}{epoch}/{name}", meter.Meter),
+            (gateway, records.TOTALS, records.Totals),
+            (issuer, records.GROUPS + _ACCOUNT, records.Group),
+            (issuer, f"{records.DRAWS}{epoch}/{name}", records.Transfer),
+            (issuer, layout.COVER_DREW_AT, int),
+            (office, records.GRANTS + name, records.Transfer),
+            (office, layout.CODE_HASHES + rng.choice((name, "", "zz")), str),
+            (office, layout.CODES_CHANGED, bytes),
+        ]
+        await asyncio.gather(
+            *(
+                self._put(store, key, frame)
+                for store, key, kind in writes
+                for frame in (*forger.covering(kind), forger.frame(kind))
+            )
+        )
+        to_honest = {self._of("issuer")[0].signer.public: forger.make(tuple[bytes, ...])}
+        ballot = replace(forger.make(rotation.Ballot), sealed=to_honest)
+        signed = rotation.sign_ballot(self._of("issuer")[-1].signer, ballot)
+        await self._put(issuer, rotation.BALLOTS + issuer.name, signed, forger.encoded(ballot))
+
+    async def _retry_on_forgery(self, caller: Caller, store: Store) -> None:
+        """One gateway makes up a token's record, bar and endorsement. The other must read them."""
+        rng, token = self._rng, await self._take_token(caller)
+        epoch = privacy_pass.keyring(self._roster.listing.publication).verify(
+            token, self._forger.holder.public
+        )
+        name, series = records.TokenId(epoch, token.id), rng.randbytes(polls.SERIES_BYTES)
+        bar = rng.choice((series, series[:3], rng.randbytes(1000), b""))
+        await self._put(store, records.bar_key(name), bar)
+        with self._counting("ledger, made-up meter"):
+            if isinstance(
+                (await write_batch(store, self._meter(store, name, token)))[0], meter.Meter
+            ):
+                self.stored.add(layout.kind_of(records.token_key(name)))
+        await self._submit(
+            caller,
+            token,
+            is_sound=True,
+            number=rng.choice((1, 1, 2**32 - 1)),
+            is_retry=rng.random() < 0.7,
+            series=rng.choice((series, b"", b"x")),
+            beside=self._endorsed_pass(),
+        )
+
+    def _meter(
+        self, store: Store, name: records.TokenId, token: privacy_pass.Token
+    ) -> list[meter.Write]:
+        """Its receipt and kept output are sealed as a gateway that had seen the token could."""
+        rng, secret = self._rng, token.signature
+        nonce = meter.mark_of(store.name) + rng.randbytes(meter.NONCE_BYTES)
+        attempt = meter.Attempt(0, nonce, self._committee.members)
+        sizes = (0, 1, SEALED_TOKEN_BYTES, *[16 * SEALED_TOKEN_BYTES] * 3)
+        sealed = rng.randbytes(rng.choice(sizes)), rng.randbytes(rng.choice(sizes))
+        stream = polls.Stream(rng.randbytes(32), rng.choice((0, 0, 0, 15, 2**16 - 1)), sealed)
+        output = kept.seal(secret, nonce, 1, kept.Kept(rng.choice((16, 16, 16, 0, 17)), stream))
+        receipt = receipts.seal(secret, nonce, 1, rng.choice((16, 16, 0, 2**16 - 1)))
+        model = self._roster.config.rules.model_digest
+        debit = meter.Debit(name, attempt, 16, 16, model=model, receipt=receipt, kept=output)
+        setback = self._forger.make(meter.Setback | None)
+        settle = meter.Settle(name, attempt, 16, False, 16, 16, False, receipt, setback, output)
+        return [debit, settle] if rng.random() < 0.7 else [debit]
+
+    def _endorsed_pass(self) -> bytes:
+        rng, signer = self._rng, self._of("gateway")[-1].signer
+        shown = rng.randbytes(polls.PASS_BYTES)
+        epoch = rng.choice((self._roster.epoch, self._roster.epoch, 0, 2**64 - 1)).to_bytes(8)
+        whole = shown + epoch + signer.public + signer.sign("endorsement", shown, epoch)
+        return rng.choice((whole, whole, whole[: rng.randrange(len(whole))]))
 
     # Impostors, for what a node takes only on links that it has dialled
 
@@ -406,6 +759,9 @@ class Fuzzer:
     async def _impostor(self, node: Node, handle: Handler) -> AsyncIterator[None]:
         self._kill(node)
         async with contextlib.AsyncExitStack() as stack:
+            if node.role != "registry":
+                for registry in self._of("registry"):
+                    await stack.enter_async_context(background(self._stay_listed(node, registry)))
             async with asyncio.timeout(PATIENCE_S):
                 while True:
                     with contextlib.suppress(BadInput):  # until the port is free
@@ -414,6 +770,55 @@ class Fuzzer:
                         break
                     await asyncio.sleep(0.1)
             yield
+
+    async def _stay_listed(self, node: Node, registry: Node) -> None:
+        """Or it would be a race whether anyone still dialled the impostor."""
+        links, enrolment = Links(node.signer), self._turncoats[node.signer.public].enrolment
+        address, key = registry.settings["listen"], registry.signer.public
+        while True:
+            with contextlib.suppress(BlindpairError), await links.dial(address, key) as link:
+                link.post(encode(heartbeat.Join(enrolment)))
+                while True:
+                    link.post(encode(heartbeat.Heartbeat(draining=False)))
+                    await asyncio.sleep(0.5)
+            await asyncio.sleep(0.5)
+
+    async def _lead_dealers_astray(self) -> None:
+        """Dealers alone, since they complain of nobody. So the committee is whole afterwards."""
+        host = self._by_key[self._committee.hosts[1]]
+        self._prepare(members.FromHost)
+
+        async def answer(link: Link) -> None:
+            if not members.decode_hello(await link.receive()).is_partner:
+                self.reached["host's impostor, dialled by a dealer"] += 1
+                while self._to_tell[members.FromHost]:
+                    self._tell(link, members.FromHost)
+            while True:
+                await link.receive()
+
+        async def run() -> None:
+            question, links = self._question(is_sound=True)
+            for seat, link in links.items():
+                with contextlib.suppress(Unavailable):
+                    if not seat.is_host:
+                        link.post(encode(dispatch.Run(question.part(seat))))
+            await asyncio.sleep(1)
+
+        async with self._impostor(host, answer):
+            await self._until_sent(run, members.FromHost)
+        self._restart(host)
+
+    async def _as_judge(self, link: Link) -> None:
+        opening = evidence.decode_opening(
+            await link.receive(PATIENCE_S, evidence.MAX_OPENING_BYTES)
+        )
+        self.reached[f"judge's impostor, brought {opening!r}"] += 1
+        if isinstance(opening, evidence.Referral):
+            self._tell(link, evidence.Finding)
+        else:
+            self._tell(link, evidence.Proceed)
+            self._tell(link, _FINDINGS if isinstance(opening, evidence.Canary) else evidence.ShowTo)
+        await asyncio.sleep(_REPLY_S)
 
     async def _as_gateway(self, link: Link) -> None:
         self.reached["gateway's impostor, dialled"] += 1
@@ -435,7 +840,13 @@ class Fuzzer:
     async def _as_registry(self, link: Link) -> None:
         request = heartbeat.decode_request(await link.receive())
         self.reached[f"registry's impostor, asked {request!r}"] += 1
+        if not isinstance(request, heartbeat.Join):
+            self._tell(link, Exclusions if isinstance(request, heartbeat.Excluding) else bytes)
+            await asyncio.sleep(_REPLY_S)
+            return
         link.post(encode(heartbeat.Ruling()))
+        if self._to_tell[heartbeat.Reply]:
+            self._tell(link, heartbeat.Reply)
         for _ in range(self._rounds):
             self._forger.speaker = self._turncoats[self._rng.choice(self._committee.members)]
             update = self._forger.make(heartbeat.Update)
@@ -459,29 +870,43 @@ async def _ask_honestly(network: LocalNetwork) -> None:
     assert "".join(answer) == reference.answer(catalogue.load("tiny"), "why", 1, 16)
 
 
-def _check_health(network: LocalNetwork, killed: set[str]) -> None:
-    nodes = control.status(network.layout).nodes
-    logs = {node.name: (Path(node.dir) / "node.log").read_text() for node in nodes}
-    lines = ((name, line) for name, log in logs.items() for line in log.splitlines())
-    bugs = [f"{name}: {line}" for name, line in lines if '"Bug"' in line or "Traceback" in line]
-    assert not bugs, "\n".join(bugs)
-    assert {node.name for node in nodes if node.state == "stopped"} <= killed
+async def _ask_amid_insiders(network: LocalNetwork, reached: Counter[str]) -> None:
+    """They are more than the promises cover, so an ask may fail. No piece may ever be wrong."""
+    right = reference.answer(catalogue.load("tiny"), "why", 1, 16)
+    async with asyncio.timeout(2 * PATIENCE_S):
+        while True:
+            answer = ""
+            try:
+                async with network.client() as client:
+                    async for piece in client.ask("why", seed=1, max_tokens=16):
+                        answer += piece.text
+                        assert right.startswith(answer)
+            except BlindpairError as error:
+                reached[f"honest ask, {type(error).__name__}"] += 1
+                await asyncio.sleep(1)
+            else:
+                assert answer == right
+                reached["honest ask, answered"] += 1
+                return
 
 
-async def fuzz(network: LocalNetwork, seed: int, rounds: int) -> Counter[str]:
+async def fuzz(network: LocalNetwork, seed: int, rounds: int) -> Fuzzer:
     await _ask_honestly(network)
     async with Caller() as caller:
         mirror = Mirror(network.config(), caller)
         fuzzer = Fuzzer(network, copy.copy(await mirror.refresh()), seed, rounds)
-        try:
-            await asyncio.gather(fuzzer.as_outsiders(), _ask_honestly(network))
-            await fuzzer.as_insiders()
-            _check_health(network, fuzzer.killed)
-            await fuzzer.withdraw(mirror)
-            await _ask_honestly(network)
-        finally:
-            _check_health(network, fuzzer.killed)
-    return fuzzer.reached
+        with contextlib.closing(fuzzer):
+            try:
+                await asyncio.gather(fuzzer.as_outsiders(), _ask_honestly(network))
+                await fuzzer.as_insiders()
+                fuzzer.check_health()
+                await fuzzer.withdraw(mirror)
+                await _ask_honestly(network)
+                await fuzzer.restart_a_registry()
+                await fuzzer.as_replica()
+            finally:
+                fuzzer.check_health()
+    return fuzzer
 
 
 if __name__ == "__main__":
@@ -489,5 +914,6 @@ if __name__ == "__main__":
         tempfile.TemporaryDirectory() as folder,
         contextlib.closing(LocalNetwork(Path(folder), VOLUNTEERS)) as running,
     ):
-        counts = asyncio.run(fuzz(running, int(sys.argv[1]), int(sys.argv[2])))
-    sys.stdout.writelines(f"{count:6} {label}\n" for label, count in sorted(counts.items()))
+        done = asyncio.run(fuzz(running, int(sys.argv[1]), int(sys.argv[2])))
+    sys.stdout.writelines(f"{count:6} {label}\n" for label, count in sorted(done.reached.items()))
+    sys.stdout.writelines(f"left out: {name}\n" for name in done.left_out())
