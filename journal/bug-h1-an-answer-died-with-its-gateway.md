@@ -108,7 +108,8 @@ Kept output that is moved, swapped or taken from another attempt adds nothing to
 **That regression is mostly mended.** A receipt now also stays within the slack of what the client has, so the slack pays even if all that is kept follows a wrong tag.
 It does not if the slack is under eight seconds' worth of the answer's pace (its length over its time, about 28 for a whole answer of 300), since rises so small would crawl.
 In 2,000 new rehearsals with the same kinds of fault, half of them with every other poll as in a second opinion, tokens used up fell from 41 to 21, and none was newly used up. Rehearsals with a try that ran out of time rose from 35 to 39.
-With [longer replies on little slack](bug-n-credit-6-receipts-slow-output.md) they were 32. Tests: `test_the_slack_pays_for_kept_output_that_begins_with_a_wrong_tag`, and the case that was expected to fail.
+With [longer replies on little slack](bug-n-credit-6-receipts-slow-output.md), since undone, they were 32.
+A further review measured the cost on a fast committee: with a slack of 20 to 48, the last 188 output tokens take 2 to 8 s longer. Tests: `test_the_slack_pays_for_kept_output_that_begins_with_a_wrong_tag`, and the case that was expected to fail.
 
 **What remains,** each as an expected failure.
 

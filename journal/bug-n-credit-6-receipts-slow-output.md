@@ -32,6 +32,8 @@ Its test stays: `test_a_forgiven_liar_cannot_use_the_token_up_by_waiting_for_the
 **An independent review** added a third death to the answer of 1,000 with writes of 1 s, at three timings. It took 72 to 82 s, and ran out of time at c7d8548.
 
 **The outside check met a crawl** at fd8ccc0. A death left half of a second opinion a slack of 15, so its replies had 7 output tokens, to survive a wrong tag. The halves take turns to poll, so that was 3.5 a second, and after a second death it ran out of time.
-Under a slack of 32, a reply may now be twice the least, as far as the slack goes. That still pays for one wrong tag, but no longer for two. The outside check was not run again for this entry.
+We tried letting a reply be twice the least under a slack of 32, as far as the slack goes. That still paid for one wrong tag.
 In [2,000 rehearsals](bug-h1-an-answer-died-with-its-gateway.md), this alone cut the halves that ran out of time from 29 to 23, and used up no more tokens. Full replies cut them to 18, but used up two more tokens, so we did not take those.
-So a slack of about 7 to 13 still crawls. `test_half_a_second_opinion_does_not_crawl_on_a_little_slack`, in `tests/gateway/test_kept.py`, has that as an expected failure.
+**That was undone.** An independent review tried each slack from 5 to 31, on an ask without a second opinion. Two wrong tags now used up a token with 13 to 16, and three one with 27 to 31, all of which had been answered before.
+A late answer keeps its token, so the crawl is the lesser harm. `test_short_replies_make_a_little_slack_pay_for_several_wrong_tags` fails with that change.
+So a slack of about 7 to 20 still crawls. `test_half_a_second_opinion_does_not_crawl_on_a_little_slack`, in `tests/gateway/test_kept.py`, has that as an expected failure.

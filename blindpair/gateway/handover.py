@@ -56,9 +56,6 @@ class Handover:
         stake = max(self._reply_slack // 2, self._least_reply)
         if stake > self._reply_slack:
             stake = TOKENS_PER_REPLY  # To hold back could no longer save it from a wrong tag.
-        elif self._slack < meter.RESERVE_TOKENS:
-            # The halves of a second opinion take turns to poll. One wrong tag is still paid for.
-            stake = max(stake, min(2 * self._least_reply, self._reply_slack))
         end = self._length if self._length - index <= _LAST_REPLY else self._length - 1
         return min(self.cap, index + min(stake, TOKENS_PER_REPLY), end)
 

@@ -171,9 +171,8 @@ def suffer_a_death_that_leaves(world: Rehearsal, slack: int) -> Person:
     return person
 
 
-@pytest.mark.parametrize(
-    "slack", [pytest.param(8, marks=known_bug("N-credit-6", "it crawled")), 10, 15]
-)
+@known_bug("N-credit-6", "it crawled")
+@pytest.mark.parametrize("slack", [8, 10, 15])
 def test_half_a_second_opinion_does_not_crawl_on_a_little_slack(slack: int) -> None:
     """It has every other poll. The outside check saw 3.5 output tokens a second, at 15.
 
@@ -198,6 +197,27 @@ def test_a_little_slack_still_pays_for_a_wrong_tag(slack: int) -> None:
     go_on_until(world, person, lambda: False)
     assert any(each.setback for each in meter_of(world).entries)
     assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize(("slack", "liars"), [(15, 2), (28, 3)])
+def test_short_replies_make_a_little_slack_pay_for_several_wrong_tags(
+    slack: int, liars: int
+) -> None:
+    world = Rehearsal(volunteers=40)
+    world.set_pace(0.01)
+    person = suffer_a_death_that_leaves(world, slack)
+
+    def has_moved_on() -> bool:
+        attempt = attempt_of(world, person)
+        return bool(attempt and attempt.ordinal and attempt.manifest != spoilt)
+
+    for _ in range(liars):
+        spoilt = person.attempts[-1].manifest
+        wrong_tags(world, world.committee_of(person)[0])
+        go_on_until(world, person, has_moved_on)
+    go_on_until(world, person, lambda: False)
+    assert person.is_answered, person.request.error
+    assert sum(bool(each.setback) for each in meter_of(world).entries) >= liars
 
 
 @pytest.mark.parametrize("slack", [20, 64, pytest.param(15, marks=known_bug("H1", "buys no more"))])
