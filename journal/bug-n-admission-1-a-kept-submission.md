@@ -14,3 +14,5 @@ Two tests of reused tokens then failed, and a third no longer reached its attack
 **Tests.** `test_nor_can_a_retry_of_the_first_that_a_relay_has_kept` in `tests/gateway/test_acceptance.py`, and the next, which is an expected failure.
 
 **Cost.** None.
+
+**A second independent review** looked, on paper, for an honest retry that this refuses. A relay's copy that is queued first can hold one up until the ledger has refused that copy. It found no other.
