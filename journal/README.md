@@ -145,6 +145,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.**
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
 - [N-check-13](bug-n-check-13-a-replay-at-another-worker.md): a relay could have a poll dealt with once by each of a gateway's workers. Fixed.
+- [N-admission-2](bug-n-admission-2-a-marked-token.md): a token that was marked at a forced move pays for the next question. **Open.**
 - [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.**
 - [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Partly fixed.**
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.**
@@ -166,8 +167,9 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.**
 - [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passed for a bad disk, so a rotten database was copied. Fixed.
 - [N-ledger-9](bug-n-ledger-9-a-cut-beside-an-old-disk.md): cutting a damaged log could lose a confirmed write. Fixed.
+- [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log loses a confirmed write. **Open.**
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
-- [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moved between pages was on none for a moment. **Fixed.**
+- [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moved between pages was on none for a moment. Fixed.
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
 - [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. **Partly fixed.**
 - [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
@@ -256,7 +258,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [F14](bug-f14-strangers-at-an-http-port.md): strangers exhausted a relay's memory and connections. Fixed.
 - [F8](bug-f8-one-lying-registry.md): one registry stopped the rosters, spoilt every pair, or got two of one version. **Partly fixed.**
 - [F7](bug-f7-caps-on-a-group.md): one group could enrol any number of services, and overfill the roster. **Partly fixed.**
-- [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six could stop the service.
+- [N-trust-3](bug-n-trust-3-one-judge-of-six.md): one judge of six could stop the service. Fixed.
 - [F5](bug-f5-one-invitation-many-links.md): one invitation held any number of links. Fixed.
 - [L10](bug-l10-one-key-ended-the-issuers.md): one issuer ended or hung the others. Fixed.
 - [C6](bug-c6-one-relay-crashed-the-page.md): one relay crashed the page. Fixed.

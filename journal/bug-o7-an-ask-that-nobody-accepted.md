@@ -31,7 +31,8 @@ Only the need for a committee could be lifted, by a step that bars without submi
 
 **An independent review** found no way for an honest gateway to call a charged token free, and 3,000 first debits and bars in one batch were saved rightly. A token's bar takes under 400 bytes however often it is written.
 It found one hole, [N-admission-1](bug-n-admission-1-a-kept-submission.md).
-The bar also has a cost in privacy, which [SECURITY.md](../docs/SECURITY.md) now lists: the ledger sees a token at the moment that its client changes gateways, and that token may pay for a later question.
+The bar also has a cost in privacy, [N-admission-2](bug-n-admission-2-a-marked-token.md): the ledger sees a token at the moment that its client changes gateways, and that token may pay for a later question.
+A restore drops every bar, but no gateway that outlives it can charge past one, since it also retires every token key: `test_a_gateway_that_outlives_a_restore_brings_no_record_back`, in `tests/ledger/test_backup.py`.
 
 **The checkers.** The simulator allows that ending only then. It used to allow it after any fault on the way.
 The outside check never allows it, since it breaks promise B6. Its finding now says whether every way was lost within 6 s of a submission, and none came back for 11 s.

@@ -204,6 +204,36 @@ def test_nor_can_a_submission_that_was_no_retry() -> None:
     replay_into_the_next_question(is_retry=False, is_made=False)
 
 
+@known_bug("N-admission-2", "a marked token pays for the next question")
+def test_a_token_that_the_ledger_saw_at_a_forced_move_pays_for_no_other_question() -> None:
+    """A relay drops one client's polls, and a replica sees which token is then tried elsewhere."""
+    world = Rehearsal(gateways=2)
+    shortlist = Shortlist(world.roster, bytes(32))
+    question = Question(Query(world.model, "why", 1, 300), 1, shortlist, os.urandom)
+    [person] = begin(world, question, 0)
+
+    def drop(poll: Poll) -> Poll:
+        if not isinstance(poll.step, Submit) or world.unreachable:
+            return poll
+        world.unreachable.add(world.core_of(person))
+        for core in world.cores.values():
+            close_to_newcomers(core)
+        return Poll()
+
+    person.alter_poll = drop
+    world.finish()
+    marked = {write.token for _, batch in world.ledger.batches for write in batch}
+    assert (len(marked), world.ledger.meters) == (1, {})
+    world.unreachable.clear()
+    for core in world.cores.values():
+        reopen(core)
+    [credit] = question.stop() or [mint(issuer_key())]
+    again = world.ask(credit=credit)
+    world.finish()
+    assert again.is_answered, again.request.error
+    assert marked.isdisjoint(world.ledger.meters), "a marked token pays for the next question"
+
+
 def test_only_the_ledger_calls_a_token_uncharged() -> None:
     """A gateway that has tired of a token repeats its last refusal, and writes nothing."""
     world = Rehearsal()

@@ -13,7 +13,9 @@ from blindpair.ledger import backup, layout, records
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import take_audit
 from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.records import Totals
+from blindpair.ledger.meter import Attempt, Debit, Refusal
+from blindpair.ledger.metering import write_batch
+from blindpair.ledger.records import TokenId, Totals
 from blindpair.ledger.store import Entry, Store
 from tests.support.backup_at_size import COMMITTEE, LENGTH, fill
 from tests.support.ledger import LocalLedger
@@ -67,6 +69,15 @@ async def test_a_restore_is_above_every_floor_but_one_that_no_key_can_have_had(
     assert await floor(encode(10**7), 0) > 10**7 + 1000
     assert await floor(encode(0), 10**8) > 10**8 + 1000
     assert 2**32 - 2**16 + 1000 < await floor(encode(0), 2**32 - 2**16) < 2**32 - 1000
+
+
+async def test_a_gateway_that_outlives_a_restore_brings_no_record_back(store: Store) -> None:
+    """A renewal names no series, and a backup holds no bar, so only the floor can refuse it."""
+    renewal = Debit(TokenId(0, os.urandom(32)), Attempt(1, os.urandom(8), COMMITTEE), 300, 64)
+    retry = renewal._replace(is_retry=True, series=b"in doubt")
+    await backup.restore(store, EMPTY, [0])
+    assert await write_batch(store, [retry, renewal]) == [Refusal.EXPIRED] * 2
+    assert not await store.list(records.TOKENS)
 
 
 async def test_an_interrupted_restore_is_not_mixed_with_another_backup(store: Store) -> None:

@@ -17,6 +17,7 @@ from blindpair.ledger.replica import recovery
 from blindpair.ledger.replica.etcd import Disk, is_suitable
 from blindpair.ledger.replica.recovery import Past, Report, Step
 from blindpair.ledger.replica.wal import Log, Reach, read_log, readable_end, written_reach
+from tests.support.known_bugs import known_bug
 from tests.support.log_copy import encode_segments
 
 RESUME, WAIT, STAND_IN, OPERATOR = Step.RESUME, Step.WAIT, Step.STAND_IN, Step.WAIT_FOR_OPERATOR
@@ -116,6 +117,27 @@ def test_a_log_is_cut_only_if_no_other_disk_is_lost(third: Report | None, may_cu
 def test_a_log_is_not_cut_if_it_may_have_reached_furthest(written: Reach | None) -> None:
     reports = {0: disk(1, 2, 9), 1: disk(2, 2, 8), 2: JOINING}
     assert not recovery.may_cut_log(reports, written)
+
+
+@pytest.mark.parametrize(
+    ("is_rewound", "is_damaged"),
+    [
+        (True, False),
+        (False, True),
+        pytest.param(True, True, marks=known_bug("N-ledger-10", "starts without a saved write")),
+    ],
+)
+def test_no_plan_starts_without_a_write_that_two_replicas_saved(
+    is_rewound: bool, is_damaged: bool
+) -> None:
+    """Entry 9, while the third was away. A damaged log is reported as far as it can be read."""
+    first = disk(1, 2, 7 if is_rewound else 9)
+    second = replace(disk(2, 2, 5), will_not_start=True) if is_damaged else disk(2, 2, 9)
+    reports = (first, second, disk(3, 2, 3))
+    plan = zip(reports, steps(*reports), strict=True)
+    ends = [each.log.index for each, step in plan if each.log and step is RESUME]
+    assert ends or (is_rewound and is_damaged), "one bad disk stops the ledger"
+    assert not ends or max(ends) == 9, "it starts without a saved write"
 
 
 def entries(*indexes: int) -> list[tuple[int, bytes]]:
