@@ -11,6 +11,7 @@ A log is cut only if it ends in a whole entry, and the plan's furthest log reach
 **Tests.** `test_a_damaged_log_is_not_cut_beside_an_old_disk`, in `tests/ledger/test_comparison.py`. Both of its cases lost the write without the fix. `tests/ledger/test_recovery.py` flips every bit of a segment.
 The tests in which a log is cut now damage the shorter of the two logs, where they took a fixed one.
 The trial `log_damaged_during_a_join` now follows the runbook where a log may not be cut. In 5 rounds, none of 1,632 charges was lost or doubled.
+An independent review found that the trial then never started such a log, and skipped its random kills. It now does both, and follows the runbook only after a minute without a ledger. Two rounds of six needed that, and none of 1,536 charges was lost or doubled.
 
 **Cost.** Part of L11's wait for operators is back: if the damaged log was the furthest, or its last entry or a record's length is damaged. The supervisors then see the same whether or not the other disk is old. The log is kept whole, and the runbook has the way on.
 

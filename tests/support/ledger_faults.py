@@ -225,19 +225,22 @@ async def log_damaged_during_a_join(rig: Rig, load: Load) -> None:
     image[len(image.rstrip(b"\0")) - random.randint(1, 20_000)] ^= 1
     segment.write_bytes(image)
     written, sound = rig.disk(damaged).written_reach(), rig.disk(third).log()
-    if not written or not sound or written > sound.reach:  # It is not cut, so follow the runbook.
-        for index in (joiner, third):
-            write_off(rig.ledger.replicas[index], damaged)
-        rig.ledger.start(joiner, third)
-        await rig.ledger.serving(joiner, third)
-        rig.wipe(damaged)
-        rig.ledger.start(damaged)
-        return
     rig.ledger.start(*EVERYONE)
     for _ in range(random.choice((0, 1, 2))):
         await asyncio.sleep(random.uniform(0.3, 8))
         rig.ledger.kill(victim := random.choice(EVERYONE))
         rig.ledger.start(victim)
+    if written and sound and written <= sound.reach:
+        return
+    try:
+        await rig.ledger.serving(third)
+    except TimeoutError:  # Such a log is not cut (L11), so follow the runbook.
+        rig.ledger.kill(damaged)
+        for index in (joiner, third):
+            write_off(rig.ledger.replicas[index], damaged)
+        await rig.ledger.serving(joiner, third)
+        rig.wipe(damaged)
+        rig.ledger.start(damaged)
 
 
 async def running_database_rots(rig: Rig, load: Load) -> None:
