@@ -33,4 +33,10 @@ The prompt would not be enough either: a retry's input ends with the answer so f
 Another found one way past the receipts, [a debit that lands late](bug-h1-an-answer-died-with-its-gateway.md), and closed it.
 
 **Across models there is a proof with one premise, and no attempt,** by a third review. If the answer must start afresh on the same token, an honest client alone passes the bound, with 250 and then 300.
-The premise is that the old model cannot finish it. To serve that model for some minutes more would mend every second try that comes in that time, though not a later one. Nobody has tried that.
+The premise is that the old model cannot finish it. To serve that model for some minutes more would mend every second try that comes in that time, though not a later one.
+
+**That grace period was then tried, and failed.** The meter refused a new model while any kept epoch ran the record's, and in the rehearsal a second try went on under the old one. Neither client was changed.
+An honest client with 259 of 300 then read just 300, if it came 0, 60 or 200 s after the change, and a thief that had its whole answer got nothing more.
+But a thief only has to leave the last output token unfetched, and wait until the old epoch is dropped: it read 599, where the bound is 428. An honest client that came as late read 559.
+Never to forfeit kept the bound in all those cases, but told that honest client that its token bought no more, which is worse.
+So any grace period that ends while the token is good breaks one promise or the other. One that outlasts the token's key, up to 60 days, would break neither, by reading. Every volunteer would have to run each old model for so long, even one withdrawn as harmful. That was not built.

@@ -9,9 +9,22 @@
 **No fix keeps both promises,** if the gateway has restarted too, as in the test. Take two tokens that were charged after the backup: one had 50 of its 300 output tokens, and the other all of them.
 Only their holders know which is which. Any proof of a charge that the first has, the second had too at its 50th output token, and can show alone. So to give the first its 250 gives the second 550, past the length plus 128.
 
-A gateway that outlived the restore does know, for two minutes. It could write its records anew, but under a key that is retired, and it cannot know what another gateway had sent on the same token. That was not built.
+A gateway that outlived the restore does know, for two minutes. It could write its records anew, but under a key that is retired, and it cannot know what another gateway had sent on the same token.
 
 It takes the loss of a majority of the replicas' disks, which the ledger is not meant to outlast.
 
 **A proof for one case, and no attempt at the other,** by an independent review. The argument is sound if nothing that counted the output survives, and a retry can be for any question ([H2](bug-h2-one-token-bought-eight-answers.md)). That is the test's case.
-It does not cover a gateway that lives through the restore, nor one that kept its counts on a disk, which none does. For those nothing was tried. Any such fix would also have to square with the promise that a restored backup honours no spent token.
+It does not cover a gateway that lives through the restore, nor one that kept its counts on a disk, which none does. For those nothing had been tried. Any such fix would also have to square with the promise that a restored backup honours no spent token.
+
+**Tried, and failed.** In the rehearsal, with real gateway cores, each gateway kept the last record that it saw and wrote it into the restored ledger. The replicas' gate was not changed or run.
+Each rule met eight honest answers, with the ledger away for 25 s, and a thief whose first gateway had lost the ledger while a second gave it a whole answer. Its bound is 428.
+
+| A copy is honoured | Answers saved if gateways live | If they restart | The thief's most |
+|---|---|---|---|
+| never, as now | 0 | 0 | 300 |
+| on one gateway's word | 8 | 0 | **600**, once the second gateway has restarted |
+| once every gateway has given its own, and none has restarted | 6 | 0 | 348 |
+| once every gateway has given its own, from a disk | 8 | 8 | **600**, if the second comes back with an old disk |
+
+So two rules honour a spent token. The other kept the bound, but would save nothing: a new ledger has a new authority, and the new certificate restarts every gateway. The outside check's act restarts them too, so its case is that of the proof above.
+Even if gateways lived, no rule finished an answer in its first try once the ledger had been away for 90 s. A restore takes two bundles that people pass round, and a later try is a spent token shown to a restored ledger, which we promise not to honour.

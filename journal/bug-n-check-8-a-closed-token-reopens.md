@@ -18,5 +18,12 @@ A client that meets a wrong tag in its last reply cannot be told from one that c
 **In the outside check,** at d5fd883, a client hung up with 14 of its 50 output tokens. About three minutes after its record had closed, a thief showed that token and was given an answer of 38 to another question.
 
 **Neither a proof nor an attempt,** by an independent review of the arguments above. The three rules conflict only if a late retry must be computed again. To keep the unfetched output would end the reopening, and what speaks against that is its size, which is a cost.
-A second objection, that another process lacks the keys, [no longer holds](bug-n-meter-1-a-late-second-try.md). Nobody has built it. Nothing was tried either for the record that an objection keeps open.
+A second objection, that another process lacks the keys, [no longer holds](bug-n-meter-1-a-late-second-try.md).
 An answer that ends with kept output from a dead gateway also leaves its record open.
+
+**Both were then built, and failed.** The closing write kept all the unfetched output and counted it as sent, and the meter never reopened a record. The thief's test passed. A closed record of 300 took 3,888 bytes in place of 383.
+But it charged honest questions twice, in two cases that pass without it. One client was away for three minutes, and then found a wrong tag in what was kept. The other never heard that it was accepted, and had dropped the keys.
+In 1,000 rehearsals with many such absences, it used up 20 tokens that were saved without it, and saved 14 others.
+Clients could keep the keys, but the wrong tag has no such cure. Only the client can check a tag, so output that it has not seen may have to be made again after the record has closed, and a retry can be for any question.
+
+To close the record of a whole answer in spite of an objection passed its own test too. It failed `test_a_wrong_tag_in_the_last_reply_leaves_the_record_open`, whose honest client was told that its token bought no more.
