@@ -25,8 +25,10 @@ A gateway keeps its rights for 180 s after it has lost its role.
 
 **What remains.**
 
-- gRPC lets a caller check only a server's authority and name. So the office can still pass for a replica if it can divert callers' traffic, and so can a former replica whose successor has the very same address. Pinning the seated certificates would need a new bundle at every group for each replacement, and was not built.
-- A rewound replica takes a former one for its peer until it has served a client or a registry has reached it. It cannot do better: its disk and its peer's word are just what they would be had there been no amendment, and the third replica were down. Refusing then would stop the ledger at any restart with one replica away.
+- gRPC lets a caller check only a server's authority and name. So the office can still pass for a replica if it can divert callers' or replicas' traffic, and so can a former replica whose successor has the very same address.
+- A rewound replica takes a former one for its peer until it has served a client or a registry has reached it. This file used to say that it cannot do better, since the third replica might be down. That was wrong: a stopped replica starts only on both others' reports, so the one that has stayed could tell it of the amendment. It has no way to know only if both others have been replaced, or the other is written off.
+
+**A second fix was built, and is not in this release.** It had three parts. Callers took the seated group's own key as the authority for a replica, which needs no new bundle. etcd dialled its peers through the supervisor, which checked the group's signature at the other end. Supervisors' reports said who has the seats. With all three, a wiped replica returned in a median of 7.1 s (7 tries) against 4.2 s (11 tries), on four heavily overloaded cores. `test_no_fault_loses_or_doubles_a_charge` once gave up on a join after 60 s, and the change was not ruled out as the cause. An independent review found that nothing proved a report's word on the seats. So one lying replica could hide the honest third from a running one, which would then compare its database with nobody's, and might never open to clients. Such a report must carry the signed amendment. The review also found two ways in which the callers' part shut out honest machines: a caller that started under a wrong clock refused every replica until it restarted, and, on paper, an amendment that changed the keys of all three replicas' groups could never come into force. There was no time to make the whole safe.
 
 **An independent review** followed amendments, rival amendments and restores through the gate, on paper, and found no honest member shut out.
 
