@@ -31,6 +31,9 @@ An independent review accepted that change, since two lying judges on a case are
 cover. It also showed that such a verdict does fail accepted asks, which is
 [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md).
 
+A second review found that the stage for dealers could spoil the committee before its own stage, whose questions were then declined.
+Its forged `Contradiction` could convict a dealer, and its host could be taken for gone while it restarted. That host's death also went unnoticed. All three are mended.
+
 ## What it does not reach
 
 - An honest question beside the replica's impostor, or in the seconds in which only dealers are led to a host's.

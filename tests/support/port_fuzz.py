@@ -245,7 +245,8 @@ class Fuzzer:
     def close(self) -> None:
         for node in self._nodes:
             if node.successor:
-                self._kill(node)
+                node.successor.kill()
+                node.successor.wait()
 
     async def withdraw(self, mirror: Mirror) -> None:
         """A third of the volunteers, with two judges and a registry, are more than any promise
@@ -267,7 +268,7 @@ class Fuzzer:
             self.killed.add(node.name)
             if node.successor:
                 node.successor.kill()
-                node.successor.wait()
+                assert node.successor.wait() == -signal.SIGKILL, f"{node.name} had already ended"
             else:
                 os.kill(node.pid, signal.SIGKILL)
 
@@ -760,8 +761,7 @@ class Fuzzer:
         self._kill(node)
         async with contextlib.AsyncExitStack() as stack:
             if node.role != "registry":
-                for registry in self._of("registry"):
-                    await stack.enter_async_context(background(self._stay_listed(node, registry)))
+                await stack.enter_async_context(self._listed(node))
             async with asyncio.timeout(PATIENCE_S):
                 while True:
                     with contextlib.suppress(BadInput):  # until the port is free
@@ -770,6 +770,9 @@ class Fuzzer:
                         break
                     await asyncio.sleep(0.1)
             yield
+
+    def _listed(self, node: Node) -> contextlib.AbstractAsyncContextManager[object]:
+        return background(*(self._stay_listed(node, each) for each in self._of("registry")))
 
     async def _stay_listed(self, node: Node, registry: Node) -> None:
         """Or it would be a race whether anyone still dialled the impostor."""
@@ -786,6 +789,7 @@ class Fuzzer:
     async def _lead_dealers_astray(self) -> None:
         """Dealers alone, since they complain of nobody. So the committee is whole afterwards."""
         host = self._by_key[self._committee.hosts[1]]
+        self._forger.ask(is_sound=True)  # Never run, or its `Contradiction` would convict a dealer.
         self._prepare(members.FromHost)
 
         async def answer(link: Link) -> None:
@@ -806,7 +810,19 @@ class Fuzzer:
 
         async with self._impostor(host, answer):
             await self._until_sent(run, members.FromHost)
-        self._restart(host)
+        await self._bring_back(host)
+
+    async def _bring_back(self, node: Node) -> None:
+        """If it were taken for gone while it starts, its committee would decline all the rest."""
+        self._adverts.pop(node.signer.public, None)
+        self._restart(node)
+        async with asyncio.timeout(PATIENCE_S), self._listed(node):
+            while True:
+                with contextlib.suppress(OSError):
+                    _, writer = await asyncio.open_connection(*split_address(node.raw_ports()[0]))
+                    writer.close()
+                    return
+                await asyncio.sleep(0.05)
 
     async def _as_judge(self, link: Link) -> None:
         opening = evidence.decode_opening(
