@@ -293,6 +293,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [N-check-10](bug-n-check-10-a-half-without-a-committee.md): half of a second opinion was left without a committee. Fixed.
 - [N-check-11](bug-n-check-11-two-outages.md): a long answer that meets two outages runs out of time. **Open.**
 - [N-check-12](bug-n-check-12-a-restore-voids-paid-answers.md): a restore voids the answers that were paid for and unfinished. **Open.**
+- [N-check-14](bug-n-check-14-more-than-eight-attempts.md): since O6's fix, a token can have more than eight attempts. **Open.**
 - [N-registry-1](bug-n-registry-1-a-group-fell-at-a-restart.md): a registry that restarted took an honest group for fallen. Fixed.
 - [N-registry-2](bug-n-registry-2-the-simulator-stopped-early.md): the simulator stopped the nodes before a verdict could arrive. Fixed.
 - [N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md): a restore in the middle of an agreement stopped the rosters. Fixed.

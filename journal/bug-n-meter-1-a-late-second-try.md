@@ -29,7 +29,9 @@ Kept output opens only with its attempt's keys, so a second try from another pro
 
 - A committee finishes while its client is away, and that is waste. So an answer of 300 whose client missed most of three tries is charged again, and by arithmetic two suffice if it fetched nothing.
   A client that reads from an accomplice host sends the very same polls, so to forgive more gives back [H2](bug-h2-one-token-bought-eight-answers.md)'s eight answers. To stop the committee would show it, and the ledger, that a client had gone.
-  To keep the whole answer would take 3.6 to 12 kB a record. That was not built, so this remainder has neither an attempt nor a proof.
+  **Tried, and not kept.** We kept in the record up to 500 output tokens that a token could not afford to make again. In 1,000 rehearsals heavy with absences, used-up tokens fell from 65 to 17, and an independent review found no new double charge in 3,085 paired cases.
+  But a client that objects to each retry then costs its gateway 36.9 kB of its share of the ledger, in place of 7.8. By the gate's formula, 116,000 valid tokens would have an honest gateway refused until a key retires, where it takes 550,000.
+  A closed record also served all 300 output tokens, which widens [N-check-8](bug-n-check-8-a-closed-token-reopens.md). A gate that refunded a record's shrinking might cure the first; that was not built.
 
 **An independent review** found no way to tell from the ledger whether a client had fetched, unless it retries. A new test shows that for a token that has lost output, too, with some of the ledger's replies lost.
 By reading, no pad is used twice, since each attempt has a random nonce and counts its receipts, and an issuer cannot make the signature without its salt. It also found the remainder of three tries.

@@ -1,6 +1,7 @@
 """Promises that a fix of a worse bug has broken. Real cores, a made-up clock."""
 
 from blindpair.client.events import Accepted
+from blindpair.protocol.dispatch import Outcome
 from tests.gateway.test_waste import ask_on_the_token_of, meter_of
 from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal, midway
@@ -32,3 +33,16 @@ def test_a_closed_token_yields_nothing_to_another_question() -> None:
     assert meter_of(world).is_closed
     second = ask_on_the_token_of(world, first, 100)
     assert not second.text, f"a closed token yielded {len(second.text)}"
+
+
+@known_bug("N-check-14", r"\d+ attempts were accepted on one token")
+def test_a_token_has_at_most_eight_attempts() -> None:
+    """Members turn each of them down."""
+    world = Rehearsal(volunteers=40)
+    world.set_pace(0.005)
+    for volunteer in world.volunteers.values():
+        volunteer.excuse = Outcome.DECLINED
+    world.ask()
+    world.finish()
+    accepted = len(meter_of(world).entries)
+    assert accepted <= 8, f"{accepted} attempts were accepted on one token"
