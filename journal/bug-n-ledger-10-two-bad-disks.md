@@ -11,5 +11,5 @@ Nothing is cut, and c7d8548 makes the same plan. In those three runs the write w
 **Why it is open.** It takes two bad disks at once, and [the promise](../docs/PROMISES.md) is for one.
 
 - If the damaged log's end is simply gone, no fix exists. The three disks are then just as they would be had the write never been made.
-- If its end can still be checked, as in those runs, a fix exists on paper, and **was not tried**. The report could say how far the log was written (`wal.written_reach`), and every plan could wait unless the furthest log reaches as far.
-  One flipped bit in the leader's log would then often stop the ledger until operators act, though both other disks were sound. The test would need that field in its report.
+- If its end can still be checked, as in those runs, a fix exists. Each report says which is the furthest whole entry past the damage, and all three wait unless a readable log reaches it.
+  That has been built, and kept the write on real replicas in five runs of five. **It is not in this release yet,** since no independent review has attacked it. By 300 random freezes, about one flipped bit in 20 would then stop the ledger until operators act, though both other disks were sound.
