@@ -174,6 +174,7 @@ Each bug has one entry. Independent reviews of 58be72e named them with a letter 
 - [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. **Partly fixed.**
 - [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
 - [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. Fixed.
+- [N-check-15](bug-n-check-15-turned-against-its-committees.md): a lying gateway turns a paid token against all its committees. **Open.**
 - [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Partly fixed.**
 - [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.**
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.**

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from blindpair.client.request import State
 from blindpair.client.shortlist import Choice
@@ -11,7 +12,9 @@ from blindpair.gateway import core as core_module
 from blindpair.gateway.messages import Report
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, Outcome, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
+from blindpair.protocol.polls import Poll, Reply
 from blindpair_lab.cheating.cheaters import flipped
+from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import STEP_S, Person, Rehearsal
 from tests.support.stand_ins import Volunteer
 
@@ -189,3 +192,29 @@ def test_a_short_answer_outlasts_two_hosts_that_each_give_a_wrong_tag() -> None:
         wrong_tags(world, world.committee_of(person)[0])
     world.finish()
     assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize(
+    "lies", [1, pytest.param(3, marks=known_bug("N-check-15", "no committee was left"))]
+)
+def test_an_answer_outlasts_a_gateway_that_alters_output_for_a_while(lies: int) -> None:
+    """It spoils one tag in each of the first attempts. Every volunteer is honest."""
+    world = Rehearsal(volunteers=24)
+    spoilt, honest = set[bytes](), world.core.poll
+
+    def poll(holder: bytes, opened: Poll, now_s: float) -> Reply:
+        reply = honest(holder, opened, now_s)
+        stream = reply.stream
+        if not stream or not stream.count or len(spoilt | {stream.manifest}) > lies:
+            return reply
+        spoilt.add(stream.manifest)
+        first, second = stream.sealed
+        return replace(reply, stream=replace(stream, sealed=(flipped(first, 1), second)))
+
+    with mock.patch.object(world.core, "poll", poll):
+        person = world.ask(100)
+        world.finish()
+    [record] = world.ledger.meters.values()
+    assert len(spoilt) == lies
+    assert person.is_answered or record.longest_retry >= 100, "the token was used up"
+    assert person.is_answered, f"no committee was left after {len(record.entries)} attempts"
