@@ -1,6 +1,7 @@
 """The documents point only at things that exist."""
 
 import re
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,10 @@ _HEADING = re.compile(r"^#+ (.+)", re.MULTILINE)
 _NAMED_FILE = re.compile(r"`([\w.-]+/[\w./-]+\.(?:py|ts|h|c|md))(?:::(\w+))?`")
 _NAMED_PAGE = re.compile(r"\bdocs/[\w/-]+\.(?:md|txt)")
 _KNOWN_BUG = re.compile(r'known_bug\(\s*"([^"]+)"')
+_LISTED_BUG = re.compile(r"^- \[(.+?)\]\((bug-.+?)\): (.+)", re.MULTILINE)
+_STATE = re.compile(r" (Fixed\.|Fixed, but for a gap\.|\*\*Partly fixed\.\*\*|\*\*Open\.\*\*)(.*)")
+_MARKS = ("Unfixable", "Tried and failed", "Not reached")
+_OLD_BUGS = {"C": 17, "D": 14, "E": 4, "F": 17, "G": 11, "H": 7, "L": 16, "O": 9, "S": 5, "X": 7}
 
 
 def prose(page: Path) -> str:
@@ -46,6 +51,25 @@ def missing_files(page: Path) -> list[str]:
     return missing
 
 
+def known_issues() -> str:
+    return (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+
+
+def listed_bugs() -> list[tuple[str, str, str]]:
+    """The names, the entry and the rest of each line in the journal's list."""
+    return _LISTED_BUG.findall(prose(ROOT / "journal/README.md"))
+
+
+def outcome(line: str) -> str:
+    """`Fixed`, or the last of the marks on what remains."""
+    state = _STATE.search(line)
+    assert state, f"it is neither fixed nor open: {line}"
+    marks = re.findall(r"\*(.+?)[.:]\*", state[2])
+    assert marks == [mark for mark in _MARKS if mark in marks], f"its marks are amiss: {line}"
+    assert bool(marks) == (state[1] != "Fixed."), f"just what remains must have a mark: {line}"
+    return str(marks[-1]) if marks else "Fixed"
+
+
 def test_every_link_leads_to_a_file_and_a_heading() -> None:
     assert [link for page in DOCUMENTS + ENTRIES for link in dead_links(page)] == []
 
@@ -62,12 +86,47 @@ def test_the_index_lists_every_entry_of_the_journal() -> None:
 
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail() -> None:
     """A row may give a bug's other names too. X6 is a hang that nobody can bring about."""
-    section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    section = known_issues()
     rows = [set(names.split(", ")) for names in re.findall(r"(?m)^\| (?!Bug )(.+?) \|", section)]
     tests = (path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
     marked = {name for text in tests for name in _KNOWN_BUG.findall(text)}
     assert marked - set().union(*rows) == set()
     assert [row for row in rows if not row & marked] == [{"X6", "K(g)"}]
+
+
+def test_the_journal_lists_every_bug_once() -> None:
+    names = [name for names, _, _ in listed_bugs() for name in names.split(", ")]
+    old = {f"{letter}{at + 1}" for letter, count in _OLD_BUGS.items() for at in range(count)}
+    old |= {"D15a", "D15b", *(f"K({letter})" for letter in "abcdefgh")}
+    assert old - set(names) == set()
+    assert len(names) == len(set(names))
+    entries = [entry.name for entry in ENTRIES if entry.name.startswith("bug-")]
+    assert sorted(entry for _, entry, _ in listed_bugs()) == sorted(entries)
+
+
+def test_a_bug_is_listed_as_fixed_unless_it_is_a_known_issue() -> None:
+    issues = re.findall(r"(?m)^(?:\| |- \*\*)(.+?)(?: \||:\*\*)", known_issues())
+    known = {name for names in issues for name in names.split(", ")}
+    for names, _, line in listed_bugs():
+        assert (outcome(line) == "Fixed") == known.isdisjoint(names.split(", ")), names
+
+
+@pytest.mark.parametrize("age", ["Old", "New"])
+def test_the_journals_totals_are_those_of_its_list(age: str) -> None:
+    lines = [line for names, _, line in listed_bugs() if names.startswith("N-") == (age == "New")]
+    counts = Counter(map(outcome, lines))
+    cells = (age, len(lines), *(counts[each] for each in ("Fixed", *_MARKS)))
+    row = f"| {' | '.join(map(str, cells))} |"
+    is_there = row in prose(ROOT / "journal/README.md").splitlines()
+    assert is_there, f"the row should be {row}"
+
+
+@pytest.mark.parametrize(
+    "ending", ["", "**Open.**", "**Open.** *Put off.*", "Fixed. *Not reached.*"]
+)
+def test_a_planted_bug_with_a_missing_or_wrong_mark_is_found(ending: str) -> None:
+    with pytest.raises(AssertionError):
+        outcome(f"something broke. {ending}")
 
 
 @pytest.mark.parametrize("folder", ["blindpair", "blindpair_lab", "tools", "web/src"])
