@@ -8,3 +8,5 @@
 
 **Not fixed.** To count them brings O6 back, in which one volunteer used up a paid token. This bug costs askers nothing; an accomplice that declines late can have committees read 24 prompts for one token.
 To ask the members before the debit would keep both rules, but adds a step to every attempt. That was not tried.
+
+**An independent review** found that the test fails for this cause, with 12 attempts: it passes once `MAX_DECLINED` is 0.

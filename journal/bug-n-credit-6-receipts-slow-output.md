@@ -37,3 +37,5 @@ In [2,000 rehearsals](bug-h1-an-answer-died-with-its-gateway.md), this alone cut
 **That was undone.** An independent review tried each slack from 5 to 31, on an ask without a second opinion. Two wrong tags now used up a token with 13 to 16, and three one with 27 to 31, all of which had been answered before.
 A late answer keeps its token, so the crawl is the lesser harm. `test_short_replies_make_a_little_slack_pay_for_several_wrong_tags` fails with that change.
 So a slack of about 7 to 20 still crawls. `test_half_a_second_opinion_does_not_crawl_on_a_little_slack`, in `tests/gateway/test_kept.py`, has that as an expected failure.
+
+**A further independent review** found the undoing exact: a reply's length is reckoned as before that change. With the change put back, the new test fails in both its cases, with a token that buys no more.

@@ -9,3 +9,5 @@
 **Test.** `test_a_ballot_that_lands_late_does_not_replace_a_newer_one`, in `tests/issuer/test_rotation.py`, which fails without the fix.
 
 **Cost.** If the late one lands between the read and the write, the newer waits for the next round.
+
+**An independent review** ran the issuer's loop on a real ledger, and let about 60 unanswered writes land late, in any order. The ballot went back 21 times without the fix, and never with it.
