@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 74 | 2 | 4 | 16 |
-| New | 72 | 37 | 2 | 7 | 26 |
+| New | 72 | 37 | 2 | 10 | 23 |
 
 ### Wrong answers, and who can read
 
@@ -157,7 +157,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.** *Tried and failed:* a restarted `serve`. *Not reached:* a reopened page, a killed run's early end, and a late poll.
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
 - [N-check-13](bug-n-check-13-a-replay-at-another-worker.md): a relay could have a poll dealt with once by each of a gateway's workers. Fixed.
-- [N-admission-2](bug-n-admission-2-a-marked-token.md): a token that was marked at a forced move pays for the next question. **Open.** *Not reached.*
+- [N-admission-2](bug-n-admission-2-a-marked-token.md): a token that was marked at a forced move pays for the next question. **Open.** *Tried and failed.*
 - [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.** *Unfixable:* the first opening. *Not reached:* later ones.
 - [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Partly fixed.** *Not reached.*
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.** *Unfixable:* by any check among the hosts. *Not reached:* another engine, which proves its answer.
@@ -187,9 +187,9 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
 - [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. Fixed.
 - [N-check-15](bug-n-check-15-turned-against-its-committees.md): a lying gateway turns a paid token against all its committees. **Open.** *Not reached.*
-- [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Partly fixed.** *Not reached.*
+- [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Partly fixed.** *Tried and failed.*
 - [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.** *Unfixable:* a killed run, and a try after ten minutes. *Not reached:* a mark that outlasts another question.
-- [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.** *Unfixable:* relays that never stop. *Not reached:* a token that is lost in one try, and a real loss after five moves.
+- [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.** *Unfixable:* relays that never stop. *Tried and failed:* a token that is lost in one try, and a real loss after five moves.
 - [N-credit-6](bug-n-credit-6-receipts-slow-output.md): receipts slow output down, so that an answer can miss its deadline. **Partly fixed.** *Tried and failed.*
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
 - [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed.

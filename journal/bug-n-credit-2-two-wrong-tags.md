@@ -19,6 +19,16 @@ It costs such a token an attempt, and no output, if its gateway reads honest hos
 **What remains.** An answer of 300 outlasts three hosts' junk, and not a fourth's, which is an expected failure. By arithmetic, one of 200 outlasts only two, and a fourth wrong tag passes the limit on waste.
 Some number must be the last: a token has eight attempts, and a gateway cannot tell these from a client that reads through an accomplice. To cancel sooner would hit honest hosts.
 
+**Tried for what remains.** Two changes were run in rehearsals, and neither was kept. Each only moves the last number, and gives more to a client that reads through an accomplice and delays the honest host's link ([H2](bug-h2-one-token-bought-eight-answers.md)).
+
+| | Junk hosts that an answer of 300 outlasts | One of 200 | Wrong tags that one of 16 outlasts | Answers of 300 that such a client reads |
+|---|---|---|---|---|
+| As now | 3 | 2 | 3 | 4 |
+| Cancel at a lead of 32, not 64 | 5 | 2 | 3 | 6 |
+| Committees may make three allowances, not two | 7 | 6 | 6 | 8 |
+
+The first also cancelled an honest pair whose reports were only two apart. The second is H2 again in full: one token buys eight answers.
+
 **An independent review** read the limit on a reply, and found no hole.
 
 **A second independent review** attacked keeping in step, in the rehearsal, and found that it could use up a token whose present hosts were honest:

@@ -19,4 +19,17 @@ The cost is that an answer which really loses six gateways needs a second try.
 **What remains.** At 0.03 s for each output token, each attempt that is left has made most of an answer, and the limit on waste is reached before the fifth move. Six rehearsals of eight lost the token so, and one is an expected failure.
 A lower limit on moves would fail answers whose gateways really die, which to a client looks the same. Nor can any rule outlast relays that go on for ever: they carry every poll, so they can waste each attempt, and a token has eight.
 
+**Tried for what remains.** Other limits on moves were run in the Python client, and none was kept. Each met the colluding relays in eight rehearsals at each pace, and two gateways that really died in turn.
+
+| Limit on moves | Tokens lost of 8, at 0.03 s | At 0.15 s | Real deaths that one try outlasts |
+|---|---|---|---|
+| 2 | 0 | 0 | 2 |
+| 3 | 3 to 5 | 0 | 3 |
+| 4 | 8 | 0 | 4 |
+| 5, as now | 8 | 0 | 5 |
+| none | 8 | 8 | 6 |
+
+So the only one of these that saves every token fails an answer at its third real death, and to follow a sixth death gives the relays every token. To allow each later try one more move changed none of these figures.
+With [a higher limit on waste](bug-n-credit-2-two-wrong-tags.md), four of eight were still lost at 0.03 s.
+
 **A second independent review** read the limit on moves in both clients, and found no way to mark an asker by it. The count stays with the token, so a later try on that token follows no change of gateway once it has submitted.
