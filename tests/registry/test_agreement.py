@@ -130,6 +130,26 @@ def test_an_epochs_first_version_already_has_the_separations_that_a_majority_rem
     assert chamber.roster().separated == {frozenset((a, b))}
 
 
+@known_bug("N-check-17", "the convict is in service again")
+def test_an_epoch_that_was_called_before_an_eviction_does_not_undo_it() -> None:
+    """The fourth registry dies after its call, so the others wait for its reveal."""
+    chamber = Chamber(4)
+    chamber.sit()
+    convict = chamber.roster().listing.machines[-1].key
+    chamber.wants_epoch = [2] * 4
+    for index in chamber.seats:
+        chamber.think(index)
+        chamber.say(index)
+    chamber.removals = [{len(chamber.enrolments) - 1: Removal.EVICTED}] * 4
+    served = []
+    for index in (0, 1, 2) * 30:
+        if (signed := chamber.think(index).certified()) and signed.certificate.version.epoch == 2:
+            served.append(Roster(chamber.config, signed).is_serving(convict))
+        chamber.sit(index, rounds=1)
+    assert served[-1:] == [False]
+    assert not any(served), "the convict is in service again"
+
+
 def test_a_couple_is_separated_once_a_majority_say_so_and_stays_so() -> None:
     chamber = Chamber()
     chamber.separated[0] = {(6, 7)}

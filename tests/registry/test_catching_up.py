@@ -1,6 +1,7 @@
 """What a registry with an old or empty disk learns from the others, before it votes."""
 
 import asyncio
+import contextlib
 import math
 import shutil
 import time
@@ -11,16 +12,18 @@ import pytest
 from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, encode
-from blindpair.base.errors import PeerFault
+from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.net.member import background
+from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.directory import Directory
 from blindpair.registry import catching_up
 from blindpair.registry.catching_up import CatchingUp, Exclusions, agreed
-from blindpair.registry.suspension import Cause, Part, Suspension, Suspensions
+from blindpair.registry.suspension import VERDICT_DUE_S, Cause, Part, Suspension, Suspensions
 from blindpair.registry.watcher import Watcher
 from tests.registry.test_registries import World, key, startup
 from tests.support.federation import Federation
+from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import Registries
 
@@ -83,6 +86,31 @@ async def test_a_suspension_that_no_roster_shows_is_marked_by_the_next_epochs_vo
     await world.until(lambda: not world.roster.machine(key(cheater)))
     await world.until_later_epoch()
     await world.until(lambda: key(cheater) in marked)
+
+
+@known_bug("N-check-16", "no majority passes it on")
+async def test_registries_that_were_wiped_in_turn_pass_on_a_conflict_of_an_earlier_epoch(
+    world: World,
+) -> None:
+    """A question keeps its epoch. Unless its members hear a majority, no judge hears them."""
+    committee = draw_committee(world.roster, bytes(32))
+    notice, host = world.conflict(committee), world.volunteer(committee.hosts[0]).follower
+    await world.until_later_epoch()
+    for index in (1, 2):
+        await world.registries.wipe(index)
+        world.registries.start(index)
+        await world.until_later_epoch()
+    await world.until(lambda: host.registries_linked == 4)
+
+    def is_confirmed() -> bool:
+        return notice.name in world.confirmed(committee.hosts[0])
+
+    due_s = time.monotonic() + VERDICT_DUE_S
+    while not is_confirmed() and time.monotonic() < due_s:
+        with contextlib.suppress(Unavailable):
+            await host.tell(notice)
+        await asyncio.sleep(1)
+    assert is_confirmed(), "no majority passes it on"
 
 
 async def test_a_wiped_registry_regains_a_mirrors_eviction(world: World, tmp_path: Path) -> None:
