@@ -33,6 +33,8 @@ cover. It also showed that such a verdict does fail accepted asks, which is
 
 A second review found that the stage for dealers could spoil the committee before its own stage, whose questions were then declined.
 Its forged `Contradiction` could convict a dealer, and its host could be taken for gone while it restarted. That host's death also went unnoticed. All three are mended.
+A third review found that this dropped no assertion, and added one. It passed 12 runs of 12, and in 254 trials the forger needed at most 1,172 of its 5,000 tries to make every type.
+But that stage's messages now name an attempt that never ran. A forged `Contradiction` reaches the dealer of a real one only by chance, later on, as it did in four runs of ten.
 
 ## What it does not reach
 
