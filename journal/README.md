@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 74 | 2 | 5 | 15 |
-| New | 74 | 37 | 2 | 10 | 25 |
+| New | 74 | 37 | 2 | 11 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -154,11 +154,11 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [C5](bug-c5-one-relay-marks-an-asker.md): one relay marked an asker with an old epoch. Fixed.
 - [S3](bug-s3-only-the-padded-length.md): one gateway read the exact length of an answer, and of a prompt. Fixed.
 - [C10](bug-c10-undo.md): Undo and Redo brought back a cleared question. Fixed.
-- [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.** *Tried and failed:* a restarted `serve`. *Not reached:* a reopened page, a killed run's early end, and a late poll.
+- [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.** *Tried and failed:* a restarted `serve`, and a reopened page. *Not reached:* a killed run's early end, and a late poll.
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
 - [N-check-13](bug-n-check-13-a-replay-at-another-worker.md): a relay could have a poll dealt with once by each of a gateway's workers. Fixed.
 - [N-admission-2](bug-n-admission-2-a-marked-token.md): a token that was marked at a forced move pays for the next question. **Open.** *Tried and failed.*
-- [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.** *Unfixable:* the first opening. *Not reached:* later ones.
+- [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.** *Unfixable:* the first opening. *Tried and failed:* later ones.
 - [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Partly fixed.** *Not reached.*
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.** *Unfixable:* by any check among the hosts. *Not reached:* another engine, which proves its answer.
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40. Fixed.

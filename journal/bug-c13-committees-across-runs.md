@@ -30,6 +30,8 @@ Whoever restarts a device with a question unanswered can run no `ask` for up to 
 **Still open.** A page that is opened again draws anew (`tests/bugs/clients/test_page.py::test_a_page_that_is_opened_again...`, an expected failure). It has nowhere to keep even a mark: Chromium and WebKit share storage among all local files, and a trace would show that the page was used.
 So does a restarted `serve`. It keeps no mark, since one that serves many nearly always has a question under way, and each restart would shut them all out for ten minutes.
 
+**A mark for the page was tried, and not kept.** With it a reopened page named no new committee, in place of three. But each of [four places to keep it](bug-n-clients-1-a-launcher-and-a-former-mirror.md) left a trace on the disk or showed it to the next website, and only one reached a new tab.
+
 **A second independent review** attacked the sockets. A stuck process without a mark costs an ask a few seconds, and a socket in another user's folder is never called (`test_a_stuck_process_holds_up_no_ask...`).
 But the other process's rosters were checked on the loop that sends the polls, so one could leave late and show a relay when the question came. They are now checked in a thread (`test_taking_in_another_process_shortlist...`). At 2,500 machines, on a loaded computer, the loop's longest wait fell from 49 ms to 11 ms (medians of 15). So a poll can still be a little late.
 

@@ -11,6 +11,19 @@ No group may change sides any more, but that does not bind one that was expelled
 No change to the launcher can end it. Until it has called someone, a saved file behaves the same whether or not a mirror has left, and if it calls nobody it opens nothing. Whichever party it calls first may be the one that left, and so may whoever holds a name that all share.
 An end date on its list of mirrors would only shorten the time, and would break the promise that a launcher outlives amendments.
 
+**Tried for later openings, and not kept.** We built a launcher that remembers which mirrors are current, with a page that keeps [C13](bug-c13-committees-across-runs.md)'s mark in the same place. The trial was given the right list, and did not read it from the configuration.
+Each of four places was run once in Chromium 156, with a profile on disk. We opened the file again in four ways, looked at the place from another page, and searched the profile after the browser had closed.
+
+| Place | Cures both bugs | Trace |
+|---|---|---|
+| `localStorage` | after a reload, in the same tab, in a new one, and after a restart | in the profile, and another local file read it |
+| `sessionStorage` | in the same tab only | in the profile, and another local file in that tab read it |
+| `history.state` | in the same tab only | in the profile's saved tabs |
+| `window.name` | in the same tab only | none found in the profile, but the next website in that tab read it |
+
+The two tests reopen the file in one tab, so any of these might pass them. But only `localStorage` helps someone who opens the file another day, and it tells whoever searches the browser that the page was used, though the guide promises that it stores nothing.
+`window.name` would tell a website, which also sees the address. Both harm an abuse survivor more than these bugs do. No other browser was run, nor a worker that outlives its tab.
+
 **Test.** `tests/bugs/clients/test_page.py::test_a_saved_launcher_stops_calling_a_former_mirror`, an expected failure.
 
 **An independent review** checked the argument on paper, and found no way round it.
