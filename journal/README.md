@@ -126,8 +126,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 74 | 2 | 5 | 15 |
-| New | 74 | 37 | 2 | 11 | 24 |
+| Old | 96 | 75 | 2 | 5 | 14 |
+| New | 75 | 38 | 2 | 11 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -290,7 +290,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [G10](bug-g10-one-volunteers-flood.md): one volunteer can take 1.6 cores of a gateway. Fixed.
 - [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly fixed.** *Tried and failed.*
 - [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. Fixed.
-- [F16](bug-f16-steps-of-the-guides.md): steps of the guides failed, and a role could read its group's key. Fixed, but for a gap. *Not reached.*
+- [F16](bug-f16-steps-of-the-guides.md): steps of the guides failed, and a role could read its group's key. Fixed.
+- [N-guides-2](bug-n-guides-2-later-invitations.md): a role could read the invitations that its group made later. Fixed.
 - [L12](bug-l12-voting-before-catching-up.md): after a restart of all, a replica votes before it has caught up. **Open.** *Tried and failed.*
 - [X6, K(g)](bug-x6-runs-that-never-ended.md): one trial and two upgrade runs never ended. **Open.** *Not reached.*
 - [N-check-3](bug-n-check-3-tracebacks-at-a-restart.md): a replica logged tracebacks at a polite restart. Fixed.

@@ -54,6 +54,15 @@ def test_no_service_can_reach_round_its_mounts_through_another_process() -> None
     assert all("\nPrivateUsers=true\n" in unit for unit in hiding)
 
 
+def test_the_groups_service_hides_invitations_that_are_made_after_it_starts() -> None:
+    """N-guides-2. systemd skips a path with a dash that is missing at the start."""
+    unit = (ROOT / "deploy/systemd/blindpair.service").read_text()
+    (hidden,) = (line.split() for line in re.findall(r"(?m)^InaccessiblePaths=(.+)", unit))
+    made = re.findall(r"(?m)^ExecStartPre=/bin/mkdir -p (\S+)$", unit)
+    surely_hidden = {Path(path).name for path in hidden if path[0] != "-" or path[1:] in made}
+    assert surely_hidden == {"signing.key", "invitations"}
+
+
 def test_the_wheel_installs_and_runs_with_no_compiler_and_no_clone(tmp_path: Path) -> None:
     """Its dependencies are borrowed from our own environment, so that the test needs no network."""
     subprocess.run(["make", "wheel", f"DIST={tmp_path}"], cwd=ROOT, check=True, capture_output=True)
