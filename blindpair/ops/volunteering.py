@@ -23,7 +23,7 @@ from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.links import split_address, traffic
-from blindpair.net.member import State, background
+from blindpair.net.member import Member, State, background
 from blindpair.ops import roles, sites
 from blindpair.ops.sites import CONFIG_FILE, CREDENTIAL_FILE, SETTINGS_FILE
 from blindpair.protocol.assignment import open_count
@@ -279,9 +279,17 @@ def _headline(node: Node, running_s: float) -> tuple[str, bool]:
 
 def _duty(node: Node) -> str:
     address = node.member.enrolment.machine.address
-    if node.was_reached:
+    if node.was_reached or _is_listed_at_its_address(node.member):
         return f"Others can reach {address}, so this machine will host and deal."
     return (
         f"Others cannot reach {address or 'it'}, as is usual at home, so this machine will "
         "only deal. That helps too. To host as well, forward the port and give --address."
     )
+
+
+def _is_listed_at_its_address(member: Member) -> bool:
+    """Registries that reached it before a restart take many minutes to call it again."""
+    machine = member.enrolment.machine
+    if member.state is not State.SERVING or not machine.address:
+        return False
+    return member.follower.directory.newest[machine.key].address == machine.address
