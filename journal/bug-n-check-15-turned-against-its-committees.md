@@ -5,6 +5,29 @@
 **Cause.** A token avoids a pair that it has objected to ([N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md)), and a question has only three committees. A cornered token may return to such a pair, but only if it has met just one wrong tag, so that a liar whom nobody convicts cannot use it up (`Setbacks.is_cornered`, and the same rule in `ledger/meter.py`).
 Here the gateway was the liar, and the pairs were honest.
 
-**Test.** `test_an_answer_outlasts_a_gateway_that_alters_output_for_a_while`, in `tests/gateway/test_setbacks.py`, passes with one lie and is expected to fail with three, although the token still covers the answer. An independent review found that it fails for this cause: it passes once both rules forgive any number of wrong tags.
+**Fix.** An objection names the bytes that the client got, and the gateway has those that the host signed. If they differ, the pair gets no setback, and the record keeps none. So another gateway, or this one after a restart, takes the token at once.
+This one passes the pair over until the token has had nowhere else to go for 15 s, and waits anew after each alteration, or a fault of 20 s would use the token up. What a host really signed counts as before. The meter, the formats and the clients are unchanged.
 
-**Open.** No fix has been tried. One wrong tag could be forgiven for each pair, in place of one for the token.
+**Tests.** In `tests/gateway/test_setbacks.py`, those from `test_an_answer_outlasts_a_gateway_that_alters_output_for_a_while` on. Twelve cases fail without the fix.
+
+We also played 1,267 rehearsals before and after: answers of 16 to 300 output tokens, one to three committees, a lying gateway, up to three hosts that lie and are never convicted, busy committees, and a gateway's death or restart. A token that two tries left unanswered was then given an honest committee.
+
+| Before | After | Rehearsals |
+|---|---|---|
+| No committee | Answered (13 at the second try) | 587 |
+| Used up | Answered | 2 |
+| No committee | **Used up** | 189 |
+| Answered | Answered at the second try | 1 |
+| Any | The same outcome | 488 |
+
+The 224 in which only hosts lied are all in the last row. All with a gateway that lied for 20 s were answered. The outside check's case was not run again on real processes for this entry.
+
+**Cost.** A token that returns can meet the lie again. Each of the 189 had a gateway that lied for 30 s or more, or four times, or else also met a death or a lying host. Before, such a token would have been served if its asker had kept trying until the question got new committees, after ten minutes.
+The fix stays, since a gateway that means harm can spend any token that it is shown. Twelve answers came 5 to 15 s later.
+
+**Tried first.** We forgave one wrong tag for each pair, if the token could afford to lose another attempt. But three lies leave a short answer just one attempt, so those of 16 and 50 stayed stranded. To forgive regardless would let three lying hosts use a token up, where it takes four.
+
+**What remains,** each as an expected failure.
+
+- A fourth alteration can use the token up, like a fourth wrong tag ([N-credit-2](bug-n-credit-2-two-wrong-tags.md)). The client does not leave a gateway for altering output, since it cannot tell that from a host's lie.
+- The gateway itself compares the bytes. One whose own copy is spoilt, or that blames the hosts on purpose, still strands the token. The ledger cannot check a setback.

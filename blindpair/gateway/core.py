@@ -212,7 +212,10 @@ class Core:
         if attempt is None or attempt.ending is Ending.OBJECTED:
             return
         if isinstance(objection, TagMismatch):
-            self._note_setback(attempt, attempt.committee.hosts, setbacks.WRONG_TAG)
+            if disputes.names_what_was_signed(attempt, objection):
+                self._note_setback(attempt, attempt.committee.hosts, setbacks.WRONG_TAG)
+            else:
+                self._setbacks.note_altered(holder, attempt.committee.hosts)
             self._deferred += _to_members(attempt, disputes.of_mismatch(attempt, objection))
         elif prosecution := disputes.of_canary(attempt, objection):
             self._deferred.append(prosecution)

@@ -6,9 +6,12 @@ it would return to the same bad machine until its token was used up. This count 
 token apart, so a false claim harms only whoever made it. It goes into the token's record as each
 attempt is settled, so the ledger holds other gateways to it, and this one after a restart.
 
-A wrong tag may be the work of a gateway or a relay, and half of a second opinion may have no other
-committee. So a token that has had nowhere else to go for a while is *cornered*, and may
-return to the hosts that it objected to.
+Half of a second opinion may have no other committee. So a token that has had nowhere else to go
+for a while is *cornered*, and may return to the hosts of its only wrong tag.
+
+An objection names the bytes that the client got. If the host signed others, they were *altered* on
+the way, which is no setback and stays out of the record. The token still passes that pair over
+until it is cornered, or it would be used up within seconds while the fault lasts.
 """
 
 from collections import Counter, defaultdict
@@ -32,6 +35,7 @@ class Setbacks:
         # By the token's holder, whom every poll names.
         self._points: defaultdict[bytes, Counter[frozenset[bytes]]] = defaultdict(Counter)
         self._wrong_tags: defaultdict[bytes, list[frozenset[bytes]]] = defaultdict(list)
+        self._altered: defaultdict[bytes, set[frozenset[bytes]]] = defaultdict(set)
         # Since when it has named only committees that it avoids.
         self._cornered_at_s: dict[bytes, float] = {}
 
@@ -42,13 +46,20 @@ class Setbacks:
         if points >= WRONG_TAG:
             self._wrong_tags[holder].append(together)
 
+    def note_altered(self, holder: bytes, hosts: Iterable[bytes]) -> None:
+        self._altered[holder].add(frozenset(hosts))
+        self._cornered_at_s.pop(holder, None)
+
     def avoids(self, holder: bytes, committee: Committee, now_s: float) -> bool:
         """For each committee that the token's client asks for."""
         points = self._points.get(holder, Counter())
-        if not meter.avoids(points, committee.members):
+        is_blamed = meter.avoids(points, committee.members)
+        if not is_blamed and frozenset(committee.hosts) not in self._altered.get(holder, ()):
             self._cornered_at_s.pop(holder, None)
             return False
         self._cornered_at_s.setdefault(holder, now_s)
+        if not is_blamed:
+            return not self._has_waited(holder, now_s)
         if not self.is_cornered(holder, now_s):
             return True
         forgiven = Counter(dict.fromkeys(self._wrong_tags[holder], WRONG_TAG))
@@ -56,9 +67,12 @@ class Setbacks:
 
     def is_cornered(self, holder: bytes, now_s: float) -> bool:
         """Not after a second wrong tag, or a liar that nobody convicts could use the token up."""
-        waited_s = now_s - self._cornered_at_s.get(holder, now_s)
-        return waited_s >= _VERDICT_WITHIN_S and len(self._wrong_tags.get(holder, ())) == 1
+        is_sole = len(self._wrong_tags.get(holder, ())) == 1 and holder not in self._altered
+        return is_sole and self._has_waited(holder, now_s)
+
+    def _has_waited(self, holder: bytes, now_s: float) -> bool:
+        return now_s - self._cornered_at_s.get(holder, now_s) >= _VERDICT_WITHIN_S
 
     def forget(self, holder: bytes) -> None:
-        for each in (self._points, self._wrong_tags, self._cornered_at_s):
+        for each in (self._points, self._wrong_tags, self._altered, self._cornered_at_s):
             each.pop(holder, None)

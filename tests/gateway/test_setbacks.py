@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from blindpair.client.request import State
 from blindpair.client.shortlist import Choice
 from blindpair.gateway import core as core_module
+from blindpair.gateway import disputes
 from blindpair.gateway.messages import Report
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, Outcome, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
@@ -195,7 +196,7 @@ def test_a_short_answer_outlasts_two_hosts_that_each_give_a_wrong_tag() -> None:
 
 
 @pytest.mark.parametrize(
-    "lies", [1, pytest.param(3, marks=known_bug("N-check-15", "no committee was left"))]
+    "lies", [1, 3, pytest.param(4, marks=known_bug("N-check-15", "the token was used up"))]
 )
 def test_an_answer_outlasts_a_gateway_that_alters_output_for_a_while(lies: int) -> None:
     """It spoils one tag in each of the first attempts. Every volunteer is honest."""
@@ -218,3 +219,80 @@ def test_an_answer_outlasts_a_gateway_that_alters_output_for_a_while(lies: int) 
     assert len(spoilt) == lies
     assert person.is_answered or record.longest_retry >= 100, "the token was used up"
     assert person.is_answered, f"no committee was left after {len(record.entries)} attempts"
+
+
+def alter_output(person: Person, lies: int) -> None:
+    """In each of its first attempts, on the way from whichever gateway it polls."""
+    spoilt = set[bytes]()
+
+    def alter(reply: Reply) -> Reply:
+        stream = reply.stream
+        if not stream or not stream.count or len(spoilt | {stream.manifest}) > lies:
+            return reply
+        spoilt.add(stream.manifest)
+        first, second = stream.sealed
+        return replace(reply, stream=replace(stream, sealed=(first, flipped(second, 1))))
+
+    person.alter_reply = alter
+
+
+@pytest.mark.parametrize("then", ["nothing", "a restart", "another gateway", "a second try"])
+@pytest.mark.parametrize("tokens", [16, 100])
+def test_altered_output_is_not_held_against_the_hosts(tokens: int, then: str) -> None:
+    world = Rehearsal(volunteers=24, gateways=2 if then == "another gateway" else 1)
+    alter_output(person := world.ask(tokens), lies=3)
+    world.run(16)
+    [record] = world.ledger.meters.values()
+    assert len(record.entries) == 3, "it did not wait for the fault to pass"
+    if then == "a restart":
+        world.cores[world.gateways[0].key] = world.new_core()
+    elif then == "another gateway":
+        world.down.add(world.core_of(person))
+    elif then == "a second try":
+        person.request.stop("it was interrupted")
+        person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("lies", [2, 3])
+def test_half_of_a_second_opinion_outlasts_altered_output(lies: int) -> None:
+    world = Rehearsal(volunteers=40)
+    one, other = world.ask(100), world.ask(100)
+    one.request.other, other.request.other = other.request, one.request
+    other.request._shortlist = one.request._shortlist
+    alter_output(other, lies)
+    world.finish()
+    assert one.is_answered
+    assert other.is_answered, other.request.error
+
+
+def test_a_token_waits_anew_after_each_alteration() -> None:
+    world = Rehearsal(volunteers=24)
+    person = world.ask(16, committee=world.draw_committee())
+    alter_output(person, lies=8)
+    world.run(35)
+    assert len(person.attempts) == 2
+
+
+def test_altered_output_does_not_send_a_token_back_to_a_host_that_lied() -> None:
+    world = Rehearsal(volunteers=24)
+    alter_output(person := world.ask(16), lies=2)
+    world.run_until(lambda: len(person.attempts) == 3)
+    wrong_tags(world, world.committee_of(person)[0])
+    world.run(10)
+    liars = Choice(2, person.attempts[-1].committee, world.roster, world.now_s)
+    with mock.patch.object(person.request._shortlist, "choose", return_value=liars):
+        world.run(30)
+    assert len(person.attempts) == 3
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@known_bug("N-check-15", "did not finish within")
+def test_an_answer_outlasts_a_gateway_that_also_blames_the_hosts() -> None:
+    world = Rehearsal(volunteers=24)
+    alter_output(person := world.ask(100), lies=3)
+    with mock.patch.object(disputes, "names_what_was_signed", return_value=True):
+        world.finish()
+    assert person.is_answered, person.request.error
