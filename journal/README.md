@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 74 | 2 | 5 | 15 |
-| New | 74 | 37 | 2 | 11 | 24 |
+| New | 74 | 37 | 2 | 10 | 25 |
 
 ### Wrong answers, and who can read
 
@@ -186,7 +186,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [H2, K(a), K(c)](bug-h2-one-token-bought-eight-answers.md): one token bought eight answers. **Partly fixed.** *Tried and failed:* a change of model. *Not reached:* the other second answers.
 - [O6](bug-o6-declined-attempts.md): attempts that members declined used up a paid token. Fixed.
 - [N-credit-1](bug-n-credit-1-one-bad-machine-used-up-a-token.md): one bad machine used up an honest credit token. Fixed.
-- [N-check-15](bug-n-check-15-turned-against-its-committees.md): a lying gateway turns a paid token against all its committees. **Partly fixed.** *Unfixable:* a gateway that means harm. *Tried and failed:* a fourth alteration.
+- [N-check-15](bug-n-check-15-turned-against-its-committees.md): a lying gateway turns a paid token against all its committees. **Partly fixed.** *Tried and failed:* a fourth alteration. *Not reached:* a gateway that blames the hosts.
 - [N-credit-2](bug-n-credit-2-two-wrong-tags.md): two wrong tags from two pairs use up a short answer's token. **Partly fixed.** *Tried and failed.*
 - [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.** *Unfixable:* a killed run, and a try after ten minutes. *Not reached:* a mark that outlasts another question.
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.** *Unfixable:* relays that never stop. *Tried and failed:* a token that is lost in one try, and a real loss after five moves.

@@ -20,12 +20,25 @@ We also played 1,267 rehearsals before and after: answers of 16 to 300 output to
 | Answered | Answered at the second try | 1 |
 | Any | The same outcome | 488 |
 
-The 224 in which only hosts lied are all in the last row. All with a gateway that lied for 20 s were answered. The outside check's case was not run again on real processes for this entry.
+The 224 in which only hosts lied are all in the last row. All with a gateway that lied for 20 s were answered.
+
+**An independent review** ran the outside check's lying gateway on real processes for 20 s, lying in every reply with output, against six questions, two of them with a second opinion. Before the fix five failed. After it all six were answered, with worker processes and without. That liar alters its replies and keeps a true copy, which is the only kind that the fix helps against.
+In 1,500 random rehearsals, no answer that came before was lost or needed another try. 479 more were answered, and 45 more tokens were used up, six of them by lies of 20 s together with a restart or a lying host.
 
 **Cost.** A token that returns can meet the lie again. Each of the 189 had a gateway that lied for 30 s or more, or four times, or else also met a death or a lying host. Before, such a token would have been served if its asker had kept trying until the question got new committees, after ten minutes.
 The fix stays, since a gateway that means harm can spend any token that it is shown. Twelve answers came 5 to 15 s later.
 
 **Tried first.** We forgave one wrong tag for each pair, if the token could afford to lose another attempt. But three lies leave a short answer just one attempt, so those of 16 and 50 stayed stranded. To forgive regardless would let three lying hosts use a token up, where it takes four.
+
+**Tried afterwards,** on the 1,043 rehearsals with a lying gateway. None was kept. After lies of 20 s, which showed the bug, the last fails 16 first tries where the fix fails one.
+
+| A token returns to a pair whose output was altered | Answered at the first try | At the second | No committee | Used up |
+|---|---|---|---|---|
+| After 15 s (the fix) | 803 | 17 | 34 | 189 |
+| After 15 s for each alteration so far | 701 | 86 | 57 | 199 |
+| After 45 s, from the third alteration on | 723 | 69 | 51 | 200 |
+| After 45 s, if it cannot afford to lose another attempt | 734 | 61 | 40 | 208 |
+| Not until its gateway has forgotten it, if it cannot afford that | 674 | 131 | 75 | 163 |
 
 **What remains,** each as an expected failure.
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from blindpair.client.request import State
 from blindpair.client.shortlist import Choice
 from blindpair.gateway import core as core_module
-from blindpair.gateway import disputes
+from blindpair.gateway import disputes, setbacks
 from blindpair.gateway.messages import Report
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, Outcome, Tokens
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Seat
@@ -287,6 +287,20 @@ def test_altered_output_does_not_send_a_token_back_to_a_host_that_lied() -> None
     assert len(person.attempts) == 3
     world.finish()
     assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("seat", [Seat.HOST_A, Seat.HOST_B])
+def test_a_wrong_tag_that_either_host_signed_late_in_the_answer_is_recorded(seat: Seat) -> None:
+    world = Rehearsal(volunteers=24)
+    committee = world.draw_committee()
+    person = world.ask(100, committee=committee)
+    world.run_until(lambda: person.text)
+    wrong_tags(world, world.volunteers[committee.members[seat]])
+    world.run(12)
+    [record] = world.ledger.meters.values()
+    [entry] = record.entries
+    assert entry.setback
+    assert entry.setback.points == setbacks.WRONG_TAG
 
 
 @known_bug("N-check-15", "did not finish within")
