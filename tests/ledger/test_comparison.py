@@ -15,6 +15,7 @@ from blindpair.base.errors import Unavailable
 from blindpair.ledger.connection import Replica
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.founding import write_off
+from blindpair.ledger.replica import wal
 from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.store import ABSENT, Change, Store, StoreSettings
 from tests.support.known_bugs import known_bug
@@ -583,10 +584,17 @@ async def test_a_write_that_is_cut_from_a_damaged_log_is_kept(tmp_path: Path) ->
                 assert await store.get("last")
 
 
+# No plan starts beside such a log. These replicas do not report it, so the cut alone must refuse.
+HIDES_DAMAGE = SUPERVISED.replace(
+    "asyncio.run(",
+    "from blindpair.ledger.replica import etcd, supervisor\nsupervisor._PLAN_PATIENCE_S = 5\n"
+    "etcd.Disk.reach_past_damage = lambda self: None\nasyncio.run(",
+)
+
+
 async def test_a_damaged_log_is_not_cut_if_it_may_be_the_last_copy(tmp_path: Path) -> None:
     """Only A and B saved the write, and the other one's disk is lost."""
-    patch = "from blindpair.ledger.replica import supervisor\nsupervisor._PLAN_PATIENCE_S = 5\n"
-    async with rigged(tmp_path, SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")) as rig:
+    async with rigged(tmp_path, HIDES_DAMAGE) as rig:
         rig.ledger.kill(C)
         await rig.ledger.serving(A, B)
         await save(rig)
@@ -602,9 +610,7 @@ async def test_a_damaged_log_is_not_cut_if_it_may_be_the_last_copy(tmp_path: Pat
 @pytest.mark.parametrize("rewound_to", ["before the damage", "after the damage"])
 async def test_a_damaged_log_is_not_cut_beside_an_old_disk(tmp_path: Path, rewound_to: str) -> None:
     """Only A and B saved the write, and nobody can see that A has come back from a backup."""
-    patch = "from blindpair.ledger.replica import supervisor\nsupervisor._PLAN_PATIENCE_S = 5\n"
-    program = SUPERVISED.replace("asyncio.run(", patch + "asyncio.run(")
-    async with rigged(tmp_path, program) as rig, Store(rig.ledger.settings) as store:
+    async with rigged(tmp_path, HIDES_DAMAGE) as rig, Store(rig.ledger.settings) as store:
         rig.ledger.kill(C)
         await rig.ledger.serving(A, B)
         rig.back_up(A)
@@ -626,6 +632,89 @@ async def test_a_damaged_log_is_not_cut_beside_an_old_disk(tmp_path: Path, rewou
             while log.read_text().count('"resume"') < 3:
                 await assert_no_damage_is_served(rig)
         assert VALUE in segment.read_bytes()
+
+
+async def assert_all_wait_for_operators(rig: Rig) -> None:
+    logs = [Path(each.folder, "log") for each in rig.ledger.replicas]
+    for log in logs:
+        log.write_text("")
+    rig.ledger.start(*EVERYONE)
+    async with asyncio.timeout(PATIENCE_S):
+        while not all("wait_for_operator" in log.read_text() for log in logs):
+            await assert_no_damage_is_served(rig)
+    await assert_no_damage_is_served(rig)
+    assert not any("resume" in log.read_text() for log in logs)
+
+
+@pytest.mark.parametrize("damage", ["a value", "a length", "a blank sector"])
+async def test_a_rewound_disk_beside_a_damaged_log_loses_no_write(
+    tmp_path: Path, damage: str
+) -> None:
+    """Only A and B saved the write. A's backup reaches further than B's log can be read."""
+    async with rigged(tmp_path) as rig, Store(rig.ledger.settings) as store:
+        await store.put("earlier", marker := os.urandom(2048))
+        await pass_entries(rig, C, 5)  # So C too has more than B can read, and is the helper.
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        await pass_entries(rig, B, 5)
+        rig.back_up(A)
+        await store.put("key", VALUE)
+        rig.ledger.kill(A, B)
+        rig.disk(A).root.rename(latest := tmp_path / "latest")
+        rig.rewind(A)
+        segment = max(rig.disk(B).data.glob("member/wal/*.wal"))
+        image = bytearray(segment.read_bytes())
+        at = image.index(marker)
+        if damage == "a value":
+            image[at] ^= 1
+        elif damage == "a length":
+            image[max(end for _, end in wal._frames(bytes(image)) if end < at) + 2] ^= 1
+        else:
+            image[(at := at + -at % 512) : at + 512] = bytes(512)
+        segment.write_bytes(image)
+        await assert_all_wait_for_operators(rig)
+        assert segment.read_bytes() == image
+
+        rig.ledger.kill(A, B)  # A's operator finds the later disk, so B may follow the runbook.
+        rig.wipe(A)
+        latest.rename(rig.ledger.replicas[A].folder + "/replica")
+        rig.wipe(B)
+        rig.ledger.start(A, B)
+        await assert_all_sound(rig)
+
+
+async def stop_with_the_leader_ahead(rig: Rig, marker: bytes) -> int:
+    """It takes one more entry alone. If it has stepped down by then, we try again."""
+    settings = rig.ledger.settings
+    while True:
+        async with Store(settings) as store:
+            await store.put("earlier", marker)
+        leader = await rig.ledger.leader()
+        own = Replica(settings.replicas[leader], Credentials(settings.credentials))
+        rig.ledger.kill(*(others := set(EVERYONE) - {leader}))
+        with contextlib.suppress(Unavailable):
+            await own.commit_nothing()
+        await own.close()
+        rig.ledger.kill(leader)
+        reaches = [log.reach if (log := rig.disk(each).log()) else (0, 0) for each in EVERYONE]
+        if all(reaches[each] < reaches[leader] for each in others):
+            return leader
+        rig.ledger.start(*EVERYONE)
+        await rig.ledger.serving(*EVERYONE)
+
+
+async def test_the_runbook_gets_past_a_damaged_log_that_went_furthest(tmp_path: Path) -> None:
+    """Its last entry was never saved, but only the other two's operators can know that."""
+    async with rigged(tmp_path) as rig:
+        await save(rig)
+        leader = await stop_with_the_leader_ahead(rig, marker := os.urandom(32))
+        damage_log(rig, leader, marker)
+        await assert_all_wait_for_operators(rig)
+        await logged(rig, leader, "LogDamaged")
+        rig.ledger.kill(leader)
+        rig.wipe(leader)
+        rig.ledger.start(leader)
+        await assert_all_sound(rig)
 
 
 @known_bug("L11", "one bad disk needs operators")

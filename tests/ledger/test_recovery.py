@@ -16,7 +16,14 @@ from blindpair.ledger.meter import decode_meter
 from blindpair.ledger.replica import recovery
 from blindpair.ledger.replica.etcd import Disk, is_suitable
 from blindpair.ledger.replica.recovery import Past, Report, Step
-from blindpair.ledger.replica.wal import Log, Reach, read_log, readable_end, written_reach
+from blindpair.ledger.replica.wal import (
+    Log,
+    Reach,
+    reach_past_damage,
+    read_log,
+    readable_end,
+    written_reach,
+)
 from tests.support.known_bugs import known_bug
 from tests.support.log_copy import encode_segments
 
@@ -84,6 +91,14 @@ PLANS = {
         (disk(1, 2, 9), replace(disk(2, 2, 8), will_not_start=True), JOINING),
         [RESUME, RESUME, WAIT],
     ),
+    "a log that is damaged from its start, and went furthest": (
+        (disk(1, 2, 9), replace(BLANK, past_damage=(2, 10)), disk(3, 2, 9)),
+        [OPERATOR] * 3,
+    ),
+    "a damaged log that a later term has overtaken": (
+        (disk(1, 3, 8), replace(disk(2, 2, 5), past_damage=(2, 10)), disk(3, 2, 7)),
+        [RESUME, WAIT, RESUME],
+    ),
     "two wiped": ((disk(1, 2, 9), BLANK, BLANK), [OPERATOR] * 3),
     "two back at founding": ((disk(1, 2, 9), NEW, NEW), [OPERATOR] * 3),
     "all wiped": ((BLANK, BLANK, BLANK), [OPERATOR] * 3),
@@ -120,23 +135,29 @@ def test_a_log_is_not_cut_if_it_may_have_reached_furthest(written: Reach | None)
 
 
 @pytest.mark.parametrize(
-    ("is_rewound", "is_damaged"),
+    ("is_rewound", "damage"),
     [
-        (True, False),
-        (False, True),
-        pytest.param(True, True, marks=known_bug("N-ledger-10", "starts without a saved write")),
+        (True, None),
+        (False, "a record"),
+        (False, "its end is gone"),
+        (True, "a record"),
+        pytest.param(
+            True, "its end is gone", marks=known_bug("N-ledger-10", "starts without a saved write")
+        ),
     ],
 )
 def test_no_plan_starts_without_a_write_that_two_replicas_saved(
-    is_rewound: bool, is_damaged: bool
+    is_rewound: bool, damage: str | None
 ) -> None:
     """Entry 9, while the third was away. A damaged log is reported as far as it can be read."""
     first = disk(1, 2, 7 if is_rewound else 9)
-    second = replace(disk(2, 2, 5), will_not_start=True) if is_damaged else disk(2, 2, 9)
+    second = replace(disk(2, 2, 5), will_not_start=True) if damage else disk(2, 2, 9)
+    if damage == "a record":
+        second = replace(second, past_damage=(2, 9))
     reports = (first, second, disk(3, 2, 3))
     plan = zip(reports, steps(*reports), strict=True)
     ends = [each.log.index for each, step in plan if each.log and step is RESUME]
-    assert ends or (is_rewound and is_damaged), "one bad disk stops the ledger"
+    assert ends or (is_rewound and damage), "one bad disk stops the ledger"
     assert not ends or max(ends) == 9, "it starts without a saved write"
 
 
@@ -162,6 +183,67 @@ def test_no_flipped_bit_or_zeroed_word_makes_a_log_that_is_cut_seem_shorter() ->
         for new in (*(bytes([old ^ 1 << bit]) for bit in range(8)), bytes(8)):
             spoilt = [first, last[:at] + new + last[at + len(new) :]]
             assert written_reach(spoilt) in (None, (2, 5)) or readable_end(spoilt) == end
+
+
+STATE = (3, b"\x18\1")
+
+
+def long_entries(*indexes: int, payload: bytes = b"x" * 700) -> list[tuple[int, bytes]]:
+    length = bytes([len(payload) % 128 | 128, len(payload) // 128])
+    return [(2, bytes([16, 2, 24, index, 34]) + length + payload) for index in indexes]
+
+
+def segment_of(*records: tuple[int, bytes]) -> bytes:
+    return next(encode_segments([records]))
+
+
+def test_no_flipped_bit_hides_the_last_entry_or_invents_a_later_one() -> None:
+    """Except in that entry's own frame, or in a record's kind, which no checksum covers."""
+    records = [(4, b""), *entries(1, 2), STATE, *entries(3, 4), STATE, *entries(5)]
+    whole = segment_of(*records) + bytes(1024)
+    starts = [len(segment_of(*records[:count])) for count in range(len(records))]
+    last_data = whole.index(records[-1][1])
+    assert reach_past_damage([whole]) is None
+    for at in {*range(starts[-1]), *range(last_data, last_data + 10)} - {s + 9 for s in starts}:
+        for bit in range(8):
+            spoilt = [whole[:at] + bytes([whole[at] ^ 1 << bit]) + whole[at + 1 :]]
+            is_readable = readable_end(spoilt) == readable_end([whole])
+            found = reach_past_damage(spoilt)
+            assert found == (2, 5) or (found is None and is_readable), (at, bit)
+
+
+def test_entries_are_found_in_the_segments_after_a_damaged_one() -> None:
+    first, last = TWO_SEGMENTS
+    assert reach_past_damage([first, last]) is None
+    assert reach_past_damage([first.replace(b"x001", b"oops"), last]) == (2, 5)
+    assert reach_past_damage([first[: len(first) // 2], last]) == (2, 5)
+    assert reach_past_damage([last]) is None
+
+
+def test_no_torn_write_passes_for_damage() -> None:
+    """Any of the sectors that were written since the last sync may be blank."""
+    synced = [*long_entries(1), STATE]
+    whole, start = segment_of(*synced, STATE, *long_entries(2, 3, 4), STATE), segment_of(*synced)
+    sectors = range(512, len(whole), 512)
+    for blanks in range(1 << len(sectors)):
+        torn = bytearray(whole + bytes(1024))
+        for number, at in enumerate(sectors):
+            if blanks >> number & 1:
+                torn[at : at + 512] = bytes(512)
+        assert reach_past_damage([start + torn[len(start) :]]) is None
+    assert not any(reach_past_damage([whole[:end]]) for end in sectors)
+
+
+def test_a_blank_sector_is_damage_if_the_log_was_synced_after_it() -> None:
+    whole = segment_of(*long_entries(1, 2, 3), STATE, *long_entries(4))
+    assert reach_past_damage([whole[:512] + bytes(512) + whole[1024:]]) == (2, 4)
+
+
+def test_records_inside_a_writers_value_are_not_taken_for_the_logs() -> None:
+    forged = segment_of(*entries(100, 101), STATE, *entries(102)) + b"x" * 1024
+    whole = segment_of(*entries(1), *long_entries(2, payload=forged), *entries(3))
+    assert reach_past_damage([whole[:512]]) is None
+    assert reach_past_damage([whole.replace(b"x001", b"oops")]) == (2, 3)
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,14 @@ from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.replica.database import applied_index
 from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.replica.settings import Settings
-from blindpair.ledger.replica.wal import Log, Reach, read_log, readable_end, written_reach
+from blindpair.ledger.replica.wal import (
+    Log,
+    Reach,
+    reach_past_damage,
+    read_log,
+    readable_end,
+    written_reach,
+)
 from blindpair.net.folder import sync_folder, write_atomically
 
 SOCKET = "clients:0"  # etcd takes only a name of the form host:port, in its working folder
@@ -137,6 +144,11 @@ class Disk:
 
     def written_reach(self) -> Reach | None:
         return written_reach(map(Path.read_bytes, self._segments()))
+
+    def reach_past_damage(self) -> Reach | None:
+        if self._is_foreign():
+            return None
+        return reach_past_damage(map(Path.read_bytes, self._segments()))
 
     def cut_log(self) -> bool:
         """Drops what `log` cannot read, and says if there was any. etcd does that only for a torn

@@ -43,6 +43,7 @@ class Report(Message):
     written_off: int | None = None  # a replica that this one's operator says is gone for good
     copied_at: int = 0  # It gave up its log, because it was sent a database as of this index.
     is_new: bool = False  # It tried to stand in, and no voter had its address: it is a successor.
+    past_damage: Reach | None = None  # the furthest entry on its disk that `log` cannot get to
     agreed: Mapping[int, Bytes32] | None = None
     running: bool = False
     has_caught_up: bool = False  # so that its database can be compared
@@ -128,6 +129,9 @@ def _plan(present: Reports) -> Mapping[int, Step]:
     logs = {index: each.log for index, each in present.items() if each.log}
     best = _furthest(present)
     if best is None or sum(_is_lost(each, logs[best]) for each in present.values()) > 1:
+        return dict.fromkeys(present, Step.WAIT_FOR_OPERATOR)
+    # An entry that only a damaged log has may have been saved, if another disk has been rewound.
+    if any(each.past_damage and each.past_damage > logs[best].reach for each in present.values()):
         return dict.fromkeys(present, Step.WAIT_FOR_OPERATOR)
     others = [index for index in present if index != best]
     # Unless one of the other disks is lost, the furthest may be the bad one. So a helper that keeps

@@ -65,6 +65,13 @@ class DatabaseReplaced(Event):
     """We fell so far behind that the leader sent us its own, so we join afresh."""
 
 
+class LogDamaged(Event):
+    """Our log goes on to this entry after a damaged record. Another must reach as far."""
+
+    term: int
+    index: int
+
+
 class LogCut(Event):
     """etcd refused our log, so it now ends before its first unreadable record."""
 
@@ -281,9 +288,18 @@ class Supervisor:
         ):
             found = None
         log(Stopped(*(found.reach if found else (0, 0))))
+        if past_damage := await asyncio.to_thread(disk.reach_past_damage):
+            log(LogDamaged(*past_damage))
         will_not_start = self._will_not_start or not disk.has_room()
         self.report = Report(
-            os.urandom(32), found, past, will_not_start, disk.written_off, copied_at, self._is_new
+            os.urandom(32),
+            found,
+            past,
+            will_not_start,
+            disk.written_off,
+            copied_at,
+            self._is_new,
+            past_damage,
         )
 
     async def _use_ticket(self) -> None:

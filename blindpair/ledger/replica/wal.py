@@ -4,6 +4,7 @@ Starting it to ask would let it vote. No I/O: the files' contents are passed in.
 """
 
 import contextlib
+import re
 import struct
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -23,6 +24,10 @@ T = TypeVar("T")
 _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = range(1, 6)
 _MEMBERSHIP_ENTRY = 1
 _ADD_VOTER, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
+_SECTOR_BYTES = 512
+_VARINT = rb"([\x80-\xff]{0,4}[\x00-\x7f])"
+# How a record begins: its kind, its checksum, and the length of its data, if it has any.
+_RECORD = re.compile(rb"\x08([\x01-\x05])\x10%b(?:\x1a%b)?" % (_VARINT, _VARINT))
 
 Place = tuple[int, int]  # a segment's position among the segments, and an offset in it
 Reach = tuple[int, int]  # an entry's term and index
@@ -94,6 +99,69 @@ def written_reach(segments: Iterable[bytes]) -> Reach | None:
         if segment[frames[-1][1] if frames else 0 :].strip(b"\0"):
             reach = None
     return reach
+
+
+def reach_past_damage(segments: Iterable[bytes]) -> Reach | None:
+    """The furthest entry that can be found from the first damage on. None if there is none, or if
+    the damage may be a torn write: that was never synced, so never acknowledged."""
+    is_torn: bool | None = None  # until the first damage
+    checksum, last_entry, reach = 0, b"", None
+    kinds: list[int] = []  # from the first entry that is not readable
+    for segment in segments:
+        offset = 0
+        for start, end, kind, stored, data in _search_records(segment):
+            is_first = kind == _CHECKSUM and not checksum  # Earlier segments may have been deleted.
+            is_whole = is_first or google_crc32c.extend(checksum, data) == stored
+            follows = start == offset
+            if is_torn is None and not (follows and is_whole):
+                is_torn = _has_blank_sector(segment, offset, end if follows else start)
+            if kind == _ENTRY and is_torn is None:
+                last_entry = data
+            elif kind == _ENTRY:
+                term, index = reach or _reach_of(last_entry)
+                # After a gap nothing can check it, and to believe it costs a wait at worst.
+                own = _reach_of(data) if is_whole or not follows else (term, index + 1)
+                reach = max(own, (term, index))
+            if reach:
+                kinds.append(kind)
+            checksum, offset = stored, end
+    # etcd writes entries, then its state, and syncs before it writes any more.
+    was_synced = _STATE in kinds[:-1]
+    return reach if was_synced or not is_torn else None
+
+
+def _search_records(segment: bytes) -> Iterator[tuple[int, int, int, int, bytes]]:
+    """Each one's start, end, kind, checksum and data. It finds its way past a damaged length, since
+    a record gives its length twice."""
+    offset = 0
+    while found := _RECORD.search(segment, offset + 8):
+        start, data_end = found.start() - 8, found.end() + _varint(found[3] or b"")
+        size = data_end - found.start()
+        padding = -size % 8
+        header = size | ((128 | padding) << 56 if padding else 0)
+        if struct.unpack_from("<Q", segment, start)[0] == header:
+            offset = data_end + padding
+            yield start, offset, found[1][0], _varint(found[2]), segment[found.end() : data_end]
+        else:
+            offset = start + 1
+
+
+def _varint(encoded: bytes) -> int:
+    return sum((byte & 127) << 7 * place for place, byte in enumerate(encoded))
+
+
+def _reach_of(entry: bytes) -> Reach:
+    try:
+        fields = _Fields(entry)
+    except DecodeError:
+        return 0, 0
+    return fields.number(2), fields.number(3)
+
+
+def _has_blank_sector(segment: bytes, start: int, end: int) -> bool:
+    """What a power cut leaves of a write. The first sector may hold earlier records."""
+    sectors = range(start - start % _SECTOR_BYTES, end, _SECTOR_BYTES)
+    return any(not segment[max(at, start) : at + _SECTOR_BYTES].strip(b"\0") for at in sectors)
 
 
 _NO_SNAPSHOT = Log(0, 0, 0, frozenset(), frozenset())
