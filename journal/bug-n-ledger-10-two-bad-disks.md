@@ -1,15 +1,33 @@
-# N-ledger-10: a rewound disk beside a damaged log loses a confirmed write (open)
+# N-ledger-10: a rewound disk beside a damaged log lost a confirmed write (open if the log's end is gone)
 
 **Showed.** In the independent review that found [N-ledger-9](bug-n-ledger-9-a-cut-beside-an-old-disk.md). Two replicas save a write while the third is away, and then both stop. One comes back from a backup, and an earlier record of the other's log is damaged.
-The ledger starts by itself, and says that the key is absent. A second review rewound the disk to just after the damaged record, and lost the write on real replicas in three runs of three. A charge that is lost lets its token be spent again.
+The ledger started by itself, and said that the key was absent. A second review rewound the disk to just after the damaged record, and lost the write on real replicas in three runs of three. A charge that is lost lets its token be spent again.
 
-**Cause.** A supervisor reports its log only as far as it can be read, and none can tell that its disk is old. So the rewound log passes for the furthest, and starts with the third. The damaged replica then joins them, and sets its data aside.
-Nothing is cut, and c7d8548 makes the same plan. In those three runs the write was still in the damaged replica's `previous` folder, where nothing looks for it.
+**Cause.** A supervisor reported its log only as far as it can be read, and none can tell that its disk is old. So the rewound log passed for the furthest, and started with the third. The damaged replica then joined them, and set its data aside.
 
-**Test.** `test_no_plan_starts_without_a_write_that_two_replicas_saved`, in `tests/ledger/test_recovery.py`, gives the plan the three reports. It passes with either bad disk alone, and is expected to fail with both.
+**Fix.** Each report also gives the furthest entry past the damage (`wal.reach_past_damage`). Unless the plan's furthest log reaches as far, all three wait for operators, and [the runbook](../docs/guides/runbook.md#a-ledger-replica-is-lost) has the way on.
 
-**Why it is open.** It takes two bad disks at once, and [the promise](../docs/PROMISES.md) is for one.
+- Each record stores the running checksum, so the next can be checked from it. Each gives its length twice, so the search finds its way past a damaged length. An entry that fails its checksum counts as one past the entry before it.
+- A power cut can leave blank sectors before written ones. Those were never synced, so never confirmed, and do not count. A blank sector is damage only if an entry, a state and a further record follow it, since etcd syncs between the last two.
+- The rule only ever forbids a start. A replica that lies could already stop the ledger, by claiming the furthest log and not starting it.
 
-- If the damaged log's end is simply gone, no fix exists. The three disks are then just as they would be had the write never been made.
-- If its end can still be checked, as in those runs, a fix exists. Each report says which is the furthest whole entry past the damage, and all three wait unless a readable log reaches it.
-  That has been built, and kept the write on real replicas in five runs of five. **It is not in this release yet,** since no independent review has attacked it. By 300 random freezes, about one flipped bit in 20 would then stop the ledger until operators act, though both other disks were sound.
+**Tests.** `test_a_rewound_disk_beside_a_damaged_log_loses_no_write`, in `tests/ledger/test_comparison.py`, damages a value, a length or a sector on real replicas. Without the rule, all three cases said that the key was absent.
+`test_the_runbook_gets_past_a_damaged_log_that_went_furthest` follows the way out. `tests/ledger/test_recovery.py` flips a segment's bits, and tears a write in every way.
+Of 3,000 bits flipped in a real log, 2,714 gave its last entry exactly, 284 left it readable, and 2 hid that entry. None invented a later one.
+
+Two older tests wait for a replica to start its damaged log and not cut it, which no plan now gets to: `test_a_damaged_log_is_not_cut_if_it_may_be_the_last_copy` and `test_a_damaged_log_is_not_cut_beside_an_old_disk`.
+Their replicas now leave the new field empty. Their steps and assertions are the same, so they still test the cut alone.
+
+**Cost.** One damaged log stops a recovery until operators act, if it was strictly the longest, though both other disks are sound. We froze three replicas 300 times at 100 tokens a second, and one log was the longest 20 times.
+So about one flipped bit in 45 does that, if all three then stop. An earlier measurement gave one in 20, and an idle ledger had a longest log once in 300 freezes. While the other two serve, nothing waits.
+Every stop reads the log once more, which took 0.08 s for 44 MB, beside 0.14 s for the first reading. Reports have a new field.
+A writer can put false records in a value. They are read only if that value's own frame is damaged or torn away, and can then cost a wait, but no data.
+
+**Why the cost is not smaller.** Nothing proves that the last entry was unconfirmed: etcd does not sync its commit index, and the other disks' word is what is in doubt.
+To use the damaged log's later entries, we would have to fetch the missing record and rewrite etcd's files. That was not built.
+
+**What is still open.** It takes two bad disks at once, and [the promise](../docs/PROMISES.md) is for one.
+
+- If the log's end is simply gone, no fix exists. The three disks are then just as they would be had the write never been made. `test_no_plan_starts_without_a_write_that_two_replicas_saved`, in `tests/ledger/test_recovery.py`, is expected to fail in that case.
+- The same goes for a blank sector in the last write, which looks torn. We also miss the last entry if its own frame is damaged.
+- A replica whose log is whole, and whose database or snapshot is ruined, counts as a lost disk, as [L6](bug-l6-one-damaged-file.md) needs. Beside a rewound disk, that loses the write as a wiped one would.
