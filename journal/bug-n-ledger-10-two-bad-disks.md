@@ -14,6 +14,7 @@ The ledger started by itself, and said that the key was absent. A second review 
 **Tests.** `test_a_rewound_disk_beside_a_damaged_log_loses_no_write`, in `tests/ledger/test_comparison.py`, damages a value, a length or a sector on real replicas. Without the rule, all three cases said that the key was absent.
 `test_the_runbook_gets_past_a_damaged_log_that_went_furthest` follows the way out. `tests/ledger/test_recovery.py` flips a segment's bits, and tears a write in every way.
 Of 3,000 bits flipped in a real log, 2,714 gave its last entry exactly, 284 left it readable, and 2 hid that entry. None invented a later one.
+Under load, six rounds with one disk spoilt and three with a log damaged during a join lost and doubled none of 2,745 charges. One of those three stood still for 68 s: that trial follows the runbook after a minute.
 
 Two older tests wait for a replica to start its damaged log and not cut it, which no plan now gets to: `test_a_damaged_log_is_not_cut_if_it_may_be_the_last_copy` and `test_a_damaged_log_is_not_cut_beside_an_old_disk`.
 Their replicas now leave the new field empty. Their steps and assertions are the same, so they still test the cut alone.
