@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 74 | 2 | 4 | 16 |
-| New | 74 | 37 | 2 | 10 | 25 |
+| New | 74 | 37 | 3 | 10 | 24 |
 
 ### Wrong answers, and who can read
 
