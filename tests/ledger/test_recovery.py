@@ -10,6 +10,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records
 from blindpair.ledger.meter import decode_meter
@@ -236,7 +237,31 @@ def test_no_torn_write_passes_for_damage() -> None:
 
 def test_a_blank_sector_is_damage_if_the_log_was_synced_after_it() -> None:
     whole = segment_of(*long_entries(1, 2, 3), STATE, *long_entries(4))
-    assert reach_past_damage([whole[:512] + bytes(512) + whole[1024:]]) == (2, 4)
+    assert reach_past_damage([whole[:512] + bytes(512) + whole[1024:]], applied=1) == (2, 4)
+    whole = segment_of(*long_entries(1, 2, payload=b"x" * 1200), STATE, *entries(3))
+    assert reach_past_damage([whole[:512] + bytes(512) + whole[1024:]]) == (2, 3)
+
+
+@pytest.mark.parametrize("synced", [entries(1), [(5, b"\x08\1\x10\2")]], ids=["entry", "snapshot"])
+def test_no_value_makes_a_torn_write_pass_for_damage(synced: list[tuple[int, bytes]]) -> None:
+    """A writer's false records come to light if the sector with their entry's frame is lost."""
+    forged = segment_of(*entries(100), STATE, *entries(101)) * 20
+    start = segment_of(*synced, STATE)
+    whole = segment_of(*synced, STATE, *long_entries(2, 3, payload=forged), STATE)
+    sectors = range(0, len(whole), 512)
+    for blanks in range(1 << len(sectors)):
+        torn = bytearray(whole + bytes(1024))
+        for number, at in enumerate(sectors):
+            if blanks >> number & 1:
+                torn[at : at + 512] = bytes(512)
+        assert reach_past_damage([start + torn[len(start) :]], applied=1) is None
+
+
+def test_a_false_index_past_the_damage_still_fits_in_a_report() -> None:
+    highest = segment_of((2, b"\x10\2\x18" + b"\xff" * 9 + b"\1"))
+    found = reach_past_damage([b"x" * 8 + highest + segment_of(*entries(1))])
+    assert found
+    assert recovery.decode_report(encode(replace(BLANK, past_damage=found))).past_damage == found
 
 
 def test_records_inside_a_writers_value_are_not_taken_for_the_logs() -> None:

@@ -148,7 +148,8 @@ class Disk:
     def reach_past_damage(self) -> Reach | None:
         if self._is_foreign():
             return None
-        return reach_past_damage(map(Path.read_bytes, self._segments()))
+        applied = self._applied_index(reads_all=False) or 0
+        return reach_past_damage(map(Path.read_bytes, self._segments()), applied)
 
     def cut_log(self) -> bool:
         """Drops what `log` cannot read, and says if there was any. etcd does that only for a torn

@@ -25,6 +25,7 @@ _METADATA, _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = range(1, 6)
 _MEMBERSHIP_ENTRY = 1
 _ADD_VOTER, _REMOVE, _UPDATE, _ADD_LEARNER = range(4)
 _SECTOR_BYTES = 512
+_MOST_INDEX = 2**63  # We count on from one that may be false, and a report has only 64 bits for it.
 _VARINT = rb"([\x80-\xff]{0,4}[\x00-\x7f])"
 # How a record begins: its kind, its checksum, and the length of its data, if it has any.
 _RECORD = re.compile(rb"\x08([\x01-\x05])\x10%b(?:\x1a%b)?" % (_VARINT, _VARINT))
@@ -101,32 +102,39 @@ def written_reach(segments: Iterable[bytes]) -> Reach | None:
     return reach
 
 
-def reach_past_damage(segments: Iterable[bytes]) -> Reach | None:
+def reach_past_damage(segments: Iterable[bytes], applied: int = 0) -> Reach | None:
     """The furthest entry that can be found from the first damage on. None if there is none, or if
-    the damage may be a torn write: that was never synced, so never acknowledged."""
+    the damage may be a torn write: that was never synced, so never acknowledged. The database has
+    `applied` the entries up to that index."""
     is_torn: bool | None = None  # until the first damage
     checksum, last_entry, reach = 0, b"", None
-    kinds: list[int] = []  # from the first entry that is not readable
+    snapshot_at = 0  # Like `last_entry`, it is the last before the damage.
+    has_gap = False  # What is found after one may be part of a writer's value.
+    kinds: list[int] = []  # from the first entry that is not readable, up to a gap
     for segment in segments:
         offset = 0
         for start, end, kind, stored, data in _search_records(segment):
             is_first = kind == _CHECKSUM and not checksum  # Earlier segments may have been deleted.
             is_whole = is_first or google_crc32c.extend(checksum, data) == stored
             follows = start == offset
+            has_gap |= not follows
             if is_torn is None and not (follows and is_whole):
                 is_torn = _has_blank_sector(segment, offset, end if follows else start)
             if kind == _ENTRY and is_torn is None:
                 last_entry = data
+            elif kind == _SNAPSHOT and is_torn is None:
+                with contextlib.suppress(DecodeError):
+                    snapshot_at = max(snapshot_at, _Fields(data).number(1))
             elif kind == _ENTRY:
                 term, index = reach or _reach_of(last_entry)
                 # After a gap nothing can check it, and to believe it costs a wait at worst.
                 own = _reach_of(data) if is_whole or not follows else (term, index + 1)
                 reach = max(own, (term, index))
-            if reach:
+            if reach and not has_gap:
                 kinds.append(kind)
             checksum, offset = stored, end
-    # etcd writes entries, then its state, and syncs before it writes any more.
-    was_synced = _STATE in kinds[:-1]
+    # etcd writes entries, then its state, and syncs before it applies them or writes any more.
+    was_synced = _STATE in kinds[:-1] or applied > max(snapshot_at, _reach_of(last_entry)[1])
     return reach if was_synced or not is_torn else None
 
 
@@ -155,7 +163,7 @@ def _reach_of(entry: bytes) -> Reach:
         fields = _Fields(entry)
     except DecodeError:
         return 0, 0
-    return fields.number(2), fields.number(3)
+    return fields.number(2), min(fields.number(3), _MOST_INDEX)
 
 
 def _has_blank_sector(segment: bytes, start: int, end: int) -> bool:
