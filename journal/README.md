@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 76 | 39 | 2 | 11 | 24 |
+| New | 76 | 39 | 3 | 11 | 23 |
 
 ### Wrong answers, and who can read
 
@@ -179,7 +179,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.** *Tried and failed.*
 - [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passed for a bad disk, so a rotten database was copied. Fixed.
 - [N-ledger-9](bug-n-ledger-9-a-cut-beside-an-old-disk.md): cutting a damaged log could lose a confirmed write. Fixed.
-- [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log loses a confirmed write. **Open.** *Unfixable:* if the log's end is gone. *Not reached:* otherwise, though a fix was built.
+- [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log lost a confirmed write. **Partly fixed.** *Unfixable:* if the log's end is gone.
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
 - [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moved between pages was on none for a moment. Fixed.
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
