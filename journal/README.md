@@ -217,7 +217,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-disputes-5](bug-n-disputes-5-the-next-liar.md): a signed lie went free if its victim's last partner had lied twice. Fixed.
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.** *Not reached.*
 - [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. **Partly fixed.** *Not reached.*
-- [N-check-16](bug-n-check-16-a-conflict-of-an-earlier-epoch.md): registries that lost their disks ignore a conflict of an earlier epoch. **Open.** *Not reached.*
+- [N-check-16](bug-n-check-16-a-conflict-of-an-earlier-epoch.md): registries that lost their disks ignored a conflict of an earlier epoch. **Partly fixed.** *Not reached.*
 - [N-check-17](bug-n-check-17-a-draw-undid-an-eviction.md): a draw that began before an eviction lists the convict again. **Open.** *Not reached.*
 - [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first. Fixed.
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.

@@ -53,7 +53,7 @@ class Excluding(Message, tag="excluding"):
 
 
 class Fetch(Message, tag="fetch"):
-    """Answered by `Fetched`, once for each epoch."""
+    """Answered by `Fetched`, once for each epoch. Another registry may ask on a link of its own."""
 
     epoch: Count
 

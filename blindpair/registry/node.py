@@ -30,6 +30,7 @@ from blindpair.registry.amendments import hand_over, spread
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.catching_up import CatchingUp
+from blindpair.registry.missed_rosters import MissedRosters
 from blindpair.registry.seat import Seat, has_opened
 from blindpair.registry.server import News, Server
 from blindpair.registry.suspension import Cause
@@ -111,6 +112,7 @@ class Node:
         server = Server(self._folder, self._links, self._attendance, self._news, take, answer)
         amendments = spread(self._folder.path, self._store, self._directory, self._news.announce)
         informing = [keep_informed(each, self._directory) for each in self._store.replicas]
+        missed = MissedRosters(self._folder.signer(), self._directory, self._note_earlier_roster)
         self._write_status()
         collect_seldom()
         async with (
@@ -119,7 +121,7 @@ class Node:
             background(self._keep_time(), self._watcher.run(), amendments, *informing),
             background(self._archive.keep_notices(), self._archive.keep_complaints()),
             background(self._archive.keep_rosters(), self._archive.keep_suspensions()),
-            background(self._upholder.run(), work_in_bursts()),
+            background(self._upholder.run(), missed.run(), work_in_bursts()),
         ):
             await self._archive.is_read.wait()  # Our first vote must leave out whoever was evicted.
             await self._keep_seat()
@@ -251,6 +253,10 @@ class Node:
             self._news.announce(is_new_epoch=not known)
             self._log_change(before)
             self._write_status()
+
+    def _note_earlier_roster(self) -> None:
+        self._archive.note_roster()
+        self._news.announce()
 
     def _log_change(self, before: Roster | None) -> None:
         roster = self._directory.newest

@@ -220,6 +220,8 @@ class Server:
                     await self._send(link, lambda: encode(saved_words(self._folder)))
                 case heartbeat.Excluding() if self._is_registry(link.peer):
                     await link.send(encode(self._exclusions()))
+                case heartbeat.Fetch(epoch) if self._is_registry(link.peer):
+                    await link.send(self._fetched(epoch))
         except PeerFault as fault:
             link.post(encode(heartbeat.Ruling(str(fault))))
 
@@ -245,6 +247,10 @@ class Server:
         elif is_stranger:
             async with self._strangers_turn:
                 await asyncio.sleep(STRANGER_GAP_S)
+
+    def _fetched(self, epoch: int) -> bytes:
+        roster = self._directory.rosters.get(epoch)
+        return encode(heartbeat.Fetched(roster.signed if roster else None))
 
     def _is_registry(self, key: bytes) -> bool:
         registries = (*self._directory.config.registries, *self._directory.latest.registries)
@@ -275,8 +281,7 @@ class Server:
                     self._attendance.hear(presence, draining, config_version)
                 case heartbeat.Fetch(epoch) if epoch not in fetched:
                     fetched = (fetched | {epoch}) & self._directory.rosters.keys()
-                    roster = self._directory.rosters.get(epoch)
-                    link.post(encode(heartbeat.Fetched(roster.signed if roster else None)))
+                    link.post(self._fetched(epoch))
                 case heartbeat.Report(notice):
                     link.post(encode(await self._rule_on(notice, link.peer)))
                 case _:

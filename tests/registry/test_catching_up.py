@@ -23,7 +23,6 @@ from blindpair.registry.suspension import VERDICT_DUE_S, Cause, Part, Suspension
 from blindpair.registry.watcher import Watcher
 from tests.registry.test_registries import World, key, startup
 from tests.support.federation import Federation
-from tests.support.known_bugs import known_bug
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import Registries
 
@@ -88,7 +87,6 @@ async def test_a_suspension_that_no_roster_shows_is_marked_by_the_next_epochs_vo
     await world.until(lambda: key(cheater) in marked)
 
 
-@known_bug("N-check-16", "no majority passes it on")
 async def test_registries_that_were_wiped_in_turn_pass_on_a_conflict_of_an_earlier_epoch(
     world: World,
 ) -> None:
