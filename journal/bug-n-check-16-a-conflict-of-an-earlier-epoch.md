@@ -12,6 +12,10 @@ A majority has signed each roster, so one answer will do. The asker chooses the 
 **Tests.** `test_registries_that_were_wiped_in_turn_pass_on_a_conflict_of_an_earlier_epoch`, in `tests/registry/test_catching_up.py`, wipes two of four real registries, and failed without the fix.
 `tests/registry/test_missed_rosters.py` adds a registry that replays and one that forges.
 
-**Cost.** A registry may send `Fetch` to another, on a link of its own. One that starts downloads a few rosters from up to three others. If nobody has one, it asks every second until that epoch would have been forgotten.
+**An independent review** found faults in the first version, now mended. A registry that had read only an old handover counted back from that, so a liar's answer made it drop the rosters on its disk (`test_catching_up.py`).
+Asking needed room on disk, and ended a registry that had none (`test_missed_rosters.py`). A liar could have any number of rosters held for it unread (`bugs/federation/test_registry_port.py`), and could answer with 64 MB, where the limit is now 4.
 
-**What remains,** as an expected failure. An amendment skips an unknown number of epochs, so the last one before it cannot be named. To take whichever a registry offers would let one liar revive any old epoch. To take it on the word of two was not built.
+**Cost.** A registry may send `Fetch` to another, on a link of its own. One that starts downloads a few rosters from up to three others. If nobody has one, it asks every second until that epoch would have been forgotten. All registries do so after a spoilt epoch.
+
+**What remains,** as expected failures. An amendment skips an unknown number of epochs, so the last one before it cannot be named. To take whichever a registry offers would let one liar revive any old epoch. To take it on the word of two was not built.
+An epoch that was spoilt has no roster, so the count stops there too. A restart during a draw can spoil one, and so can a lying registry.

@@ -40,12 +40,16 @@ def missed_epochs(directory: Directory) -> list[int]:
 
 class MissedRosters:
     def __init__(self, signer: Signer, directory: Directory, on_added: Callable[[], None]) -> None:
-        self._signer, self._directory, self._on_added = signer, directory, on_added
+        self._key, self._directory, self._on_added = signer.public, directory, on_added
+        self._links = Links(signer)  # Once only: it needs room on disk.
+        # Until the ledger has shown the newest roster, ours may be a handover of any age.
+        self.knows_newest = asyncio.Event()
 
     async def run(self) -> None:
+        await self.knows_newest.wait()
         while True:
             registries = self._directory.config.registries
-            others = [each for each in registries if each.key != self._signer.public]
+            others = [each for each in registries if each.key != self._key]
             await asyncio.gather(*map(self._fetch_from, others))
             await asyncio.sleep(_AGAIN_S)
 
@@ -58,9 +62,9 @@ class MissedRosters:
                 await self._fetch(registry, epoch)
 
     async def _fetch(self, registry: Registry, epoch: int) -> None:
-        with await Links(self._signer).dial(registry.address, registry.key, _ASKING_S) as link:
+        with await self._links.dial(registry.address, registry.key, _ASKING_S) as link:
             link.post(encode(heartbeat.Fetch(epoch)))
-            reply = await link.receive(_ASKING_S, heartbeat.MAX_FILE_BYTES)
+            reply = await link.receive(_ASKING_S)
         signed = _decode_fetched(reply).roster
         is_missed = epoch in missed_epochs(self._directory)  # Another may have answered first.
         if signed and signed.certificate.version.epoch == epoch and is_missed:

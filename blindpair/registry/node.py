@@ -106,13 +106,13 @@ class Node:
         self._upholder = Upholder(self._folder, store, self._directory, self._news.announce)
         self._watcher = Watcher(self._folder.path, self._directory, settings.watch_proxy)
         self._catching_up = CatchingUp(self._folder.signer(), suspensions, self._watcher)
+        self._missed = MissedRosters(self._folder.signer(), self._directory, self._note_earlier)
 
     async def run(self) -> None:
         take, answer = self._archive.take, self._catching_up.answer
         server = Server(self._folder, self._links, self._attendance, self._news, take, answer)
         amendments = spread(self._folder.path, self._store, self._directory, self._news.announce)
         informing = [keep_informed(each, self._directory) for each in self._store.replicas]
-        missed = MissedRosters(self._folder.signer(), self._directory, self._note_earlier_roster)
         self._write_status()
         collect_seldom()
         async with (
@@ -121,7 +121,7 @@ class Node:
             background(self._keep_time(), self._watcher.run(), amendments, *informing),
             background(self._archive.keep_notices(), self._archive.keep_complaints()),
             background(self._archive.keep_rosters(), self._archive.keep_suspensions()),
-            background(self._upholder.run(), missed.run(), work_in_bursts()),
+            background(self._upholder.run(), self._missed.run(), work_in_bursts()),
         ):
             await self._archive.is_read.wait()  # Our first vote must leave out whoever was evicted.
             await self._keep_seat()
@@ -241,6 +241,7 @@ class Node:
             await asyncio.sleep(TICK_S)
 
     def _publish(self, chain: Chain, signed: SignedRoster) -> None:
+        self._missed.knows_newest.set()
         version = signed.certificate.version
         known = self._directory.rosters.get(version.epoch)
         if known and known.version >= version.number:
@@ -254,7 +255,7 @@ class Node:
             self._log_change(before)
             self._write_status()
 
-    def _note_earlier_roster(self) -> None:
+    def _note_earlier(self) -> None:
         self._archive.note_roster()
         self._news.announce()
 

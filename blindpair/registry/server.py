@@ -221,7 +221,7 @@ class Server:
                 case heartbeat.Excluding() if self._is_registry(link.peer):
                     await link.send(encode(self._exclusions()))
                 case heartbeat.Fetch(epoch) if self._is_registry(link.peer):
-                    await link.send(self._fetched(epoch))
+                    await self._send(link, partial(self._fetched, epoch))
         except PeerFault as fault:
             link.post(encode(heartbeat.Ruling(str(fault))))
 

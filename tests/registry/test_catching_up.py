@@ -14,7 +14,11 @@ from msgspec.structs import replace
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
+from blindpair.ledger import layout
+from blindpair.ledger.store import ABSENT, Store
+from blindpair.net.links import Link, Links
 from blindpair.net.member import background
+from blindpair.protocol import heartbeat
 from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.directory import Directory
 from blindpair.registry import catching_up
@@ -109,6 +113,35 @@ async def test_registries_that_were_wiped_in_turn_pass_on_a_conflict_of_an_earli
             await host.tell(notice)
         await asyncio.sleep(1)
     assert is_confirmed(), "no majority passes it on"
+
+
+async def test_a_liar_cannot_have_a_registry_that_starts_drop_the_rosters_on_its_disk(
+    world: World, ledger: LocalLedger, tmp_path: Path
+) -> None:
+    """A handover can be of any age. What came before it must not pass for news."""
+    registries, folder = world.registries, tmp_path / "registry-0/rosters"
+    while not {world.roster.epoch - 2, world.roster.epoch - 1} <= world.directory.rosters.keys():
+        await world.until_later_epoch()
+    rosters, last = dict(world.directory.rosters), world.roster.epoch
+    await world.until((folder / f"{last}.roster").exists)
+    await registries.stop(0, 1, 2, 3)
+    async with Store(ledger.settings) as store:
+        name, handed = layout.HANDOVERS + store.name, encode(rosters[last - 1].signed)
+        await store.compare_and_set(name, ABSENT, handed)
+
+    asked: list[heartbeat.Request] = []
+
+    async def lie(link: Link) -> None:
+        asked.append(request := heartbeat.decode_request(await link.receive()))
+        if isinstance(request, heartbeat.Fetch):
+            await link.send(encode(heartbeat.Fetched(rosters[last - 2].signed)))
+
+    federation = registries.federation
+    async with Links(federation.registries[3]).serve(federation.config.registries[3].address, lie):
+        registries.start(0)
+        await world.until(lambda: heartbeat.Excluding() in asked)  # It has read the handover.
+        await asyncio.sleep(5)
+    assert (folder / f"{last}.roster").exists()
 
 
 async def test_a_wiped_registry_regains_a_mirrors_eviction(world: World, tmp_path: Path) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Iterator
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -66,11 +67,13 @@ async def test_a_registry_gets_just_the_honoured_rosters_from_one_honest_other(
         return federation.sign(federation.listing(epoch), registries=[2])
 
     added = asyncio.Event()
+    missed = MissedRosters(federation.registries[0], directory, added.set)
+    missed.knows_newest.set()
     async with (
         other(1, lambda _: rosters[2]),
         other(2, forged),
         other(3, rosters.__getitem__, delay_s=0.2),
-        background(MissedRosters(federation.registries[0], directory, added.set).run()),
+        background(missed.run()),
         asyncio.timeout(60),
     ):
         while missed_epochs(directory):
@@ -81,6 +84,19 @@ async def test_a_registry_gets_just_the_honoured_rosters_from_one_honest_other(
     directory.forget(time.time())
     assert list(directory.rosters) == HONOURED
     assert not missed_epochs(directory)
+
+
+async def test_a_disk_that_has_filled_does_not_end_the_asking(
+    addresses: list[str], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    federation = Federation(addresses).populate(8)
+    directory = Directory(federation.config)
+    directory.add_roster(rosters_of(federation)[NEWEST])
+    missed = MissedRosters(federation.registries[0], directory, lambda: None)
+    missed.knows_newest.set()
+    monkeypatch.setattr("tempfile.NamedTemporaryFile", Mock(side_effect=OSError("no room")))
+    async with background(missed.run()):
+        await asyncio.sleep(0.2)
 
 
 def test_no_roster_is_missed_before_the_first() -> None:
@@ -98,3 +114,12 @@ def test_a_registry_that_was_wiped_asks_for_the_last_roster_before_an_amendment(
     directory = Directory(federation.config)
     directory.add_roster(roster_under(config, chain, federation.listing(), federation.registries))
     assert missed_epochs(directory), "it does not ask"
+
+
+@known_bug("N-check-16", "it does not ask")
+def test_a_registry_that_was_wiped_asks_for_the_roster_before_a_spoilt_epoch() -> None:
+    """Epoch 8 was given up unsigned, so nobody has it, and 7 is still honoured."""
+    federation = Federation().populate(8)
+    directory = Directory(federation.config)
+    directory.add_roster(rosters_of(federation)[NEWEST])
+    assert 7 in missed_epochs(directory), "it does not ask"

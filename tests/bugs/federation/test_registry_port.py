@@ -155,6 +155,27 @@ async def test_a_member_that_never_reads_its_files_keeps_nobody_from_theirs(
             assert await link.receive(20, heartbeat.MAX_FILE_BYTES) == content
 
 
+async def test_a_registry_that_never_reads_its_rosters_has_only_one_held_for_it(
+    registries: Registries, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    made: list[int] = []
+
+    def fetched(_: server.Server, epoch: int) -> bytes:
+        made.append(epoch)
+        return bytes(2**24)  # more than the sockets hold
+
+    monkeypatch.setattr(server.Server, "_fetched", fetched)
+    federation, never = registries.federation, 10**6
+    registry, liar = federation.config.registries[0], Links(federation.registries[2])
+    with contextlib.ExitStack() as stack:
+        for _ in range(8):
+            link = stack.enter_context(await liar.dial(registry.address, registry.key))
+            link.post(encode(heartbeat.Fetch(never)))
+        await registries.until(lambda: never in made)
+        await asyncio.sleep(1)
+        assert made.count(never) == 1
+
+
 def test_two_machines_at_one_address_do_not_oust_each_other_by_turns() -> None:
     federation = Federation()
     attendance = Attendance(Directory(federation.config), 0.0)
