@@ -30,6 +30,7 @@ from blindpair.registry.amendments import hand_over, spread
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.catching_up import CatchingUp
+from blindpair.registry.missed_rosters import MissedRosters
 from blindpair.registry.seat import Seat, has_opened
 from blindpair.registry.server import News, Server
 from blindpair.registry.suspension import Cause
@@ -105,6 +106,7 @@ class Node:
         self._upholder = Upholder(self._folder, store, self._directory, self._news.announce)
         self._watcher = Watcher(self._folder.path, self._directory, settings.watch_proxy)
         self._catching_up = CatchingUp(self._folder.signer(), suspensions, self._watcher)
+        self._missed = MissedRosters(self._folder.signer(), self._directory, self._note_earlier)
 
     async def run(self) -> None:
         take, answer = self._archive.take, self._catching_up.answer
@@ -119,7 +121,7 @@ class Node:
             background(self._keep_time(), self._watcher.run(), amendments, *informing),
             background(self._archive.keep_notices(), self._archive.keep_complaints()),
             background(self._archive.keep_rosters(), self._archive.keep_suspensions()),
-            background(self._upholder.run(), work_in_bursts()),
+            background(self._upholder.run(), self._missed.run(), work_in_bursts()),
         ):
             await self._archive.is_read.wait()  # Our first vote must leave out whoever was evicted.
             await self._keep_seat()
@@ -239,6 +241,7 @@ class Node:
             await asyncio.sleep(TICK_S)
 
     def _publish(self, chain: Chain, signed: SignedRoster) -> None:
+        self._missed.knows_newest.set()
         version = signed.certificate.version
         known = self._directory.rosters.get(version.epoch)
         if known and known.version >= version.number:
@@ -251,6 +254,10 @@ class Node:
             self._news.announce(is_new_epoch=not known)
             self._log_change(before)
             self._write_status()
+
+    def _note_earlier(self) -> None:
+        self._archive.note_roster()
+        self._news.announce()
 
     def _log_change(self, before: Roster | None) -> None:
         roster = self._directory.newest
