@@ -168,7 +168,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 - [L1](bug-l1-one-read-ended-the-ledger.md): one read ended the ledger for good. Fixed.
 - [L2](bug-l2-a-backup-of-nothing.md): during a restore, the daily backup overwrote the only backup with an empty one. Fixed.
-- [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. **Partly fixed.** *Unfixable:* the eighth death, while a token has eight attempts. *Tried and failed:* a death that takes the whole spare, what is kept after a wrong tag, and a gateway that comes back.
+- [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. **Partly fixed.** *Unfixable:* the eighth death, while a token has eight attempts. *Tried and failed:* a death that takes the whole spare, and what is kept after a wrong tag.
 - [O2, K(h)](bug-o2-a-second-try-under-another-model.md): a second try after a change of model was charged again. Fixed.
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.

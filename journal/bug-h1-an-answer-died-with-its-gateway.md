@@ -116,9 +116,9 @@ A further review measured the cost on a fast committee: with a slack of 20 to 48
 - A token has eight attempts, which is a promise too. So the eighth death uses it up.
 - The first death can still take the whole spare, and one wrong tag then uses the token up. We tried holding 16 back. That slowed every answer from a fast committee, from 8 s to 10, and broke the time limits of three fault tests. To keep output from the start would put 1.2 kB in every write.
 - What is kept after a wrong tag counts as sent, and is of no use. So a death that leaves little slack, and then a wrong tag just before another, can still use up a token, and c7d8548 may have saved some of those. To give it back on the client's word would break the bound, and only the dead gateway had the hosts' signatures.
-- A gateway that was written off can come back and close the record, if its receipt allowed the whole answer. A client that is away just then, and lacks more than the 96 that are kept or finds a wrong tag in them, loses the rest.
 
-**Tried and failed: the gateway that comes back.** We built three fixes, and played the same 360 rehearsals with each and at 111c932. Each has a first death whose cost is set by hand.
+**A gateway that comes back.** One that had been written off could still close the record, if its receipt allowed the whole answer. A client that was away just then, and lacked more than the 96 that are kept or found a wrong tag in them, lost the rest.
+We built three fixes, and played the same 360 rehearsals with each and at 111c932. Each has a first death whose cost is set by hand.
 Most then have one of five faults, just as a receipt allows the whole answer. 111c932 lost 11 paid answers, 9 of them with a wrong tag. All came after an outage that left the try little time.
 
 | Fix | Answers lost | What is worse |
@@ -127,7 +127,8 @@ Most then have one of five faults, just as a receipt allows the whole answer. 11
 | A receipt allows the last output token only once that is kept | 7 | In 60 outages of the ledger, 9 tries ran out of time in place of 4. Another 46 answers took up to 2 s longer |
 | A retry undoes such a closing, if what is kept stops short of the end | 7 | Nothing in the rehearsals. But a written-off attempt has no receipt, so the gate cannot check the step. On the meter, any gateway could reopen the record without the token, and pay a committee of its choice. A thief could reopen it although all had been sent |
 
-The first is one line, but widens [N-check-8](bug-n-check-8-a-closed-token-reopens.md). To keep a receipt in a written-off attempt might cure the third. That changes the record's rules, and was not built.
+**We kept the first,** since a lost answer is worse than an open record. The record now ends as it would had that gateway never come back. That widens [N-check-8](bug-n-check-8-a-closed-token-reopens.md), within the token's length plus 128.
+`test_a_late_closing_by_a_gateway_that_was_written_off_leaves_the_rest_to_be_had`, in `tests/gateway/test_kept.py`, fails without it. To keep a receipt in a written-off attempt might cure the third. That changes the record's rules, and was not built.
 
 **Tried and failed: kept output after a wrong tag.** We kept receipts within the slack on less of it, in the same 224 rehearsals each time. They have a slack of 1 to 27, and then a wrong tag, a death, both or neither. Half have every other poll.
 

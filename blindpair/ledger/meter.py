@@ -365,8 +365,10 @@ def _settle(meter: Meter, settle: Settle) -> Meter:
         for entry in meter.entries
     )
     is_newest = entries[-1].attempt == settle.attempt
-    # If it was withdrawn or written off before all had left, its client needs another attempt.
-    is_closed = settle.closes and is_newest and entries[-1].sent >= settle.signed
+    # A write-off counts as sent all that the receipt allowed, which may never have left.
+    may_close = settle.closes and entries[-1].status is not Status.WRITTEN_OFF
+    # If it was withdrawn before all had left, its client needs another attempt.
+    is_closed = may_close and is_newest and entries[-1].sent >= settle.signed
     output = settle.kept if is_newest and meter.entries[-1].is_open else meter.kept
     return replace(meter, entries=entries, is_closed=is_closed, kept=output)
 

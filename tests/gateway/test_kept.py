@@ -248,7 +248,6 @@ def test_an_answer_outlives_a_death_and_then_a_wrong_tag_just_before_another() -
     assert person.is_answered, person.request.error
 
 
-@known_bug("H1", "its rest was refused")
 def test_a_late_closing_by_a_gateway_that_was_written_off_leaves_the_rest_to_be_had() -> None:
     """Its receipt allowed the whole answer, which is 64 more than it has kept."""
     nonce = name(2).nonce
