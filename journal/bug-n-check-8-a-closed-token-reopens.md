@@ -20,6 +20,7 @@ A client that meets a wrong tag in its last reply cannot be told from one that c
 **Neither a proof nor an attempt,** by an independent review of the arguments above. The three rules conflict only if a late retry must be computed again. To keep the unfetched output would end the reopening, and what speaks against that is its size, which is a cost.
 A second objection, that another process lacks the keys, [no longer holds](bug-n-meter-1-a-late-second-try.md).
 An answer that ends with kept output from a dead gateway also leaves its record open, [even if that gateway comes back](bug-h1-an-answer-died-with-its-gateway.md).
+That is an expected failure in `tests/gateway/test_kept.py`. If the gateway had not stopped, the simulator's checker reports it as a record that was never closed, and does not excuse it.
 
 **Both were then built, and failed.** The closing write kept all the unfetched output and counted it as sent, and the meter never reopened a record. The thief's test passed. A closed record of 300 took 3,888 bytes in place of 383.
 But it charged honest questions twice, in two cases that pass without it. One client was away for three minutes, and then found a wrong tag in what was kept. The other never heard that it was accepted, and had dropped the keys.

@@ -414,3 +414,32 @@ def test_a_closed_record_keeps_a_last_reply_of_any_answer_and_no_more(
     assert person.is_answered, person.request.error
     assert not ask_on_the_token_of(world, person, 16).text
     assert meter_of(world) == closed
+
+
+def end_on_the_kept_output_of_a_gateway_that_comes_back() -> tuple[Rehearsal, Person]:
+    world = Rehearsal(gateways=2)
+    person = suffer_the_worst_death(world)
+    core, attempt = world.core_of(person), attempt_of(world, person)
+    assert attempt
+    world.run_until(lambda: attempt.handover.cap == attempt.length)
+    world.down.add(core)
+    go_on_until(world, person, lambda: False)
+    world.down.clear()
+    assert person.is_answered, person.request.error
+    assert meter_of(world).entries[-1].status is Status.WRITTEN_OFF
+    return world, person
+
+
+def test_a_gateway_that_was_written_off_stops_writing_and_its_committee_keeps_its_pay() -> None:
+    world, person = end_on_the_kept_output_of_a_gateway_that_comes_back()
+    record = meter_of(world)
+    world.close()
+    assert meter_of(world).entries == record.entries
+    assert meter_of(world).kept == record.kept
+    assert not ask_on_the_token_of(world, person, 16).text
+
+
+@known_bug("N-check-8", "its record was never closed")
+def test_a_whole_answers_record_closes_though_its_last_attempt_was_written_off() -> None:
+    world, _ = end_on_the_kept_output_of_a_gateway_that_comes_back()
+    assert world.close(), "its record was never closed"

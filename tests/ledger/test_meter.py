@@ -359,6 +359,8 @@ class KeptToy:
                 assert self.rules.follows(state[0], record), "no step"
                 assert max(sent, handed) <= entry.most_sent(SECRET), "not counted"
                 assert not record.is_closed or entry.sent == 3, "closed too soon"
+                is_written_off = entry.status is self.rules.Status.WRITTEN_OFF
+                assert not (record.is_closed and is_written_off), "closed on a write-off"
                 if (record, sent, handed) not in seen:
                     seen.add((record, sent, handed))
                     unexplored.append((record, sent, handed))
@@ -411,6 +413,7 @@ def test_kept_output_is_always_counted_and_no_retry_finds_its_token_used_up() ->
         ((" or newest.is_open or", " or"), "not counted"),
         (("newest.attempt.nonce, newest.most_sent(secret))", "b'', 3)"), "not counted"),
         ((" and entries[-1].sent >= settle.signed", ""), "closed too soon"),
+        ((" and entries[-1].status is not Status.WRITTEN_OFF", ""), "closed on a write-off"),
         (("if may_write_off else", "if False else"), "used up"),
         (("not keeps_output", "True"), "no step"),
         (("if found.stream.has(found.length - debit.length) else None", ""), "of no use"),
