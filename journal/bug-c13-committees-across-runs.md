@@ -35,5 +35,8 @@ But the other process's rosters were checked on the loop that sends the polls, s
 
 **A third independent review** weighed the mark. Someone who had to switch a device off could ask nothing for ten minutes, and was told of no way out. `serve` in the same folder is shut too.
 To hold up only the same words would take a trace of them: even one bit refutes half of all wrong guesses. But the person knows whether the words differ. So the refusal now names the link, and deleting that ends the wait (`test_a_refusal_names_the_file...`).
-By reading, the mark of a try that is killed runs from the try's start, so a committee that it named later counts for that much less than ten minutes.
 It read the change of model as well, and found no way to a wrong answer or conviction. A manifest names its model by digest, and a judge that lacks that model rules nothing.
+
+**A killed try's mark ended early,** as that review also found. It ran from the try's start, so a committee that was named later counted for less than ten minutes. Now each draw renews the mark, before any gateway can hear of the committee (`test_a_killed_try_holds_up_asking_until...`, which fails without that).
+So the wait after a kill can be longer by as much as the try had run, but still ends within ten minutes of the kill. The link's time then shows the last draw, in place of the try's start.
+Setting it is one system call while the poll is being prepared. A disk that stalls just then can make that poll late, and one that refuses the call leaves the mark as it was.

@@ -14,7 +14,7 @@ That first version paid again if the other process took over 2 s to reply, and t
 
 **Cost.** One or two more calls to the member's other processes before each question, which wait 2 s each for one that is stuck, or 8 s if it has a mark. A process that stays stuck has every run refused for up to ten minutes.
 
-**What remains.** A process that was killed hands nothing over, and none stays beyond ten minutes. `test_a_second_run_pays_nothing_whatever_became_of_the_first[killed]` is expected to fail. [N-meter-1](bug-n-meter-1-a-late-second-try.md) applies as to any second try.
+**What remains.** A process that was killed hands nothing over, and none stays beyond ten minutes unless a run of its words was put off. `test_a_second_run_pays_nothing_whatever_became_of_the_first[killed]` is expected to fail. [N-meter-1](bug-n-meter-1-a-late-second-try.md) applies as to any second try.
 
 No fix is possible that keeps the question from whoever searches the device:
 
@@ -26,5 +26,8 @@ No fix is possible that keeps the question from whoever searches the device:
 **An independent review** read the fix, and found no hole. It ran no new attack on it.
 A second review found that `serve` still drew a new seed for a repeated request without one, and so paid again. It now asks as `ask` does (`test_a_request_without_a_seed_takes_that_of_a_failed_one`).
 
-A third review took out the acknowledgement, and then the mark, and saw the tests of a stuck process fail each time. A killed run's mark can outlast a live process that holds another failed question. That question then pays again, unless the link is deleted as the refusal says.
-A fourth review showed that: `test_a_killed_run_costs_no_other_question_its_credit` is an expected failure. The live process could stay until the mark ends. That was not built, since it would keep the words in memory for longer than the ten minutes of which people are told.
+A third review took out the acknowledgement, and then the mark, and saw the tests of a stuck process fail each time.
+
+**A killed run's mark could outlast another failed question,** as that review found and a fourth showed. Its process had gone when the wait ended, so it paid again.
+Now a run that is refused tells each process that had its words for how long. That one stays until the wait is over, and two minutes more. The tests are `test_a_killed_run_costs_no_other_question_its_credit`, which fails without that, and `test_words_are_kept_longer_only...`.
+The cost is that the process, with all that it remembers, can stay for up to twelve minutes after such a refusal, even if its question had no credit to keep. It does so only for someone who asked the same words again, and its own mark is not prolonged. A refusal can take 2 s longer.

@@ -7,6 +7,7 @@ process that polls on, and the next run asks that one, by a socket that only thi
 One that is stuck, or was killed, cannot say whether the words are the same. So it keeps one fact
 outside its memory: until when it has any unanswered question. Until then nothing is asked unless
 it has replied. That is the *mark*, and it is kept as the time of the link to its socket.
+A run that is put off so tells those that have its words, and they stay for it to come back.
 """
 
 import asyncio
@@ -17,6 +18,7 @@ import tempfile
 import time
 from collections.abc import AsyncIterator, Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
@@ -32,6 +34,7 @@ _HELD_MAX = 4096
 _REPLY_TIMEOUT_S = 2.0
 _MARKED_REPLY_TIMEOUT_S = 8.0  # An ask makes two calls, and must be refused within 25 s.
 _RETRY_S = 10
+_COME_BACK_S = 120  # for a person who was told to wait, once the wait is over
 _LOOK_EVERY_S = 1.0
 _TAKEN = b"\1"
 
@@ -40,6 +43,7 @@ class _Call(Message):
     name: Bytes32
     is_answered: bool = False
     takes_over: bool = False  # Then the name is one of `unfinished.py`.
+    put_off_s: Count = 0  # The caller has been refused for so long, and wants no reply.
 
 
 class _Named(Message):
@@ -80,6 +84,7 @@ class Offered:
         self._held: dict[bytes, _Held] = {}  # oldest first
         self._keeps_mark = False
         self._under_way = 0
+        self._awaited_until_s = 0.0  # a run of our words that was put off
         # Its block has the reply to a `take_over`, and ends in an error unless that was taken.
         self.hand_over: Callable[[bytes], contextlib.AbstractContextManager[bytes]]
         self.hand_over = lambda _: contextlib.nullcontext(b"")
@@ -145,11 +150,15 @@ class Offered:
             yield
 
     async def outlive(self) -> None:
-        """Wait until no committee that we know of counts any longer."""
-        while any(_counts(held) and held.shortlist.named for held in self._held.values()):  # noqa: ASYNC110
+        """Wait until no committee that we know of counts any longer, and no run is awaited."""
+        while any(self._keeps(held) and held.shortlist.named for held in self._held.values()):  # noqa: ASYNC110
             await asyncio.sleep(_LOOK_EVERY_S)
 
+    def _keeps(self, held: _Held) -> bool:
+        return _counts(held) or time.time() < self._awaited_until_s
+
     def _hold(self, name: bytes, shortlist: Shortlist) -> _Held:
+        shortlist.on_draw = self._renew_mark
         known, now_s = self._held.pop(name, None), time.time()
         self._held[name] = _Held(shortlist, known.begun_at_s if known else now_s, now_s)
         if len(self._held) > _HELD_MAX:
@@ -164,11 +173,19 @@ class Offered:
         with contextlib.suppress(FileNotFoundError):  # Our folder has been cleared.
             os.utime(self._link, (0, latest_s + MEMORY_S), follow_symlinks=False)
 
+    def _renew_mark(self) -> None:
+        """A committee counts from its draw. A failing disk must not stop the polls."""
+        with contextlib.suppress(OSError):
+            self._mark()
+
     async def _reply(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError, EOFError, BlindpairError):
             [size] = await reader.readexactly(1)
             call = _decode_call(await reader.readexactly(size))
-            if call.takes_over:
+            if call.put_off_s:
+                back_by_s = time.time() + call.put_off_s + _COME_BACK_S
+                self._awaited_until_s = max(self._awaited_until_s, back_by_s)
+            elif call.takes_over:
                 # In turn, or a caller that has given up would hide the question from the next.
                 async with self._handing_over:
                     with self.hand_over(call.name) as reply:
@@ -178,20 +195,30 @@ class Offered:
             elif call.is_answered:
                 self._held.pop(call.name, None)
                 self._mark()
-            elif (held := self._held.get(call.name)) and _counts(held):
+            elif (held := self._held.get(call.name)) and self._keeps(held):
                 writer.write(encode(_record_of(held)))
 
     async def _call_others(self, call: _Call, take: Callable[[bytes], None]) -> None:
         links = [it for it in self._folder.glob("*") if it != self._link] if self._folder else []
-        waits_s = await asyncio.gather(*(_call(link, call, take) for link in links))
+        holders = list[Path]()
+
+        def take_from(link: Path, reply: bytes) -> None:
+            holders.append(link)
+            take(reply)
+
+        waits_s = await asyncio.gather(*(_call(it, call, partial(take_from, it)) for it in links))
         wait_s, link = max(zip(waits_s, links, strict=True), default=(0, None))
         if wait_s:
+            notice = _Call(call.name, put_off_s=wait_s)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_REPLY_TIMEOUT_S):
+                    await asyncio.gather(*(_call(it, notice, lambda _: None) for it in holders))
             # Only the person can say that the words differ, and leave no trace of them.
             reason = "an earlier run has an unanswered question, and is stuck or was killed"
             raise Refused(f"{reason} (if this is another, delete {link} to ask it now)", wait_s)
 
 
-async def _call(link: Path, call: _Call, take: Callable[[bytes], None]) -> float:
+async def _call(link: Path, call: _Call, take: Callable[[bytes], None]) -> int:
     """Returns for how long to put the ask off, if that process has a mark and did not reply."""
     try:
         timeout_s = _MARKED_REPLY_TIMEOUT_S if _marked_for_s(link) else _REPLY_TIMEOUT_S

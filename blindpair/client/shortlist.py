@@ -10,7 +10,7 @@ get by refusing.
 """
 
 import copy
-from collections.abc import Set
+from collections.abc import Callable, Set
 from dataclasses import dataclass
 
 from blindpair.base.errors import Unavailable
@@ -42,6 +42,7 @@ class Shortlist:
     def __init__(self, roster: Roster, secret: bytes) -> None:
         self.secret = secret
         self.named = list[Choice]()
+        self.on_draw: Callable[[], None] = lambda: None  # before any gateway can hear of it
         # A copy, since removals that a gateway gave to this question would mark the client's next.
         self.roster = copy.copy(roster)
 
@@ -83,6 +84,7 @@ class Shortlist:
         except Unavailable:
             return None
         self.named.append(Choice(place, committee, roster, now_s))
+        self.on_draw()
         return self.named[-1]
 
     def _is_whole(self, choice: Choice) -> bool:

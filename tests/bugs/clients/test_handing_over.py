@@ -133,26 +133,81 @@ async def test_a_refusal_names_the_file_whose_removal_ends_the_wait(tmp_path: Pa
         await later.shortlist(query, world.roster)
 
 
-@pytest.mark.parametrize("is_killed", [False, pytest.param(True, marks=PAYS_AGAIN)])
+async def has_left(holder: offered.Offered) -> bool:
+    """Whether its process would end now. If not, it goes to sleep at its first look."""
+    outliving = asyncio.create_task(holder.outlive())
+    await asyncio.sleep(0)
+    return not outliving.cancel()
+
+
+@contextlib.asynccontextmanager
+async def another_failed_run(world: Rehearsal, folder: Path) -> AsyncIterator[Client]:
+    other, question = run_in(folder), fail(world, opinions=1)
+    async with other.wallet.offered.shared(keeps_mark=True):
+        with other.wallet.offered.asking():
+            other.wallet.offered.keep(replace(question.query, prompt="how"), question.shortlist)
+        yield other
+
+
+@pytest.mark.parametrize("has_seed", [False, True])
+@pytest.mark.parametrize("is_killed", [False, True])
 async def test_a_killed_run_costs_no_other_question_its_credit(
-    is_killed: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    is_killed: bool, has_seed: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Its question failed five minutes after ours, whose process is well. The asker obeys hints."""
-    world, other = Rehearsal(volunteers=40), run_in(tmp_path)
+    world, again = Rehearsal(volunteers=40), run_in(tmp_path)
     async with contextlib.AsyncExitStack() as stack:
         ours = await stack.enter_async_context(contextlib.AsyncExitStack())
         holder = (await ours.enter_async_context(failed_run(world, tmp_path))).wallet.offered
         pass_time(monkeypatch, MEMORY_S / 2)
-        await stack.enter_async_context(other.wallet.offered.shared(keeps_mark=True))
-        with other.wallet.offered.asking():
-            question = fail(world, opinions=1)
-            other.wallet.offered.keep(replace(question.query, prompt="how"), question.shortlist)
+        other = await stack.enter_async_context(another_failed_run(world, tmp_path))
         if is_killed:
             kill(other)
         try:
-            await run_in(tmp_path).wallet.offered.shortlist(question.query, world.roster)
+            if has_seed:
+                await again.wallet.offered.shortlist(asked(world).query, world.roster)
+            else:
+                await again.seed_for("why", 2)
         except Refused as refusal:
-            pass_time(monkeypatch, refusal.retry_after_s)
-            if not any(map(offered._counts, holder._held.values())):  # as in `outlive`
+            pass_time(monkeypatch, refusal.retry_after_s + 60)
+            if await has_left(holder):
                 await ours.aclose()
         assert not await credits_needed(world, tmp_path), "the second run takes a new credit token"
+
+
+@pytest.mark.parametrize(("prompt", "kept_s"), [("why", 300 + MEMORY_S + 120), ("who", MEMORY_S)])
+async def test_words_are_kept_longer_only_for_a_run_of_them_that_was_put_off(
+    prompt: str, kept_s: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world = Rehearsal(volunteers=40)
+    pass_time(monkeypatch, 0)
+    async with failed_run(world, tmp_path) as first:
+        pass_time(monkeypatch, 300)
+        async with another_failed_run(world, tmp_path) as other:
+            kill(other)
+            with pytest.raises(Refused):
+                await run_in(tmp_path).seed_for(prompt, 2)
+        pass_time(monkeypatch, kept_s - 300 - 5)
+        assert not await has_left(first.wallet.offered)
+        pass_time(monkeypatch, 10)
+        assert await has_left(first.wallet.offered)
+
+
+async def test_a_killed_try_holds_up_asking_until_its_last_committee_has_ceased_to_count(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A gateway spins the try out, so that it hears of two committees late."""
+    world, first = Rehearsal(volunteers=40), run_in(tmp_path)
+    query, later = asked(world).query, run_in(tmp_path).wallet.offered
+    async with first.wallet.offered.shared(keeps_mark=True):
+        with first.wallet.offered.asking():
+            shortlist = await first.wallet.offered.shortlist(query, world.roster)
+            for place in range(3):
+                pass_time(monkeypatch, 40)
+                assert shortlist.choose(place, set(), time.monotonic())
+            kill(first)
+            pass_time(monkeypatch, MEMORY_S - 5)
+            with pytest.raises(Refused):
+                await later.shortlist(query, world.roster)
+            pass_time(monkeypatch, 10)
+            await later.shortlist(query, world.roster)
