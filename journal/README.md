@@ -126,8 +126,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
-| Old | 96 | 74 | 2 | 4 | 16 |
-| New | 72 | 37 | 3 | 10 | 22 |
+| Old | 96 | 74 | 2 | 5 | 15 |
+| New | 74 | 37 | 3 | 11 | 23 |
 
 ### Wrong answers, and who can read
 
@@ -154,11 +154,11 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [C5](bug-c5-one-relay-marks-an-asker.md): one relay marked an asker with an old epoch. Fixed.
 - [S3](bug-s3-only-the-padded-length.md): one gateway read the exact length of an answer, and of a prompt. Fixed.
 - [C10](bug-c10-undo.md): Undo and Redo brought back a cleared question. Fixed.
-- [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.** *Tried and failed:* a restarted `serve`. *Not reached:* a reopened page, and a late poll.
+- [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.** *Tried and failed:* a restarted `serve`, and a reopened page. *Not reached:* a late poll.
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
 - [N-check-13](bug-n-check-13-a-replay-at-another-worker.md): a relay could have a poll dealt with once by each of a gateway's workers. Fixed.
 - [N-admission-2](bug-n-admission-2-a-marked-token.md): a token that was marked at a forced move pays for the next question. **Open.** *Tried and failed.*
-- [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.** *Unfixable:* the first opening. *Not reached:* later ones.
+- [N-clients-1](bug-n-clients-1-a-launcher-and-a-former-mirror.md): a saved launcher calls a former mirror. **Open.** *Unfixable:* the first opening. *Tried and failed:* later ones.
 - [N-disputes-1](bug-n-disputes-1-quarrels-raise-a-share.md): quarrels can raise a coalition's share of the questions. **Partly fixed.** *Not reached.*
 - [X1](bug-x1-two-colluders.md): two colluders in one committee can alter an answer. **Open.** *Unfixable:* by any check among the hosts. *Not reached:* another engine, which proves its answer.
 - [E3](bug-e3-one-more-guess.md): integrity is 2^-39, and the documents said 2^-40. Fixed.
@@ -168,7 +168,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 
 - [L1](bug-l1-one-read-ended-the-ledger.md): one read ended the ledger for good. Fixed.
 - [L2](bug-l2-a-backup-of-nothing.md): during a restore, the daily backup overwrote the only backup with an empty one. Fixed.
-- [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. **Partly fixed.** *Unfixable:* the eighth death, while a token has eight attempts. *Tried and failed:* a death that takes the whole spare. *Not reached:* what is kept after a wrong tag, and a gateway that comes back.
+- [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. **Partly fixed.** *Unfixable:* the eighth death, while a token has eight attempts. *Tried and failed:* a death that takes the whole spare, what is kept after a wrong tag, and a gateway that comes back.
 - [O2, K(h)](bug-o2-a-second-try-under-another-model.md): a second try after a change of model was charged again. Fixed.
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
@@ -217,6 +217,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-disputes-5](bug-n-disputes-5-the-next-liar.md): a signed lie went free if its victim's last partner had lied twice. Fixed.
 - [N-check-1](bug-n-check-1-a-wiped-registry-forgets-suspensions.md): a wiped registry never regained a suspension. **Partly fixed.** *Not reached.*
 - [N-check-2](bug-n-check-2-an-evicted-mirror-returned.md): an evicted mirror was listed again. **Partly fixed.** *Not reached.*
+- [N-check-16](bug-n-check-16-a-conflict-of-an-earlier-epoch.md): registries that lost their disks ignore a conflict of an earlier epoch. **Open.** *Not reached.*
+- [N-check-17](bug-n-check-17-a-draw-undid-an-eviction.md): a draw that began before an eviction lists the convict again. **Open.** *Not reached.*
 - [N-check-6](bug-n-check-6-two-cheaters-in-one-pair.md): a signed lie went free, because its partner had lied first. Fixed.
 - [D3](bug-d3-stale-conflicts.md): a cheater blocked its own conviction. Fixed.
 - [D4](bug-d4-one-registry-held-every-turn.md): one registry shielded every cheater. Fixed.
