@@ -37,5 +37,8 @@ But the other process's rosters were checked on the loop that sends the polls, s
 
 **A third independent review** weighed the mark. Someone who had to switch a device off could ask nothing for ten minutes, and was told of no way out. `serve` in the same folder is shut too.
 To hold up only the same words would take a trace of them: even one bit refutes half of all wrong guesses. But the person knows whether the words differ. So the refusal now names the link, and deleting that ends the wait (`test_a_refusal_names_the_file...`).
-By reading, the mark of a try that is killed runs from the try's start, so a committee that it named later counts for that much less than ten minutes.
 It read the change of model as well, and found no way to a wrong answer or conviction. A manifest names its model by digest, and a judge that lacks that model rules nothing.
+
+**Tried and failed: a killed try's mark ends early,** as that review also found. It runs from the try's start, so a committee that was named later counts for less than ten minutes. `test_a_killed_try_holds_up_asking_until...` is expected to fail.
+We had each draw renew the mark, and the test passed. But that is a call to the disk while a poll is being prepared. With a disk that took 60 ms for it, two polls left over 40 ms late in each of three real runs of `ask`, and without the change none was more than 3 ms late.
+That shows a relay when a question came, which is worse, so it was undone. To renew the mark from another thread, ahead of time, might do.
