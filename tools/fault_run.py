@@ -83,6 +83,9 @@ def _blindpair(*arguments: object) -> None:
     subprocess.run([*BLINDPAIR, *map(str, arguments)], check=True, stdout=subprocess.DEVNULL)
 
 
+# `disposable` adds the faults of clocks and full disks; there is no gain to measure. It is off
+# because it needs root, and sets the real clock. Turn it on only on a machine that can be
+# thrown away. No journal entry treats it.
 @app.command()
 def play(
     founded: Path, machine: int, data: Path, out: Path, start: float = 0, disposable: bool = False

@@ -75,6 +75,9 @@ app = typer.Typer(help=__doc__)
 app.add_typer(attacks.app, name="attack")
 
 
+# `trace` lets why.py explain a failed ask; the gain was not measured, and no reason is recorded for
+# the default. rehearsal.py turns it on. Do so for any run that you may have to explain. No journal
+# entry treats it.
 @app.callback()
 def options(trace: bool = False) -> None:
     """With --trace, clients and gateways also note why they decided as they did."""
@@ -226,6 +229,9 @@ def asks(
     rate: float = 1.0,
     seconds: float = 60.0,
     seed: int = 0,
+    # `twice` tests second opinions, and `hoard` a flood of spent tokens; there is no gain to
+    # measure. Off, asks are ordinary ones. The schedule turns them on for some clients. No journal
+    # entry treats them. For the flood, see journal/bug-g2-spent-tokens.md.
     twice: bool = False,
     hoard: int = 0,
 ) -> None:
@@ -404,6 +410,9 @@ def cheat(
     cores: float = 1.0,
     after: float = 0.0,
     until: float = math.inf,
+    # It tests the cheaters that are harder to convict; there is no gain to measure. Off, the
+    # cheater signs its lies and stays. Set it to test the other kinds. For those that quit, see
+    # journal/liars-that-quit.md.
     manner: str = "",
 ) -> None:
     """It lies in one request in four. By --manner it "quits", dying as it sends a wrong token, or

@@ -62,6 +62,9 @@ class _Turn(msgspec.Struct):
 
 
 class _StreamOptions(msgspec.Struct):
+    # It ends a stream with the counts of tokens; there is no gain to measure. It is off, as in
+    # OpenAI's API. Turn it on if a program that streams needs the counts. No journal entry treats
+    # it.
     include_usage: bool = False
 
 
@@ -82,14 +85,25 @@ class Completion:
         self.prompt, dropped = _chat_prompt(fields, room) if is_chat else (_plain_prompt(fields), 0)
         self.max_tokens = _usual_max_tokens(self.prompt) if wanted is None else wanted
         tokenizer.encode(self.prompt, self.max_tokens)
+        # A `seed` makes an answer repeatable; there is no gain to measure. It is off because a
+        # dealer can rehearse a guessed prompt with a guessable seed. Give one for tests, and not
+        # for a real question. No journal entry treats it; see docs/SECURITY.md.
         self.seed = _field(fields, "seed", int, secrets.randbits(SEED_BITS))
         self.has_own_seed = "seed" in fields
+        # A lower one makes the answer more predictable; the gain was not measured. No reason is
+        # recorded for the default of 1. Lower it if the model has a temperature and its answers are
+        # too random. See journal/an-end-that-nobody-sees.md.
         self.temperature = _field(fields, "temperature", float, 1) if rules.has_temperature else 1
+        # `stream` gives the text as it comes; the gain was not measured. It is off, as in OpenAI's
+        # API. Turn it on when a person is waiting to read. No journal entry treats it; see
+        # docs/guides/asking.md.
         self.is_streamed = _field(fields, "stream", bool, False)
         self.is_stopped = False
         self.has_ended = False
         self._is_chat = is_chat
         self._options = _field(fields, "stream_options", _StreamOptions, _StreamOptions())
+        # A `stop` cuts the text at a string, and saves no time or credit. It is off, as in OpenAI's
+        # API. Give one if a program needs the text cut. See journal/stop-and-hide.md.
         self._stops = [stop for stop in _strings(fields, "stop") if stop]
         self._held = ""  # It may turn out to begin a stop.
         name = f"cmpl-{secrets.token_hex(12)}"

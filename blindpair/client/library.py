@@ -29,10 +29,23 @@ class Wish(Message):
     """A question, and the options of `Connection.ask`."""
 
     prompt: str
+    # A seed makes an answer repeatable; there is no gain to measure. It is off because a dealer can
+    # rehearse a guessed prompt with a guessable seed. Give one for tests, and not for a real
+    # question. No journal entry treats it; see docs/SECURITY.md.
     seed: int | None
     max_tokens: int = USUAL_MAX_TOKENS
+    # A lower one makes the answer more predictable; the gain was not measured. No reason is
+    # recorded for the default of 1. Lower it if the model has a temperature and its answers are too
+    # random. See journal/an-end-that-nobody-sees.md.
     temperature: float = 1
+    # With 3% of machines colluding, it lets 1 wrong answer in 40,000 through, not 1 in 200 (by
+    # arithmetic). It is off because it costs two credits, and doubles the questions that colluders
+    # read. Turn it on when a wrong answer is worse than a read question. See
+    # journal/bug-x1-two-colluders.md.
     second_opinion: bool = False  # Two separate committees answer, for two credits.
+    # It hides the question in a larger batch; the gain was not measured. Off, a question does not
+    # wait for others, who may never come. Turn it on when hiding matters more than time. No journal
+    # entry treats it; see docs/guides/asking.md.
     min_crowd: int = 0  # Ask only once so many questions set off together.
     patience_s: float = 300  # for them
 

@@ -53,12 +53,21 @@ class Settings(client.Settings, kw_only=True):
     """`code` is that of the federation's own account. The floor is in the configuration."""
 
     nodes: Annotated[int, msgspec.Meta(ge=1)] = 1  # how many cover nodes the federation runs
+    # They make cover harder to tell from real questions; the gain was not measured. They are off
+    # because only the federation knows them, and a gateway's word would let it mark cover. Set them
+    # in any real federation. See journal/cover.md.
     lengths: tuple[Lengths, ...] = ()  # a sample of real questions' prompt bytes and answer tokens
+    # The built-in phrases are public, so colluders who read can spare those canaries. Your own make
+    # that harder; the gain was not measured. They are off because somebody must write them. Set
+    # them in any real federation. No journal entry treats it; see docs/SECURITY.md.
     texts: str = ""  # a file of questions that people wrote for the purpose, one to a line
     # The shares of people who leave before their answer ends, and who ask again after a refusal or
     # a failure. The defaults are guesses.
     hang_up_share: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.02
     try_again_share: Annotated[float, msgspec.Meta(ge=0, lt=1)] = 0.5
+    # It gives Prometheus this node's metrics; there is no gain to measure. It is off because it
+    # needs a port. A group's setup turns it on. Do so by hand for a node that is set up otherwise.
+    # No journal entry treats it; see deploy/README.md.
     metrics_listen: str = ""
 
     def __post_init__(self) -> None:

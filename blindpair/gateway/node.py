@@ -47,7 +47,13 @@ class Settings(MemberSettings, kw_only=True):
     http_listen: str
     url: str
     store: StoreSettings
+    # It keeps calls off the open network; there is no gain to measure. It is off because it needs
+    # the host's own certificate. Set it, by `group apply --tls`, except in a rehearsal. No journal
+    # entry treats it; see docs/guides/founding.md.
     tls: str = ""  # a PEM file with the private key and its chain
+    # Without workers a gateway carries about 12 questions a second (docs/guides/runbook.md), and
+    # with seven it carried 100. They are off because each needs a core. Above 12 a second, run one
+    # for each 15. See journal/a-gateway-of-many-cores.md.
     workers: Annotated[int, msgspec.Meta(ge=0, le=MAX_WORKERS)] = 0  # processes besides the core's
 
 

@@ -29,6 +29,9 @@ class Settings(MemberSettings, kw_only=True):
     """A mirror takes no links: it serves HTTP on `listen`, which launchers reach at `url`."""
 
     url: str
+    # It keeps calls off the open network; there is no gain to measure. It is off because it needs
+    # the host's own certificate. Set it, by `group apply --tls`, except in a rehearsal. No journal
+    # entry treats it; see docs/guides/founding.md.
     tls: str = ""  # a PEM file with the private key and its chain
 
 

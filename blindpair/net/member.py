@@ -38,9 +38,15 @@ class MemberSettings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     dir: str  # the node's folder
     config: str  # a file, which the node replaces after each amendment
     credential: str  # a file: the operator's invitation and key
+    # With these two, a volunteer can host as well as deal; the gain was not measured. They are off
+    # because others must be able to reach the machine. Set them if they can. No journal entry
+    # treats it; see docs/guides/volunteering.md.
     listen: str = ""  # host:port to bind for links
     address: str = ""  # host:port that others dial to reach `listen`
     region: str = "main"
+    # It gives Prometheus this node's metrics; there is no gain to measure. It is off because it
+    # needs a port. A group's setup turns it on for its roles. Set it by hand to watch a volunteer.
+    # No journal entry treats it; see deploy/README.md.
     metrics_listen: str = ""
 
 

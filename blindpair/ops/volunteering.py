@@ -77,7 +77,13 @@ class Usage(msgspec.Struct, frozen=True):
 
 
 class Quota(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    # It caps the data, which is reckoned at about 70 GB a month among 2,500 volunteers and 220 GB
+    # among 100 (docs/guides/volunteering.md). It is off, since at the cap the machine stops until
+    # next month. Set it on a metered line. No journal entry treats it.
     monthly_gb: Annotated[float, msgspec.Meta(ge=0)] = 0.0  # 0 for no cap
+    # Fewer hours leave the machine and its line free at other times; the gain was not measured. No
+    # reason is recorded for the default of all day. Set them if you need the machine. No journal
+    # entry treats it; see docs/guides/volunteering.md.
     hours: Hours = "0-24"  # by the local clock; "22-7" runs through midnight
 
     def pause(self, usage: Usage, hour: int) -> str:

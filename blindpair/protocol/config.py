@@ -83,6 +83,9 @@ class Rules(Message):
     engine_version: int = ENGINE_VERSION
     min_operators: int = 4  # of hosts and dealers; with fewer, nobody is given a question
     min_groups: int = 4  # likewise. A group can make up operators, but it cannot make up groups.
+    # It lets roles on several machines do without certificates; there is no gain to measure. It is
+    # off because codes then travel in the clear. Turn it on only for a trial. Its limits are in
+    # journal/bug-f15-c17-loopback-urls.md.
     plain_http: bool = False  # to IP addresses off loopback; it shows members' codes to the network
 
     aim_s: float = 60.0  # if usual pairs make it, a gateway moves answers off those that do not
@@ -95,7 +98,13 @@ class Rules(Message):
     exchanges_per_token: int = EXCHANGES_PER_TOKEN
 
     token_key_s: float = 30 * 86400.0  # a key is drawn under for so long, and spent for twice it
+    # It stops a stolen token key from making free tokens; there is no gain to measure. It is off
+    # because it voids paid tokens too. Raise it after such a theft (docs/guides/runbook.md). A
+    # restore raises the floor as well: see journal/bug-l15-the-floor-of-a-restore.md.
     token_key_floor: Count = 0  # raising it voids the token keys below that number at once
+    # It gets the issuers a new key at once, and not in up to 30 days. It is off, and takes an
+    # amendment, because an issuer could sort askers by frequent keys. Set it when no issuer has the
+    # present key. See journal/bug-f10-the-only-issuer.md.
     token_key_after_s: Count = 0  # Unix time; a key from before gets a successor, and stays good
 
     @property

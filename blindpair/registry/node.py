@@ -53,7 +53,13 @@ class Settings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     listen: str  # host:port to bind; the configuration has the address that others dial
     publication: str  # a file, read anew for each epoch; it counts when a majority agree on it
     store: StoreSettings
+    # It gives Prometheus this node's metrics; there is no gain to measure. It is off because it
+    # needs a port. A group's setup turns it on. Do so by hand for a node that is set up otherwise.
+    # No journal entry treats it; see deploy/README.md.
     metrics_listen: str = ""
+    # It makes it harder for a lying mirror to spot its watcher, though the TLS handshake still
+    # shows; the gain was not measured. It is off because it needs a proxy elsewhere. Set it if you
+    # have one. See journal/the-launcher.md.
     watch_proxy: str = ""  # an HTTP proxy, so that mirrors do not see this registry's address
 
 

@@ -37,6 +37,9 @@ class Settings(MemberSettings, kw_only=True):
     memory_mb: int = 1500
     download_mbit_s: float = 500.0
     upload_mbit_s: float = 100.0
+    # `seats` and `tokens` fix the capacity, for trials; the gain was not measured. They are off
+    # because `seats` also lifts the owner's limits. Set them only in a trial. For how many, see
+    # journal/a-volunteers-overhead.md.
     seats: int = 0  # requests to host at once, and to deal for; it overrides the limits above
     tokens: int = 0  # with `seats`: in all the answers hosted at once, so short ones count less
 

@@ -23,8 +23,13 @@ def bench_engine(
     batch: Annotated[
         int | None, typer.Option(min=1, max=1024, help="Requests at once: 32 of tiny, or 1.")
     ] = None,
+    # It shows the fixed cost of an exchange, much of which a run that never sleeps hides. No reason
+    # is recorded for the default. Turn it on to judge a change to that cost. The figures, cold and
+    # not, are in journal/cost-of-an-exchange.md.
     cold: Annotated[bool, typer.Option(help="Sleep, and lose the caches, at each frame.")] = False,
     round_trip_ms: Annotated[float, typer.Option(min=0, help="For reckoning the times.")] = 20,
+    # Turn it on for a script to read. Off, the output is for a person. There is no gain to measure.
+    # No journal entry treats it.
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
 ) -> None:
     """Run 600 + 300 tokens through two dealers and two hosts, and count the cost."""
@@ -74,6 +79,9 @@ def bench_upgrade(
     model: Annotated[str, typer.Option(help="The one to change to: a name, or a file.")],
     volunteers: int = 24,
     rate: Annotated[float, typer.Option(help="Questions a second.")] = 2,
+    # A delay makes the links more like real ones; there is no gain to measure. No reason is
+    # recorded for the default. Set it to time an upgrade as people would meet it. See
+    # journal/local-network.md.
     round_trip_ms: float = 0,
 ) -> None:
     """Amend a local network in every way and restart each node, under load. Prints JSON."""
@@ -95,6 +103,9 @@ def bench_federation(
     rate: Annotated[float, typer.Option(help="Questions a second.")] = 100,
     seconds: Annotated[float, typer.Option(help="How long they keep coming.")] = 180,
     churn: Annotated[float, typer.Option(help="Share of volunteers replaced an hour.")] = 0.05,
+    # With seven workers a gateway carried 100 questions a second, and without any it carries about
+    # 12 (docs/guides/runbook.md). They are off because each needs a core. Set them above that rate.
+    # See journal/a-gateway-of-many-cores.md.
     workers: Annotated[int, typer.Option(min=0, help="Of each gateway.")] = 0,
     seed: WorkloadSeed = None,
 ) -> None:
@@ -116,6 +127,8 @@ def bench_collusion(
     rate: Annotated[float, typer.Option(min=0, help="People's questions a second.")] = 6.0,
     cover_floor: float = 0.75,
     volunteers: int = 8,
+    # It tests second opinions: 0 of 97 forgeries were shown (docs/RESULTS.md). It is off because it
+    # replaces the test of canaries. Set it to repeat that figure. See journal/canaries.md.
     second_opinions: Annotated[
         int, typer.Option(min=0, help="Instead, with no cover: this many forged second opinions.")
     ] = 0,

@@ -50,6 +50,9 @@ def judge(
     gathered: Annotated[Path, typer.Argument(help="A folder with every machine's testimony.")],
     folder: Folder,
     out: Annotated[Path, typer.Option(help="For the history and the reports.")],
+    # It lets a run be judged without a machine's record; there is no gain to measure. It is off so
+    # that a missing record is an error. Name a machine that is gone, which then counts as a crash.
+    # No journal entry treats it.
     lost: Annotated[list[str] | None, typer.Option(help="A machine that cannot testify.")] = None,
 ) -> None:
     """Check every promise against what the machines saw."""

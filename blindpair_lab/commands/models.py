@@ -37,6 +37,9 @@ def train(
         typer.Argument(help="UTF-8, with blank lines between paragraphs; or WordNet's folder."),
     ],
     out: Annotated[Path, typer.Argument(help="The model file to write. A plot goes beside it.")],
+    # With `bytes` a model reads and writes any UTF-8; the gain was not measured. It is off because
+    # a piece spells about 1.9 characters. Choose it if prompts may have letters that the training
+    # text lacks. No journal entry treats it; see docs/guides/models.md.
     tokens: Annotated[Tokens, typer.Option(help="Pieces of words, or all bytes.")] = Tokens.PIECES,
     width: Annotated[int, typer.Option(min=1)] = 64,
     layers: Annotated[int, typer.Option(min=1)] = 3,

@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 
 Folder = Annotated[Path, typer.Option("--dir", help="Where the network keeps its state and logs.")]
 Volunteers = Annotated[int | None, typer.Option(help="By default, to suit this machine.")]
+# A delay makes the links more like real ones: 20 ms gave a median of 20.7. No reason is recorded
+# for the default of none. Set it whenever times matter. See journal/local-network.md.
 RoundTrip = Annotated[float, typer.Option(help="Delay on the links between volunteers.")]
 CoverFloor = Annotated[
     float | None,
@@ -25,6 +27,10 @@ Workers = Annotated[
     int | None,
     typer.Option(min=0, max=32, help="Each gateway's further processes. By default, to suit."),
 ]
+# It hides a lone asker from whoever only watches the links, but hardly from a reader with the
+# relays: on a simulated day, 7.8% of pages were linked, against 8.2%. It is off because a
+# volunteer's month was reckoned at 1,250 GB, against 67. Turn it on to study linking. See
+# journal/ordinary-days.md.
 FullCover = Annotated[
     bool, typer.Option("--full-cover", help="Put a dozen cover questions in every batch.")
 ]
@@ -68,6 +74,9 @@ def up(
     full_cover: FullCover = False,
     workers: Workers = None,
     model: ModelName = "tiny",
+    # It gives the terminal back; there is no gain to measure. Off, the network ends with the
+    # command, and leaves nothing running. Turn it on in a script, and end with `down`. Its time to
+    # start is in journal/local-network.md.
     detach: Annotated[bool, typer.Option("--detach", help="Return once it is ready.")] = False,
 ) -> None:
     """Found a new federation on this machine, and start every node as its own process."""
@@ -149,7 +158,11 @@ def down(folder: Folder) -> None:
 
 def status(
     folder: Annotated[Path, typer.Option("--dir", help="A local network's, or any node's.")],
+    # Turn it on for a script to read. Off, the output is for a person. There is no gain to measure.
+    # No journal entry treats it; see docs/guides/runbook.md.
     as_json: Annotated[bool, typer.Option("--json", help="Print it for a script.")] = False,
+    # It gives a status page to publish; there is no gain to measure. It is off because it needs a
+    # file. Name one to publish the status. No journal entry treats it; see docs/guides/runbook.md.
     page: Annotated[Path | None, typer.Option(help="Also write a web page here.")] = None,
 ) -> None:
     """Say what is working, and exit with 0 only if everything is. List a local network's nodes."""

@@ -5,6 +5,8 @@ from typing import Annotated
 
 import typer
 
+# A seed repeats a workload; there is no gain to measure. It is off so that each run meets a new
+# one. Give the seed that a run printed to repeat it. No journal entry treats it.
 WorkloadSeed = Annotated[
     int | None, typer.Option(help="Repeats a workload. By default, a new one.")
 ]

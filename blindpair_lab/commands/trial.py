@@ -28,11 +28,17 @@ def workload(
     rate: Annotated[float, typer.Option(help="Asks a second, on average.")],
     seconds: Annotated[float, typer.Option(help="How long asks keep coming.")],
     seed: Annotated[int, typer.Option(help="The same seed gives the same workload.")] = 0,
+    # `churn`, `cheaters` and `scenario` add faults for a trial to survive; there is no gain to
+    # measure. Off, the workload has no faults. Turn them on to test recovery and eviction. No
+    # journal entry treats them; see docs/TESTING.md.
     churn: Annotated[float, typer.Option(help="Share of volunteers replaced an hour.")] = 0.0,
     cheaters: Annotated[float, typer.Option(help="Share who corrupt 1 request in 40.")] = 0.0,
     scenario: Annotated[list[str] | None, typer.Option(help="Ready-made faults, by name.")] = None,
     volunteers: Annotated[int | None, typer.Option(min=1, help="For those shares.")] = None,
     burst_share: Annotated[float, typer.Option(help="Share of asks that come in bursts.")] = 0.2,
+    # `lengths` makes runs comparable, and `any_lengths` tries the extremes; there is no gain to
+    # measure. Off, lengths vary in the usual way. Give the first for a benchmark, and the second to
+    # test admission. No journal entry treats them; docs/TESTING.md shows the first.
     lengths: Annotated[
         tuple[int, int] | None, typer.Option(help="Every prompt's bytes and answer's tokens.")
     ] = None,
@@ -57,11 +63,17 @@ def trial(
     volunteers: Volunteers = None,
     round_trip_ms: RoundTrip = 0.0,
     seats: Annotated[int | None, typer.Option(min=1, help="Each volunteer's capacity.")] = None,
+    # It shows what queues on a home's line do: at 20 Mbit/s, 0 of 10 answers finished until
+    # preprocessing was paced. No reason is recorded for the default of no limit. Set it to test
+    # slow lines. See journal/ordinary-homes.md.
     uplink_mbit_s: Annotated[float, typer.Option(min=0, help="Each volunteer's; 0 for any.")] = 0.0,
     cover_floor: CoverFloor = None,
     full_cover: FullCover = False,
     workers: Workers = None,
     model: ModelName = "tiny",
+    # It searches all that each node could know for secrets. It is off because that takes several
+    # gigabytes (docs/TESTING.md): 16 asks on 28 machines gave 1,914 MB of memory to search. Turn it
+    # on after a change to what nodes see or keep. See journal/auditing.md.
     audit: Annotated[
         bool, typer.Option("--audit", help="Check privacy too, with a cover floor of 12.")
     ] = False,

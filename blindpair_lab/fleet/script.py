@@ -48,7 +48,13 @@ class Map(msgspec.Struct, forbid_unknown_fields=True):
     seats: int
     rules: dict[str, Any] = {}  # those that differ from the configuration's defaults
     options: dict[str, dict[str, Any]] = {}  # further settings, by role
+    # They keep up the number of volunteers; the gain was not measured. They are off because only a
+    # workload in which machines join needs them. Set them for one with cheaters or churn. No
+    # journal entry treats them; see docs/TESTING.md.
     spares: int = 0  # volunteers on each machine that has any, to follow its evicted cheaters
+    # They load a federation without the engine, which at the target takes over a thousand cores.
+    # They are off because they test no computing. Set them to find the federation's own limits. See
+    # journal/the-federation-at-full-size.md.
     stand_ins: int = 0  # if not 0, volunteers compute nothing, and so many share a process
     first_port: int = 10_000
 

@@ -52,6 +52,9 @@ class Ask(_Line, frozen=True):
     max_tokens: int
     seed: int
     group: int
+    # These four make a client hang up, read slowly or reuse its token; there is no gain to measure.
+    # Off, the client is well behaved. Set them to test the charges. No journal entry treats them;
+    # see docs/TESTING.md.
     hang_up_after: Annotated[int, msgspec.Meta(ge=0)] | None = None
     read_delay_s: Seconds = 0.0
     replay: bool = False
@@ -66,6 +69,9 @@ class Fault(_Line, frozen=True):
     for_s: Seconds | None = None
     one_in: Annotated[int, msgspec.Meta(ge=1)] | None = None
     share: Annotated[float, msgspec.Meta(gt=0, lt=1)] = 0.5  # of the processor, that `starve` takes
+    # These three choose one trick, keep up the number of cheaters, and aim a fault at honest
+    # machines; there is no gain to measure. No reason is recorded for their being off. Set them
+    # when a test needs that case. No journal entry treats them.
     trick: Trick | None = None  # of a cheating volunteer; otherwise every other one never signs
     replaced: bool = False  # whether each evicted cheater is followed by another
     honest: bool = False  # whether to pass over those that have been told to cheat

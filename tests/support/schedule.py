@@ -83,6 +83,8 @@ class _Scheduling(LoadFileScheduling):  # type: ignore[misc]
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
+    # On two cores it took nine files from 362 s to 293 s. It is off because it needs two workers or
+    # more. `make test` turns it on; do so for any long run. See journal/a-shorter-suite.md.
     parser.addoption("--filler", action="store_true", help="one worker only fills idle time")
 
 

@@ -36,6 +36,9 @@ def propose(folder: Folder, out: Annotated[Path, typer.Option()], changes: Chang
 def sign(
     file: Path,
     folder: Folder,
+    # It lets a script run this; there is no gain to measure. It is off so that a person reads the
+    # changes before the group signs. Turn it on only for a file that you have already read. No
+    # journal entry treats it.
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
 ) -> None:
     """Show what an amendment changes, and add this group's signature to the file."""

@@ -10,6 +10,9 @@ from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.ops.commands.arguments import MaxTokens, ModelName, Prompt, Seed, read_prompt
 
 Folder = Annotated[Path, typer.Option("--dir", help="The folder that holds client.toml.")]
+# A lower one makes the answer more predictable; the gain was not measured. No reason is recorded
+# for the default of 1. Lower it if the model has a temperature and its answers are too random. See
+# journal/an-end-that-nobody-sees.md.
 Temperature = Annotated[
     float, typer.Option(help="From 1 down to 0.53, in eight steps, if the model has them.")
 ]
@@ -23,14 +26,24 @@ LOG_WARNING = (
 def ask(
     prompt: Prompt,
     folder: Folder,
+    # A seed makes an answer repeatable; there is no gain to measure. It is off because a dealer can
+    # rehearse a guessed prompt with a guessable seed. Give one for tests, and not for a real
+    # question. No journal entry treats it; see docs/SECURITY.md.
     seed: Annotated[
         int | None, typer.Option(help="Repeats an answer. By default a new one, which is safer.")
     ] = None,
     max_tokens: MaxTokens = 300,
     temperature: Temperature = 1,
+    # With 3% of machines colluding, it lets 1 wrong answer in 40,000 through, not 1 in 200 (by
+    # arithmetic). It is off because it costs two credits, and doubles the questions that colluders
+    # read. Turn it on when a wrong answer is worse than a read question. See
+    # journal/bug-x1-two-colluders.md.
     second_opinion: Annotated[
         bool, typer.Option(help="Have two separate committees answer, for two tokens.")
     ] = False,
+    # It hides the question in a larger batch; the gain was not measured. Off, a question does not
+    # wait for others, who may never come. Turn it on when hiding matters more than time. No journal
+    # entry treats it; see docs/guides/asking.md.
     min_crowd: Annotated[
         int, typer.Option(min=0, help="Ask only once this many questions set off together.")
     ] = 0,

@@ -23,10 +23,21 @@ def apply(
         ),
     ] = "",
     host: Annotated[str, typer.Option(help="This machine's public name or address.")] = "",
+    # TLS keeps members' codes off the open network, and browsers need it; there is no gain to
+    # measure. It is off because it needs the host's own certificate. Give it whenever the group
+    # runs an issuer, a relay, a mirror or a gateway, except in a rehearsal. No journal entry treats
+    # it; see docs/guides/founding.md.
     tls: Annotated[
         Path | None, typer.Option(help="A PEM file with the host's private key and certificates.")
     ] = None,
+    # It keeps the roles off the machine's other addresses; there is no gain to measure. No reason
+    # is recorded for the default. Set it if they should listen on only one. No journal entry treats
+    # it.
     listen: Annotated[str, typer.Option(help="The address to bind, if not all of them.")] = "",
+    # It lets a group accept a founding that does not hold it; there is no gain to measure. It is
+    # off because that check stops an office from making up a federation. Turn it on only after the
+    # founding, and compare the fingerprint with a founder. See
+    # journal/bug-f2-the-office-chose-the-registries.md.
     later: Annotated[
         bool,
         typer.Option(
@@ -59,6 +70,9 @@ def apply(
 def accept(
     bundle: Annotated[Path, typer.Argument(help="The file that the office sent.")],
     folder: Folder,
+    # The launcher then shows members a number, even when no page comes; the gain was not measured.
+    # It is off because each group has its own. Give it if yours has one. See
+    # journal/stop-and-hide.md.
     helpline: Annotated[
         str | None, typer.Option(help="A telephone number to show your members. It is remembered.")
     ] = None,

@@ -31,8 +31,17 @@ def join(
     memory_mb: Annotated[int | None, typer.Option(help="By default 1500.")] = None,
     download_mbit_s: Annotated[float | None, typer.Option(help="By default 500.")] = None,
     upload_mbit_s: Annotated[float | None, typer.Option(help="By default 100.")] = None,
+    # It caps the data, which is reckoned at about 70 GB a month among 2,500 volunteers and 220 GB
+    # among 100 (docs/guides/volunteering.md). It is off, since at the cap the machine stops until
+    # next month. Set it on a metered line. No journal entry treats it.
     monthly_gb: Annotated[float | None, typer.Option(help="A data cap. 0 removes it.")] = None,
+    # Fewer hours leave the machine and its line free at other times; the gain was not measured. No
+    # reason is recorded for the default of all day. Set them if you need the machine. No journal
+    # entry treats it; see docs/guides/volunteering.md.
     hours: Annotated[str | None, typer.Option(help="When to work, as in 22-7 or 0-24.")] = None,
+    # With it, a machine behind a router can host as well as deal; the gain was not measured. It is
+    # off because the router must forward the port. Give it once yours does. No journal entry treats
+    # it; see docs/guides/volunteering.md.
     address: Annotated[str, typer.Option(help="The public name or address, if behind NAT.")] = "",
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 is the usual: 7440.")] = 0,
 ) -> None:
@@ -58,7 +67,11 @@ def run(folder: Annotated[Path, typer.Option("--dir", help="The group's folder."
 
 def status(
     folder: Annotated[Path, typer.Option("--dir", help="An office's, a group's or a volunteer's.")],
+    # Turn it on for a script to read. Off, the output is for a person. There is no gain to measure.
+    # No journal entry treats it; see docs/guides/runbook.md.
     as_json: Annotated[bool, typer.Option("--json", help="Print it for a script.")] = False,
+    # It gives a status page to publish; there is no gain to measure. It is off because it needs a
+    # file. Name one to publish the status. No journal entry treats it; see docs/guides/runbook.md.
     page: Annotated[Path | None, typer.Option(help="Also write a web page here.")] = None,
 ) -> None:
     """Say what is working. The exit code is 0 only if everything is."""

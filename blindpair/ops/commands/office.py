@@ -82,6 +82,9 @@ def grant(
     group: GroupName,
     count: Annotated[int, typer.Argument(metavar="CREDITS", help="One credit buys one answer.")],
     folder: Folder,
+    # Your own reference makes a repeated grant count once, even after a kill; there is no gain to
+    # measure. It is off because the command makes one, and prints it if the grant fails. A script
+    # should give its own. See journal/bug-l13-a-doubled-grant.md.
     reference: Annotated[
         str, typer.Option(help="Such as 2027-03. A grant repeated under it counts once.")
     ] = "",
@@ -173,6 +176,9 @@ def backup(file: Annotated[Path, typer.Argument(help="Where to write.")], folder
         typer.echo(f"What it held before is in {kept}.")
 
 
+# `--yes` lets a script run this; there is no gain to measure. It is off so that a person
+# confirms a step that voids every token. Turn it on only in a script that has a backup. No
+# journal entry treats it.
 @app.command()
 def new_ledger(
     folder: Folder, yes: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False

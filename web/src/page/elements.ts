@@ -43,12 +43,25 @@ export const compose = {
   startAfresh: part("start-afresh"),
   options: find("options", HTMLDetailsElement),
   takeTime: input("take-time"),
+  // Unticked in index.html. It hides the question in a larger batch; the gain was not measured.
+  // Off, a question does not wait for others, who may never come. Turn it on when hiding matters
+  // more than time. No journal entry treats it; see docs/guides/asking.md.
   waitForCrowd: input("wait-for-crowd"),
   crowdHint: part("crowd-hint"),
+  // Unticked in index.html. With 3% of machines colluding, it lets 1 wrong answer in 40,000
+  // through, not 1 in 200 (by arithmetic). It is off because it costs two credits, and doubles the
+  // questions that colluders read. Turn it on when a wrong answer is worse than a read question.
+  // See journal/bug-x1-two-colluders.md.
   secondOpinion: input("second-opinion"),
   plainChoice: part("plain-choice"),
+  // Unticked in index.html. A temperature of 2/3 makes the answer more predictable; the gain was
+  // not measured. No reason is recorded for the default of 1. Tick it if the model's answers are
+  // too random. See journal/an-end-that-nobody-sees.md.
   plain: input("plain"),
   length: find("length", HTMLSelectElement),
+  // Empty in index.html. A seed makes an answer repeatable; there is no gain to measure. It is off
+  // because a dealer can rehearse a guessed prompt with a guessable seed. Give one for tests, and
+  // not for a real question. No journal entry treats it; see docs/SECURITY.md.
   seed: input("seed"),
 };
 
