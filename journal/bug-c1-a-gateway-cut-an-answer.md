@@ -1,5 +1,7 @@
 # C1: one gateway cut an answer, and the page called it finished
 
+**Found by** an independent review of the clients at 58be72e.
+
 **How it showed.** A gateway refused with `TOO_LONG, fits=16`. The page showed 16 of 300 letters under "Finished".
 
 **Cause.** `Visit.ask` lowered the length to the gateway's `fits`, asked again, and told nobody.

@@ -1,5 +1,7 @@
 # C10: Undo and Redo brought back a cleared question
 
+**Found by** an independent review of the clients at 58be72e.
+
 **How it showed.** After Clear, Ctrl+Z and Ctrl+Y restored the question in Chromium, if it had been pasted, or composed as on a phone's keyboard.
 
 **Cause.** Setting a field's `value` leaves the browser's history of edits as it was.

@@ -1,5 +1,7 @@
 # C11: `serve` forgot a failed request's credit
 
+**Found by** an independent review of the clients at 58be72e.
+
 **Showed.** Two failed requests with one prompt and two seeds, each tried again, cost four credits and not two.
 
 **Cause.** The clients kept one unfinished answer for each prompt, so the second request took the place of the first.

@@ -1,5 +1,7 @@
 # C12: a gateway destroyed a token that it never saw
 
+**Found by** an independent review of the clients at 58be72e.
+
 **Showed.** "Spent", in reply to the first poll, cost a token. `ask` then gave exit code 2, which is meant to be free.
 
 **Cause.** A request took reasons from 40 up as a verdict on its token, whatever it had sent. `BadToken` was a kind of `BadInput`.

@@ -1,5 +1,7 @@
 # C13: asking again after a refusal named nine committees
 
+**Found by** an independent review of the clients at 58be72e.
+
 **Showed.** Runs of `ask` that ended in code 75 named nine committees in three epochs, which fit in ten minutes.
 
 **Cause.** A new process kept only the secret of the draw, by way of the refused token. A new epoch draws other committees from the same secret.

@@ -1,5 +1,7 @@
 # C14: a mistyped second sign-in overwrote the good code
 
+**Found by** an independent review of the clients at 58be72e.
+
 **Showed.** It said "Signed in". It also put the card's configuration over an amended one.
 
 **Cause.** Only a draw tries a code, and a stocked wallet draws nothing.

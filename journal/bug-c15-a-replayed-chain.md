@@ -1,5 +1,7 @@
 # C15: a replayed chain of amendments stopped a client
 
+**Found by** an independent review of the clients at 58be72e.
+
 **How it showed.** One relay served the genesis chain, whose protocol the client's release had dropped. The Python client then called itself outdated until it was restarted.
 
 **Cause.** `open_chain` raised `Outdated` for an ancestor of the known configuration, which anyone can replay, and `Mirror` keeps that error.

@@ -1,5 +1,7 @@
 # C16: a relay that was removed went on seeing addresses
 
+**Found by** an independent review of the clients at 58be72e.
+
 **How it showed.** A relay that an amendment had removed still got 21 of a client's 40 refreshes. After `leave=`, or a change of roles, the group's URL even stayed in `config.relays`.
 
 **Cause.** The URLs were a bare list of strings, tied to no group. Clients kept the card's for ever, beside the configuration's. A session also kept its relay, for up to an hour, whatever the roster said.

@@ -1,5 +1,7 @@
 # C2: `idle()` cut an answer without an error
 
+**Found by** an independent review of the clients at 58be72e.
+
 **Showed.** After `idle()`, the library's iterator ended normally with 3 of 300 characters. An interrupt while a later call threw the rest away left a gap in the same way.
 
 **Cause.** The rest was read and dropped, and one flag for the whole connection said that nothing was left.

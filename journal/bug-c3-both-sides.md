@@ -1,5 +1,7 @@
 # C3, F3b: a relay's group could seat its own volunteers
 
+**Found by** independent reviews of the clients and of the federation at 58be72e.
+
 **How it showed.** On a real federation founded by the guide, the group with the issuer and the relay enrolled six made-up volunteers. It held a host and another seat in 5 of 8 questions.
 
 **Cause.** Only that group's own `invite` command refused. Registries and clients compared operators, and `dunes/x` is not `dunes`. The configuration did not know who runs cover.

@@ -1,5 +1,7 @@
 # C4: one gateway learnt the asker's address through the nginx relay
 
+**Found by** an independent review of the clients at 58be72e.
+
 **How it showed.** A gateway answered a poll with status 103, and a whole second response as the body. nginx passed that on raw. WebKit obeyed its `Link` header, and Chromium its `Alt-Svc`. Both called the gateway's own server.
 
 **Cause.** `deploy/relay/nginx.conf` forwarded the gateway's own response, less a list of headers.

@@ -1,5 +1,7 @@
 # C5: one relay marked an asker with an old epoch
 
+**Found by** an independent review of the clients at 58be72e.
+
 **How it showed.** One relay held 57 of 200 new clients in the previous epoch, although an honest relay answered. A question names its epoch, so its committee could tell it from the rest.
 With 500 dead entries, one group kept clients from the honest relay, and from the honest issuer. That is the clients' half of [F7](bug-f7-caps-on-a-group.md), and has the same fix.
 

@@ -1,5 +1,7 @@
 # C6: one relay crashed the page
 
+**Found by** an independent review of the clients at 58be72e.
+
 **How it showed.** A relay's roster was 2,000 nested array headers, each claiming four million items. Chromium's tab crashed at sign-in.
 
 **Cause.** The MessagePack library sets memory aside for the length that a header claims, and our limit held for each array by itself.

@@ -1,5 +1,7 @@
 # C7: a page whose storage was full drained its group's credit
 
+**Found by** an independent review of the clients at 58be72e.
+
 **How it showed.** With "Remember me" and a full storage, a page drew 259 credits in 15 s. Also, two tabs that asked at the same instant took the same token.
 
 **Cause.** A write to the storage that failed was undone by the next read, so the token vanished and was drawn again. Tabs shared the stored tokens with no lock.

@@ -1,5 +1,7 @@
 # C8: `serve` and `ask` sat on errors
 
+**Found by** an independent review of the clients at 58be72e.
+
 **Showed.** `serve` on a port in use said nothing for 150 s. `ask -` with a wallet that could not be written said nothing for 100 s.
 
 **Cause.** `serve` waited for its standing session to end before it raised. The polling process closed only a copy of its socket.

@@ -1,5 +1,7 @@
 # C9: a mirror alone could read the code and the question of whoever opened its page
 
+**Found by** an independent review of the clients at 58be72e. It was known before, at least in part.
+
 **How it showed.** A mirror that added a script logged the member's code beside her question. Nothing on the device could notice, and the documents only warned of it.
 
 **Cause.** The page worked at a mirror's address, and the guides offered that as a way in.

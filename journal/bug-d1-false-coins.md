@@ -1,5 +1,7 @@
 # D1, E1: two dealers made honest hosts accuse each other
 
+**Found by** independent reviews of the disputes and of the engine at 58be72e.
+
 **How it showed.** Two dealers misstated the digests of the hosts' coins alike. Each host took its partner's true coin for false, and complained of deliberate misconduct.
 With real registries, 7 of 12 honest machines were suspended after 25 attempts, and neither dealer.
 

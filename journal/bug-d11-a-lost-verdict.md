@@ -1,5 +1,7 @@
 # D11: a verdict was lost if no registry answered for 180 s
 
+**Found by** an independent review of the disputes at 58be72e.
+
 **How it showed.** With the registries away for three minutes, a convicted host stayed in service. Its judges then closed every later charge against it unheard, since they held a verdict.
 
 **Cause.** `Follower.insist` gave up after 90 tries, and nothing read a judge's `verdicts/` again.

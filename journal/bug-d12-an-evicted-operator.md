@@ -1,5 +1,7 @@
 # D12: an evicted operator added machines
 
+**Found by** an independent review of the disputes at 58be72e.
+
 **How it showed.** A sibling of the evicted machine moved to a new port, and a new key took its old one. And one judge could have a verdict spare keys that the cheater had not used yet.
 
 **Cause.** A verdict spared a sibling by its key or by its address. The seconder signed whatever list the first judge sent.

@@ -1,5 +1,7 @@
 # D13, E4: a volunteer passes its memory limit, and leaked at each pause
 
+**Found by** independent reviews of the disputes and of the engine at 58be72e. It was known before, at least in part.
+
 **The leak is fixed. The limit is open.**
 
 **How it showed.** With `--memory-mb 200` a volunteer took 227 MB at its advertised load, and 273 with its spare seats. And each pause for `--hours` or the data cap kept the whole node, with the seeds and transcripts of its last attempts: 21 MB after four answers.

@@ -1,5 +1,7 @@
 # D14: a dealer on the guide's slowest line cannot deal
 
+**Found by** an independent review of the disputes at 58be72e.
+
 **Showed.** At 2 Mbit/s its host B reports it as silent. At 4 Mbit/s it works. Loopback's large packets hide it.
 
 **Cause.** Its first chunk is one message of 789 kB, which takes 3.4 s. A host hangs up after 3 s without a whole message.

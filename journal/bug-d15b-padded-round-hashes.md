@@ -1,5 +1,7 @@
 # D15b: padded round hashes were no proof
 
+**Found by** an independent review of the disputes at 58be72e. It was known before, at least in part.
+
 **Showed.** A host signed false round hashes in a message so long that they were left out of the proof. On `small` an honest first message is 200 kB or more, so no padding was needed.
 
 **Cause.** A proof is bounded in size. Of a long transcript it kept one digest, and two hosts' digests differ anyway.

@@ -1,5 +1,7 @@
 # D2, D15a: a host opened its partner's view for nothing
 
+**Found by** an independent review of the disputes at 58be72e. It was known before, at least in part.
+
 **How it showed.** A host can make a conflict of any past step, by signing a second result.
 
 - D2: it kept its own dealer busy until the witness against it had forgotten the attempt. With the judge of its partner's view it then read the answer, unaccused. With one registry it could show the conflict to its own dealer alone.

@@ -1,5 +1,7 @@
 # D3: a cheater blocked its own conviction
 
+**Found by** an independent review of the disputes at 58be72e.
+
 **How it showed.** A liar reported conflicts of attempts that had ended 30 s before, and still had work 200 s after its lie. It was a race, which the liar won in 3 runs of 4.
 
 **Cause.** Registries passed on one conflict of a pair at a time. A stale one had no witness, and held the pair's turn for 12 s. The honest host gave the true one up after 30 s.

@@ -1,5 +1,7 @@
 # D4: one registry shielded every cheater
 
+**Found by** an independent review of the disputes at 58be72e.
+
 **How it showed.** One registry wrote one key to the ledger for each pair, every 10 s, and no honest registry passed any conflict on.
 
 **Cause.** That key held the pair's turn to be heard. It was unsigned, any registry could write it, and the others believed it.

@@ -1,5 +1,7 @@
 # D5: false objections made a host drop true evidence
 
+**Found by** an independent review of the disputes at 58be72e.
+
 **How it showed.** A client called a right tag wrong in 16 short attempts. Its accomplice then lied, and was still unconvicted 200 s later.
 
 **Cause.** A volunteer ran at most 16 errands to the judges, and dropped the next for good. Every objection was tried by a whole replay, so a false one cost members and judges as much as a true conflict.

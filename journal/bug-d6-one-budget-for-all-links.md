@@ -1,5 +1,7 @@
 # D6: a gateway or a dealer made honest hosts accuse each other
 
+**Found by** an independent review of the disputes at 58be72e.
+
 **How it showed.** A gateway sent 45 MB of junk to a host that lent 50 Mbit/s, and the host and its partner each complained that the other had stalled. One 8 MB message from a dealer did the same at 10 Mbit/s.
 
 **Cause.** All links shared one budget for downloading, and the partner's link rested for the whole debt. A gateway's link never rested.

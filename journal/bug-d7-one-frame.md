@@ -1,5 +1,7 @@
 # D7: one frame froze a host
 
+**Found by** an independent review of the disputes at 58be72e.
+
 **How it showed.** A partner's lawful frame of 64 MB took a host 4.8 s and 379 MB, and the link was kept.
 
 **Cause.** Nothing limited a frame's lists of dropped attempts and offered digests.

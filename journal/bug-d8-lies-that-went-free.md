@@ -1,5 +1,7 @@
 # D8, E2: signed lies went free on a slow line, on `small`, or in the last epoch
 
+**Found by** independent reviews of the disputes and of the engine at 58be72e.
+
 **How it showed.** With a witness that lent 3 Mbit/s, a lie late in a usual answer was unconvicted after 200 s. A lie in a committee of the last epoch was ignored. On `small`, a usual transcript has 211 MB, and a judge takes 64 MiB.
 
 **Cause.** The transcript was one message, and a judge gave up on exhibits after 30 s. Registries forgot an epoch by their clocks, while gateways still gave it work.

@@ -1,5 +1,7 @@
 # D9, O9: cheaters that signed nothing went on working
 
+**Found by** an independent review of the disputes, and the outside check, at 58be72e. It was known before, at least in part.
+
 **How it showed.** In the outside check, 5 of 6 cheaters that signed nothing got work more than 30 s after they were detected. A new key cleared a cheater's points, or ended its suspension after 181 s.
 Six lying dealers had their honest victim suspended, and none of themselves.
 

@@ -1,5 +1,7 @@
 # E3: integrity is 2^-39, and the documents said 2^-40
 
+**Found by** an independent review of the engine at 58be72e.
+
 **How it showed.** By reading. A group that runs a host and the gateway has two guesses: one at the MAC check, and if that fails, one at the honest host's 5-byte tag. Each wins with 2^-40.
 
 **Cause.** The claim counted only the committee.

@@ -1,5 +1,7 @@
 # F1, F1b: made-up complaints suspended every honest volunteer
 
+**Found by** an independent review of the federation at 58be72e.
+
 **How it showed.** A group with a registry wrote three complaints against each honest volunteer to the ledger, signed by machines that had never run.
 In 45 s all ten were suspended, the group held every seat, and 2 of 8 answers were wrong. F1b: one volunteer suspended any dealer, by taking a new key in each epoch.
 

@@ -1,5 +1,7 @@
 # F10: a sole issuer that was restored or replaced had no token key for up to 30 days
 
+**Found by** an independent review of the federation at 58be72e.
+
 **How it showed.** The guide's one issuer came back from the copy of its folder made at founding. Nobody could draw, and the status said "Everything is working".
 
 **Cause.** Issuers gave keys only to each other, and a new one is due only by the calendar. The status probed a page that needs no private key.

@@ -1,5 +1,7 @@
 # F11: a lost sole relay could not be replaced
 
+**Found by** an independent review of the federation at 58be72e.
+
 **How it showed.** The amendment took effect, but the new relay never started, and no group or office heard of it.
 
 **Cause.** A supervisor starts a role once it knows the amendment, and heard of amendments only through relays.

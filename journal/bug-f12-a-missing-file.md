@@ -1,5 +1,7 @@
 # F12: an amendment with a missing file blocked all later ones
 
+**Found by** an independent review of the federation at 58be72e.
+
 **How it showed.** Nobody had the file that an amendment named, and version 1 stayed in force for good, though a later amendment was signed.
 
 **Cause.** A node waited for that file without looking at later configurations. `propose` also allowed a file too large to fetch.

@@ -1,5 +1,7 @@
 # F13: a mistyped relay ended every registry and mirror
 
+**Found by** an independent review of the federation at 58be72e.
+
 **How it showed.** `relays=https://[2001:db8::1:7409` was accepted, and every registry and mirror then exited at each start.
 
 **Cause.** Nobody checked the URL until the page was rendered with it.

@@ -1,5 +1,7 @@
 # F14: strangers exhausted a relay's memory and connections
 
+**Found by** an independent review of the federation at 58be72e.
+
 **How it showed.** 2,000 callers that asked for the roster and never read cost a relay over 1,000 MB. One address could take all 32,768 connections.
 We also found that a caller which never began its TLS handshake cost 256 kB, and counted against no limit.
 

@@ -1,5 +1,7 @@
 # F15, C17: a gateway could make relays call their own loopback
 
+**Found by** independent reviews of the federation and of the clients at 58be72e.
+
 **How it showed.** In a real federation, a gateway enrolled `http://127.0.0.1:9090/-/quit?`. A relay would post the gateway's bytes there, and return the reply.
 
 **Cause.** Plain HTTP on loopback was allowed for rehearsals, and nothing told a rehearsal from a real federation.

@@ -1,5 +1,7 @@
 # F16: steps of the guides failed, and a role could read its group's key
 
+**Found by** an independent review of the federation at 58be72e. It was known before, at least in part.
+
 **How it showed.** An independent review followed the guides, and found the eight faults below.
 
 **Cause.** Each had its own.

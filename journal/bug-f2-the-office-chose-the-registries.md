@@ -1,5 +1,7 @@
 # F2: the office alone could own every registry at founding
 
+**Found by** an independent review of the federation at 58be72e.
+
 **How it showed.** The office wrote its own keys and addresses under the groups' names. Eight groups accepted the bundle, all saw the same text and fingerprint, and their cards took a roster that only the office had signed. By reading: a later group's bundle had a fingerprint that no founder had seen, so it could not be compared.
 
 **Cause.** `group accept` compared only the group's own key with the genesis. It silently dropped a role that the genesis gave to somebody else.

@@ -1,5 +1,7 @@
 # F3, D10, S5: a group's made-up names counted as strangers
 
+**Found by** independent reviews of the federation, of the disputes and of how the parts fit together at 58be72e.
+
 **How it showed.** In the founding guide's federation, one group with 100 made-up names read 35% of questions (F3a). With some groups behind routers, both hosts were of one group in 12 to 15% (F3c, D10).
 In 55% of committees, a host's own group judged its partner's view (S5). F3b is [C3](bug-c3-both-sides.md).
 

@@ -1,5 +1,7 @@
 # F4: one stranger shut a registry's door
 
+**Found by** an independent review of the federation at 58be72e.
+
 **How it showed.** A caller asked for files and hung up. Within 84 s it held all of a registry's links, and no machine could join or come back.
 We also found that one member could take all sixteen places for downloads, by asking and never reading.
 

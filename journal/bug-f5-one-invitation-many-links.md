@@ -1,5 +1,7 @@
 # F5: one invitation held any number of links
 
+**Found by** an independent review of the federation at 58be72e.
+
 **How it showed.** An invitation for one machine held 500 links to a registry.
 
 **Cause.** A new key at the same address replaced the earlier presence, whose link was then served for ever.

@@ -1,5 +1,7 @@
 # F7: one group could enrol any number of services, and overfill the roster
 
+**Found by** an independent review of the federation at 58be72e. It was known before, at least in part.
+
 **How it showed.** One group enrolled 500 issuers or relays. 3,500 volunteers with a padded `url` made a roster of 4.39 MB, which nobody could download. A sole mirror had the draw repeated by coming back under a new key.
 
 **Cause.** A group signs its own `machine_limit`, and only `group accept` kept it to 16. Lengths were bounded in characters. Any role that had no machine in service called for a new epoch.

@@ -1,5 +1,7 @@
 # F8: one registry stopped the rosters, spoilt every pair, or got two of one version
 
+**Found by** an independent review of the federation at 58be72e.
+
 **Showed.** On paper. Nothing was signed in 900 s; 20 of 20 pairs could not work; and beside a wiped registry, two rosters of one version were signed.
 
 **Cause.** It could open each epoch with a call whose vote it withheld, or keep overwriting the one shared agenda. It could open with three calls, so that its one vote made a machine reachable.

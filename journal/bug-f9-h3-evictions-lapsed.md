@@ -1,5 +1,7 @@
 # F9, H3: an eviction lapsed when a judge's group changed
 
+**Found by** independent reviews of the federation and of the project's record and tests at 58be72e. It was known before, at least in part.
+
 **How it showed.** When a judge's group left, changed its key or gave up its judge, every machine that it had helped to evict served again. Nobody had pardoned it.
 
 **Cause.** At each amendment the directory checked its verdicts against the new configuration, and dropped those that failed. A registry that restarted did the same.

@@ -1,5 +1,7 @@
 # G10: one volunteer could take 1.6 cores of a gateway
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** By the measured cost of small messages, at the rate that a link is allowed. The effect on polls was not measured.
 
 **Cause.** `gateway/server.py` limited bytes, but checked a signature for each message of 110 bytes, even of an unknown attempt.

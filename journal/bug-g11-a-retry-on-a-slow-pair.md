@@ -1,5 +1,7 @@
 # G11: on a quiet day a retry was never moved off a slow pair
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** An answer lost a host, was retried on a slow pair, and failed at 88 s beside idle fast pairs.
 
 **Cause.** While the usual pace is a guess, an answer gets one move. Any retry was taken for that move.

@@ -1,5 +1,7 @@
 # G2: spent tokens closed a gateway, and forged its anonymity set
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** One spent token made an empty gateway announce an anonymity set of 16, or refuse 24 newcomers of 30. Twenty-four held every seat of twelve volunteers.
 
 **Cause.** Only the ledger knows that a token is spent. Until it answered, each submission counted as load and as company, and held four seats, however often the ledger had refused that token.

@@ -1,5 +1,7 @@
 # G3: six tokens shut a small network for eight minutes
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** A client spoilt one host's envelope in each pair whenever its circuit was closed. None of 32 other people was answered.
 
 **Cause.** The honest host's report counted against it, and each further one doubled its rest, up to 300 s.

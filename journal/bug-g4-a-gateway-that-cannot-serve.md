@@ -1,5 +1,7 @@
 # G4: clients never left a gateway that had lost its volunteers or registries
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** Every answer there failed, or every newcomer was refused, while the standby idled.
 
 **Cause.** A session took a gateway that answered for unfit only if it said that it lacked the ledger (`client/poller.py`).

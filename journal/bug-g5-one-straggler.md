@@ -1,5 +1,7 @@
 # G5: one straggler closed a gateway to everyone
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** One slow pair, whose asker had closed the page, had six newcomers in a row refused, over 30 s.
 
 **Cause.** With under ten answers running, the one furthest behind set the concurrency limit, until its deadline.

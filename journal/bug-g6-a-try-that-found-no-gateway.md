@@ -1,5 +1,7 @@
 # G6: a second try that found no gateway discarded its charged token
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** A second try found no gateway on the roster, as after a power cut. It was called free, and the next was charged again.
 
 **Cause.** The clients took any try that ended without a request's error for one that its reader had left, and forgot the question.

@@ -1,5 +1,7 @@
 # G7: a request was refused, and then charged
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** A relay held back a copy of a submission, pushed its refusal out of the gateway's table with others, and then delivered it.
 
 **Cause.** The gateway forgot the refusal, but still honoured the `run` that the submission named.

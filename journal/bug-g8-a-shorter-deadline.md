@@ -1,5 +1,7 @@
 # G8: an amendment that shortened the deadline killed running answers and their tokens
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** A retry in the new epoch failed after 14 s, with "the credit token buys no more".
 
 **Cause.** The client keeps its first deadline, and the gateway called any longer than the epoch's malformed.

@@ -1,5 +1,7 @@
 # G9: batching could pass 2 s, and its gauge could not show it (partly fixed)
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** With writes of 0.75 s and 1.75 s, committees started after 2.25 s and 4.75 s. The gauge said 1.5 s.
 
 **Cause.** `gateway/batch.py` stopped measuring at the first boundary. The attempt then waited for its debit, and for another boundary if a write was still under way.

@@ -1,5 +1,7 @@
 # H1, K(b), O1: a paid answer died with its gateway
 
+**Found by** an independent review of the project's record and tests, and the outside check, at 58be72e. It was known before, at least in part.
+
 **Showed.** A client missed 6 s of polls and its gateway died, or its gateway restarted three times. It was told that its token bought no more, and paid again. An outside check found 26 such questions in 5,767, three of them after a change of model, which is [O2](bug-o2-a-second-try-under-another-model.md).
 
 **Cause.** A debit follows the committee, and only its own gateway could give back what was never fetched. The spare of 128 did not cover that, nor a whole answer under a new model.

@@ -1,5 +1,7 @@
 # H2, K(a), K(c): one token bought eight answers
 
+**Found by** an independent review of the project's record and tests at 58be72e. It was known before, at least in part.
+
 **Showed.** One token bought eight answers of 16 output tokens. With an accomplice as host it bought eight of 300, and the committees made 2,400 output tokens for the pay of 300.
 
 **Cause.** The spare was 128 at any length, and whatever a client had not fetched was given back, pay and all.

@@ -1,5 +1,7 @@
 # H5: an idle gateway refused for 30 s after one pause
 
+**Found by** an independent review of the project's record and tests at 58be72e.
+
 **How it showed.** Volunteers paused for 4 s near the end of some answers. Fifteen seconds after all had finished, the idle gateway said that only 32 tokens would finish in time. Tests on real processes met this by chance, just after a burst.
 
 **Cause.** A pair's pace was that of its latest span. While the pair works, the next span corrects a pause. An idle pair has no next span, and the gateway refused the very work that would have measured it again.

@@ -1,5 +1,7 @@
 # H6: a step of the wall clock failed any trial
 
+**Found by** an independent review of the project's record and tests at 58be72e.
+
 **How it showed.** A test machine's wall clock stepped by 15 s, and a trial reported "lost charge: ask 0 got output that was not debited". Nothing was lost.
 
 **Cause.** The askers dated output by the steady clock. The witness dated its readings of the ledger by the wall clock, and so did the nodes' logs, the cheaters' notes and the taps. The checker compared them all.

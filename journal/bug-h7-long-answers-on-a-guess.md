@@ -1,5 +1,7 @@
 # H7, K(f): long answers were accepted on a guess, charged, and failed with no fault
 
+**Found by** an independent review of the project's record and tests at 58be72e. It was known before, at least in part.
+
 **Showed.** Of 40 schedules with answers over 300 tokens and no fault, 26 had such a failure. Seed 402209 had been excused, and not cured.
 
 **Cause.** Until a third of the pairs had a recent measurement, `gateway/pace.py` guessed the pace from round trips alone. That is every ordinary day.

@@ -1,5 +1,7 @@
 # K(e): the standby gateway took no load
 
+**Found by** someone whom the record does not name. It was already known at 58be72e, where an independent review of the gateway reproduced it.
+
 **Showed.** Of 100 clients of a dead gateway, none went to the standby. They all added to the other open gateways' load.
 
 **Cause.** A session that left a gateway tried the open ones first (`client/session.py`).

@@ -1,5 +1,7 @@
 # L1: one read ended the ledger for good
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** A read with `sort_target=99`, by any issuer, gateway or registry, made all three replicas panic, and again at every start.
 
 **Cause.** The gate checked a call's keys, and passed on every other field. etcd looks at a nested read only once it is in the log.

@@ -1,5 +1,7 @@
 # L10: one issuer ended or hung the others
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** A sealed key of an unknown kind ended each issuer at every start. A 6.7 kB RSA key blocked it for 51 s.
 
 **Cause.** Whatever another issuer had sealed went to a loader that takes many kinds of key, and tests primes before anyone has seen their size.

@@ -1,5 +1,7 @@
 # L11: one bad disk erased confirmed writes on all three
 
+**Found by** an independent review of the ledger at 58be72e.
+
 ## A disk from before a restore
 
 **How it showed.** One replica's data was rewound to before a restore. At the next restart of all, its log was the furthest, and the new ledger was discarded.

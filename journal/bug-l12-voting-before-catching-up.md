@@ -1,5 +1,7 @@
 # L12: after a restart of all, a replica votes before it has caught up
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **Showed.** In the plan for a restart. It lost nothing in any run, since only the furthest log can be elected.
 
 **Cause.** When no majority runs, a replica with an old log is started as a voter, to make one with the furthest.

@@ -1,5 +1,7 @@
 # L13: a grant that was reported as failed was doubled
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** The ledger went away just after it had saved a grant. The command said "no majority", and giving it again granted twice.
 
 **Cause.** Without `--reference`, as in the guide, the grant got a random id that nobody was told.

@@ -1,5 +1,7 @@
 # L14: records with many committees stopped the fold for ever
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** 64 neighbouring records that paid 2,048 machines were never folded, nor was any later key.
 
 **Cause.** A slice was 100 records, however many payouts they changed, and etcd allows 2,048 operations in a transaction.

@@ -1,5 +1,7 @@
 # L15: a restore could make spent tokens good again
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** A token was spent under the key numbered 2,000,000,000, and could be spent again after a restore.
 
 **Cause.** The restored floor was the office's clock. An amended `token_key_floor`, or an earlier restore by a fast clock, numbers keys above that.

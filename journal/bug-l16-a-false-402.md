@@ -1,5 +1,7 @@
 # L16: one issuer's false 402 discarded a paid draw
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **Showed.** One issuer was paid and its reply was lost. The other said "no credit". The group had paid for 17 tokens, and the wallet held 9.
 
 **Cause.** The wallet dropped a draw's secrets if any issuer said 402.

@@ -1,5 +1,7 @@
 # L2: during a restore, the daily backup overwrote the only backup with an empty one
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** Between `office new-ledger` and `office restore`, which can be a day apart, `office backup` printed "Saved" and wrote a copy of the empty ledger over the file
 that was to be restored. A grant made in that time was overwritten while its record stayed, and a revoked code was good again.
 

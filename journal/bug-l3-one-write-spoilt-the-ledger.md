@@ -1,5 +1,7 @@
 # L3, G1, F6: one write ended every reader, or erased a charge
 
+**Found by** independent reviews of the ledger, of the gateway and of the federation at 58be72e.
+
 **How it showed.** A key that is not text ended every gateway, issuer or registry at each start (F6). Junk in a token's record ended or wedged each gateway that was shown the token (G1), stopped backups, and ended each replica that folded it.
 A gateway could delete a charge, and an issuer a grant. The quota never applied.
 

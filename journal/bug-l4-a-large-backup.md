@@ -1,5 +1,7 @@
 # L4: a large ledger could not be backed up, nor any on a slow line
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** From about two million tokens, or from 5,000 on a line of 10 Mbit/s, `office backup` and `office payouts` said that the ledger had no majority.
 
 **Cause.** They listed all the accounts as one range, at one revision, in pages of 5,000 with a second for each. etcd walks all of a range for each page, and keeps only minutes of history.

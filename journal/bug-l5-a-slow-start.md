@@ -1,5 +1,7 @@
 # L5: a ledger that took over a minute to load never returned after a power cut
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** With a pause of 70 s standing for the loading, the two planned replicas were restarted every 60 s, for ever.
 
 **Cause.** The third supervisor gives a plan 60 s, and then draws a new ticket, for which the other two stop.

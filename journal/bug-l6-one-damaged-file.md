@@ -1,5 +1,7 @@
 # L6: one damaged database or snapshot kept the ledger down
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** After a power cut, the replica with the furthest log had its database zeroed or cut short, and the same plan failed for ever.
 With its snapshot damaged instead, all three waited for an operator.
 

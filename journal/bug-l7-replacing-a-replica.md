@@ -1,5 +1,7 @@
 # L7: replacing a replica by amendment stopped the ledger
 
+**Found by** an independent review of the ledger at 58be72e.
+
 **How it showed.** At 58be72e, for 36 s with eight groups. It grew with the federation.
 
 **Cause.** A replica learnt the newcomer's address only by restarting. So the leaver stopped and a survivor restarted before the newcomer had a vote, and the other survivor had the old addresses until its own turn.

@@ -1,5 +1,7 @@
 # L8: with one replica gone, a restart stops the ledger, and two remedies failed
 
+**Found by** an independent review of the ledger at 58be72e. It was known before, at least in part.
+
 **Partly fixed.** It showed in three ways.
 
 **Cause.** A replica that restarts cannot know that its own disk is not old, and founding needed all three.

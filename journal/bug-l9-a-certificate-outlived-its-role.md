@@ -1,5 +1,7 @@
 # L9: a ledger certificate needed no amendment, and outlived one
 
+**Found by** an independent review of the ledger at 58be72e. It was known before, at least in part.
+
 **How it showed.** A replaced replica could still void every token, and evicted its successor if it merely booted again. A restore certified it afresh. A group that had left kept its cover code.
 The same cause let the relay's group into the ledger ([S2a](bug-s2-an-unapproved-application.md)).
 

@@ -1,5 +1,7 @@
 # N-admission-1: a kept submission displaced the token's next question (partly fixed)
 
+**Found by** an independent review of O7's fix.
+
 **Showed.** In a rehearsal, by an independent review of [O7's fix](bug-o7-an-ask-that-nobody-accepted.md). A relay kept a submission, which was then barred, and its question refused. The token went on to another question. The relay delivered its copy, and that answer had to start again.
 
 **Cause.** The next question counts its attempts from 1, so the copy can outnumber them. The ledger refuses it, but a gateway withdraws the token's earlier attempt before it asks the ledger.

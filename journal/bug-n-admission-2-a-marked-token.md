@@ -1,5 +1,7 @@
 # N-admission-2: a token that was marked at a forced move pays for the next question (open)
 
+**Found by** an independent review of O7's fix.
+
 **Showed.** On paper, in an independent review of [O7's fix](bug-o7-an-ask-that-nobody-accepted.md), and then in a rehearsal. A relay drops one address's polls just as a question is submitted. The client changes gateways, and a ledger replica sees which token is barred just then.
 If the question is then refused, as by a full gateway, that token pays for the asker's next one, at any time and through any relay. Its record names that question's committees.
 

@@ -1,5 +1,7 @@
 # N-check-1: a wiped registry never regained a suspension
 
+**Found by** the outside check at 1a87b0b.
+
 **Partly open.** The outside check found it, at 1a87b0b. It broke the bound of 30 s on a cheater's work, and the rule that a node catches up before it votes.
 
 **How it showed.** A cheater and its victim were suspended. One registry was then wiped, and another went back to an old disk. Their two votes listed both machines again, and the other two registries could not remove them.

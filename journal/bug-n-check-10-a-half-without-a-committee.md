@@ -1,5 +1,7 @@
 # N-check-10: half of a second opinion was left without a committee
 
+**Found by** the outside check at c2b7ba7.
+
 **Showed.** In the outside check's whole schedule, at c2b7ba7, a second opinion was accepted. One half finished. The other was refused for 80 s, by then on an idle network, and the ask failed.
 
 **Cause.** The halves share one shortlist of three, and neither may use a committee that the other was sealed for. A member had turned the first half down, so that it had used two.

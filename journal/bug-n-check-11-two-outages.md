@@ -1,5 +1,7 @@
 # N-check-11: a long answer that meets two outages runs out of time
 
+**Found by** the outside check at c2b7ba7.
+
 **Showed.** In the outside check's whole schedule, at c2b7ba7, one answer failed with 239 of its 282 tokens. It had been accepted just before the overload. Then both gateways were killed, one of them for 3 s, and 25 s later everything lost power for 10 s.
 
 **Cause.** Those 13 s cost it 50 s without output. The first time, its client took 9 s to leave the silent gateway. The second time, it had its next offer 12 s after the power was back.

@@ -1,5 +1,7 @@
 # N-check-13: a replayed poll was new to every worker
 
+**Found by** a run of CI.
+
 **Showed.** CI failed once in `test_a_replayed_poll_is_void_and_free`: the third copy of a poll got a reply. Only from 25 cores does `up` give a gateway workers, so runs on fewer never met it.
 
 **Cause.** Each worker had its own table of the polls that it had opened, and a new worker an empty one. The kernel picks a worker for each connection. So a relay could have one poll dealt with up to 32 times, and average out the 0.1 ms by which a question differs from idling. Nothing was charged by it.

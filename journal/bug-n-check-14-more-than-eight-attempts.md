@@ -1,5 +1,7 @@
 # N-check-14: a token can have more than eight attempts
 
+**Found by** the outside check at 35cac83.
+
 **Showed.** In the outside check at 35cac83, six tokens had 9 to 13 accepted attempts, of which at most five ran. The promise D38 says "at most eight for a token". Earlier verdicts called that "held, but".
 
 **Cause.** [The fix of O6](bug-o6-declined-attempts.md) lets 16 attempts go uncounted if a member turned them down before any output.

@@ -1,5 +1,7 @@
 # N-check-16: registries that lost their disks ignored a conflict of an earlier epoch
 
+**Found by** the outside check at 111c932.
+
 **Showed.** In the outside check at 111c932, a host signed a wrong output token and quit. No judge heard the case. After 20 s it was suspended, and not evicted, and its three honest fellow members were suspended with it for an hour. No answer was wrong, and none failed.
 
 **Cause.** A question keeps the epoch in which it began, and this one was at least two epochs old. One registry had been wiped 25 s before the lie, and another had just come back from an old disk.

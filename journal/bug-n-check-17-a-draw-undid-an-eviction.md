@@ -1,5 +1,7 @@
 # N-check-17: a draw that began before an eviction lists the convict again
 
+**Found by** the outside check at 111c932.
+
 **Showed.** In the outside check at 111c932, one roster evicted a cheater, and 3 s later the first version of the next epoch had it in service. The registries signed its removal again within 0.4 s. It got no work, since gateways act on the verdict itself.
 
 **Cause.** A listing is derived from the votes of its call, and its first version has no removals. By the registries' logs, that draw was under way when the verdict came, and was held up as one of them was wiped.

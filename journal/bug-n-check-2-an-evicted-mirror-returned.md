@@ -1,5 +1,7 @@
 # N-check-2: an evicted mirror was listed again
 
+**Found by** the outside check at 1a87b0b.
+
 **How it showed.** In the outside check, at 1a87b0b, a mirror that had been evicted was listed twice more, for about a second each, while registries restarted.
 
 **Cause.** Three of four registries had caught it, and had that on disk. The fourth never did, since nobody visits a mirror that has been removed, so it went on voting for it.

@@ -1,5 +1,7 @@
 # N-check-4: just after a restore, asks failed with no hint
 
+**Found by** the outside check at 1a87b0b.
+
 **Showed.** In the outside check, at 1a87b0b, 30 asks around a restore were neither accepted nor refused. For about 8 s nearly all ended with "the token has expired" or "the federation has published no token key", and so did their second tries.
 
 **Cause.** A restore retires every token key, and the first roster after it has none. A client that still has the roster before it shows an old token, and reports the gateway's `TOKEN_EXPIRED` as `BadToken` (`client/events.py`).

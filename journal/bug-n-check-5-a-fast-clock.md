@@ -1,5 +1,7 @@
 # N-check-5: an ask from a device with a fast clock failed with no hint
 
+**Found by** the outside check at 1a87b0b.
+
 **Showed.** In the outside check, at 1a87b0b, 7 asks ended at once with "the roster has expired; check this machine's clock", while their client's clock was an hour fast. They cost nothing. The code was the same at 58be72e.
 
 **Cause.** By that clock every roster has expired, and `Mirror.require_fresh` raises `Unavailable`, which is no refusal (`client/mirror.py`). The client is right not to ask, since it cannot tell a fast clock from relays that replay an old roster.

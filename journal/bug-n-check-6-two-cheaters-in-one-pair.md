@@ -1,5 +1,7 @@
 # N-check-6: a signed lie went free, because its partner had lied first
 
+**Found by** the outside check at e15d0f4.
+
 **Showed.** In the outside check, at e15d0f4, a host had work 60 s after it signed a wrong token. It was evicted only for its next lie. No answer was wrong. In the runs of 58be72e and 1a87b0b, every signing cheater was out within 15 s.
 
 **Cause.** Two cheaters were partners. One lied, and both reported that conflict. The other lied 6 s later, and the gateway saw the hosts differ. After 2.5 s more, the first was evicted for a lie that it had told as a dealer.

@@ -1,5 +1,7 @@
 # N-check-7: a client can wait 133 s, where 88 were promised
 
+**Found by** an independent review of the checkers.
+
 **Showed.** An independent review of the checkers found that the outside check no longer asked for an end within 90 s of sending. The promise D37 says that a client gives up after 88 s, and its record is "end minus sending".
 
 **Cause.** [The fix of O4](bug-o4-the-deadline-starts-too-soon.md) gives an ask 45 s in which to be accepted, and its 88 s after that.

@@ -1,5 +1,7 @@
 # N-check-8: a closed token can yield again
 
+**Found by** an independent review of the checkers.
+
 **Showed.** An independent review of the checkers found that both had begun to excuse output from a record that was closed, if a receipt reopened it. The promise D2 says "nothing once closed".
 
 **Cause.** [The fix of N-meter-1](bug-n-meter-1-a-late-second-try.md) lets a retry undo a closing if some output never left the gateway. A gateway cannot tell a retry from another question.

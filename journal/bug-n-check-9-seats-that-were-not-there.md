@@ -1,5 +1,7 @@
 # N-check-9: after a change to a cheaper model, volunteers offered seats that they then refused
 
+**Found by** the outside check at c2b7ba7.
+
 **Showed.** In the outside check's whole schedule, at c2b7ba7, the model went back from `dictionary` to `tiny`. In the next 50 s, 264 attempts were counted by the ledger and then ended by a member, nearly all as FULL.
 Two accepted asks under the earlier model failed at their deadlines. One had been turned away 11 times, and had no output.
 

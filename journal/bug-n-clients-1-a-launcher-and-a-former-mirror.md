@@ -1,5 +1,7 @@
 # N-clients-1: a saved launcher calls a former mirror
 
+**Found by** an independent review.
+
 **Showed.** An independent review opened a launcher that named a mirror which the configuration did not. It called that mirror again after it had fetched a genuine proof from another.
 The former mirror cannot change the page. But its group sees the address and the time, though it may have been expelled, or now run a gateway under another name, which sees sessions begin.
 

@@ -1,5 +1,7 @@
 # N-credit-1: one bad machine used up an honest credit token
 
+**Found by** an independent review of credit.
+
 **Showed.** An independent review put one bad machine in a question's first committee, and kept the other two away for a while. With wrong tags, a token of 16 was spent if they were away for 10 s, where 0.2.0 answered.
 A token of any length was also spent by a member that always blamed the client's envelope (which 0.2.0 survived), that signed up to 64 output tokens of junk, or that dropped its link. In a network of six, no committee had to be away.
 

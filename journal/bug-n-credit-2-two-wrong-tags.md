@@ -1,5 +1,7 @@
 # N-credit-2: two wrong tags from two pairs used up a short answer's token
 
+**Found by** an independent review of credit.
+
 **Showed.** An answer of 16 output tokens met two hosts that each gave a wrong tag, and was told that its token buys no more. By arithmetic, release 0.2.0 survived seven.
 
 **Cause.** What follows a wrong tag in a reply is sent in vain, and since [H2](bug-h2-one-token-bought-eight-answers.md) the spare is no longer than the answer.

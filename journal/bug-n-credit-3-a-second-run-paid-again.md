@@ -1,5 +1,7 @@
 # N-credit-3: a second run of `ask` paid again
 
+**Found by** an independent review of credit.
+
 **Showed.** After exit code 1, the same question with the same seed took a new credit token. Only `serve`, the page and one connection of the library went on with the first.
 
 **Cause.** A charged token was known only to the process that had taken it.

@@ -1,5 +1,7 @@
 # N-credit-4: an answer was moved to slower pairs, and missed its deadline
 
+**Found by** an independent review of credit, with the simulator.
+
 **Showed.** Seed 92400661 of the simulator has no fault. Its first pair would have finished in about 70 s. The gateway moved the answer twice, to pairs that were slower, and it failed at its deadline with its token still good.
 
 **Cause.** A gateway moves an answer that would take over 60 s. Without enough measurements, it took the other pairs to be as fast as their round trips suggested.

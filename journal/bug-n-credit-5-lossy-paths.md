@@ -1,5 +1,7 @@
 # N-credit-5: polls that keep failing used up a token's attempts
 
+**Found by** an independent review, with the simulator.
+
 **Showed.** In seed 92401501 of the simulator every relay spoils one reply in four. The client kept changing gateways, and in the end was told that its token buys no more. In a rehearsal where every second poll fails, 7 tokens of 40 were used up; at one in three, one was, as in 0.2.0. One bad relay of two cost no attempt in twelve rehearsals.
 
 **Cause.** A client moves once a probe is answered and its own poll is not, and each move is a new attempt. A token has eight.

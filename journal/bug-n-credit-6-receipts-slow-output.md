@@ -1,5 +1,7 @@
 # N-credit-6: receipts slow output down, so that an answer can miss its deadline (partly fixed)
 
+**Found by** an independent review of the receipts.
+
 **Showed.** A test cut a client off for 82 s, and had it fetch its whole answer in time. With receipts it failed, and its workload was eased. An independent review put the first workload back.
 A client that is back 76 s after acceptance still gets its 300 output tokens, and one that is back after 78 s does not. Since a receipt has allowed for a lost reply, those were 74 and 75 s. With more renewals in the last 18 s, they are 76 and 77 s. These are the seconds that an answer takes from a committee that makes 33 output tokens a second, on a made-up clock, before receipts and with them:
 

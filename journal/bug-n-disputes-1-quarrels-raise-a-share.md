@@ -1,5 +1,7 @@
 # N-disputes-1: quarrels can raise a coalition's share of the questions
 
+**Found by** the maintainers, while reckoning the cost of D9's fix. An independent review found a further way to gain.
+
 **Partly fixed.**
 
 **How it shows.** On paper, four colluding groups of 60 had 37% of the honest machines suspended, and read 14.3% of questions in place of 12.3%. [D9](bug-d9-quarrels.md) has the method, and the attackers who gained nothing.

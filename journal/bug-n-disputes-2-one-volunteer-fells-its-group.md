@@ -1,5 +1,7 @@
 # N-disputes-2: one volunteer can have its whole group suspended
 
+**Found by** an independent review.
+
 **Partly fixed.** An independent review found it. It costs availability, and gives no wrong answer.
 
 **How it shows.** A group falls once `q` of its machines are out, and in a federation of small groups `q` is 4. A usual invitation is for three machines, and a key that was changed in the last minutes may still complain.

@@ -1,5 +1,7 @@
 # N-disputes-3: a convict that signed two lies took its honest partner with it
 
+**Found by** a trial on `small`, and the simulator at 7da1ca3. The record does not say who ran them.
+
 **How it showed.** A host lied in two attempts before its verdict arrived. It was evicted for the first, and 20 s after the second its honest partner was suspended for an hour.
 A trial on `small` showed it, and so did the simulator's seed 501885 at 7da1ca3. It happened three times in one run of the outside check: the other lie was beside the same partner, beside another, and as a dealer.
 

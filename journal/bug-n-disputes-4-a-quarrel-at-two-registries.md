@@ -1,5 +1,7 @@
 # N-disputes-4: with a lying registry's help, a conflict suspended only its honest parties
 
+**Found by** an independent review, by reading.
+
 **How it showed.** An independent review found it by reading. A host signs a conflict, and an accomplice dealer reports it to two honest registries of four. Both hold the committee.
 The lying third says the same of the two honest members, which makes a majority, and nothing of its friends. Those stay in, and by the median of the votes their groups have spent nothing.
 

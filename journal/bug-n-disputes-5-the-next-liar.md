@@ -1,5 +1,7 @@
 # N-disputes-5: a signed lie went free if its victim's last partner had lied twice
 
+**Found by** a test of the suite. The record does not say who ran it.
+
 **How it showed.** `test_answers_outlive_a_quarter_of_the_volunteers_and_each_new_cheater` failed: a cheater could still get work 31 s after it had lied. Nobody had colluded.
 
 **Cause.** Its honest partner had just been paired with a host that signed two lies, and was convicted of one. The other conflict [used up the partner's say](bug-d9-quarrels.md), so the conflict with the next liar was void, and never judged.

@@ -1,5 +1,7 @@
 # N-disputes-6: colluders make one true stall suspend two honest hosts
 
+**Found by** an independent review.
+
 **How it showed.** An independent review gave a registry's `Suspensions` one true report of a withheld opening, and two false ones with earlier dates from two other groups. The host that froze and its honest partner were suspended. Neither colluder was.
 It makes no difference whether the false reports come first, or are backdated afterwards. On a real registry each colluder must also have been drawn as the accused's partner.
 

@@ -1,5 +1,7 @@
 # N-disputes-7: two accusers that tell different registries put a dealer out for nothing
 
+**Found by** an independent review.
+
 **Open.** An independent review found it, and ran it on four registries' `Archive` and `Suspensions`.
 
 **How it shows.** Two hosts complain falsely of one dealer. One tells two registries of four, and the other tells the rest. All four hold the dealer, and only two hold each accuser, so both go on working.

@@ -1,5 +1,7 @@
 # N-evidence-1: a liar that holds its conflict back is only suspended
 
+**Found by** someone whom the record does not name. An independent review confirmed it.
+
 **Open.** An independent review confirmed it.
 
 **How it shows.** A host lets an attempt end well, and waits until its partner has ended as many others as it has seats. It then signs other tokens, and reports the conflict itself.

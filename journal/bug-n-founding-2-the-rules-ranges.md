@@ -1,5 +1,7 @@
 # N-founding-2: only the proposer's and the office's commands checked the rules
 
+**Found by** the maintainers, by reading `ops/`.
+
 **How it showed.** Found by reading ops/. A group signed, or accepted, an edited file with `batch_s=5`, an `epoch_s` that was no number, rules in conflict, another size of poll, or no expiry.
 
 **Cause.** The ranges, the conflicts, the rules fixed at founding and the two years' lifetime were applied while the file was written, and never to the file.

@@ -1,5 +1,7 @@
 # N-founding-4: only the office's commands kept relays on TLS and groups on separate machines
 
+**Found by** the maintainers, by reading `ops/`.
+
 **How it showed.** Found by reading ops/. A group signed an amendment with a relay in plain HTTP, or with a relay on a registry's host. `relays=` let even an honest proposer write the first.
 
 **Cause.** `check_machines` read applications, in the office's commands. Nothing read the configuration.

@@ -1,5 +1,7 @@
 # N-founding-5: the office alone could thin the cover
 
+**Found by** the maintainers, by reading `ops/`.
+
 **How it showed.** Found by reading ops/. With one more application for `cover` in the bundle, and no amendment, an honest cover node was set up to send half of its share.
 
 **Cause.** Cover nodes divide the floor by their number, which was counted in the bundle's applications.

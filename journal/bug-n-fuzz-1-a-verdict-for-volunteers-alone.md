@@ -1,5 +1,7 @@
 # N-fuzz-1: a verdict that only volunteers were told failed accepted asks
 
+**Found by** an independent review, with the simulator, after a run of the fuzzer had raised the suspicion.
+
 **How it showed.** It was suspected after [one run of the fuzzer](fuzzing-a-running-network.md). An independent review then had one simulated registry of three tell the volunteers of a verdict, signed by two judges, that nobody else had.
 With six volunteers and one convict, accepted asks missed their deadline in four seeds of five. With twelve, one convict failed none, and two failed asks in one seed of five.
 When the gateways were told too, no accepted ask failed.

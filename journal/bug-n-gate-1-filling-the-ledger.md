@@ -1,5 +1,7 @@
 # N-gate-1: one gateway, issuer or registry could fill the ledger
 
+**Found by** someone whom the record does not name. The documents already admitted at 58be72e that one writer could fill the ledger.
+
 **How it showed.** One gateway wrote records for made-up tokens until the quota was reached, and then no gateway could charge. Nothing saved was lost.
 An issuer could do the same with draws, and a registry with notices or votes, which the other registries then loaded. A record under a key number far ahead, or folded already, stayed until a restore.
 

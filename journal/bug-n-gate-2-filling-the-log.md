@@ -1,5 +1,7 @@
 # N-gate-2: writes that fail could fill the replicas' logs
 
+**Found by** an independent review.
+
 **How it showed.** In an independent review, a gateway with a share of 1 MiB sent writes whose comparisons failed, and over 8 MiB of them were in a replica's log.
 A call may have 8 MiB, and etcd keeps 5,000 to 15,000 entries on disk and in memory. We did not run it until a replica died.
 

@@ -1,5 +1,7 @@
 # N-gate-3: a notice that moved between pages was on none for a moment
 
+**Found by** an independent review.
+
 **How it showed.** An independent review read a fake ledger after each of a registry's writes. A saved notice, which 256 others had pushed off its page, was missing until the next page was written.
 It was lost if every registry that had it died at that moment and lost its disk.
 

@@ -1,5 +1,7 @@
 # N-guides-1: a restarted host was told that nobody could reach it
 
+**Found by** an independent review of the guides.
+
 **How it showed.** An independent review joined by hand and then started the service, as [deploy/](../deploy/README.md) says.
 The volunteer now said that it would only deal, and asked for its port to be forwarded. It was hosting all the while.
 

@@ -1,5 +1,7 @@
 # N-guides-2: a role could read its group's invitations
 
+**Found by** an independent review of the guides.
+
 **How it showed.** An independent review started `blindpair.service`, and then put a file in a new folder `invitations`. It could be read from inside the judge's namespaces.
 So whoever broke into a role could have joined in a volunteer's name.
 

@@ -1,5 +1,7 @@
 # N-issuer-1: a ballot that landed late replaced a newer one
 
+**Found by** an independent review, by reading. A second one reproduced it.
+
 **Showed.** An independent review read it, and a second showed it on a made-up ledger. A write of an issuer's ballot goes unanswered, the issuer writes a newer one, and then the first lands.
 
 **Cause.** The ballot was written whatever its place held. The issuer put it right in its next round, 2 s later. Had a sole issuer lost its disk first, its newest token key would have had no copy ([F10](bug-f10-the-only-issuer.md)).

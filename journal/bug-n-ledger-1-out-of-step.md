@@ -1,5 +1,7 @@
 # N-ledger-1: a replica whose database had rotted confirmed writes alone
 
+**Found by** an independent review.
+
 **How it showed.** An independent review flipped one bit of a value under a running etcd. The next write to that key applied on the other two replicas only.
 From then on the damaged one gave other versions to new values, so a compare-and-set through it was confirmed, and applied nowhere else. The hourly comparison would then discard it.
 

@@ -1,5 +1,7 @@
 # N-ledger-10: a rewound disk beside a damaged log lost a confirmed write (open if the log's end is gone)
 
+**Found by** an independent review.
+
 **Showed.** In the independent review that found [N-ledger-9](bug-n-ledger-9-a-cut-beside-an-old-disk.md). Two replicas save a write while the third is away, and then both stop. One comes back from a backup, and an earlier record of the other's log is damaged.
 The ledger started by itself, and said that the key was absent. A second review rewound the disk to just after the damaged record, and lost the write on real replicas in three runs of three. A charge that is lost lets its token be spent again.
 

@@ -1,5 +1,7 @@
 # N-ledger-2: one gateway could stop every batch of another
 
+**Found by** an independent review.
+
 **How it showed.** In an independent review's test, a gateway changed one token's record between each read and write of an honest gateway. Every try of the whole batch failed, so the honest one could charge nobody.
 It takes one token, which an accomplice shows to the honest gateway, and only steps that the gate allows.
 

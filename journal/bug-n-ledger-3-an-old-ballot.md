@@ -1,5 +1,7 @@
 # N-ledger-3: one issuer of three could stop every election
 
+**Found by** an independent review.
+
 **How it showed.** In an independent review's test, an issuer abstained, and posted an old ballot of another's under its own name. No key was elected again. After a restore, there would have been no token at all.
 
 **Cause.** The gate binds a ballot's place to its writer. But readers go by the signature, and took whichever ballot of an issuer's was listed last.

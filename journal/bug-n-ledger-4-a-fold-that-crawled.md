@@ -1,5 +1,7 @@
 # N-ledger-4: after a large `token_key_floor`, nothing was folded again
 
+**Found by** an independent review of L14's fix, by reading.
+
 **How it showed.** By reading, and then in a test. With the floor amended to a billion, the fold went through the unused numbers one by one, at over 2 s each. Later keys' records would have stayed until the ledger was full.
 
 **Cause.** Only a restore moved `folded_below` by more than one.

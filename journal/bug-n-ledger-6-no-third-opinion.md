@@ -1,5 +1,7 @@
 # N-ledger-6: one rotten database can need operators
 
+**Found by** an independent review, with random faults.
+
 **How it showed.** In [a review's random faults](bug-l11-one-bad-disk.md), one database rotted while the third replica was joining, or had just missed a snapshot before a restart. The ledger gave no wrong reply, and stayed shut.
 
 **Cause.** The two that are left differ, and the third has no database of its own by which to tell which is right. Every replica that restarts joins afresh, so one bad disk is enough.

@@ -1,5 +1,7 @@
 # N-ledger-7: a torn write passed for a bad disk
 
+**Found by** an independent review.
+
 **How it showed.** An independent review flipped a bit in the furthest replica's database, while another replica lagged. It gave the third a torn last write, as a power cut leaves, and killed that one's etcd once as it started.
 All three came to serve the damaged value. Without the kill, or without the rule below, the ledger waited for operators and lost nothing.
 

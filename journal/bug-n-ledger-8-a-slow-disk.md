@@ -1,5 +1,7 @@
 # N-ledger-8: one slow disk stopped the ledger
 
+**Found by** someone whom the record does not name. It showed by chance, after a machine had stalled.
+
 **How it showed.** Once, after a whole machine had stalled for two minutes under heavy disk load, the ledger had no majority for over a minute more. A pause alone did not repeat that.
 `python -m tests.support.slow_disks 20 CASE...` delays every sync of real replicas for 20 s, under load:
 

@@ -1,5 +1,7 @@
 # N-ledger-9: cutting a damaged log could lose a confirmed write
 
+**Found by** an independent review.
+
 **How it showed.** An independent review saved a write on two replicas while the third was away. It rewound one of the two, and damaged an earlier record in the other's log.
 That log [was cut](bug-l11-one-bad-disk.md#a-helper-whose-etcd-will-not-start), and the ledger then said that the key was absent. It did so both with the third replica lagging and with it joining. Before the cut was built, such a log was never started from, and kept the write.
 

@@ -1,5 +1,7 @@
 # N-meter-1: a second try that came after two minutes was charged again
 
+**Found by** the maintainers, with a test that they wrote while fixing other bugs.
+
 **Showed.** A client is cut off for three minutes, while its committee finishes, or fails far ahead of it. Its second try was told that the token buys no more. Release 0.2.0 did the same.
 
 **Cause.** A gateway that forgets an attempt settles it as if all had been sent, and closes the record. To settle at what was really sent would let a relay mark a record by cutting one link.

@@ -1,5 +1,7 @@
 # N-office-1: full disks made two sound replicas give up their data
 
+**Found by** the maintainers, in the first trial with full disks.
+
 **How it showed.** In the first trial with full disks, `python -m tests.support.ledger_faults 12 100 disks_full`, the ledger did not return once there was room. All three waited for an operator.
 
 **Cause.** etcd exited for want of room, and its supervisor took that for a damaged disk. So the plan had it stand in, with its data set aside. That start failed too, and the next plan did the same to the third replica.

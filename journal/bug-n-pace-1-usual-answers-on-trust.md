@@ -1,5 +1,7 @@
 # N-pace-1: a usual answer is admitted on the volunteers' word (partly fixed)
 
+**Found by** the maintainers, while fixing H7.
+
 **Showed.** While fixing [H7](bug-h7-long-answers-on-a-guess.md). If every pair takes 0.4 s a token though its round trips are short, a quiet gateway accepts 300 tokens, and the answer fails at its deadline. Its token can continue it.
 On real processes whose cores other work had taken from the start, all 86 accepted asks failed. That run was not traced, but it looks like the same bug.
 

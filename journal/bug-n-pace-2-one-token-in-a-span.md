@@ -1,5 +1,7 @@
 # N-pace-2: one token more or less in a measurement had homes' answers refused
 
+**Found by** the maintainers, by running a test with other seeds.
+
 **Showed.** `test_300_tokens_are_admitted_between_homes_50_ms_apart` passed only by its seed. With four of the next five, one of its 40 asks was refused as busy.
 
 **Cause.** A pace is measured over 3.5 s, which at 0.24 s a token holds 14 tokens or 15. A span of 14 reads 0.25 s, and the gateway took the difference for queueing. Homes have less than that to spare.

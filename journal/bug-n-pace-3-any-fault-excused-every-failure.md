@@ -1,5 +1,7 @@
 # N-pace-3: the simulator let any fault excuse every failure (partly fixed)
 
+**Found by** an independent review of the gateway at 58be72e.
+
 **Showed.** An independent review found 138 failures among 6,650 asks in 2,000 seeds that had all passed. One fault, however slight, excused them, and without one a long answer was excused as too long.
 
 **Cause.** The checker asked whether anything had gone wrong, and not whether an answer was still possible.

@@ -1,5 +1,7 @@
 # N-pace-4: one machine in all three committees strands a question (open)
 
+**Found by** the maintainers, with the simulator.
+
 **Showed.** In 4 of 2,500 seeds, once [the simulator's excuses](bug-n-pace-3-any-fault-excused-every-failure.md) were gone. One volunteer was cut off from the gateways alone, or ended every attempt by a dispute that it never proved.
 The roster kept it, and the answer failed although four sound volunteers stood idle.
 

@@ -1,5 +1,7 @@
 # N-pace-5: after a gateway's restart, newcomers took the seats of accepted requests
 
+**Found by** the maintainers, with the simulator.
+
 **Showed.** In seed 35 of the simulator, once [its excuses](bug-n-pace-3-any-fault-excused-every-failure.md) were gone. A gateway lost power for 2 s. Two retries then waited over 20 s for a seat, and one missed its deadline.
 
 **Cause.** Newcomers and retries had both been waiting, and came in together. Retries have spare seats, but too few for all of them at once.

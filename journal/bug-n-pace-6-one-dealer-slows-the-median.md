@@ -1,5 +1,7 @@
 # N-pace-6: one slow dealer and a few tokens closed a quiet gateway
 
+**Found by** an independent review.
+
 **Showed.** In an independent review, in the rehearsal. One dealer took 1 s a token, and a client named it beside several pairs. Every newcomer was then refused, as busy or too long.
 That took two tokens among 8 volunteers, three among 24 and five among 48. It is the same at 112b46f. The refusals are free.
 

@@ -1,5 +1,7 @@
 # N-registry-1: a registry that restarted took an honest group for fallen
 
+**Found by** the outside check at c2b7ba7.
+
 **How it showed.** In the outside check, at c2b7ba7, three registries each logged an honest machine as suspended for its group, as each restarted. No roster removed it for that. Had they restarted together, they would have been a majority.
 
 **Cause.** A group's allowance is the median of the groups' sizes. A registry that had just started had its suspensions from disk, but no roster and few machines. So it reckoned the least allowance, 4, which that group had spent.

@@ -1,5 +1,7 @@
 # N-registry-2: the simulator stopped the nodes before a verdict could arrive
 
+**Found by** a run of the simulator at 223020d. The record does not say who ran it.
+
 **How it showed.** Seed 93300057, at 223020d, reported that a convicted liar could get work for 93 s. The only registry had been cut off from 20 s to 70 s, and the judges had convicted at 31 s.
 
 **Cause.** The fault was the simulator's. Its checker does not count the time in which no roster can be signed. But the scenario did count it, and paused every node but the gateways as the cut ended, with the judges still reporting.

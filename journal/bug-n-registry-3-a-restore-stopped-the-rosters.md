@@ -1,5 +1,7 @@
 # N-registry-3: a restore in the middle of an agreement stopped the rosters
 
+**Found by** an independent review.
+
 **Showed.** In an independent review, with real seats on a ledger in memory, and no liar. Of 150 random schedules of faults that could empty the ledger, 19 ended with registries that had no new roster for two minutes. At c7d8548, 37 did.
 
 **Cause.** A registry that missed a vote in the ledger remembered so by the vote's digest, for as long as any call named it. While no machine comes or goes and no roster is signed, each new vote has the digest of the last. So it was never read again.

@@ -1,5 +1,7 @@
 # N-registry-4: lost disks and a restore together can give two rosters of one version
 
+**Found by** an independent review, with random schedules.
+
 **Open.**
 
 **Showed.** In one of an independent review's 600 random schedules, among three registries ([N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md)).

@@ -1,5 +1,7 @@
 # N-trust-1: the proposer of an amendment could become two groups
 
+**Found by** an independent review.
+
 **How it showed.** An independent review proposed an honest newcomer, with other keys in place of the newcomer's group key or registry key. Even the newcomer signed it. A member also signed its own registry away.
 Whoever held those keys would have two registries, two seats, a seat and a judge, or a place on each side.
 

@@ -1,5 +1,7 @@
 # N-trust-2: the page took amendments that Python refused
 
+**Found by** an independent review.
+
 **How it showed.** An independent review gave both clients 13 signed rosters that Python refuses, and the page took all of them. Among them were a group that changed sides, two registries of one group, and two groups with one key.
 
 **Cause.** The page decoded a signed configuration, and checked none of what `Config` demands. Its range of epochs was also wider by one.

@@ -1,5 +1,7 @@
 # N-trust-3: one judge of six could stop the service
 
+**Found by** an independent review, on paper.
+
 **How it showed.** On paper, in an independent review. A judge said that it was draining, the next epoch listed five, and there was no committee. No answer was wrong, and nothing was read.
 
 **Cause.** A committee needs six listed judges, or ten where their groups lend. Registries kept a silent one listed, but not one that took itself off.

@@ -1,5 +1,7 @@
 # N-upgrade-1: a paid token was stranded when the model lost its temperature
 
+**Found by** the outside check.
+
 **Showed.** In the outside check, a second try at temperature 0.8 raised `BadInput`, since the model had changed to one without a temperature. A try at 1 would have been charged again.
 
 **Cause.** This was the rest of [O2](bug-o2-a-second-try-under-another-model.md). The clients found an unanswered question by its whole query, with the temperature. The page's client also lacked the check, and sent such a model a temperature.

@@ -1,5 +1,7 @@
 # N-upgrade-2: the old model's last roster had no committee
 
+**Found by** the outside check.
+
 **Showed.** In the outside check, some 40 accepted answers had no committee for 17 s after a change of model, and missed their deadline.
 The old model's last roster listed 9 of 29 volunteers, because the rest were restarting. Five of the nine then restarted too, while others came back.
 

@@ -1,5 +1,7 @@
 # N-worker-1: a gateway's frozen worker had honest pairs rested
 
+**Found by** an independent review.
+
 **Showed.** In an independent review, `test_a_lost_worker_is_replaced_and_its_answers_go_on[SIGSTOP]` failed in one run of four: an answer did not finish within 90 s. That run's logs do not say why. A run with tracing showed an honest pair rested for 160 s, and the rehearsal gives the same failure from that cause.
 
 **Cause.** A frozen worker is replaced after 5 s, and the reports on its links are lost. If it had one host of a pair, the other was by then over 64 output tokens ahead, which passed for [junk](bug-h2-one-token-bought-eight-answers.md). A question whose three pairs were all rested had nowhere to go. The faster the hosts, the likelier that was.

@@ -1,5 +1,7 @@
 # O2, K(h): a second try after a change of model was charged again
 
+**Found by** the outside check at 58be72e. It was known before, at least in part.
+
 **Showed.** In an outside check, 26 second tries took a new token after a change of model, and three of those were charged again.
 
 **Cause.** The clients filed an unanswered question under its prompt and its model, and so dropped the paid token. Nor would that token's balance have covered a whole answer under the new model.

@@ -1,5 +1,7 @@
 # O3: the processor limit charged old time as new debt
 
+**Found by** the outside check at 58be72e.
+
 **How it showed.** After each power cut, over 100 restarted hosts that lent less than a core called their own partners silent. By a unit test, a dealer that had idled for an hour would rest 72 s before its first chunk.
 
 **Cause.** The meter is read only when there is work. All the processor time since the last reading was then charged from that moment on, although the time in which it was spent had already paid for it.

@@ -1,5 +1,7 @@
 # O4, K(d): the 90 s started before acceptance
 
+**Found by** the outside check at 58be72e. It was known before, at least in part.
+
 **Showed.** Asks that had waited out an outage of the ledger were given up 64 to 77 s after their acceptance, one of them a single token short.
 
 **Cause.** The client counted from sending (`client/request.py`), and the gateway from the submission.

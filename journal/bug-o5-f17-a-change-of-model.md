@@ -1,5 +1,7 @@
 # O5, F17, H4: a change of model fails answers, and its five minutes are no bound
 
+**Found by** the outside check, and independent reviews of the federation and of the project's record and tests, at 58be72e. It was known before, at least in part.
+
 **Showed.** Two runs with a change of model during restarts failed 17 and 28 answers. With no other fault, a token took 0.36 s in place of 0.06. At 1a87b0b the outside check still failed 43 there.
 
 It had four causes.

@@ -1,5 +1,7 @@
 # O6: attempts that members declined used up a paid token
 
+**Found by** the outside check at 58be72e.
+
 **Showed.** A volunteer whose clock was over 180 s fast declined the work of the last epoch. Two questions used up their eight attempts on it, one without any output.
 
 **Causes and fixes.**

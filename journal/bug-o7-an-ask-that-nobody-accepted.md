@@ -1,5 +1,7 @@
 # O7: an ask that nobody accepted hung for 88 s, and got no hint (partly fixed)
 
+**Found by** the outside check at 58be72e.
+
 **Showed.** 17 asks in the outside check. One was refused 68 times, and its asker was told of none.
 At e15d0f4 there were 18. One had been charged without hearing of it, so its second try did not count as a retry, and hung for 88 s too.
 At d5fd883, two to five asks a run ended with a hint, but were not called free. Some had heard from the ledger, 25 s before, that their tokens had no record.

@@ -1,5 +1,7 @@
 # O8: a second opinion was admitted and charged by halves (partly fixed)
 
+**Found by** the outside check at 58be72e.
+
 **Showed.** In the outside check 28 second opinions failed with no hint, and 12 of them paid for nothing.
 
 **Cause.** The two requests were admitted separately. One busy reply ended one, and so the question, though the other was charged (`client/question.py`).

@@ -1,5 +1,7 @@
 # S1: one group became every dealer
 
+**Found by** an independent review of how the parts fit together at 58be72e.
+
 **How it showed.** A group with no role enrolled twice as many machines without an address as there were hosts. On a real network of 18 groups, 5 of 5 answers were wrong, with exit code 0.
 
 **Cause.** The draw capped a group only among the machines that do not host, where that group was alone. The roster then counted one dealing group, and took its made-up names for strangers ([F3](bug-f3-made-up-names.md)).

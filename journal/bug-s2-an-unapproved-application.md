@@ -1,5 +1,7 @@
 # S2: an application that no group approved put one party on both sides
 
+**Found by** an independent review of how the parts fit together at 58be72e.
+
 **How it showed.** Each way needed no amendment.
 
 - S2a. The relay's group got a replica's certificate by applying, and read the committee of a question that it had relayed.

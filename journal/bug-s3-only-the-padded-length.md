@@ -1,5 +1,7 @@
 # S3: one gateway read the exact length of an answer, and of a prompt
 
+**Found by** an independent review of how the parts fit together at 58be72e.
+
 **Showed.** A gateway handed over one token a poll, each with a refusal, and the client fell silent at its true length. Through `serve` that gave prompts of 730 and 731 bytes exactly.
 
 **Cause.** A request gave up its padding at any trouble, and `serve` asked for 1,024 tokens less the prompt's bytes.

@@ -1,5 +1,7 @@
 # S4: an amendment that could not be used ended every volunteer for good
 
+**Found by** an independent review of how the parts fit together at 58be72e.
+
 **How it showed.** A proposer renamed the model in its own file. Every volunteer and judge exited, and did so again at each start, even after a correction.
 
 **Cause.** Only `propose` refused to change a rule that describes the model. A node saved a configuration and then died preparing for it.

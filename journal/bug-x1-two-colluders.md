@@ -1,5 +1,7 @@
 # X1: two colluders in one committee can alter an answer
 
+**Found by** someone whom the record does not name. The documents already described it at 58be72e.
+
 **Open. No check within one committee can close it.**
 
 **How it shows.** `tests/lab/test_collusion.py::test_two_colluders_cannot_alter_an_answer`, an expected failure. Two hosts pool their seeds, and the client shows wrong answers with no error.

@@ -1,5 +1,7 @@
 # X2: a wiped issuer and a liar could elect a retired key
 
+**Found by** someone whom the record does not name. It was already known at 58be72e, where an independent review confirmed it by reading.
+
 **How it showed.** By reading. In the test that we then wrote, a liar offers keys that were retired to an issuer that has lost its disk. The two elected one under a new number,
 under which all its spent tokens are good again.
 

@@ -1,5 +1,7 @@
 # X3: true evidence was crowded out, or dropped by a judge with a full disk
 
+**Found by** an independent review of the disputes at 58be72e, by reading.
+
 **Showed.** By reading, and then on paper.
 
 - Five false alarms by any client filled a judge's queue for a gateway, and eight filled the gateway's. A true canary was then dropped.

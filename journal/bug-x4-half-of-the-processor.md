@@ -1,5 +1,7 @@
 # X4: with half of the processor taken, later asks failed
 
+**Found by** the maintainers, in a run on real machines at 3e1622d.
+
 **Showed.** On real machines at 3e1622d, 49 of the 428 asks that were accepted from 15 s after the starvation failed. The aim is under 2%.
 In the rehearsal, seeds 16, 23 and 38 of the first 42 missed that aim: 13 of 119, 7 of 114 and 6 of 145 later asks failed, despite [the margin on queueing](a-cut-is-not-overload.md#a-margin-on-queueing).
 

@@ -1,5 +1,7 @@
 # X5: waiting for an issuer lay outside the deadline
 
+**Found by** the outside check at 58be72e.
+
 **Showed.** In the outside check, six asks took up to 100 s to end.
 
 **Cause.** `Client.ask` took its credit tokens first, for up to 40 s, and only then started its clock.

@@ -1,5 +1,7 @@
 # X6, K(g): one trial and two upgrade runs never ended
 
+**Found by** the maintainers, in a trial and two upgrade runs before 58be72e.
+
 **Showed.** Three runs hung, and left nothing to go by. None has recurred.
 
 **Cause.** Unknown. 7,469 cancellations of a trial's readings, at random moments, lost none. A later upgrade run that seemed to hang ended after 610 s.

@@ -1,5 +1,7 @@
 # X7: an honest volunteer was suspended with no attacker
 
+**Found by** the outside check at 58be72e.
+
 **How it showed.** In one run of the outside check, a volunteer whose links had fallen silent during a change of model was suspended. [O3](bug-o3-old-time-as-new-debt.md) and [O5](bug-o5-f17-a-change-of-model.md) may have silenced them; that was not shown.
 
 **Cause.** A stall earns points towards suspension, and each complaint also counted against its maker.

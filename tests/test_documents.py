@@ -18,6 +18,7 @@ _NAMED_PAGE = re.compile(r"\bdocs/[\w/-]+\.(?:md|txt)")
 _KNOWN_BUG = re.compile(r'known_bug\(\s*"([^"]+)"')
 _LISTED_BUG = re.compile(r"^- \[(.+?)\]\((bug-.+?)\): (.+)", re.MULTILINE)
 _STATE = re.compile(r" (Fixed\.|Fixed, but for a gap\.|\*\*Partly fixed\.\*\*|\*\*Open\.\*\*)(.*)")
+_FINDER = re.compile(r"# .+\n\n\*\*Found by\*\* \S")
 _MARKS = ("Unfixable", "Tried and failed", "Not reached")
 _OLD_BUGS = {"C": 17, "D": 14, "E": 4, "F": 17, "G": 11, "H": 7, "L": 16, "O": 9, "S": 5, "X": 7}
 
@@ -102,6 +103,11 @@ def test_the_journal_lists_every_bug_once() -> None:
     assert len(names) == len(set(names))
     entries = [entry.name for entry in ENTRIES if entry.name.startswith("bug-")]
     assert sorted(entry for _, entry, _ in listed_bugs()) == sorted(entries)
+
+
+def test_every_bugs_entry_says_under_its_title_who_found_it() -> None:
+    entries = ROOT.glob("journal/bug-*.md")
+    assert [entry.name for entry in entries if not _FINDER.match(entry.read_text())] == []
 
 
 def test_a_bug_is_listed_as_fixed_unless_it_is_a_known_issue() -> None:
