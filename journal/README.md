@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 76 | 39 | 4 | 11 | 22 |
+| New | 77 | 39 | 4 | 11 | 23 |
 
 ### Wrong answers, and who can read
 
@@ -228,6 +228,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [D8, E2](bug-d8-lies-that-went-free.md): signed lies went free on a slow line, on `small`, or in the last epoch. **Partly fixed.** *Not reached.*
 - [D12](bug-d12-an-evicted-operator.md): an evicted operator added machines. Fixed.
 - [D15b](bug-d15b-padded-round-hashes.md): padded round hashes are no proof. Fixed.
+- [N-disputes-8](bug-n-disputes-8-a-dealer-awaits-its-verdict.md): a lying dealer gets work until its verdict comes. **Open.** *Not reached.*
 - [X3](bug-x3-dropped-cases.md): true evidence is crowded out, or dropped by a judge with a full disk. **Partly fixed.** *Not reached.*
 - [N-evidence-1](bug-n-evidence-1-a-lie-held-back.md): a liar that holds its conflict back is only suspended. **Open.** *Not reached.*
 
