@@ -110,6 +110,24 @@ async def test_operators_can_write_off_a_replica_that_is_gone(tmp_path: Path) ->
         assert rig.disk(B).written_off is rig.disk(C).written_off is None
 
 
+async def test_a_write_off_that_was_not_needed_is_not_kept_for_a_later_recovery(
+    tmp_path: Path,
+) -> None:
+    """Later the replica that was written off has the only copy of a write, and starts late."""
+    async with rigged(tmp_path) as rig:
+        await rig.ledger.serving(*EVERYONE)
+        write_off(rig.ledger.replicas[B], A)
+        write_off(rig.ledger.replicas[C], A)
+        await asyncio.sleep(3)
+        await charge_on_a_and_b_then_rewind_b(rig)
+        with pytest.raises(Unavailable):
+            await charge(rig)
+        rig.ledger.start(A)
+        await rig.ledger.serving(*EVERYONE)
+        with pytest.raises(TokenSpent):
+            await charge(rig)
+
+
 async def test_no_replica_gives_up_its_data_for_want_of_room(tmp_path: Path) -> None:
     """A file named `full` in a replica's folder stands for a full disk."""
     (program := tmp_path / "etcd").write_text(

@@ -480,6 +480,7 @@ class Supervisor:
                 with contextlib.suppress(Unavailable):
                     await seek_promotion()
             if await _commits(self._own) and await self._is_pinned():
+                self._disk.written_off = None  # Consent is for the stop in which it was given.
                 if not has_committed:
                     self._note_first_commit(is_checked=seek_promotion is not None)
                 if not standing.is_open or time.monotonic() > look_at_s:
@@ -527,7 +528,6 @@ class Supervisor:
 
     def _note_first_commit(self, *, is_checked: bool) -> None:
         self._disk.past = Past.UNKNOWN
-        self._disk.written_off = None  # An operator's consent is good for one recovery.
         self._will_not_start, self._patience_s = False, _PLAN_PATIENCE_S
         self._is_new = False
         self._amend(has_caught_up=True)

@@ -94,6 +94,7 @@ def write_off(
 
     founding.write_off(enter_settings(settings, node.Settings), gone)
     typer.echo("Noted. The ledger recovers once the other survivor's operator agrees.", err=True)
+    typer.echo("This lapses as soon as the ledger works, so at once if it does now.", err=True)
 
 
 def role_command(role: str) -> Callable[[Path], None]:
