@@ -2,6 +2,7 @@
 
 A draw is saved before it is sent, and deleted in the same write that saves its tokens. So after
 a crash the same draw is sent again, to any issuer, and the ledger charges for it only once.
+One whose key has been succeeded is *set aside*: it is still tried, but that key may be lost.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
@@ -48,9 +49,15 @@ class Contents(Message):
     credits: tuple[Credit, ...] = ()
     pending: Draw | None = None  # it may have been paid for, and we lack its tokens
     key_epoch: Count = 0  # the latest that was drawn under
+    set_aside: tuple[Draw, ...] = ()
 
 
 _decode_contents: Decoder[Contents] = Decoder(Contents, BadInput)
+
+
+def _encode_contents(contents: Contents) -> bytes:
+    """Older code, which may still be running, would take one more field for damage."""
+    return encode(contents if contents.set_aside else astuple(contents)[:-1])
 
 
 class Purse:
@@ -75,7 +82,7 @@ class Purse:
             before = self.read()
             self._contents = change(before)
             if self._path and self._contents != before:
-                write_atomically(self._path, encode(self._contents))
+                write_atomically(self._path, _encode_contents(self._contents))
         return before
 
     @contextlib.asynccontextmanager
@@ -195,10 +202,14 @@ class Wallet:
                     await self._draw(roster)
 
     async def _draw(self, roster: Roster) -> None:
-        """Finish the pending draw, or make a new one. Needs the "draw" lock."""
+        """Finish an earlier draw, or make a new one. Needs the "draw" lock."""
         ring = _keyring(roster)
-        pending = _unexpired(self._purse.read(), ring).pending
-        draw = pending or _new_draw(ring, self._batch)
+        await self._purse.edit(lambda contents: _with_old_draw_aside(contents, ring))
+        contents = self._purse.read()
+        for draw in contents.set_aside:
+            with contextlib.suppress(BlindpairError):
+                return await self._complete_set_aside(roster, draw)
+        draw = contents.pending or _new_draw(ring, self._batch)
         try:
             await self._complete(roster, draw)
         except OutOfCredit:
@@ -219,8 +230,17 @@ class Wallet:
             await self._purse.edit(lambda contents: replace(contents, pending=None))
             raise
         await self._purse.edit(
-            lambda contents: Contents((*contents.credits, *drawn), None, key_epoch)
+            lambda contents: replace(contents, credits=(*contents.credits, *drawn), pending=None)
         )
+
+    async def _complete_set_aside(self, roster: Roster, draw: Draw) -> None:
+        drawn = await self._from_any_issuer(roster, draw)
+
+        def settle(contents: Contents) -> Contents:
+            others = tuple(each for each in contents.set_aside if each != draw)
+            return replace(contents, credits=(*contents.credits, *drawn), set_aside=others)
+
+        await self._purse.edit(settle)
 
     async def _from_any_issuer(self, roster: Roster, draw: Draw) -> list[Credit]:
         requests = draw.requests()
@@ -258,6 +278,15 @@ def _unexpired(contents: Contents, ring: Keyring) -> Contents:
     kept = tuple(credit for credit in contents.credits if ring.find(credit.token.key_id))
     alive = contents.pending and ring.find(TokenKey(contents.pending.key).id)
     return replace(contents, credits=kept, pending=contents.pending if alive else None)
+
+
+def _with_old_draw_aside(contents: Contents, ring: Keyring) -> Contents:
+    contents = _unexpired(contents, ring)
+    draws = (*contents.set_aside, *filter(None, [contents.pending]))
+    alive = [draw for draw in draws if ring.find(TokenKey(draw.key).id)]
+    old = tuple(draw for draw in alive if draw.key != ring.current.encoded)
+    pending = None if contents.pending in old else contents.pending
+    return replace(contents, pending=pending, set_aside=old)
 
 
 def _issuer_urls(roster: Roster) -> list[str]:

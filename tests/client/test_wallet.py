@@ -4,6 +4,7 @@ import dataclasses
 import stat
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from hypothesis import given
@@ -12,9 +13,10 @@ from hypothesis import strategies as st
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, Refused, Unavailable
 from blindpair.client.wallet import Contents, OutOfCredit, Purse, Wallet
+from blindpair.issuer.folder import IssuerFolder
 from blindpair.issuer.members import new_code
 from blindpair.net.http import Reply
-from blindpair.protocol.privacy_pass import keyring
+from blindpair.protocol.privacy_pass import TokenKey, keyring
 from tests.support.issuers import OPENING_CREDIT, Issuers, issuer_key
 from tests.support.tokens import mint
 
@@ -59,6 +61,17 @@ async def spoil(reply: Reply) -> Reply:
 
 async def plead_poverty(_: Reply) -> Reply:
     return Reply.error(402, "no credit")
+
+
+def without_key(key_epoch: int) -> contextlib.AbstractContextManager[object]:
+    held = IssuerFolder.key
+
+    def key(folder: IssuerFolder, public: TokenKey) -> object:
+        if public.id == issuer_key(key_epoch).public.id:
+            raise Unavailable("this issuer has not yet received that token key")
+        return held(folder, public)
+
+    return mock.patch.object(IssuerFolder, "key", key)
 
 
 async def test_tokens_are_drawn_ahead_and_taking_one_calls_nobody(issuers: Issuers) -> None:
@@ -129,6 +142,31 @@ async def test_a_draw_outlives_an_outage_and_a_new_key(issuers: Issuers) -> None
     issuers.publish(0, 1)
     assert (await wallet.take(issuers.roster)).token.key_id == issuer_key(0).public.id
     assert (await wallet.count(), await issuers.paid()) == (7, 8)
+
+
+@pytest.mark.parametrize("was_paid", [False, True])
+async def test_a_draw_whose_key_no_issuer_has_holds_up_no_other(
+    issuers: Issuers, tmp_path: Path, was_paid: bool
+) -> None:
+    """The issuers have been replaced. Should the key turn up, what was paid for still comes."""
+    issuers.tampers += [lose, lose]
+    with contextlib.ExitStack() as stack:
+        if not was_paid:
+            stack.enter_context(without_key(0))
+        with pytest.raises(Refused):
+            await wallet_of(issuers, tmp_path).take(issuers.roster)
+    issuers.tampers.clear()
+    issuers.publish(0, 1)
+    with without_key(0):
+        taken = [await wallet_of(issuers, tmp_path).take(issuers.roster) for _ in range(16)]
+    taken += [await wallet_of(issuers, tmp_path).take(issuers.roster) for _ in range(16)]
+    assert len(set(taken)) == await issuers.paid() == 32
+    assert sum(each.token.key_id == issuer_key(0).public.id for each in taken) == 8
+
+
+async def test_a_wallet_with_no_draw_set_aside_is_one_that_older_code_reads(tmp_path: Path) -> None:
+    await Purse(tmp_path / "wallet").edit(lambda _: Contents(key_epoch=1))
+    assert (tmp_path / "wallet").read_bytes() == encode(((), None, 1))
 
 
 async def test_a_wallet_that_has_a_token_does_not_need_an_issuer(issuers: Issuers) -> None:

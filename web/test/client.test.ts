@@ -14,7 +14,8 @@ import type { Request } from "../src/client/request.ts";
 import { Session } from "../src/client/session.ts";
 import { Shortlist } from "../src/client/shortlist.ts";
 import { OutOfCredit, Wallet } from "../src/client/wallet.ts";
-import { Credit } from "../src/protocol/tokens.ts";
+import { Keyring } from "../src/protocol/keyring.ts";
+import { Credit, TokenKey } from "../src/protocol/tokens.ts";
 import { config, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
@@ -134,3 +135,28 @@ for (const statuses of [
     );
   });
 }
+
+test("a draw whose key no issuer has holds up no other, and comes if the key does", async (t) => {
+  const [roster, purse] = [rosterOf(), new Purse("code")];
+  const issuer = { ...item(roster.listing.machines, 0), url: "http://127.0.0.1:1" };
+  const current = new Keyring(roster.listing.publication).current;
+  const lost = Object.assign(new TokenKey(item(roster.listing.publication.tokenKeys, 0)), {
+    id: "0".repeat(64),
+  });
+  let isLost = true;
+  t.mock.method(roster, "listed", () => [issuer]);
+  t.mock.method(Keyring.prototype, "find", (id: string) => (id === lost.id ? lost : current));
+  t.mock.method(TokenKey.prototype, "finalize", async () => [credit]);
+  const fetched = t.mock.method(globalThis, "fetch", async (url: string) => {
+    return new Response("", { status: isLost && url.endsWith(lost.id) ? 503 : 200 });
+  });
+  purse.write({ ...purse.read(), pending: await lost.newDraw(1) });
+  const wallet = new Wallet(purse);
+  await wallet.take(roster, 1);
+  isLost = false;
+  await wallet.take(roster, 2);
+  assert.deepEqual(
+    fetched.mock.calls.map(({ arguments: [url] }) => String(url).endsWith(lost.id)),
+    [true, false, true, false],
+  );
+});

@@ -3,6 +3,7 @@
  *
  * A draw is saved before it is sent, and deleted in the same write that saves its token. So a
  * draw whose reply was lost is sent again, to any issuer, and the ledger charges for it only once.
+ * One whose key has been succeeded is *set aside*: it is still tried, but that key may be lost.
  */
 
 import { BadInput, BlindpairError, expected, Refused, Unavailable } from "../base/errors.ts";
@@ -25,6 +26,7 @@ export class UnknownCode extends BadInput {}
 
 export class Wallet {
   readonly #purse: Purse;
+  readonly #setAside = new Set<Draw>();
   #drawing: Promise<void> | null = null;
 
   constructor(purse: Purse) {
@@ -72,15 +74,35 @@ export class Wallet {
 
   async #drawOne(roster: Roster): Promise<void> {
     const ring = new Keyring(roster.listing.publication);
+    if (await this.#completeSetAside(roster, ring)) return;
     const draw = this.#unexpired(roster).pending ?? (await ring.current.newDraw(1));
     this.#purse.write({ ...this.#purse.read(), pending: draw });
     try {
-      this.#settle(await this.#fromAnyIssuer(roster, ring.find(draw.keyId) ?? ring.current, draw));
+      this.#settle(await this.#fromAnyIssuer(roster, ring.current, draw));
     } catch (error) {
       // Every issuer said so, and the ledger says it only of a draw that is not paid for.
       if (error instanceof OutOfCredit) this.#settle([]);
       throw error;
     }
+  }
+
+  /** Says whether one has given its token. */
+  async #completeSetAside(roster: Roster, ring: Keyring): Promise<boolean> {
+    const { pending } = this.#purse.read();
+    if (pending && pending.keyId !== ring.current.id) {
+      this.#setAside.add(pending);
+      this.#settle([]);
+    }
+    for (const draw of this.#setAside) {
+      const key = ring.find(draw.keyId);
+      const drawn = key && (await this.#fromAnyIssuer(roster, key, draw).catch(expected));
+      if (!Array.isArray(drawn)) continue;
+      this.#setAside.delete(draw);
+      const contents = this.#purse.read();
+      this.#purse.write({ ...contents, credits: [...contents.credits, ...drawn] });
+      return true;
+    }
+    return false;
   }
 
   #settle(drawn: readonly Credit[]): void {
