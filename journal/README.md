@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 77 | 39 | 4 | 11 | 23 |
+| New | 80 | 41 | 4 | 11 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -180,6 +180,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passed for a bad disk, so a rotten database was copied. Fixed.
 - [N-ledger-9](bug-n-ledger-9-a-cut-beside-an-old-disk.md): cutting a damaged log could lose a confirmed write. Fixed.
 - [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log lost a confirmed write. **Partly fixed.** *Unfixable:* if the log's end is gone.
+- [N-write-off-1](bug-n-write-off-1-a-consent-that-stayed.md): a write-off that was not needed stayed on disk, and later lost a confirmed write. Fixed.
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
 - [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moved between pages was on none for a moment. Fixed.
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
@@ -191,6 +192,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-credit-3](bug-n-credit-3-a-second-run-paid-again.md): a second run of `ask` paid again. **Partly fixed.** *Unfixable:* a killed run, and a try after ten minutes.
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.** *Unfixable:* relays that never stop. *Tried and failed:* a token that is lost in one try, and a real loss after five moves.
 - [N-credit-6](bug-n-credit-6-receipts-slow-output.md): receipts slow output down, so that an answer can miss its deadline. **Partly fixed.** *Tried and failed.*
+- [N-credit-7](bug-n-credit-7-a-key-retired-in-mid-answer.md): a routine change of token key ended a paid answer at its first retry. **Partly fixed.** *Not reached.*
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.
 - [D11](bug-d11-a-lost-verdict.md): a verdict was lost if no registry answered for 180 s. Fixed.
 - [F10](bug-f10-the-only-issuer.md): a sole issuer that was restored or replaced had no token key for up to 30 days. Fixed.
@@ -283,6 +285,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [L7](bug-l7-replacing-a-replica.md): replacing a replica by amendment stopped the ledger. Fixed.
 - [L8](bug-l8-one-replica-gone.md): with one replica gone, a restart stops the ledger, and two remedies failed. **Partly fixed.** *Not reached.*
 - [L14](bug-l14-the-fold-stuck.md): records with many committees stopped the fold for ever. Fixed.
+- [N-wallet-1](bug-n-wallet-1-a-draw-under-a-lost-key.md): a member who tried to draw while the only issuer was gone could not draw again. Fixed.
 - [F11](bug-f11-the-only-relay.md): a lost sole relay could not be replaced. Fixed.
 - [F12](bug-f12-a-missing-file.md): an amendment with a missing file blocked all later ones. Fixed.
 - [F13](bug-f13-a-mistyped-relay.md): a mistyped relay ended every registry and mirror. Fixed.

@@ -344,7 +344,10 @@ class Core:
         key_id = submit.token.key_id
         if submit.run == self._earlier_run and not keyring(self._earlier_publication).find(key_id):
             return Reason.TOKEN_EXPIRED
-        ring = keyring(self._directory.newest.listing.publication)
+        # A retry admits no token, so it may outlive its key until the ledger's floor is raised.
+        rosters = self._directory.rosters.values() if submit.is_retry else [self._directory.newest]
+        rings = [keyring(roster.listing.publication) for roster in rosters]
+        ring = next((each for each in reversed(rings) if each.find(key_id)), rings[-1])
         try:
             return TokenId(ring.verify(submit.token, holder), submit.token.id)
         except ClientFault:

@@ -11,6 +11,7 @@ from blindpair.base.signing import Signer
 from blindpair.client.attempt import Query
 from blindpair.client.events import Accepted, Unconfirmed
 from blindpair.client.question import Question
+from blindpair.client.request import State
 from blindpair.client.session import Session
 from blindpair.client.shortlist import Shortlist
 from blindpair.gateway.core import Core
@@ -542,6 +543,56 @@ def test_a_new_token_key_puts_no_submission_in_doubt() -> None:
     close_to_newcomers(world.core)
     world.finish()
     assert person.is_refused, person.request.error
+
+
+def retire_the_token_key(world: Rehearsal) -> None:
+    keys = (IssuerKey.generate().public.encoded,)
+    world.federation.publication = Publication(keys, token_key_floor=1)
+    world.directory.add_roster(world.federation.roster(2).signed)
+
+
+@pytest.mark.parametrize("lost", ["host", "gateway"])
+def test_a_paid_answer_outlives_the_retirement_of_its_tokens_key(lost: str) -> None:
+    world = Rehearsal()
+    person = midway(world)
+    retire_the_token_key(world)
+    if lost == "host":
+        world.kill(world.committee_of(person)[0])
+    else:
+        world.down.add(world.core)
+        world.cores[world.gateways[0].key] = world.new_core()
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize(
+    "is_retired", [False, pytest.param(True, marks=known_bug("N-credit-7", "buys no more"))]
+)
+def test_so_does_a_second_try_once_the_earlier_rosters_are_forgotten(is_retired: bool) -> None:
+    world = Rehearsal()
+    person = midway(world)
+    person.request.stop("it was interrupted")
+    world.run(5)
+    if is_retired:
+        retire_the_token_key(world)
+    world.directory.add_roster(world.federation.roster(2).signed)
+    del world.directory.rosters[world.roster.epoch]
+    world.cores[world.gateways[0].key] = world.new_core()
+    person.request._shortlist = Shortlist(world.directory.newest, bytes(32))
+    person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
+@pytest.mark.parametrize("state", [State.UNSPENT, State.CHARGED])
+def test_a_retired_key_admits_no_question_though_it_is_called_a_retry(state: State) -> None:
+    world = Rehearsal()
+    retire_the_token_key(world)
+    person = world.ask()
+    person.request.state = state
+    world.finish()
+    assert not world.ledger.meters
+    assert not person.text
 
 
 def test_nor_is_one_that_was_refused_for_its_model_once_that_is_known() -> None:
