@@ -8,7 +8,7 @@
 Here the gateway was the liar, and the pairs were honest.
 
 **Fix.** An objection names the bytes that the client got, and the gateway has those that the host signed. If they differ, the pair gets no setback, and the record keeps none. So another gateway, or this one after a restart, takes the token at once.
-This one passes the pair over until the token has had nowhere else to go for 15 s, and waits anew after each alteration, or a fault of 20 s would use the token up. What a host really signed counts as before. The meter, the formats and the clients are unchanged.
+This one passes the pair over for 15 s, and waits anew after each alteration, or a fault of 20 s would use the token up. What a host really signed counts as before. The meter, the formats and the clients are unchanged.
 
 **Tests.** In `tests/gateway/test_setbacks.py`, those from `test_an_answer_outlasts_a_gateway_that_alters_output_for_a_while` on. Twelve cases fail without the fix.
 
@@ -26,6 +26,10 @@ The 224 in which only hosts lied are all in the last row. All with a gateway tha
 
 **An independent review** ran the outside check's lying gateway on real processes for 20 s, lying in every reply with output, against six questions, two of them with a second opinion. Before the fix five failed. After it all six were answered, with worker processes and without. That liar alters its replies and keeps a true copy, which is the only kind that the fix helps against.
 In 1,500 random rehearsals, no answer that came before was lost or needed another try. 479 more were answered, and 45 more tokens were used up, six of them by lies of 20 s together with a restart or a lying host.
+
+**A second review** found that the wait never ended if one of the three committees was out of reach: it counted only while the client named no other. Of 16 real asks that met both faults, 10 failed, and kept their tokens.
+The wait now has a clock of its own (`test_a_committee_that_takes_no_work...`). The counts of rehearsals here are from before that.
+By reading, such a committee also keeps a token from returning to the hosts of its only real wrong tag. That was left, since those hosts did lie.
 
 **Cost.** A token that returns can meet the lie again. Each of the 189 had a gateway that lied for 30 s or more, or four times, or else also met a death or a lying host. Before, such a token would have been served if its asker had kept trying until the question got new committees, after ten minutes.
 The fix stays, since a gateway that means harm can spend any token that it is shown. Twelve answers came 5 to 15 s later.

@@ -11,7 +11,7 @@ for a while is *cornered*, and may return to the hosts of its only wrong tag.
 
 An objection names the bytes that the client got. If the host signed others, they were *altered* on
 the way, which is no setback and stays out of the record. The token still passes that pair over
-until it is cornered, or it would be used up within seconds while the fault lasts.
+for a while, or it would be used up within seconds while the fault lasts.
 """
 
 from collections import Counter, defaultdict
@@ -36,6 +36,7 @@ class Setbacks:
         self._points: defaultdict[bytes, Counter[frozenset[bytes]]] = defaultdict(Counter)
         self._wrong_tags: defaultdict[bytes, list[frozenset[bytes]]] = defaultdict(list)
         self._altered: defaultdict[bytes, set[frozenset[bytes]]] = defaultdict(set)
+        self._passed_over_at_s: dict[bytes, float] = {}  # first, since the last alteration
         # Since when it has named only committees that it avoids.
         self._cornered_at_s: dict[bytes, float] = {}
 
@@ -48,7 +49,7 @@ class Setbacks:
 
     def note_altered(self, holder: bytes, hosts: Iterable[bytes]) -> None:
         self._altered[holder].add(frozenset(hosts))
-        self._cornered_at_s.pop(holder, None)
+        self._passed_over_at_s.pop(holder, None)
 
     def avoids(self, holder: bytes, committee: Committee, now_s: float) -> bool:
         """For each committee that the token's client asks for."""
@@ -59,7 +60,7 @@ class Setbacks:
             return False
         self._cornered_at_s.setdefault(holder, now_s)
         if not is_blamed:
-            return not self._has_waited(holder, now_s)
+            return now_s - self._passed_over_at_s.setdefault(holder, now_s) < _VERDICT_WITHIN_S
         if not self.is_cornered(holder, now_s):
             return True
         forgiven = Counter(dict.fromkeys(self._wrong_tags[holder], WRONG_TAG))
@@ -68,11 +69,9 @@ class Setbacks:
     def is_cornered(self, holder: bytes, now_s: float) -> bool:
         """Not after a second wrong tag, or a liar that nobody convicts could use the token up."""
         is_sole = len(self._wrong_tags.get(holder, ())) == 1 and holder not in self._altered
-        return is_sole and self._has_waited(holder, now_s)
-
-    def _has_waited(self, holder: bytes, now_s: float) -> bool:
-        return now_s - self._cornered_at_s.get(holder, now_s) >= _VERDICT_WITHIN_S
+        return is_sole and now_s - self._cornered_at_s.get(holder, now_s) >= _VERDICT_WITHIN_S
 
     def forget(self, holder: bytes) -> None:
-        for each in (self._points, self._wrong_tags, self._altered, self._cornered_at_s):
+        clocks = (self._passed_over_at_s, self._cornered_at_s)
+        for each in (self._points, self._wrong_tags, self._altered, *clocks):
             each.pop(holder, None)

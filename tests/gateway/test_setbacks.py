@@ -267,6 +267,18 @@ def test_half_of_a_second_opinion_outlasts_altered_output(lies: int) -> None:
     assert other.is_answered, other.request.error
 
 
+def test_a_committee_that_takes_no_work_does_not_keep_a_token_from_the_altered_ones() -> None:
+    world = Rehearsal(volunteers=40)
+    alter_output(person := world.ask(50), lies=2)
+    world.run_until(lambda: len(person.attempts) == 2)
+    met = {key for each in person.attempts for key in each.committee.members}
+    for key, volunteer in world.volunteers.items():
+        volunteer.is_leaving = key not in met
+        world.tell(world.core, volunteer, volunteer.advertise())
+    world.finish()
+    assert person.is_answered, person.request.error
+
+
 def test_a_token_waits_anew_after_each_alteration() -> None:
     world = Rehearsal(volunteers=24)
     person = world.ask(16, committee=world.draw_committee())
