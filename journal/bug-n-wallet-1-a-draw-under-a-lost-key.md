@@ -8,7 +8,7 @@
 
 **Fix.** A draw whose key has been succeeded is set aside. It is tried first at each later draw, until its key is retired, but its failure holds up nothing.
 
-**Tests.** `test_a_draw_whose_key_no_issuer_has_holds_up_no_other`, in `tests/client/test_wallet.py`, and its like in `web/test/client.test.ts`. Both fail without the fix.
+**Tests.** `test_a_draw_whose_key_no_issuer_has_holds_up_no_other`, in `tests/client/test_wallet.py`, and its like in `web/test/client.test.ts`. Both fail without the fix. In the real case, run again, every member was served.
 
 **Cost.** While a draw is set aside, each later one asks the issuers twice, and the wallet's file has a field that older code takes for damage. After an outage across a change of key, a wallet can end up with two batches.
 If the lost issuer had been paid and its reply was lost, that batch goes with its key.
