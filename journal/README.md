@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 80 | 41 | 4 | 11 | 24 |
+| New | 81 | 42 | 4 | 11 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -295,6 +295,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly fixed.** *Tried and failed.*
 - [D14](bug-d14-a-dealer-on-a-slow-line.md): a dealer on the guide's slowest line cannot deal. Fixed.
 - [F16](bug-f16-steps-of-the-guides.md): steps of the guides failed, and a role could read its group's key. Fixed.
+- [N-files-1](bug-n-files-1-old-files.md): an old invitation, or an old copy of the office, took a folder back. Fixed.
 - [N-guides-2](bug-n-guides-2-later-invitations.md): a role could read the invitations that its group made later. Fixed.
 - [N-guides-1](bug-n-guides-1-a-restarted-host.md): a restarted host was told that nobody could reach it. Fixed.
 - [L12](bug-l12-voting-before-catching-up.md): after a restart of all, a replica votes before it has caught up. **Open.** *Tried and failed.*

@@ -207,6 +207,8 @@ class GroupFolder(Anchored):
             raise BadInput("that bundle is from another federation than this group joined")
         if earlier and bundle.serial < earlier.serial:
             raise BadInput("this group has already accepted a later bundle")
+        if earlier and bundle.ledger_number < earlier.ledger_number:
+            raise BadInput("that bundle is for an earlier ledger: the office used an old folder")
         if self.application not in bundle.applications:
             raise BadInput("that bundle does not hold this group's application as it stands")
         # A later group has the founders' word for the genesis, by its fingerprint.

@@ -23,9 +23,10 @@ from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.net.folder import Folder, read_file, write_atomically, write_if_room
 from blindpair.net.links import split_address, traffic
-from blindpair.net.member import Member, State, background
+from blindpair.net.member import Member, State, background, read_config
 from blindpair.ops import roles, sites
 from blindpair.ops.sites import CONFIG_FILE, CREDENTIAL_FILE, SETTINGS_FILE
+from blindpair.protocol.amendments import lineage
 from blindpair.protocol.assignment import open_count
 from blindpair.protocol.config import Config, Role, decode_config, require_engine, require_protocol
 from blindpair.protocol.enrolment import Credential
@@ -117,7 +118,8 @@ def set_up(
         given = read_invitation(invitation)
         require_engine(given.config.rules)
         require_protocol(given.config.rules.protocol_version, given.config.release)
-        write_atomically(Folder(folder).path / CONFIG_FILE, encode(given.config))
+        if not _has_followed(Folder(folder).path, given.config):
+            write_atomically(folder / CONFIG_FILE, encode(given.config))
         write_atomically(folder / CREDENTIAL_FILE, encode(given.credential))
     if not (folder / CREDENTIAL_FILE).exists():
         raise BadInput("the first time, name the invitation that your group gave you")
@@ -132,6 +134,13 @@ def set_up(
     quota = sites.changed_settings(folder / QUOTA_FILE, Quota, changes)
     sites.write_settings(folder / SETTINGS_FILE, settings)
     sites.write_settings(folder / QUOTA_FILE, quota)
+
+
+def _has_followed(folder: Path, config: Config) -> bool:
+    """Whether it has an amendment of that configuration, whose registries may all have left."""
+    with contextlib.suppress(BadInput):
+        return lineage(config)[-1] in read_config(folder / CONFIG_FILE).previous
+    return False
 
 
 def volunteer(folder: Path) -> None:
