@@ -286,7 +286,7 @@ def _with_old_draw_aside(contents: Contents, ring: Keyring) -> Contents:
     alive = [draw for draw in draws if ring.find(TokenKey(draw.key).id)]
     old = tuple(draw for draw in alive if draw.key != ring.current.encoded)
     pending = None if contents.pending in old else contents.pending
-    return replace(contents, pending=pending, set_aside=old)
+    return replace(contents, pending=pending, set_aside=old, key_epoch=ring.key_epoch(ring.current))
 
 
 def _issuer_urls(roster: Roster) -> list[str]:

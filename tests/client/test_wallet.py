@@ -164,6 +164,20 @@ async def test_a_draw_whose_key_no_issuer_has_holds_up_no_other(
     assert sum(each.token.key_id == issuer_key(0).public.id for each in taken) == 8
 
 
+async def test_an_old_roster_does_not_drop_a_draw_that_was_set_aside(issuers: Issuers) -> None:
+    wallet, old_roster = wallet_of(issuers), issuers.roster
+    issuers.tampers += [lose, lose]
+    with pytest.raises(Refused):
+        await wallet.take(old_roster)
+    issuers.publish(0, 1)
+    with mock.patch.object(wallet, "_post", side_effect=TimeoutError), pytest.raises(Refused):
+        await wallet.take(issuers.roster)
+    with pytest.raises(Unavailable, match="older"):
+        await wallet.take(old_roster)
+    await wallet.take(issuers.roster)
+    assert (await wallet.count(), await issuers.paid()) == (7, 8)
+
+
 async def test_a_wallet_with_no_draw_set_aside_is_one_that_older_code_reads(tmp_path: Path) -> None:
     await Purse(tmp_path / "wallet").edit(lambda _: Contents(key_epoch=1))
     assert (tmp_path / "wallet").read_bytes() == encode(((), None, 1))
