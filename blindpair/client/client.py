@@ -12,6 +12,7 @@ or eight if it was idling before. Stopping sooner would tell the relay when the 
 import asyncio
 import contextlib
 import itertools
+import math
 import os
 import time
 from collections import deque
@@ -124,6 +125,7 @@ class Client:
         second_opinion: bool = False,
         expected: str = "",
         temperature: float = 1,
+        resumable_s: float = 0,
     ) -> AsyncGenerator[Piece, None]:
         """The answer, in order, as it is made. Raises `BadInput`, `Refused` or `Failed`.
 
@@ -135,6 +137,9 @@ class Client:
         After an end token the pieces are empty, but they go on to `max_tokens`, and may still end
         in `Failed`. Otherwise the time of the next question, or a retry, would tell where it fell.
         For the same reason, the last piece comes only with the last of the padding.
+
+        If the reader leaves, the question is given up. With `resumable_s` it is kept for so long,
+        and asking again goes on with it as after a failure.
 
         `expected` is for canaries alone: it opens the question to the judges if the answer differs.
         """
@@ -152,9 +157,16 @@ class Client:
                 with _as_refusal():
                     taken = await self._take_credits(question.credits_needed, asked_at_s)
                 question.begin(taken, max(asked_at_s, self.wallet.held_back_until_s))
-                async with contextlib.aclosing(self._follow(question, on_progress)) as pieces:
+                pieces = self._follow(question, on_progress, is_resumable=resumable_s > 0)
+                async with contextlib.aclosing(pieces):
                     async for piece in pieces:
                         yield piece
+            except (asyncio.CancelledError, GeneratorExit):
+                if resumable_s:
+                    loop = asyncio.get_running_loop()
+                    question.kept_until_s = loop.time() + resumable_s
+                    loop.call_later(resumable_s, self._expire, question.kept_until_s)
+                raise
             finally:
                 if question.can_continue:
                     self._unanswered.append(question)
@@ -174,9 +186,14 @@ class Client:
             return Question(query, opinions, shortlist, os.urandom)
         question = next((each for each in earlier if each.query == query), earlier[0])
         self._unanswered.remove(question)
+        question.kept_until_s = math.inf
         if question.query.model.digest != query.model.digest:
             question.change_model(query, shortlist)
         return question
+
+    def _expire(self, now_s: float) -> None:
+        for question in [each for each in self._unanswered if each.kept_until_s <= now_s]:
+            self._unanswered.remove(question)
 
     async def _take_over(self, query: Query, shortlist: Shortlist, opinions: int) -> None:
         """Each run of `ask` has its own process, and the one that failed has the credit token."""
@@ -205,7 +222,7 @@ class Client:
         yield b""
 
     async def _follow(
-        self, question: Question, on_progress: Listener
+        self, question: Question, on_progress: Listener, *, is_resumable: bool
     ) -> AsyncGenerator[Piece, None]:
         """The answer waits in its requests, so no reader can slow a poll."""
         changed = asyncio.Event()
@@ -234,7 +251,8 @@ class Client:
             if not question.is_answered:
                 for each, request in itertools.product(self._pollers, question.requests):
                     each.drop(request)
-            for credit in reversed(question.stop()):  # so that the wallet keeps its order
+            unspent = question.stop(is_resumable=is_resumable)
+            for credit in reversed(unspent):  # so that the wallet keeps its order
                 await self.wallet.give_back(credit)
 
     def _send(self, question: Question, on_change: Callable[[], None]) -> Poller | None:

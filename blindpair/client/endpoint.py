@@ -20,6 +20,7 @@ from blindpair.client.client import Client, connect
 from blindpair.client.completions import BadParameter, Completion, Json, UnknownModel
 from blindpair.client.events import TooLong, Unconfirmed
 from blindpair.client.settings import Settings
+from blindpair.client.shortlist import MEMORY_S
 from blindpair.client.wallet import OutOfCredit
 from blindpair.net.links import listen_on
 from blindpair.net.logs import log_bug
@@ -119,7 +120,11 @@ class Endpoint:
         """
         seed = it.seed if it.has_own_seed else await self._client.seed_for(it.prompt, it.seed)
         pieces = self._client.ask(
-            it.prompt, seed=seed, max_tokens=it.max_tokens, temperature=it.temperature
+            it.prompt,
+            seed=seed,
+            max_tokens=it.max_tokens,
+            temperature=it.temperature,
+            resumable_s=MEMORY_S,  # A program that times out hangs up, and sends the same again.
         )
         async with contextlib.aclosing(pieces):
             async for piece in pieces:

@@ -3,6 +3,7 @@
 There is no I/O here. Each try calls `begin`, `next_piece` as replies come, and `stop`.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from itertools import takewhile
 
@@ -24,6 +25,7 @@ class Question:
         self._given = 0  # output tokens that the reader has had, in this try
         self._is_given_up = False
         self.is_answered = False
+        self.kept_until_s = math.inf  # between two tries
         self.requests: list[Request] = []
 
     @property
@@ -77,11 +79,15 @@ class Question:
             raise error
         return None
 
-    def stop(self) -> list[Credit]:
-        """End this try. Returns the credit tokens that may be used for any other question."""
+    def stop(self, *, is_resumable: bool = False) -> list[Credit]:
+        """End this try. Returns the credit tokens that may be used for any other question.
+
+        A reader that leaves gives the question up, unless it `is_resumable`.
+        """
         # If the reader left after the question did, the committee will finish and be paid.
         has_left = any(request.has_left for request in self.requests)
-        is_abandoned = has_left and not any(request.error for request in self.requests)
+        has_failed = any(request.error for request in self.requests)
+        is_abandoned = has_left and not has_failed and not is_resumable
         for request in self.requests:
             request.stop("the answer was abandoned")
         unspent = [request.credit for request in self.requests if request.state is State.REFUSED]

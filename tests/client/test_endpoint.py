@@ -118,7 +118,7 @@ class Script:
         return 3 if prompt == "it failed" else new
 
     async def ask(
-        self, prompt: str, *, seed: int, max_tokens: int, temperature: float
+        self, prompt: str, *, seed: int, max_tokens: int, temperature: float, resumable_s: float
     ) -> AsyncIterator[Piece]:
         assert temperature == 1
         self.asked.append((prompt, seed, max_tokens))

@@ -1,0 +1,123 @@
+"""A program sends `serve` the same request again. The endpoint and its client are real."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import AsyncIterator
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+import pytest
+import pytest_asyncio
+
+from blindpair.client import endpoint
+from blindpair.client.client import Client
+from blindpair.protocol.polls import Poll, Reply
+from tests.client import test_client
+from tests.client.test_client import ANSWER, Front
+from tests.support.waiting import eventually
+
+front = pytest_asyncio.fixture(test_client.front.__wrapped__)  # type: ignore[attr-defined]
+
+
+class Call:
+    """One connection to the endpoint."""
+
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._reader, self._writer = reader, writer
+
+    def send(self, **fields: Any) -> None:
+        body = msgspec.json.encode({"prompt": "why", "max_tokens": 100} | fields)
+        head = b"POST /v1/completions HTTP/1.0\r\nHost: localhost\r\n"
+        head += b"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n" % len(body)
+        self._writer.write(head + body)
+
+    def hang_up(self) -> None:
+        self._writer.close()
+
+    async def text(self) -> str:
+        body = (await self._reader.read()).partition(b"\r\n\r\n")[2]
+        events = [each.removeprefix(b"data: ") for each in body.split(b"\n\n")]
+        replies = [msgspec.json.decode(each) for each in events if each.startswith(b"{")]
+        return "".join(reply["choices"][0]["text"] for reply in replies)
+
+
+class Served:
+    def __init__(self, client: Client, url: str, stack: contextlib.AsyncExitStack) -> None:
+        self.client, self._address, self._stack = client, urlsplit(url), stack
+
+    async def connect(self) -> Call:
+        call = Call(*await asyncio.open_connection(self._address.hostname, self._address.port))
+        self._stack.callback(call.hang_up)
+        return call
+
+    async def send(self, **fields: Any) -> Call:
+        (call := await self.connect()).send(**fields)
+        return call
+
+
+@pytest.fixture
+async def served(front: Front) -> AsyncIterator[Served]:
+    async with await front.client(tokens=4) as client, contextlib.AsyncExitStack() as stack:
+        stack.callback(client.hang_up)
+        listening = endpoint.Endpoint(client, lambda: client.mirror.config.rules).listen(0)
+        yield Served(client, await stack.enter_async_context(listening), stack)
+
+
+def withhold(front: Front, *, from_index: int) -> list[Poll]:
+    """Questions are accepted, and no output comes from that index on. Returns the polls put off."""
+    put_off = list[Poll]()
+
+    def say(poll: Poll) -> Reply:
+        reply = front.honest.say(poll)
+        if poll.fetch and poll.fetch.index >= from_index:
+            put_off.append(poll)
+            return Reply()
+        return reply
+
+    front.say = say
+    return put_off
+
+
+@pytest.mark.parametrize("fields", [{}, {"seed": 7}, {"stream": True}], ids=str)
+async def test_a_program_that_times_out_and_retries_pays_once(
+    front: Front, served: Served, fields: dict[str, Any]
+) -> None:
+    """It hangs up before it hears of the acceptance, and then, unless it streams, in mid-answer."""
+    for from_index in (0, 0 if "stream" in fields else 40):
+        put_off, call = withhold(front, from_index=from_index), await served.send(**fields)
+        await eventually(put_off.__len__)
+        call.hang_up()
+        await asyncio.sleep(0.4)
+    front.say = front.honest.say
+    assert await (await served.send(**fields)).text() == ANSWER
+    assert (front.honest.charges, await front.wallet.count()) == (1, 3)
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+async def test_a_retry_that_comes_with_the_hang_up_pays_nothing(
+    front: Front, served: Served, is_connected: bool
+) -> None:
+    spare = await served.connect()
+    put_off, call = withhold(front, from_index=40), await served.send()
+    await eventually(put_off.__len__)
+    front.say = front.honest.say
+    # As if the endpoint had been busy, it finds both in one turn of its loop.
+    call._writer.get_extra_info("socket").shutdown(socket.SHUT_RDWR)
+    if is_connected:
+        spare.send()
+    assert await (spare if is_connected else await served.send()).text() == ANSWER
+    assert front.honest.charges == 1
+
+
+async def test_a_question_that_was_hung_up_on_is_forgotten_in_time(
+    front: Front, served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A person may have stopped it, which looks the same."""
+    monkeypatch.setattr(endpoint, "MEMORY_S", 1)
+    put_off, call = withhold(front, from_index=40), await served.send()
+    await eventually(put_off.__len__)
+    call.hang_up()
+    await eventually(lambda: served.client._unanswered)
+    await eventually(lambda: not served.client._unanswered)
