@@ -54,6 +54,7 @@ class Client:
         self._pollers: list[Poller] = []
         self._unanswered: deque[Question] = deque(maxlen=_UNANSWERED_MAX)
         wallet.offered.hand_over = self._hand_over
+        wallet.offered.unfinished = lambda: [each.query for each in self._unanswered]
 
     async def __aenter__(self) -> Self:
         return self

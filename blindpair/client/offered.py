@@ -94,6 +94,7 @@ class Offered:
         self.hand_over: Callable[[bytes], contextlib.AbstractContextManager[bytes]]
         self.hand_over = lambda _: contextlib.nullcontext(b"")
         self._handing_over = asyncio.Lock()
+        self.unfinished: Callable[[], list[Query]] = list  # those that `hand_over` could give
 
     @contextlib.contextmanager
     def asking(self) -> Iterator[None]:
@@ -125,7 +126,8 @@ class Offered:
             self._hold(_name(query), shortlist)
 
     async def forget(self, query: Query) -> None:
-        self._held.pop(name := _name(query), None)
+        """After an answer."""
+        self._release(name := _name(query))
         with contextlib.suppress(Refused):
             await self._call_others(_Call(name, is_answered=True), lambda _: None)
 
@@ -169,6 +171,11 @@ class Offered:
             del self._held[next(iter(self._held))]
         return self._held[name]
 
+    def _release(self, name: bytes) -> None:
+        """The same words may have another question, whose credit token we must stay for."""
+        if name not in map(_name, self.unfinished()):
+            self._held.pop(name, None)
+
     def _mark(self) -> None:
         if not (self._link and self._keeps_mark):
             return
@@ -192,7 +199,7 @@ class Offered:
                         writer.write_eof()
                         await reader.readexactly(len(_TAKEN))
             elif call.is_answered:
-                self._held.pop(call.name, None)
+                self._release(call.name)
                 self._mark()
             elif (held := self._held.get(call.name)) and self._keeps(held):
                 writer.write(encode(_record_of(held)))

@@ -112,6 +112,7 @@ async def test_a_killed_run_holds_nobody_up_without_need(
     query, later = asked(world).query, run_in(tmp_path).wallet.offered
     async with failed_run(world, tmp_path) as first:
         if then == "it was answered":
+            assert not await credits_needed(world, tmp_path)
             await later.forget(query)
         else:
             pass_time(monkeypatch, MEMORY_S + 1 if then == "ten minutes pass" else -86400)
@@ -230,3 +231,22 @@ async def test_a_killed_try_holds_up_asking_until_its_last_committee_has_ceased_
                 await later.shortlist(query, world.roster)
             pass_time(monkeypatch, 10)
             await later.shortlist(query, world.roster)
+
+
+@pytest.mark.parametrize("is_same_process", [False, True])
+async def test_another_answer_to_its_words_does_not_end_a_failed_question(
+    is_same_process: bool, tmp_path: Path
+) -> None:
+    """Its process stays, with its mark, until the question itself has been answered."""
+    world = Rehearsal(volunteers=40)
+    query, later = asked(world).query, run_in(tmp_path).wallet.offered
+    async with failed_run(world, tmp_path) as first:
+        holder = first.wallet.offered
+        await (holder if is_same_process else later).forget(replace(query, max_tokens=32))
+        assert not await has_left(holder)
+        assert holder._link
+        assert offered._marked_for_s(holder._link)
+        assert not await credits_needed(world, tmp_path)
+        await later.forget(query)
+        assert await has_left(holder)
+        assert not offered._marked_for_s(holder._link)
