@@ -14,9 +14,11 @@ import contextlib
 import itertools
 import math
 import os
+import secrets
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Self
 
@@ -30,6 +32,7 @@ from blindpair.client.question import Question
 from blindpair.client.settings import WALLET_FILE, Settings
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.wallet import Wallet
+from blindpair.model.reference import SEED_BITS
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol.config import decode_config, model_card
@@ -106,27 +109,18 @@ class Client:
             self.idle()
             await asyncio.sleep(self.mirror.config.rules.poll_period_s)
 
-    async def seed_for(self, prompt: str, new: int) -> int:
-        """`new`, unless these words have a failed question that could go on with its credit."""
-        name = unfinished.seed_name(prompt)
-        seeds = list[bytes]()
-        with self._hand_over(name) as own:
-            if own:
-                return int(own)
-        await self.wallet.offered.take_over(name, seeds.append)
-        return int(seeds[0]) if seeds else new
-
     async def ask(
         self,
         prompt: str,
         *,
-        seed: int,
+        seed: int | None,
         max_tokens: int,
         on_progress: Listener = lambda _: None,
         second_opinion: bool = False,
         expected: str = "",
         temperature: float = 1,
         resumable_s: float = 0,
+        on_seed: Callable[[int], None] = lambda _: None,
     ) -> AsyncGenerator[Piece, None]:
         """The answer, in order, as it is made. Raises `BadInput`, `Refused` or `Failed`.
 
@@ -139,6 +133,9 @@ class Client:
         in `Failed`. Otherwise the time of the next question, or a retry, would tell where it fell.
         For the same reason, the last piece comes only with the last of the padding.
 
+        Without a `seed` it takes that of a failed question that is otherwise the same, or else a
+        random one, and tells `on_seed`.
+
         If the reader leaves, the question is given up. With `resumable_s` it is kept for so long,
         and asking again goes on with it as after a failure.
 
@@ -148,11 +145,16 @@ class Client:
         with _as_refusal():
             await self.mirror.require_fresh()
         model = model_card(self.mirror.config.rules)
-        query = Query(model, prompt, seed, max_tokens, expected, temperature)
+        first_seed = secrets.randbits(SEED_BITS) if seed is None else seed
+        query = Query(model, prompt, first_seed, max_tokens, expected, temperature)
         with self.wallet.offered.asking():
             shortlist = await self.wallet.offered.shortlist(query, self.mirror.roster)
             opinions = 2 if second_opinion else 1
-            await self._take_over(query, shortlist, opinions)
+            if seed is None:
+                query = await self._with_failed_seed(query, shortlist, opinions)
+                on_seed(query.seed)
+            else:
+                await self._take_over(query, shortlist, opinions)
             question = self._question_for(query, shortlist, opinions)
             try:
                 with _as_refusal():
@@ -192,6 +194,29 @@ class Client:
             question.change_model(query, shortlist)
         return question
 
+    async def _with_failed_seed(self, query: Query, shortlist: Shortlist, opinions: int) -> Query:
+        """It changes the seed only for a question that is ours, and that no other ask has taken.
+
+        The caller must take that question before it next waits, or two asks could get one seed.
+        """
+
+        def own() -> list[Query]:
+            return [
+                again
+                for each in self._unanswered
+                if each.opinions == opinions and each.query.prompt == query.prompt
+                if (again := replace(query, seed=each.query.seed)).may_follow(each.query)
+            ]
+
+        if not own():
+            replies = list[bytes]()
+            name = unfinished.seed_name(query, opinions)
+            await self.wallet.offered.take_over(name, replies.append)
+            for seed in map(int, b" ".join(replies).split()):
+                if not own():
+                    await self._take_over(replace(query, seed=seed), shortlist, opinions)
+        return next(iter(own()), query)
+
     def _expire(self, now_s: float) -> None:
         for question in [each for each in self._unanswered if each.kept_until_s <= now_s]:
             self._unanswered.remove(question)
@@ -209,10 +234,11 @@ class Client:
 
     @contextlib.contextmanager
     def _hand_over(self, name: bytes) -> Iterator[bytes]:
+        """The question of that name, or else the seeds of all that have it for a `seed_name`."""
+        seeds = []
         for question in self._unanswered:
-            if name == unfinished.seed_name(question.query.prompt):
-                yield b"%d" % question.query.seed
-                return
+            if name in unfinished.seed_names_of(question):
+                seeds.append(b"%d" % question.query.seed)
             if name in unfinished.names_of(question):
                 self._unanswered.remove(question)
                 with contextlib.ExitStack() as undo:
@@ -220,7 +246,7 @@ class Client:
                     yield unfinished.pack(question)
                     undo.pop_all()
                 return
-        yield b""
+        yield b" ".join(seeds)
 
     async def _follow(
         self, question: Question, on_progress: Listener, *, is_resumable: bool

@@ -8,7 +8,6 @@ import msgspec
 
 from blindpair.base.errors import BadInput
 from blindpair.model import tokenizer
-from blindpair.model.reference import SEED_BITS
 from blindpair.protocol.config import Rules
 from blindpair.protocol.lengths import ANSWER_LENGTHS, USUAL_MAX_TOKENS, round_down
 
@@ -88,8 +87,7 @@ class Completion:
         # A `seed` makes an answer repeatable; there is no gain to measure. It is off because a
         # dealer can rehearse a guessed prompt with a guessable seed. Give one for tests, and not
         # for a real question. No journal entry treats it; see docs/SECURITY.md.
-        self.seed = _field(fields, "seed", int, secrets.randbits(SEED_BITS))
-        self.has_own_seed = "seed" in fields
+        self.seed = _field(fields, "seed", int, 0) if "seed" in fields else None
         # A lower one makes the answer more predictable; the gain was not measured. No reason is
         # recorded for the default of 1. Lower it if the model has a temperature and its answers are
         # too random. See journal/an-end-that-nobody-sees.md.

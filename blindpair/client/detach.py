@@ -13,7 +13,6 @@ import asyncio
 import contextlib
 import fcntl
 import os
-import secrets
 import signal
 import socket
 import sys
@@ -26,7 +25,6 @@ from blindpair.client import settings
 from blindpair.client.client import Client, connect
 from blindpair.client.events import Accepted, AnonymitySet, Attempting, Event, Reconnecting
 from blindpair.client.library import Note, Result, Wish
-from blindpair.model.reference import SEED_BITS
 from blindpair.net.logs import log_bug
 
 _POLLING = "polling"  # a folder with a locked file for each such process, named by its pid
@@ -64,12 +62,11 @@ class _Server:
         options = msgspec.structs.asdict(wish)
         min_crowd, patience_s = options.pop("min_crowd"), options.pop("patience_s")
         try:
-            if wish.seed is None:
-                options["seed"] = await client.seed_for(wish.prompt, secrets.randbits(SEED_BITS))
-                self._say(Note(f"The answer is that of --seed {options['seed']}"))
             if min_crowd:
                 await client.wait_for_anonymity_set(min_crowd, self._tell, patience_s)
-            async for piece in client.ask(**options, on_progress=self._tell):
+            async for piece in client.ask(
+                **options, on_progress=self._tell, on_seed=self._tell_seed
+            ):
                 self._has_left = True  # A second try may go on with no new attempt.
                 self._say(piece.text)
             self._say(Result())
@@ -85,6 +82,9 @@ class _Server:
         self._has_left |= isinstance(event, Attempting)
         if words := _words_for(event):
             self._say(Note(words))
+
+    def _tell_seed(self, seed: int) -> None:
+        self._say(Note(f"The answer is that of --seed {seed}"))
 
     def _tell_of_wait(self, wait_s: float) -> None:
         self._say(Note(f"Drew new tokens. Waiting {wait_s:.0f} s, to keep that apart from asking."))

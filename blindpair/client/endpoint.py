@@ -118,10 +118,9 @@ class Endpoint:
 
         A failure there is reported like any other, since a retry that did not come would tell too.
         """
-        seed = it.seed if it.has_own_seed else await self._client.seed_for(it.prompt, it.seed)
         pieces = self._client.ask(
             it.prompt,
-            seed=seed,
+            seed=it.seed,
             max_tokens=it.max_tokens,
             temperature=it.temperature,
             resumable_s=MEMORY_S,  # A program that times out hangs up, and sends the same again.

@@ -22,22 +22,34 @@ _decode_record: Decoder[_Record] = Decoder(_Record)
 
 def name_of(query: Query, opinions: int) -> bytes:
     """It leaves the model out, and the temperature too if the model leaves no choice of one."""
-    return _name(query, opinions, float(query.temperature) if query.model.has_temperature else None)
+    return _name(query, query.seed, opinions, _chosen_temperature(query))
+
+
+def seed_name(query: Query, opinions: int) -> bytes:
+    """It leaves the seed out too. By this a run that was given none asks for failed ones' seeds."""
+    return _name(query, None, opinions, _chosen_temperature(query))
 
 
 def names_of(question: Question) -> list[bytes]:
+    return _names(question, question.query.seed)
+
+
+def seed_names_of(question: Question) -> list[bytes]:
+    return _names(question, None)
+
+
+def _names(question: Question, seed: int | None) -> list[bytes]:
     """Those that a later run may ask for it by, whichever model is then in force."""
     temperatures = (float(question.query.temperature), None)
-    return [_name(question.query, question.opinions, each) for each in temperatures]
+    return [_name(question.query, seed, question.opinions, each) for each in temperatures]
 
 
-def seed_name(prompt: str) -> bytes:
-    """By this a run that was given no seed asks for that of a failed one."""
-    return digest("unfinished seed", prompt.encode())
+def _chosen_temperature(query: Query) -> float | None:
+    return float(query.temperature) if query.model.has_temperature else None
 
 
-def _name(query: Query, opinions: int, temperature: float | None) -> bytes:
-    options = repr((query.seed, query.max_tokens, temperature, opinions))
+def _name(query: Query, seed: int | None, opinions: int, temperature: float | None) -> bytes:
+    options = repr((seed, query.max_tokens, temperature, opinions))
     return digest("unfinished", query.prompt.encode(), query.expected.encode(), options.encode())
 
 

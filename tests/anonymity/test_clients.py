@@ -6,15 +6,20 @@ import re
 import subprocess
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from blindpair.client import wallet as wallets
+from blindpair.client.client import Client
 from blindpair.client.completions import Completion
+from blindpair.client.endpoint import Endpoint
+from blindpair.client.offered import Offered
 from blindpair.model import catalogue, reference
 from blindpair.protocol.config import Rules
 from tests.support.issuers import Issuers
 from tests.support.network import COMMAND, LocalNetwork, blindpair
+from tests.web.world import World
 
 MODEL = catalogue.load("tiny")
 
@@ -39,14 +44,25 @@ def test_ask_takes_a_question_that_is_typed_at_a_terminal(network: LocalNetwork)
     assert answer == reference.answer(MODEL, "Hello?\n", 1, 8)
 
 
-def test_the_endpoint_draws_a_seed_unless_it_is_given_one() -> None:
-    def seed_of(body: bytes) -> int:
-        return Completion(body, Rules("tiny", bytes(32)), 0, is_chat=False).seed
+async def test_the_endpoint_draws_a_seed_unless_it_is_given_one() -> None:
+    """Its client does, which has no credit token here, so that nothing is sent."""
+    world = World(volunteers=40, operators=40)
+    mirror = mock.AsyncMock(config=world.config, roster=world.roster)
+    wallet = mock.AsyncMock(offered=Offered(None), held_back_until_s=0)
+    wallet.take.side_effect = wallets.OutOfCredit
+    client = Client(mirror, wallet, mock.Mock())
 
-    seeds = {seed_of(b'{"prompt": "Hello?"}') for _ in range(100)}
+    async def seed_of(body: bytes) -> int:
+        it = Completion(body, Rules("tiny", bytes(32)), 0, is_chat=False)
+        watching = mock.patch.object(client, "_question_for", wraps=client._question_for)
+        with watching as made, pytest.raises(wallets.OutOfCredit):
+            await anext(Endpoint(client, mock.Mock())._ask(it))
+        return int(made.call_args.args[0].seed)
+
+    seeds = {await seed_of(b'{"prompt": "Hello?"}') for _ in range(100)}
     assert len(seeds) == 100
     assert max(seeds) > 2**60
-    assert seed_of(b'{"prompt": "Hello?", "seed": 0}') == 0
+    assert await seed_of(b'{"prompt": "Hello?", "seed": 0}') == 0
 
 
 async def test_a_question_that_finds_no_token_waits_a_random_time_after_the_draw(

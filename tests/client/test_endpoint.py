@@ -106,7 +106,7 @@ class Script:
 
     def __init__(self) -> None:
         self.steps: list[str | BlindpairError | asyncio.Event] = ["ab", "c"]
-        self.asked: list[tuple[str, int, int]] = []
+        self.asked: list[tuple[str, int | None, int]] = []
         self.url = ""
         self.ends: list[str] = []
 
@@ -114,11 +114,14 @@ class Script:
     def api(self) -> openai.AsyncOpenAI:
         return openai.AsyncOpenAI(base_url=self.url, api_key="unused", max_retries=0)
 
-    async def seed_for(self, prompt: str, new: int) -> int:
-        return 3 if prompt == "it failed" else new
-
     async def ask(
-        self, prompt: str, *, seed: int, max_tokens: int, temperature: float, resumable_s: float
+        self,
+        prompt: str,
+        *,
+        seed: int | None,
+        max_tokens: int,
+        temperature: float,
+        resumable_s: float,
     ) -> AsyncIterator[Piece]:
         assert temperature == 1
         self.asked.append((prompt, seed, max_tokens))
@@ -342,6 +345,6 @@ def test_any_body_is_an_order_or_bad_input(body: bytes, is_chat: bool) -> None:
 
 
 async def test_a_request_without_a_seed_takes_that_of_a_failed_one(script: Script) -> None:
-    """The client knows of those. With a new seed, a repeated request would pay again."""
+    """The client knows of those, so it chooses. With a new seed, a repeat would pay again."""
     await script.api.completions.create(model="tiny", prompt="it failed", max_tokens=8)
-    assert script.asked == [("it failed", 3, 8)]
+    assert script.asked == [("it failed", None, 8)]

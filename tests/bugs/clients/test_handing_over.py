@@ -60,6 +60,13 @@ async def credits_needed(world: Rehearsal, folder: Path) -> int:
     return second._question_for(again.query, again.shortlist, 1).credits_needed
 
 
+async def seed_for(world: Rehearsal, client: Client, prompt: str) -> int:
+    """What a run that was given none would use. It has drawn 2."""
+    again = asked(world, seed=2)
+    query = replace(again.query, prompt=prompt)
+    return (await client._with_failed_seed(query, again.shortlist, 1)).seed
+
+
 def pass_time(monkeypatch: pytest.MonkeyPatch, time_s: float) -> None:
     then_s = time.time() + time_s
     monkeypatch.setattr(time, "time", lambda: then_s)
@@ -84,11 +91,12 @@ async def test_a_second_run_pays_nothing_whatever_became_of_the_first(
 
 
 async def test_no_new_seed_is_drawn_while_a_failed_run_is_stuck(tmp_path: Path) -> None:
-    async with failed_run(Rehearsal(volunteers=40), tmp_path) as first:
+    world = Rehearsal(volunteers=40)
+    async with failed_run(world, tmp_path) as first:
         async with stuck(first):
             with pytest.raises(Refused):
-                await run_in(tmp_path).seed_for("why", 2)
-        assert await run_in(tmp_path).seed_for("why", 2) == 1
+                await seed_for(world, run_in(tmp_path), "why")
+        assert await seed_for(world, run_in(tmp_path), "why") == 1
 
 
 async def test_a_run_that_is_interrupted_keeps_what_it_has_taken_over(tmp_path: Path) -> None:
@@ -159,6 +167,7 @@ async def test_a_killed_run_costs_no_other_question_its_credit(
     """Its question failed five minutes after ours, whose process is well. The asker obeys hints."""
     world, again = Rehearsal(volunteers=40), run_in(tmp_path)
     async with contextlib.AsyncExitStack() as stack:
+        await stack.enter_async_context(again.wallet.offered.shared())
         ours = await stack.enter_async_context(contextlib.AsyncExitStack())
         holder = (await ours.enter_async_context(failed_run(world, tmp_path))).wallet.offered
         pass_time(monkeypatch, MEMORY_S / 2)
@@ -169,7 +178,7 @@ async def test_a_killed_run_costs_no_other_question_its_credit(
             if has_seed:
                 await again.wallet.offered.shortlist(asked(world).query, world.roster)
             else:
-                await again.seed_for("why", 2)
+                await seed_for(world, again, "why")
         except Refused as refusal:
             pass_time(monkeypatch, refusal.retry_after_s + 60)
             if await has_left(holder):
@@ -188,7 +197,7 @@ async def test_words_are_kept_longer_only_for_a_run_of_them_that_was_put_off(
         async with another_failed_run(world, tmp_path) as other:
             kill(other)
             with pytest.raises(Refused):
-                await run_in(tmp_path).seed_for(prompt, 2)
+                await seed_for(world, run_in(tmp_path), prompt)
         pass_time(monkeypatch, kept_s - 300 - 5)
         assert not await has_left(first.wallet.offered)
         pass_time(monkeypatch, 10)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 from collections.abc import AsyncIterator
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -13,6 +14,8 @@ import pytest_asyncio
 
 from blindpair.client import endpoint
 from blindpair.client.client import Client
+from blindpair.client.settings import WALLET_FILE
+from blindpair.client.wallet import Wallet
 from blindpair.protocol.polls import Poll, Reply
 from tests.client import test_client
 from tests.client.test_client import ANSWER, Front
@@ -40,7 +43,7 @@ class Call:
         body = (await self._reader.read()).partition(b"\r\n\r\n")[2]
         events = [each.removeprefix(b"data: ") for each in body.split(b"\n\n")]
         replies = [msgspec.json.decode(each) for each in events if each.startswith(b"{")]
-        return "".join(reply["choices"][0]["text"] for reply in replies)
+        return "".join(each["text"] for reply in replies for each in reply.get("choices", ()))
 
 
 class Served:
@@ -57,12 +60,31 @@ class Served:
         return call
 
 
-@pytest.fixture
-async def served(front: Front) -> AsyncIterator[Served]:
-    async with await front.client(tokens=4) as client, contextlib.AsyncExitStack() as stack:
+@contextlib.asynccontextmanager
+async def serving(front: Front, tokens: int) -> AsyncIterator[Served]:
+    async with await front.client(tokens) as client, contextlib.AsyncExitStack() as stack:
         stack.callback(client.hang_up)
         listening = endpoint.Endpoint(client, lambda: client.mirror.config.rules).listen(0)
         yield Served(client, await stack.enter_async_context(listening), stack)
+
+
+@pytest.fixture
+async def served(front: Front) -> AsyncIterator[Served]:
+    async with serving(front, tokens=4) as served:
+        yield served
+
+
+@pytest.fixture
+async def processes(front: Front, tmp_path: Path) -> AsyncIterator[list[Served]]:
+    """Three that share a folder."""
+    front.set_rules(deadline_s=3.0)
+    async with contextlib.AsyncExitStack() as stack:
+        processes = []
+        for _ in range(3):
+            front.wallet = Wallet("code", front.caller, tmp_path / WALLET_FILE)
+            await stack.enter_async_context(front.wallet.offered.shared())
+            processes.append(await stack.enter_async_context(serving(front, tokens=2)))
+        yield processes
 
 
 def withhold(front: Front, *, from_index: int) -> list[Poll]:
@@ -121,3 +143,37 @@ async def test_a_question_that_was_hung_up_on_is_forgotten_in_time(
     call.hang_up()
     await eventually(lambda: served.client._unanswered)
     await eventually(lambda: not served.client._unanswered)
+
+
+async def fail(front: Front, *requests: tuple[Served, dict[str, Any]]) -> None:
+    """Each is charged, and fails in its turn."""
+    withhold(front, from_index=20)
+    for process, fields in requests:
+        assert not await (await process.send(**fields)).text()
+    assert front.honest.charges == len(requests)
+    front.say, front.honest.pace = front.honest.say, 100
+
+
+@pytest.mark.parametrize("again_at", [0, 1])
+async def test_a_request_without_a_seed_finds_the_failed_one_of_its_own_length(
+    front: Front, processes: list[Served], again_at: int
+) -> None:
+    requests = [{"max_tokens": 100, "seed": 1}, {"max_tokens": 90, "seed": 2}]
+    await fail(front, *((processes[0], fields) for fields in requests))
+    for length in (90, 100):
+        assert await (await processes[again_at].send(max_tokens=length)).text() == ANSWER[:length]
+        assert front.honest.charges == 2
+
+
+@pytest.mark.parametrize(
+    ("failed_at", "again_at"), [((0, 0), (0, 0)), ((0, 0), (1, 2)), ((0, 1), (2, 2))], ids=str
+)
+async def test_equal_requests_that_are_sent_again_at_once_each_find_their_own(
+    front: Front, processes: list[Served], failed_at: tuple[int, int], again_at: tuple[int, int]
+) -> None:
+    await fail(front, *((processes[failed_at[seed]], {"seed": seed}) for seed in range(2)))
+    calls = [await processes[at].connect() for at in again_at]
+    for call in calls:
+        call.send()
+    assert [await call.text() for call in calls] == [ANSWER, ANSWER]
+    assert front.honest.charges == 2

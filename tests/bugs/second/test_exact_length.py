@@ -27,7 +27,7 @@ def seen_by_the_gateway(prompt_bytes: int) -> tuple[tuple[int, int], int]:
     world = World(volunteers=40, operators=40)
     roster, body = world.federation.roster(), msgspec.json.encode({"prompt": "x" * prompt_bytes})
     it = Completion(body, roster.config.rules, 0, is_chat=False)
-    query = Query(model_card(roster.config.rules), it.prompt, it.seed, it.max_tokens)
+    query = Query(model_card(roster.config.rules), it.prompt, 1, it.max_tokens)
     request = Request(query, mint(world.issuer_key), Shortlist(roster, bytes(32)), 0, os.urandom)
     gateway, key = (
         stand_ins.Gateway(world.sealing_secrets, "y" * query.length),
