@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 79 | 42 | 4 | 11 | 22 |
+| New | 81 | 43 | 5 | 11 | 22 |
 
 ### Wrong answers, and who can read
 
@@ -192,6 +192,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-2](bug-n-clients-2-a-timeout-paid-three-times.md): a program that timed out on `serve` paid for every retry. Fixed.
 - [N-clients-3](bug-n-clients-3-another-answer-ended-a-failed-run.md): another answer to the same words threw a failed run's credit away. Fixed.
 - [N-clients-4](bug-n-clients-4-the-seed-of-another-request.md): a second try without a seed got that of another failed request, and paid again. Fixed.
+- [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed.
+- [N-clients-6](bug-n-clients-6-a-visit-that-wastes-two.md): a visit that gives up on a second opinion wastes two credits. **Open.** *Unfixable:* while the page stores nothing, and waits after a draw.
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.** *Unfixable:* relays that never stop. *Tried and failed:* a token that is lost in one try, and a real loss after five moves.
 - [N-credit-6](bug-n-credit-6-receipts-slow-output.md): receipts slow output down, so that an answer can miss its deadline. **Partly fixed.** *Tried and failed.*
 - [F9, H3](bug-f9-h3-evictions-lapsed.md): an eviction lapsed when a judge's group changed. Fixed.

@@ -209,3 +209,62 @@ async def test_a_saved_launcher_stops_calling_a_former_mirror(
             if not opening:  # The first time, it could not have known.
                 calls.clear()
             assert not calls, f"the former mirror got {len(calls)} calls"
+
+
+async def fail_once(stage: Stage, tab: Page, folder: Path) -> None:
+    """The question is charged, and gets only the start of its answer."""
+    stage.set_rules(deadline_s=4.0)
+    stage.say = lambda poll: Reply() if poll.fetch and poll.fetch.index else stage.honest.say(poll)
+    await enter(tab, stage.launcher(folder))
+    await prepare_to_ask(tab)
+    await tab.click("#ask")
+    await tab.wait_for_selector("[data-mood=failed]")
+    assert stage.honest.charges == 1
+
+
+async def charges_once_answered(stage: Stage, tab: Page) -> int:
+    stage.say, stage.honest.pace = stage.honest.say, 100
+    await tab.click("#ask")
+    while not await tab.is_visible("#status[data-mood=done]"):
+        if await tab.is_visible("#status [data-text=waitingAfterDraw]"):
+            await tab.evaluate("skewMs += 10_000")
+        await asyncio.sleep(0.2)
+    return stage.honest.charges
+
+
+async def test_a_failed_question_that_is_edited_back_continues_on_its_credit(
+    stage: Stage, tab: Page, tmp_path: Path
+) -> None:
+    await fail_once(stage, tab, tmp_path)
+    await tab.click("#back")
+    await tab.check("#wait-for-crowd")
+    await tab.uncheck("#wait-for-crowd")
+    await tab.fill("#question", "why not")
+    await tab.fill("#question", "why")
+    assert await charges_once_answered(stage, tab) == 1
+
+
+async def test_the_words_of_a_cleared_question_do_not_bring_its_answer_back(
+    stage: Stage, tab: Page, tmp_path: Path
+) -> None:
+    """Whoever has the device next could test a guess at them."""
+    await fail_once(stage, tab, tmp_path)
+    await tab.click("#retry")
+    await tab.click("#clear")
+    await tab.fill("#question", "why")
+    assert await charges_once_answered(stage, tab) == 2
+
+
+@known_bug("N-clients-6", "2 credits were drawn for nothing")
+async def test_a_visit_that_gives_up_on_a_second_opinion_wastes_one_credit_at_most(
+    stage: Stage, tab: Page, tmp_path: Path
+) -> None:
+    await enter(tab, stage.launcher(tmp_path))
+    await prepare_to_ask(tab)
+    await tab.check("#second-opinion")
+    await tab.check("#wait-for-crowd")
+    await tab.click("#ask")
+    await tab.wait_for_selector("[data-mood=waiting]")
+    await tab.click("#clear")
+    wasted = len(stage.draws) - stage.honest.charges
+    assert wasted <= 1, f"{wasted} credits were drawn for nothing"

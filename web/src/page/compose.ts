@@ -11,14 +11,13 @@ import { type Phrase, say } from "./words.ts";
 const PLAIN_TEMPERATURE = 2 / 3;
 
 let earlier = ""; // the chat that the question in the form follows up
+// By prompt, so that asking the same again continues the same answer, until the form is cleared.
+const drawnSeeds = new Map<string, Bytes>();
 
 export function invite(visit: Visit): void {
   say(compose.crowdHint, "crowdHint", WANTED_CROWD);
   compose.plainChoice.hidden = !visit.hasTemperature;
-  // It changes only with the form, so that asking the same again continues the same answer.
-  let drawnSeed = randomBytes(8);
   compose.form.addEventListener("input", () => {
-    drawnSeed = randomBytes(8);
     visit.noticeTyping();
     review();
   });
@@ -27,7 +26,7 @@ export function invite(visit: Visit): void {
     const problem = problemWithForm();
     complain(problem);
     if (problem) pointAt(problem);
-    else void converse(visit, orderInForm(drawnSeed), onward);
+    else void converse(visit, orderInForm(), onward);
   });
   compose.startAfresh.addEventListener("click", () => {
     earlier = "";
@@ -41,6 +40,7 @@ export function invite(visit: Visit): void {
 function onward(answer: string | null): void {
   earlier = answer === null ? "" : `${earlier}${turn(compose.question.value)}${answer}\n`;
   compose.question = erased(compose.question);
+  drawnSeeds.clear();
   review();
 }
 
@@ -67,9 +67,12 @@ function promptInForm(): string {
   return lastPart(earlier, roomBytes() - utf8(latest).length) + latest;
 }
 
-function orderInForm(drawnSeed: Bytes): Order {
+function orderInForm(): Order {
+  const prompt = promptInForm();
+  const drawnSeed = drawnSeeds.get(prompt) ?? randomBytes(8);
+  drawnSeeds.set(prompt, drawnSeed);
   return {
-    prompt: promptInForm(),
+    prompt,
     seed: BigInt(compose.seed.value || `0x${toHex(drawnSeed)}`),
     maxTokens: Number(compose.length.value),
     temperature: compose.plain.checked ? PLAIN_TEMPERATURE : 1,

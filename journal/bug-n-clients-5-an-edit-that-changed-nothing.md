@@ -1,0 +1,13 @@
+# N-clients-5: the page paid again after an edit that changed nothing
+
+**Found by** an independent review of the clients at c716e7fc.
+
+**Showed.** An answer failed. The person pressed Edit question, ticked and unticked a box, and asked again. The words and the options were as before, and the question was charged again. To untick "Take longer" did the same.
+
+**Cause.** The page drew a new seed at every change to the form, and another seed makes another question.
+
+**Fix.** It draws one seed for each prompt, and keeps those until the form is cleared: by Stop and clear, by asking another, or by a follow-up. So a cleared question's words still do not bring its answer back.
+
+**Tests.** In `tests/bugs/clients/test_page.py`, `test_a_failed_question_that_is_edited_back_continues_on_its_credit` fails without the fix. The next test shows that clearing forgets the seed. The review's script now shows no new charge.
+
+**Cost.** The page is a new one, which needs new endorsements. A question that was edited away, and not cleared, goes on with its old answer if it is typed again.
