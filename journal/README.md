@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 85 | 45 | 5 | 11 | 24 |
+| New | 86 | 46 | 5 | 11 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -195,6 +195,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-4](bug-n-clients-4-the-seed-of-another-request.md): a second try without a seed got that of another failed request, and paid again. Fixed.
 - [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed.
 - [N-clients-6](bug-n-clients-6-a-visit-that-wastes-two.md): a visit that gives up on a second opinion wastes two credits. **Open.** *Unfixable:* while the page stores nothing, and waits after a draw.
+- [N-clients-7](bug-n-clients-7-a-run-left-with-its-credit.md): in a long outage, a second run of `ask` took the credit token over and ended with it. Fixed.
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.** *Unfixable:* relays that never stop. *Tried and failed:* a token that is lost in one try, and a real loss after five moves.
 - [N-credit-6](bug-n-credit-6-receipts-slow-output.md): receipts slow output down, so that an answer can miss its deadline. **Partly fixed.** *Tried and failed.*
 - [N-credit-7](bug-n-credit-7-a-key-retired-in-mid-answer.md): a routine change of token key ended a paid answer at its first retry. **Partly fixed.** *Not reached.*

@@ -122,7 +122,7 @@ class Offered:
 
     def keep(self, query: Query, shortlist: Shortlist) -> None:
         """After a try that gave no answer."""
-        if shortlist.named:
+        if shortlist.named or _name(query) in self._unfinished_names():
             self._hold(_name(query), shortlist)
 
     async def forget(self, query: Query) -> None:
@@ -157,9 +157,17 @@ class Offered:
             yield
 
     async def outlive(self) -> None:
-        """Wait until no committee that we know of counts any longer, and no run is awaited."""
-        while any(self._keeps(held) and held.shortlist.named for held in self._held.values()):  # noqa: ASYNC110
+        """Wait until no committee or credit token of ours still counts, and no run is awaited."""
+        while any(map(self._keeps, self._worth_staying_for())):  # noqa: ASYNC110
             await asyncio.sleep(_LOOK_EVERY_S)
+
+    def _worth_staying_for(self) -> list[_Held]:
+        """Words that have named a committee, or have a question that could go on."""
+        unfinished = self._unfinished_names()
+        return [it for name, it in self._held.items() if it.shortlist.named or name in unfinished]
+
+    def _unfinished_names(self) -> set[bytes]:
+        return set(map(_name, self.unfinished()))
 
     def _keeps(self, held: _Held) -> bool:
         return _counts(held) or time.time() < self._awaited_until_s
@@ -173,13 +181,13 @@ class Offered:
 
     def _release(self, name: bytes) -> None:
         """The same words may have another question, whose credit token we must stay for."""
-        if name not in map(_name, self.unfinished()):
+        if name not in self._unfinished_names():
             self._held.pop(name, None)
 
     def _mark(self) -> None:
         if not (self._link and self._keeps_mark):
             return
-        tried = [held.tried_at_s for held in self._held.values() if held.shortlist.named]
+        tried = [held.tried_at_s for held in self._worth_staying_for()]
         latest_s = time.time() if self._under_way else max(tried, default=0)
         with contextlib.suppress(FileNotFoundError):  # Our folder has been cleared.
             os.utime(self._link, (0, latest_s + MEMORY_S), follow_symlinks=False)

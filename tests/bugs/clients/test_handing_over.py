@@ -259,3 +259,26 @@ async def test_another_answer_to_its_words_does_not_end_a_failed_question(
         await later.forget(query)
         assert await has_left(holder)
         assert not offered._marked_for_s(holder._link)
+
+
+async def test_a_run_that_could_name_no_committee_stays_for_the_credit_that_it_took_over(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """In a long outage the old committees have ceased to count, and there are none to draw."""
+    world = Rehearsal(volunteers=40)
+    again, second = asked(world), run_in(tmp_path)
+    holder = second.wallet.offered
+    async with holder.shared(keeps_mark=True):
+        with holder.asking():
+            shortlist = await holder.shortlist(again.query, world.roster)
+            async with failed_run(world, tmp_path):
+                await second._take_over(again.query, shortlist, 1)
+            assert not shortlist.named
+            pass_time(monkeypatch, 90)
+            holder.keep(again.query, shortlist)
+        pass_time(monkeypatch, MEMORY_S - 5)
+        assert not await has_left(holder)
+        assert holder._link
+        assert offered._marked_for_s(holder._link)
+        pass_time(monkeypatch, 10)
+        assert await has_left(holder)
