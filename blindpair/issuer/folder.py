@@ -9,7 +9,7 @@ from pathlib import Path
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.issuer.members import code_hash
-from blindpair.ledger.codes import REVOKED
+from blindpair.ledger.codes import merged
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.privacy_pass import IssuerKey, TokenKey
 
@@ -29,11 +29,17 @@ def add_members(folder: Path, group_by_code: Mapping[str, str]) -> None:
 def amend_members(folder: Path, group_by_hash: Mapping[str, str]) -> None:
     """A code that was revoked stays so, even if the ledger is later restored from before that."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    path = folder / _MEMBERS
-    members = _decode_members(path.read_bytes()) if path.exists() else {}
-    members |= {key: group for key, group in group_by_hash.items() if members.get(key) != REVOKED}
+    members = merged(read_members(folder), group_by_hash)
     # Sorted, so that the file does not tell in what order people joined.
-    write_atomically(path, encode(dict(sorted(members.items()))))
+    write_atomically(folder / _MEMBERS, encode(dict(sorted(members.items()))))
+
+
+def read_members(folder: Path) -> dict[str, str]:
+    path = folder / _MEMBERS
+    try:
+        return _decode_members(path.read_bytes()) if path.exists() else {}
+    except BadInput:
+        raise BadInput(f"{path} is damaged: put back a copy of it, or delete it") from None
 
 
 class IssuerFolder:

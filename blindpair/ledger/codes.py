@@ -12,6 +12,21 @@ _HASHES = layout.CODE_HASHES
 _CHANGED = layout.CODES_CHANGED
 
 
+def merged(older: Mapping[str, str], newer: Mapping[str, str]) -> dict[str, str]:
+    """A code that either has as revoked stays so."""
+    return {**older, **{key: group for key, group in newer.items() if older.get(key) != REVOKED}}
+
+
+def restored(backup: Mapping[str, bytes], known: Mapping[str, str]) -> dict[str, bytes]:
+    """A backup's values, with the `known` codes that were made or revoked since it was taken."""
+    missed = {
+        _HASHES + key: group.encode()
+        for key, group in known.items()
+        if group == REVOKED or _HASHES + key not in backup
+    }
+    return {**backup, **missed, _CHANGED: b""}
+
+
 class Codes:
     def __init__(self, store: Store) -> None:
         self._store = store

@@ -1,6 +1,7 @@
 """What the office does in a running ledger: credit, members' codes, verdicts and backups."""
 
 import contextlib
+import fcntl
 import time
 from collections.abc import Mapping
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.base.hashing import digest
+from blindpair.issuer.folder import amend_members, read_members
 from blindpair.issuer.members import code_hash, new_code
 from blindpair.ledger import backup, codes, records
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
@@ -19,6 +21,8 @@ from blindpair.ops.office import Office
 from blindpair.protocol.config import Config, Role
 from blindpair.protocol.notices import Verdict, check_notice
 from blindpair.registry import archive, pages, upholding
+
+_MEMBERS_LOCK = "members.lock"
 
 
 class Backup(Message):
@@ -44,7 +48,9 @@ class Treasurer:
         """Returns the new balance. A `reference` that was used before grants nothing more."""
         await self._require_group(group)
         if group == COVER_ACCOUNT:
-            await self._codes.put({each.cover_code_hash: group for each in self._cover_nodes()})
+            known = await self._codes.list()
+            hashes = [each.cover_code_hash for each in self._cover_nodes()]
+            await self._put_codes({key: group for key in hashes if known.get(key) != codes.REVOKED})
         await self._accounts.grant(group, count, reference.encode())
         return await self._accounts.balance(group)
 
@@ -58,7 +64,7 @@ class Treasurer:
             return
         kept, known = {each.cover_code_hash for each in nodes}, await self._codes.list()
         former = {key for key, group in known.items() if group == COVER_ACCOUNT} - kept
-        await self._codes.put(dict.fromkeys(former, codes.REVOKED))
+        await self._put_codes(dict.fromkeys(former, codes.REVOKED))
 
     async def make_codes(self, group: str, count: int) -> list[str]:
         """Only their hashes are kept."""
@@ -66,13 +72,13 @@ class Treasurer:
             raise BadInput("a cover node makes its own code, as its group applies")
         await self._require_group(group)
         made = [new_code() for _ in range(count)]
-        await self._codes.put({code_hash(code): group for code in made})
+        await self._put_codes({code_hash(code): group for code in made})
         return made
 
     async def revoke(self, code: str) -> bool:
-        """Whether it was known here. One made since a restored backup is known only to issuers."""
+        """Whether the ledger knew it. Issuers may know one that a restore has lost."""
         known = await self._codes.list()
-        await self._codes.put({code_hash(code): codes.REVOKED})
+        await self._put_codes({code_hash(code): codes.REVOKED})
         return code_hash(code) in known
 
     async def balances(self) -> dict[str, records.Group]:
@@ -95,12 +101,25 @@ class Treasurer:
         # Our folder may be an old copy, which has not heard of an earlier restore. The clock has.
         rules, bundle = self.office.config.rules, self.office.bundle()
         floors = (rules.token_key_floor, bundle.token_key_floor, int(time.time()))
+        values = codes.restored(copy.values, read_members(self.office.path))
         try:
-            floor = await backup.restore(self.store, copy.values, floors)
+            floor = await backup.restore(self.store, values, floors)
         except Unavailable:
             raise Unavailable("the new ledger does not answer: start all three replicas") from None
         self.office.open_ledger(floor)
         return copy.taken_at_s
+
+    async def _put_codes(self, group_by_hash: Mapping[str, str]) -> None:
+        """The office keeps a copy as an issuer does, since a backup lacks the latest changes.
+
+        The ledger comes first, so that a full disk here does not hold up a revocation.
+        """
+        if not group_by_hash:
+            return
+        await self._codes.put(group_by_hash)
+        with (self.office.path / _MEMBERS_LOCK).open("a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)  # Two commands may run at once.
+            amend_members(self.office.path, group_by_hash)
 
     def _cover_nodes(self) -> list[Application]:
         nodes = running(self.office.applications(), "cover")

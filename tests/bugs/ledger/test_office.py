@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import re
+import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,6 +20,8 @@ from blindpair.ledger.codes import Codes
 from blindpair.ledger.meter import Attempt, Debit, Meter, Refusal
 from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import TokenId
+from blindpair.ledger.store import ABSENT
+from blindpair.ops.group import _cover_code
 from blindpair.ops.office import Office
 from tests.support.apart import GROUPS, Apart, command
 from tests.support.waiting import wait_until
@@ -113,6 +116,47 @@ def test_a_code_revoked_just_before_the_restore_stays_revoked(apart: Apart) -> N
             return (await Codes(store).list())[code_hash(code)]
 
     assert asyncio.run(payer()) == ""
+
+
+def payers_at_a_new_issuer(apart: Apart) -> dict[str, str]:
+    """It has only what the ledger holds, and copies that when the codes' version changes."""
+
+    async def copy() -> dict[str, str]:
+        async with Office(apart.root / "office").store() as store:
+            return await Codes(store).list() if await Codes(store).version() != ABSENT else {}
+
+    return asyncio.run(copy())
+
+
+def test_a_restore_keeps_the_codes_made_and_revoked_since_the_backup(apart: Apart) -> None:
+    apart.office("backup", before_any := apart.root / "before-any")
+    stolen = apart.office("codes", "alder").strip()
+    apart.office("backup", file := apart.root / "accounts.backup")
+    later = apart.office("codes", "alder").strip()
+    apart.office("revoke", stolen)
+    for each in (file, before_any):
+        begin_restoring(apart)
+        apart.office("restore", each)
+        assert payers_at_a_new_issuer(apart) == {code_hash(stolen): "", code_hash(later): "alder"}
+
+
+def test_an_old_copy_of_the_offices_folder_revives_no_code(apart: Apart) -> None:
+    stolen = apart.office("codes", "alder").strip()
+    shutil.copytree(apart.root / "office", copy := apart.root / "copy")
+    apart.office("revoke", stolen)
+    apart.office("backup", file := apart.root / "accounts.backup")
+    shutil.rmtree(apart.root / "office")
+    copy.rename(apart.root / "office")
+    begin_restoring(apart)
+    apart.office("restore", file)
+    assert payers_at_a_new_issuer(apart) == {code_hash(stolen): ""}
+
+
+def test_a_grant_for_cover_does_not_revive_its_revoked_code(apart: Apart) -> None:
+    apart.office("grant", "federation/cover", 1000)
+    apart.office("revoke", stolen := _cover_code(apart.root / "dunes"))
+    apart.office("grant", "federation/cover", 1000)
+    assert payers_at_a_new_issuer(apart) == {code_hash(stolen): ""}
 
 
 def test_a_restore_voids_a_token_key_of_any_number(apart: Apart) -> None:
