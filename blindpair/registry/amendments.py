@@ -18,7 +18,7 @@ from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import write_if_room
 from blindpair.protocol.amendments import decode_chain
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import SignedRoster, decode_signed_roster
+from blindpair.protocol.roster import Publication, SignedRoster, decode_signed_roster
 from blindpair.registry.pages import READING_S
 
 CHAIN_FILE = "chain"
@@ -40,7 +40,7 @@ async def spread(
         return directory.chain is not None and version < directory.latest.version
 
     seen: dict[str, Entry] = {}
-    handed_version = 1
+    handed_version, handed_keys = 1, Publication()
     while True:
         if is_behind(path.read_bytes() if path.exists() else b""):
             await asyncio.to_thread(write_if_room, path, encode(directory.chain))
@@ -53,6 +53,10 @@ async def spread(
             if is_behind(entry.value if entry else b""):
                 version = entry.version if entry else ABSENT
                 await store.compare_and_set(key, version, encode(directory.chain))
+            # An amendment may come while we are down, and must find the token keys that are in use.
+            keys = directory.newest.listing.publication if directory.rosters else handed_keys
+            if keys != handed_keys and await _leave_newest(store, directory):
+                handed_keys = keys
             if handed_version < (latest := directory.latest.version):
                 is_in_force = _is_in_force(directory)
                 await hand_over(store, directory)
@@ -70,21 +74,31 @@ async def hand_over(store: Store, directory: Directory) -> None:
 
     A roster under the amendment then shows a replica with an old disk that it is in force.
     """
+    if not directory.latest.previous:  # Until there is an amendment, nobody needs an old roster.
+        return
     entries = await store.list(layout.HANDOVERS, page_timeout_s=READING_S)
-    copies: dict[str, SignedRoster] = {}
-    for key, entry in entries.items():
+    copies: list[SignedRoster] = []
+    for entry in entries.values():
         with contextlib.suppress(PeerFault):
-            copies[key] = decode_signed_roster(entry.value)
-    for signed in sorted(copies.values(), key=_place, reverse=True):
+            copies.append(decode_signed_roster(entry.value))
+    for signed in sorted(copies, key=_place, reverse=True):
         with contextlib.suppress(PeerFault):
             directory.add_roster(signed)
             directory.forget(time.time())  # It may be of any age, and must give nobody standing.
             break
+    if directory.rosters:
+        await _leave_newest(store, directory)
+
+
+async def _leave_newest(store: Store, directory: Directory) -> bool:
+    """Whether our handover is now of our newest epoch, or of a later one."""
     key = layout.HANDOVERS + store.name
-    epoch = _place(copies[key])[0] if key in copies else 0
-    if directory.rosters and epoch < directory.newest.epoch:
-        version = entries[key].version if key in entries else ABSENT
-        await store.compare_and_set(key, version, encode(directory.newest.signed))
+    entry = await store.get(key)
+    with contextlib.suppress(PeerFault):
+        if entry and _place(decode_signed_roster(entry.value))[0] >= directory.newest.epoch:
+            return True
+    version = entry.version if entry else ABSENT
+    return await store.compare_and_set(key, version, encode(directory.newest.signed))
 
 
 def _place(signed: SignedRoster) -> tuple[int, int]:

@@ -171,10 +171,18 @@ class Node:
                     config, chain = await self._latest(config.version)
                     next_hash = await self._prepare(config, config.version)
                 page_hash, due_s = next_hash, time.monotonic() + await self._patience_s(config)
-                while time.monotonic() < due_s and not await self._may_move_to(config):
+                while time.monotonic() < due_s and not await self._may_move_to(config, seat):
                     if (latest := self._directory.latest).version > config.version:
                         await self._patience_s(latest)  # Its own wait runs meanwhile.
                     await asyncio.sleep(TICK_S)
+                await self._hand_over()
+
+    async def _hand_over(self) -> None:
+        """Without the last roster, our first call would begin again from the founding keys."""
+        while True:
+            with contextlib.suppress(Unavailable):
+                return await hand_over(self._store, self._directory)
+            await asyncio.sleep(TICK_S)
 
     async def _patience_s(self, config: Config) -> float:
         """What is left of our wait for that amendment. A restart does not begin it afresh."""
@@ -202,7 +210,9 @@ class Node:
                 return (last.config, last.signed.chain or chain) if is_ours else (latest, chain)
             await asyncio.sleep(TICK_S)
 
-    async def _may_move_to(self, config: Config) -> bool:
+    async def _may_move_to(self, config: Config, seat: Seat) -> bool:
+        if not seat.has_read:  # Its table may have a later roster than any handover.
+            return False
         with contextlib.suppress(Unavailable):
             return self._attendance.is_ready_for(config) or await has_opened(self._store, config)
         return False

@@ -62,6 +62,7 @@ class Seat:
         self._memory_file = path = folder.path / "memory"
         self._saved = decode_memory(path.read_bytes()) if path.exists() else Memory()
         self._agreement = Agreement(config, signer, self._saved)
+        self.has_read = False  # the table, and published its roster if it has one
         self._weighed_s = 0.0
         self._opinion: tuple[float, Listing, Changes] | None = None  # and when we formed it
         self._publication = _decode_publication(read_file(first_keys))
@@ -100,6 +101,7 @@ class Seat:
         if signed := agreement.certified():
             publish(signed)
             self._attendance.suspensions.note_majority(agreement.suspended)
+        self.has_read = True
         agreement.speak(self._changes)
         if self._may_call() and agreement.should_call(await self._wants_new_epoch()):
             await self._call(page_hash)

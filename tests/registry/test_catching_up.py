@@ -15,17 +15,19 @@ from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.ledger import layout
-from blindpair.ledger.store import ABSENT, Store
+from blindpair.ledger.store import Store
 from blindpair.net.links import Link, Links
 from blindpair.net.member import background
 from blindpair.protocol import heartbeat
 from blindpair.protocol.assignment import draw_committee
 from blindpair.protocol.directory import Directory
 from blindpair.registry import catching_up
+from blindpair.registry.amendments import CHAIN_FILE
 from blindpair.registry.catching_up import CatchingUp, Exclusions, agreed
 from blindpair.registry.suspension import VERDICT_DUE_S, Cause, Part, Suspension, Suspensions
 from blindpair.registry.watcher import Watcher
 from tests.registry.test_registries import World, key, startup
+from tests.support.amending import amended
 from tests.support.federation import Federation
 from tests.support.ledger import LocalLedger, ledger
 from tests.support.registries import Registries
@@ -126,8 +128,9 @@ async def test_a_liar_cannot_have_a_registry_that_starts_drop_the_rosters_on_its
     await world.until((folder / f"{last}.roster").exists)
     await registries.stop(0, 1, 2, 3)
     async with Store(ledger.settings) as store:
-        name, handed = layout.HANDOVERS + store.name, encode(rosters[last - 1].signed)
-        await store.compare_and_set(name, ABSENT, handed)
+        await store.put(layout.HANDOVERS + store.name, encode(rosters[last - 1].signed))
+    _, chain = amended(registries.federation.config, registries.federation.groups.values())
+    (folder.parent / CHAIN_FILE).write_bytes(encode(chain))  # Only then is a handover read.
 
     asked: list[heartbeat.Request] = []
 

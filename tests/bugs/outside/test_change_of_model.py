@@ -116,6 +116,7 @@ def test_a_registry_adopts_an_amendment_within_five_minutes(
             _first_seat=mock.AsyncMock(return_value=(federation.config, None)),
             _prepare=mock.AsyncMock(return_value=b""),
             _may_move_to=mock.AsyncMock(return_value=False),
+            _hand_over=mock.AsyncMock(),
         ),
     ):
         on_paper(play(), registry)
@@ -155,6 +156,7 @@ def test_so_it_does_one_that_comes_while_it_waits_for_another(tmp_path: Path) ->
             _first_seat=mock.AsyncMock(return_value=(federation.config, None)),
             _prepare=mock.AsyncMock(return_value=b""),
             _may_move_to=mock.AsyncMock(return_value=False),
+            _hand_over=mock.AsyncMock(),
         ),
     ):
         on_paper(play(), registry)
