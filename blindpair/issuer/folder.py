@@ -29,7 +29,9 @@ def add_members(folder: Path, group_by_code: Mapping[str, str]) -> None:
 def amend_members(folder: Path, group_by_hash: Mapping[str, str]) -> None:
     """A code that was revoked stays so, even if the ledger is later restored from before that."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    members = merged(read_members(folder), group_by_hash)
+    members = merged(before := read_members(folder), group_by_hash)
+    if members and members == before:  # So a full disk stops an issuer only once a code changes.
+        return
     # Sorted, so that the file does not tell in what order people joined.
     write_atomically(folder / _MEMBERS, encode(dict(sorted(members.items()))))
 

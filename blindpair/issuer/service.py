@@ -4,7 +4,7 @@ import asyncio
 import base64
 import json
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 
 from blindpair.base.errors import ClientFault, Refused
@@ -29,13 +29,24 @@ _UNKNOWN_KEY = Reply.error(HTTPStatus.UNPROCESSABLE_ENTITY, "the token key is un
 _NO_CREDIT = Reply.error(HTTPStatus.PAYMENT_REQUIRED, "the group has too little credit")
 
 
+class _Revoked(Exception):
+    pass
+
+
 class Issuer:
+    """`catch_up` returns once the folder has every change of the codes that came before it."""
+
     def __init__(
-        self, folder: IssuerFolder, accounts: Accounts, roster: Callable[[], Roster]
+        self,
+        folder: IssuerFolder,
+        accounts: Accounts,
+        roster: Callable[[], Roster],
+        catch_up: Callable[[], Awaitable[None]],
     ) -> None:
         self._folder = folder
         self._accounts = accounts
         self._roster = roster
+        self._catch_up = catch_up
         self._in_flight: Counter[str] = Counter()
         self.cover_has_drawn = asyncio.Event()
 
@@ -84,14 +95,18 @@ class Issuer:
     async def _draw(
         self, request: Request, ring: Keyring, key: TokenKey | None, response_type: str
     ) -> Reply:
-        group = self._folder.group_of(request.authorization.removeprefix("Bearer "))
+        code = request.authorization.removeprefix("Bearer ")
+        group = self._folder.group_of(code)
         if group is None:
             return _UNKNOWN_CODE
         if key is None:
             return _UNKNOWN_KEY
         try:
             messages = key.blinded_messages(request.body)
-            signed = await self._sell(group, self._folder.key(key), ring.key_epoch(key), messages)
+            private_key = self._folder.key(key)
+            signed = await self._sell(code, group, private_key, ring.key_epoch(key), messages)
+        except _Revoked:
+            return _UNKNOWN_CODE
         except ClientFault as error:
             return Reply.error(HTTPStatus.UNPROCESSABLE_ENTITY, str(error))
         except TokenExpired:
@@ -103,13 +118,16 @@ class Issuer:
         return Reply(signed, response_type)
 
     async def _sell(
-        self, group: str, key: IssuerKey, key_epoch: int, messages: list[bytes]
+        self, code: str, group: str, key: IssuerKey, key_epoch: int, messages: list[bytes]
     ) -> bytes:
         """Nothing is signed until the ledger has the debit, and the ledger hears only the group."""
         if len(messages) > self._room_for(group):
             raise Refused("the issuer is busy", _BUSY_RETRY_S)
         self._in_flight[group] += len(messages)
         try:
+            await self._catch_up()
+            if self._folder.group_of(code) != group:
+                raise _Revoked
             draw_id = privacy_pass.draw_id(key.public, messages)
             await self._accounts.draw(group, len(messages), draw_id, key_epoch)
             return b"".join([await _sign(key, message) for message in messages])

@@ -1,5 +1,6 @@
 """Two real issuers on a real ledger, under a roster that a test can change."""
 
+import asyncio
 import contextlib
 import dataclasses
 import functools
@@ -58,7 +59,8 @@ class Issuers:
 
     @contextlib.asynccontextmanager
     async def one_more(self) -> AsyncIterator[None]:
-        issuer = Issuer(IssuerFolder(self.folder), Accounts(self.store), lambda: self.roster)
+        folder, catch_up = IssuerFolder(self.folder), functools.partial(asyncio.sleep, 0)
+        issuer = Issuer(folder, Accounts(self.store), lambda: self.roster, catch_up)
         async with serve("127.0.0.1", 0, list(map(self._tampered, issuer.routes()))) as port:
             self.ports.append(port)
             self.federation.add(Role.ISSUER, "front", url=self.url(-1))

@@ -121,7 +121,7 @@ def revoke(
     given = read_prompt(code).strip()
     if not _in_ledger(folder, lambda treasurer: treasurer.revoke(given)):
         raise BadInput("that code is barred now, but the ledger never had it: check for a mistake")
-    typer.echo("Revoked. The issuers will refuse it within a few seconds.")
+    typer.echo("Revoked. The issuers refuse it from now on.")
 
 
 @app.command()
