@@ -9,7 +9,7 @@ from pathlib import Path
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, Unavailable
 from blindpair.issuer.members import code_hash
-from blindpair.ledger.codes import merged
+from blindpair.ledger.codes import BARRED, merged
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.privacy_pass import IssuerKey, TokenKey
 
@@ -61,7 +61,8 @@ class IssuerFolder:
 
     def group_of(self, code: str) -> str | None:
         self._refresh_members()
-        return self._members.get(code_hash(code)) or None
+        group = self._members.get(code_hash(code))
+        return None if group in BARRED else group
 
     def _load_key(self, public: TokenKey) -> IssuerKey:
         path = _key_path(self._folder, public)

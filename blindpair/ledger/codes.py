@@ -6,7 +6,10 @@ from blindpair.ledger import layout
 from blindpair.ledger.store import ABSENT, Store
 
 ROOT = layout.CODES
-REVOKED = ""  # in place of a group
+# These stand in place of a group. Only the first is for good.
+REVOKED = ""
+FORMER_COVER = "/former cover"  # An amendment may give its group that role again.
+BARRED = (REVOKED, FORMER_COVER)
 
 _HASHES = layout.CODE_HASHES
 _CHANGED = layout.CODES_CHANGED
@@ -18,13 +21,13 @@ def merged(older: Mapping[str, str], newer: Mapping[str, str]) -> dict[str, str]
 
 
 def restored(backup: Mapping[str, bytes], known: Mapping[str, str]) -> dict[str, bytes]:
-    """A backup's values, with the `known` codes that were made or revoked since it was taken."""
-    missed = {
-        _HASHES + key: group.encode()
-        for key, group in known.items()
-        if group == REVOKED or _HASHES + key not in backup
-    }
-    return {**backup, **missed, _CHANGED: b""}
+    """A backup's values, with the `known` codes that were made or barred since it was taken."""
+    values = {**backup, _CHANGED: b""}
+    for key, group in known.items():
+        saved = backup.get(_HASHES + key)
+        if saved is None or (group in BARRED and saved != REVOKED.encode()):
+            values[_HASHES + key] = group.encode()
+    return values
 
 
 class Codes:

@@ -57,14 +57,15 @@ class Treasurer:
     async def revoke_former_cover(self) -> None:
         """Cover nodes make their own codes, so one that has left must be barred by its hash.
 
-        That is for good, so it waits while we lack the application of a group that runs cover.
+        That stops its cover, so it waits while we lack the application of a group that runs cover.
+        If the group takes the role up again, the next grant for cover lifts the bar.
         """
         nodes = self._cover_nodes()
         if len(nodes) < sum(Role.COVER in group.roles for group in self.office.config.groups):
             return
         kept, known = {each.cover_code_hash for each in nodes}, await self._codes.list()
         former = {key for key, group in known.items() if group == COVER_ACCOUNT} - kept
-        await self._put_codes(dict.fromkeys(former, codes.REVOKED))
+        await self._put_codes(dict.fromkeys(former, codes.FORMER_COVER))
 
     async def make_codes(self, group: str, count: int) -> list[str]:
         """Only their hashes are kept."""

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.issuer.folder import IssuerFolder, amend_members
 from blindpair.issuer.members import code_hash
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
@@ -227,14 +228,37 @@ def test_a_backup_can_be_restored_while_one_group_is_gone_for_good(apart: Apart)
 def test_a_group_that_has_left_can_no_longer_draw_on_the_cover_account(apart: Apart) -> None:
     """The office has only the code's hash, and no grant to the cover account may renew it."""
     office = Office(apart.root / "office")
-    (theirs,) = (each.cover_code_hash for each in office.applications() if each.name == "dunes")
     apart.office("grant", "federation/cover", 1000)
+    assert payer_of_cover(apart) == "federation/cover"
     groups = tuple(each for each in office.config.groups if each.name != "dunes")
     (office.path / "config").write_bytes(encode(replace(office.config, groups=groups)))
     apart.office("grant", "federation/cover", 1000)
 
-    async def payer() -> str | None:
-        async with office.store() as store:
-            return (await Codes(store).list()).get(theirs)
+    assert payer_of_cover(apart) is None
 
-    assert not asyncio.run(payer())
+
+def test_a_group_that_takes_cover_up_again_can_draw_again(apart: Apart) -> None:
+    office = Office(apart.root / "office")
+    before = office.config
+    apart.office("grant", "federation/cover", 1000)
+    apart.office("backup", file := apart.root / "accounts.backup")
+    groups = tuple(each for each in before.groups if each.name != "dunes")
+    (office.path / "config").write_bytes(encode(replace(before, groups=groups)))
+    apart.office("balances")
+    assert payer_of_cover(apart) is None
+
+    (office.path / "config").write_bytes(encode(before))
+    apart.office("grant", "federation/cover", 1000)
+    assert payer_of_cover(apart) == "federation/cover"
+
+    (office.path / "config").write_bytes(encode(replace(before, groups=groups)))
+    apart.office("balances")  # The office bars it again, and the backup is from before that.
+    begin_restoring(apart)
+    apart.office("restore", file)
+    assert payer_of_cover(apart) is None
+
+
+def payer_of_cover(apart: Apart) -> str | None:
+    """At an issuer that keeps its folder, and has just copied the codes."""
+    amend_members(folder := apart.root / "an issuer", payers_at_a_new_issuer(apart))
+    return IssuerFolder(folder).group_of(_cover_code(apart.root / "dunes"))
