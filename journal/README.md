@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 81 | 43 | 4 | 11 | 23 |
+| New | 83 | 45 | 4 | 11 | 23 |
 
 ### Wrong answers, and who can read
 
@@ -199,6 +199,8 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-office-3](bug-n-office-3-the-keys-went-back.md): an amendment that was published while all were down turned the token keys back. Fixed.
 - [N-office-4](bug-n-office-4-a-missed-revocation.md): an issuer that was down during a revocation sold to the revoked code. Fixed.
 - [N-office-5](bug-n-office-5-cover-could-not-return.md): a group that gave up cover could never send it again. Fixed.
+- [N-office-6](bug-n-office-6-signing-on-a-full-disk.md): signing an amendment on a full disk destroyed its signatures. Fixed.
+- [N-office-7](bug-n-office-7-a-mistyped-code.md): a mistyped code was reported as revoked the second time. Fixed.
 - [X2](bug-x2-a-retired-key-again.md): a wiped issuer and a liar could elect a retired key. Fixed.
 - [L13](bug-l13-a-doubled-grant.md): a grant that was reported as failed was doubled. Fixed.
 - [L16](bug-l16-a-false-402.md): one issuer's false 402 discarded a paid draw. Fixed.

@@ -76,11 +76,11 @@ class Treasurer:
         await self._put_codes({code_hash(code): group for code in made})
         return made
 
-    async def revoke(self, code: str) -> bool:
-        """Whether the ledger knew it. Issuers may know one that a restore has lost."""
+    async def revoke(self, code: str) -> str | None:
+        """What the ledger had for it. Issuers may know a code that a restore has lost."""
         known = await self._codes.list()
         await self._put_codes({code_hash(code): codes.REVOKED})
-        return code_hash(code) in known
+        return known.get(code_hash(code))
 
     async def balances(self) -> dict[str, records.Group]:
         stored = {

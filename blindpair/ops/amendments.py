@@ -40,7 +40,13 @@ def read(path: Path) -> Amendment:
 
 
 def write(path: Path, amendment: Amendment) -> None:
-    path.write_bytes(encode(amendment))
+    """A file that is there may hold the only copy of other groups' signatures."""
+    if not path.is_file():
+        path.write_bytes(encode(amendment))
+        return
+    mode = path.stat().st_mode
+    write_atomically(path.resolve(), encode(amendment))
+    path.chmod(mode)
 
 
 def own_chain(group: Path) -> Chain | None:

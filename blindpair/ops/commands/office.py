@@ -118,9 +118,14 @@ def revoke(
     folder: Folder,
 ) -> None:
     """Stop a code from drawing tokens. Those it has already drawn cannot be traced."""
+    from blindpair.ledger.codes import REVOKED
+
     given = read_prompt(code).strip()
-    if not _in_ledger(folder, lambda treasurer: treasurer.revoke(given)):
+    before = _in_ledger(folder, lambda treasurer: treasurer.revoke(given))
+    if before is None:
         raise BadInput("that code is barred now, but the ledger never had it: check for a mistake")
+    if before == REVOKED:  # perhaps by the same slip, a moment ago
+        raise BadInput("that code was barred already: unless you expected so, check for a mistake")
     typer.echo("Revoked. The issuers refuse it from now on.")
 
 

@@ -160,6 +160,14 @@ def test_a_grant_for_cover_does_not_revive_its_revoked_code(apart: Apart) -> Non
     assert payers_at_a_new_issuer(apart) == {code_hash(stolen): ""}
 
 
+def test_a_mistyped_code_is_never_reported_as_revoked(apart: Apart) -> None:
+    code = apart.office("codes", "alder").strip()
+    for _ in range(2):
+        with pytest.raises(BlindpairError, match="check for a mistake"):
+            apart.office("revoke", code + "2")
+    assert "Revoked" in apart.office("revoke", code)
+
+
 def test_a_restore_voids_a_token_key_of_any_number(apart: Apart) -> None:
     """A key's number can be above the clock: `token_key_floor` may be amended up to 2^32, and an
     earlier restore may have been made by a clock that was ahead."""
