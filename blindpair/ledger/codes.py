@@ -6,10 +6,28 @@ from blindpair.ledger import layout
 from blindpair.ledger.store import ABSENT, Store
 
 ROOT = layout.CODES
-REVOKED = ""  # in place of a group
+# These stand in place of a group. Only the first is for good.
+REVOKED = ""
+FORMER_COVER = "/former cover"  # An amendment may give its group that role again.
+BARRED = (REVOKED, FORMER_COVER)
 
 _HASHES = layout.CODE_HASHES
 _CHANGED = layout.CODES_CHANGED
+
+
+def merged(older: Mapping[str, str], newer: Mapping[str, str]) -> dict[str, str]:
+    """A code that either has as revoked stays so."""
+    return {**older, **{key: group for key, group in newer.items() if older.get(key) != REVOKED}}
+
+
+def restored(backup: Mapping[str, bytes], known: Mapping[str, str]) -> dict[str, bytes]:
+    """A backup's values, with the `known` codes that were made or barred since it was taken."""
+    values = {**backup, _CHANGED: b""}
+    for key, group in known.items():
+        saved = backup.get(_HASHES + key)
+        if saved is None or (group in BARRED and saved != REVOKED.encode()):
+            values[_HASHES + key] = group.encode()
+    return values
 
 
 class Codes:

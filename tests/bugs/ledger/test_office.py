@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import re
+import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,12 +14,15 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Unavailable
+from blindpair.issuer.folder import IssuerFolder, amend_members
 from blindpair.issuer.members import code_hash
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.codes import Codes
 from blindpair.ledger.meter import Attempt, Debit, Meter, Refusal
 from blindpair.ledger.metering import write_batch
 from blindpair.ledger.records import TokenId
+from blindpair.ledger.store import ABSENT
+from blindpair.ops.group import _cover_code
 from blindpair.ops.office import Office
 from tests.support.apart import GROUPS, Apart, command
 from tests.support.waiting import wait_until
@@ -115,6 +119,55 @@ def test_a_code_revoked_just_before_the_restore_stays_revoked(apart: Apart) -> N
     assert asyncio.run(payer()) == ""
 
 
+def payers_at_a_new_issuer(apart: Apart) -> dict[str, str]:
+    """It has only what the ledger holds, and copies that when the codes' version changes."""
+
+    async def copy() -> dict[str, str]:
+        async with Office(apart.root / "office").store() as store:
+            return await Codes(store).list() if await Codes(store).version() != ABSENT else {}
+
+    return asyncio.run(copy())
+
+
+def test_a_restore_keeps_the_codes_made_and_revoked_since_the_backup(apart: Apart) -> None:
+    apart.office("backup", before_any := apart.root / "before-any")
+    stolen = apart.office("codes", "alder").strip()
+    apart.office("backup", file := apart.root / "accounts.backup")
+    later = apart.office("codes", "alder").strip()
+    apart.office("revoke", stolen)
+    for each in (file, before_any):
+        begin_restoring(apart)
+        apart.office("restore", each)
+        assert payers_at_a_new_issuer(apart) == {code_hash(stolen): "", code_hash(later): "alder"}
+
+
+def test_an_old_copy_of_the_offices_folder_revives_no_code(apart: Apart) -> None:
+    stolen = apart.office("codes", "alder").strip()
+    shutil.copytree(apart.root / "office", copy := apart.root / "copy")
+    apart.office("revoke", stolen)
+    apart.office("backup", file := apart.root / "accounts.backup")
+    shutil.rmtree(apart.root / "office")
+    copy.rename(apart.root / "office")
+    begin_restoring(apart)
+    apart.office("restore", file)
+    assert payers_at_a_new_issuer(apart) == {code_hash(stolen): ""}
+
+
+def test_a_grant_for_cover_does_not_revive_its_revoked_code(apart: Apart) -> None:
+    apart.office("grant", "federation/cover", 1000)
+    apart.office("revoke", stolen := _cover_code(apart.root / "dunes"))
+    apart.office("grant", "federation/cover", 1000)
+    assert payers_at_a_new_issuer(apart) == {code_hash(stolen): ""}
+
+
+def test_a_mistyped_code_is_never_reported_as_revoked(apart: Apart) -> None:
+    code = apart.office("codes", "alder").strip()
+    for _ in range(2):
+        with pytest.raises(BlindpairError, match="check for a mistake"):
+            apart.office("revoke", code + "2")
+    assert "Revoked" in apart.office("revoke", code)
+
+
 def test_a_restore_voids_a_token_key_of_any_number(apart: Apart) -> None:
     """A key's number can be above the clock: `token_key_floor` may be amended up to 2^32, and an
     earlier restore may have been made by a clock that was ahead."""
@@ -183,14 +236,37 @@ def test_a_backup_can_be_restored_while_one_group_is_gone_for_good(apart: Apart)
 def test_a_group_that_has_left_can_no_longer_draw_on_the_cover_account(apart: Apart) -> None:
     """The office has only the code's hash, and no grant to the cover account may renew it."""
     office = Office(apart.root / "office")
-    (theirs,) = (each.cover_code_hash for each in office.applications() if each.name == "dunes")
     apart.office("grant", "federation/cover", 1000)
+    assert payer_of_cover(apart) == "federation/cover"
     groups = tuple(each for each in office.config.groups if each.name != "dunes")
     (office.path / "config").write_bytes(encode(replace(office.config, groups=groups)))
     apart.office("grant", "federation/cover", 1000)
 
-    async def payer() -> str | None:
-        async with office.store() as store:
-            return (await Codes(store).list()).get(theirs)
+    assert payer_of_cover(apart) is None
 
-    assert not asyncio.run(payer())
+
+def test_a_group_that_takes_cover_up_again_can_draw_again(apart: Apart) -> None:
+    office = Office(apart.root / "office")
+    before = office.config
+    apart.office("grant", "federation/cover", 1000)
+    apart.office("backup", file := apart.root / "accounts.backup")
+    groups = tuple(each for each in before.groups if each.name != "dunes")
+    (office.path / "config").write_bytes(encode(replace(before, groups=groups)))
+    apart.office("balances")
+    assert payer_of_cover(apart) is None
+
+    (office.path / "config").write_bytes(encode(before))
+    apart.office("grant", "federation/cover", 1000)
+    assert payer_of_cover(apart) == "federation/cover"
+
+    (office.path / "config").write_bytes(encode(replace(before, groups=groups)))
+    apart.office("balances")  # The office bars it again, and the backup is from before that.
+    begin_restoring(apart)
+    apart.office("restore", file)
+    assert payer_of_cover(apart) is None
+
+
+def payer_of_cover(apart: Apart) -> str | None:
+    """At an issuer that keeps its folder, and has just copied the codes."""
+    amend_members(folder := apart.root / "an issuer", payers_at_a_new_issuer(apart))
+    return IssuerFolder(folder).group_of(_cover_code(apart.root / "dunes"))
