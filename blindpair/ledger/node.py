@@ -39,6 +39,7 @@ async def run(settings: Settings) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(peers.follow(membership))
             tasks.create_task(supervisor.run())
+            tasks.create_task(supervisor.note_commits())
             tasks.create_task(_fold_while_leading(settings, own))
 
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import re
+import shutil
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
@@ -13,8 +14,8 @@ from aetcd import rpc
 
 from blindpair.base.errors import Unavailable
 from blindpair.ledger.connection import Replica
-from blindpair.ledger.credentials import Credentials
-from blindpair.ledger.founding import write_off
+from blindpair.ledger.credentials import Authority, Credentials
+from blindpair.ledger.founding import start_afresh, write_off
 from blindpair.ledger.replica import wal
 from blindpair.ledger.replica.recovery import Past
 from blindpair.ledger.store import ABSENT, Change, Store, StoreSettings
@@ -584,8 +585,14 @@ async def test_a_write_that_is_cut_from_a_damaged_log_is_kept(tmp_path: Path) ->
                 assert await store.get("last")
 
 
+# So that the older rules are still tested alone.
+NOTES_NO_COMMIT = SUPERVISED.replace(
+    "asyncio.run(",
+    "from blindpair.ledger.replica import etcd\n"
+    "etcd.Disk.noted_commit = lambda self: None\nasyncio.run(",
+)
 # No plan starts beside such a log. These replicas do not report it, so the cut alone must refuse.
-HIDES_DAMAGE = SUPERVISED.replace(
+HIDES_DAMAGE = NOTES_NO_COMMIT.replace(
     "asyncio.run(",
     "from blindpair.ledger.replica import etcd, supervisor\nsupervisor._PLAN_PATIENCE_S = 5\n"
     "etcd.Disk.reach_past_damage = lambda self: None\nasyncio.run(",
@@ -651,7 +658,7 @@ async def test_a_rewound_disk_beside_a_damaged_log_loses_no_write(
     tmp_path: Path, damage: str
 ) -> None:
     """Only A and B saved the write. A's backup reaches further than B's log can be read."""
-    async with rigged(tmp_path) as rig, Store(rig.ledger.settings) as store:
+    async with rigged(tmp_path, NOTES_NO_COMMIT) as rig, Store(rig.ledger.settings) as store:
         await store.put("earlier", marker := os.urandom(2048))
         await pass_entries(rig, C, 5)  # So C too has more than B can read, and is the helper.
         rig.ledger.kill(C)
@@ -681,6 +688,104 @@ async def test_a_rewound_disk_beside_a_damaged_log_loses_no_write(
         rig.wipe(B)
         rig.ledger.start(A, B)
         await assert_all_sound(rig)
+
+
+async def until_noted(rig: Rig, index: int) -> None:
+    """Until its supervisor has noted a commit after every one so far."""
+    own = Replica(rig.ledger.settings.replicas[index], Credentials(rig.ledger.settings.credentials))
+    applied = (await own.status()).raftAppliedIndex
+    await own.close()
+    await eventually(lambda: (rig.disk(index).noted_commit() or (0, 0))[1] > applied, PATIENCE_S)
+
+
+def ruin(rig: Rig, index: int, damage: str, marker: bytes) -> None:
+    """Nothing that `reach_past_damage` can find is left after `marker`."""
+    data = rig.disk(index).data
+    segment = max(data.glob("member/wal/*.wal"))
+    image = bytearray(segment.read_bytes())
+    at = image.index(marker)
+    if damage == "zeroed end":
+        segment.write_bytes(image[:at].ljust(len(image), b"\0"))
+    elif damage == "cut end":
+        segment.write_bytes(image[:at])
+    elif damage == "a kind":
+        image[max(end for _, end in wal._frames(bytes(image)) if end < at) + 9] ^= 1
+        segment.write_bytes(image)
+    elif damage == "no log":
+        segment.unlink()
+    else:
+        shutil.rmtree(data / "member")
+
+
+async def lose_a_write_on_two_disks(rig: Rig, damage: str) -> Path:
+    """Only A and B saved it. Returns A's disk as it was before it was rewound."""
+    async with Store(rig.ledger.settings) as store:
+        await store.put("earlier", marker := os.urandom(32))
+        await pass_entries(rig, C, 5)
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        rig.back_up(A)
+        await store.put("key", VALUE)
+    await until_noted(rig, B)
+    rig.ledger.kill(A, B)
+    root = rig.disk(A).root
+    root.rename(latest := root.with_name("latest"))
+    rig.rewind(A)
+    ruin(rig, B, damage, marker)
+    return latest
+
+
+@pytest.mark.parametrize("damage", ["zeroed end", "cut end", "a kind", "no log", "nor a database"])
+async def test_a_rewound_disk_beside_a_log_whose_end_is_gone_loses_no_write(
+    tmp_path: Path, damage: str
+) -> None:
+    async with rigged(tmp_path) as rig:
+        latest = await lose_a_write_on_two_disks(rig, damage)
+        await assert_all_wait_for_operators(rig)
+        for index in EVERYONE:
+            await logged(rig, index, "CommitMissing")
+
+        rig.ledger.kill(A)  # As the runbook says, its operator puts the later disk back.
+        rig.wipe(A)
+        latest.rename(latest.with_name("replica"))
+        rig.ledger.start(A)
+        await assert_all_sound(rig)
+
+
+async def test_a_new_ledger_gets_past_a_missing_commit(tmp_path: Path) -> None:
+    """The runbook's other way out. Nor does the old note stop the new ledger, if it comes back."""
+    async with rigged(tmp_path) as rig:
+        ledger = rig.ledger
+        await lose_a_write_on_two_disks(rig, "no log")
+        await assert_all_wait_for_operators(rig)
+        rig.back_up(B)
+        ledger.kill(*EVERYONE)
+        Authority(tmp_path / "client").renew()  # office new-ledger, and then group accept
+        for each in ledger.replicas:
+            start_afresh(Path(each.folder))
+        ledger.found()
+        ledger.start(*EVERYONE)
+        await ledger.serving(*EVERYONE)
+        await save(rig)
+        ledger.kill(*EVERYONE)
+        rig.rewind(B)
+        assert rig.disk(B).noted_commit() is None
+        await assert_recovers_alone(rig, B)
+
+
+@pytest.mark.parametrize("damage", ["zeroed end", "no log"])
+async def test_a_noted_commit_does_not_make_one_bad_disk_need_operators(
+    tmp_path: Path, damage: str
+) -> None:
+    async with rigged(tmp_path) as rig, Store(rig.ledger.settings) as store:
+        await store.put("earlier", marker := os.urandom(32))
+        rig.ledger.kill(C)
+        await rig.ledger.serving(A, B)
+        await save(rig)
+        await until_noted(rig, B)
+        rig.ledger.kill(A, B)
+        ruin(rig, B, damage, marker)
+        await assert_recovers_alone(rig, B)
 
 
 async def stop_with_the_leader_ahead(rig: Rig, marker: bytes) -> int:

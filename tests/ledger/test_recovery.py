@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records
+from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.meter import decode_meter
 from blindpair.ledger.replica import recovery
 from blindpair.ledger.replica.etcd import Disk, is_suitable
@@ -100,6 +101,18 @@ PLANS = {
         (disk(1, 3, 8), replace(disk(2, 2, 5), past_damage=(2, 10)), disk(3, 2, 7)),
         [RESUME, WAIT, RESUME],
     ),
+    "a commit that the furthest log has": (
+        (disk(1, 2, 9), replace(BLANK, committed=(2, 9)), disk(3, 2, 7)),
+        [RESUME, WAIT, RESUME],
+    ),
+    "a commit that a deposed leader's longer log lacks": (
+        (disk(1, 2, 7), replace(BLANK, committed=(3, 9)), disk(3, 2, 20)),
+        [OPERATOR] * 3,
+    ),
+    "a commit that only a copy shared": (
+        (disk(1, 2, 7), replace(BLANK, committed=(2, 9)), replace(JOINING, copied_at=6)),
+        [RESUME, STAND_IN, WAIT],
+    ),
     "two wiped": ((disk(1, 2, 9), BLANK, BLANK), [OPERATOR] * 3),
     "two back at founding": ((disk(1, 2, 9), NEW, NEW), [OPERATOR] * 3),
     "all wiped": ((BLANK, BLANK, BLANK), [OPERATOR] * 3),
@@ -135,6 +148,9 @@ def test_a_log_is_not_cut_if_it_may_have_reached_furthest(written: Reach | None)
     assert not recovery.may_cut_log(reports, written)
 
 
+STARTS_WITHOUT = known_bug("N-ledger-10", "starts without a saved write")
+
+
 @pytest.mark.parametrize(
     ("is_rewound", "damage"),
     [
@@ -142,9 +158,9 @@ def test_a_log_is_not_cut_if_it_may_have_reached_furthest(written: Reach | None)
         (False, "a record"),
         (False, "its end is gone"),
         (True, "a record"),
-        pytest.param(
-            True, "its end is gone", marks=known_bug("N-ledger-10", "starts without a saved write")
-        ),
+        (True, "its end is gone"),
+        pytest.param(True, "its end and its note", marks=STARTS_WITHOUT),
+        pytest.param(True, "its end, beside a copy", marks=STARTS_WITHOUT),
     ],
 )
 def test_no_plan_starts_without_a_write_that_two_replicas_saved(
@@ -155,11 +171,33 @@ def test_no_plan_starts_without_a_write_that_two_replicas_saved(
     second = replace(disk(2, 2, 5), will_not_start=True) if damage else disk(2, 2, 9)
     if damage == "a record":
         second = replace(second, past_damage=(2, 9))
-    reports = (first, second, disk(3, 2, 3))
+    elif damage != "its end and its note":
+        second = replace(second, committed=(2, 9))
+    third = replace(JOINING, copied_at=6) if damage == "its end, beside a copy" else disk(3, 2, 3)
+    reports = (first, second, third)
     plan = zip(reports, steps(*reports), strict=True)
     ends = [each.log.index for each, step in plan if each.log and step is RESUME]
     assert ends or (is_rewound and damage), "one bad disk stops the ledger"
     assert not ends or max(ends) == 9, "it starts without a saved write"
+
+
+def test_no_damage_to_its_note_invents_a_commit(tmp_path: Path) -> None:
+    (authority := Credentials(tmp_path).trusted_replicas).write_bytes(b"one ledger")
+    (own := Disk(tmp_path)).claim()
+    assert own.noted_commit() is None
+    own.note_commit((2, 9))
+    assert own.noted_commit() == (2, 9)
+    whole = (note := own.data / "committed").read_bytes()
+    for at, old in enumerate(whole):
+        flipped = (whole[:at] + bytes([old ^ 1 << bit]) + whole[at + 1 :] for bit in range(8))
+        for spoilt in (whole[:at], *flipped):
+            note.write_bytes(spoilt)
+            assert own.noted_commit() is None
+    note.write_bytes(whole)
+    authority.write_bytes(b"the next ledger")
+    assert own.noted_commit() is None
+    own.note_commit((2, 10))  # Its etcd is still the former ledger's.
+    assert own.noted_commit() is None
 
 
 def entries(*indexes: int) -> list[tuple[int, bytes]]:

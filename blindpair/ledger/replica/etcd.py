@@ -7,6 +7,7 @@ import hashlib
 import os
 import re
 import shutil
+import struct
 import subprocess
 import sys
 from collections.abc import Iterator, Sequence
@@ -31,9 +32,11 @@ from blindpair.net.folder import sync_folder, write_atomically
 SOCKET = "clients:0"  # etcd takes only a name of the form host:port, in its working folder
 PEER_SOCKETS = ("peers:0", "peers:1")  # behind each of our peer addresses
 
-# These two are inside etcd's folder, so that they go wherever its data goes.
+# These are inside etcd's folder, so that they go wherever its data goes.
 _LEDGER_NOTE = "{data}/ledger"
 _DATABASE_NOTE = "{data}/own-since"
+_COMMIT_NOTE = "{data}/committed"
+_COMMIT = struct.Struct(">QQ32s")  # an entry's term and index, and their checksum
 
 _TOOLS = Path(__file__).parents[3] / ".tools"  # where `make install` puts one
 # Earlier releases of 3.5 can corrupt data when killed, and 3.6 lays out its disk differently.
@@ -199,6 +202,24 @@ class Disk:
     def _ledger(self) -> str:
         return hashlib.sha256(self._authority.read_bytes()).hexdigest()
 
+    def note_commit(self, entry: Reach) -> None:
+        """In place, since that takes one sync and no room. A torn note fails its checksum."""
+        note = _COMMIT.pack(*entry, _checksum(self._note(_LEDGER_NOTE), entry))
+        descriptor = os.open(self._note_file(_COMMIT_NOTE), os.O_WRONLY | os.O_CREAT, 0o600)
+        with open(descriptor, "wb", buffering=0) as file:
+            file.write(note)
+            os.fdatasync(descriptor)
+
+    def noted_commit(self) -> Reach | None:
+        """A damaged note, or another ledger's, counts as none. So no bad disk invents a commit,
+        as it could with the index in etcd's database, which has no checksum."""
+        with contextlib.suppress(OSError, struct.error):
+            with self._note_file(_COMMIT_NOTE).open("rb") as file:
+                term, index, checksum = _COMMIT.unpack(file.read(_COMMIT.size))
+            if checksum == _checksum(self._ledger(), (term, index)):
+                return term, index
+        return None
+
     def pin_database(self, index: int) -> None:
         """Until `unpin_database`, a database that we are sent after that entry is not our own."""
         self._write_note(_DATABASE_NOTE, str(index))
@@ -275,6 +296,11 @@ class Disk:
 
     def _note_file(self, name: str) -> Path:
         return self.root / name.format(data=self.data.name)
+
+
+def _checksum(ledger: str, entry: Reach) -> bytes:
+    term, index = entry
+    return hashlib.sha256(f"{ledger} {term} {index}".encode()).digest()
 
 
 class Etcd:

@@ -44,6 +44,7 @@ class Report(Message):
     copied_at: int = 0  # It gave up its log, because it was sent a database as of this index.
     is_new: bool = False  # It tried to stand in, and no voter had its address: it is a successor.
     past_damage: Reach | None = None  # the furthest entry on its disk that `log` cannot get to
+    committed: Reach | None = None  # the last entry that its supervisor noted as committed
     agreed: Mapping[int, Bytes32] | None = None
     running: bool = False
     has_caught_up: bool = False  # so that its database can be compared
@@ -118,6 +119,18 @@ def may_cut_log(reports: Reports, written: Reach | None) -> bool:
     return are_all_kept and written <= log.reach
 
 
+def lacks_a_commit(reports: Reports) -> bool:
+    """Whether the furthest log ends before an entry that was committed. Two disks had that entry,
+    so both have lost it. Unless one had been sent a database: it has then given up its log, and
+    what it helped to commit was never confirmed, since a copy is no witness."""
+    best = _furthest(reports)
+    if best is None or (log := reports[best].log) is None:
+        return False
+    if any(each.copied_at for each in reports.values()):
+        return False
+    return any(each.committed and each.committed > log.reach for each in reports.values())
+
+
 def _all_present(me: int, reports: Reports) -> bool:
     return all(i in reports or i == reports[me].written_off for i in range(REPLICA_COUNT))
 
@@ -132,6 +145,8 @@ def _plan(present: Reports) -> Mapping[int, Step]:
         return dict.fromkeys(present, Step.WAIT_FOR_OPERATOR)
     # An entry that only a damaged log has may have been saved, if another disk has been rewound.
     if any(each.past_damage and each.past_damage > logs[best].reach for each in present.values()):
+        return dict.fromkeys(present, Step.WAIT_FOR_OPERATOR)
+    if lacks_a_commit(present):
         return dict.fromkeys(present, Step.WAIT_FOR_OPERATOR)
     others = [index for index in present if index != best]
     # Unless one of the other disks is lost, the furthest may be the bad one. So a helper that keeps

@@ -72,6 +72,10 @@ class LogDamaged(Event):
     index: int
 
 
+class CommitMissing(Event):
+    """No log reaches an entry that was committed, so two disks have lost it."""
+
+
 class LogCut(Event):
     """etcd refused our log, so it now ends before its first unreadable record."""
 
@@ -272,6 +276,18 @@ class Supervisor:
                 self.standing.reset()
             await asyncio.sleep(pause_s)
 
+    async def note_commits(self) -> None:
+        """Keeps a record of how far the ledger has got that outlasts the loss of our log.
+        It runs beside `run`, so that a slow disk holds up no probe."""
+        while True:
+            if self.standing.is_open:
+                with contextlib.suppress(Unavailable, OSError):
+                    status = await self._own.status()
+                    # etcd gives the term of the last entry that it applied, and not its own.
+                    entry = (status.raftTerm, status.raftAppliedIndex)
+                    await asyncio.to_thread(self._disk.note_commit, entry)
+            await asyncio.sleep(_PROBE_EVERY_S)
+
     async def _draw_ticket(self) -> None:
         self.report = None
         disk = self._disk
@@ -300,6 +316,7 @@ class Supervisor:
             copied_at,
             self._is_new,
             past_damage,
+            disk.noted_commit(),
         )
 
     async def _use_ticket(self) -> None:
@@ -331,6 +348,9 @@ class Supervisor:
         step = recovery.next_step(me, reports)
         if step is Step.AGREE:
             self._amend(agreed=recovery.tickets(reports))
+        is_new_wait = step is Step.WAIT_FOR_OPERATOR and step is not self._logged
+        if is_new_wait and recovery.lacks_a_commit(reports):
+            log(CommitMissing())
         if step is Step.JOIN:
             others = _caught_up(me, reports)
             if len(others) < len(self._peers.replicas) or not await _commits(self._peers.sponsor):
