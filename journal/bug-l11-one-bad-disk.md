@@ -94,7 +94,7 @@ At first only the second was asked, and an independent review [lost a confirmed 
 The other is an etcd that will not start though its log and database read as whole.
 The supervisors then see the same whether that disk is the bad one, or is sound beside a rotten furthest database. In the second case, going on without it copies the rot to all three, as N-ledger-7 showed. So operators must say which it is.
 `test_a_helper_that_will_not_start_on_whole_files_gives_way` is expected to fail, and `test_the_runbook_gets_past_a_helper_that_will_not_start` follows the runbook on real replicas.
-Since the fix of [N-ledger-10](bug-n-ledger-10-two-bad-disks.md), a damaged log that did reach furthest needs operators whatever the third replica is doing.
+Since the fix of [N-ledger-10](bug-n-ledger-10-two-bad-disks.md), a damaged log that did reach furthest needs operators whatever the third replica is doing. The leader's nearly always has, if both others stop first.
 
 **An independent review** found, on paper, no loss by the cut with one bad disk. Without `may_cut_log`, the test of the last copy fails.
 

@@ -160,6 +160,7 @@ STARTS_WITHOUT = known_bug("N-ledger-10", "starts without a saved write")
         (True, "a record"),
         (True, "its end is gone"),
         pytest.param(True, "its end and its note", marks=STARTS_WITHOUT),
+        pytest.param(True, "its end, before a note", marks=STARTS_WITHOUT),
         pytest.param(True, "its end, beside a copy", marks=STARTS_WITHOUT),
     ],
 )
@@ -171,6 +172,8 @@ def test_no_plan_starts_without_a_write_that_two_replicas_saved(
     second = replace(disk(2, 2, 5), will_not_start=True) if damage else disk(2, 2, 9)
     if damage == "a record":
         second = replace(second, past_damage=(2, 9))
+    elif damage == "its end, before a note":
+        second = replace(second, committed=(2, 7))
     elif damage != "its end and its note":
         second = replace(second, committed=(2, 9))
     third = replace(JOINING, copied_at=6) if damage == "its end, beside a copy" else disk(3, 2, 3)
