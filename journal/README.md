@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 77 | 39 | 4 | 11 | 23 |
+| New | 77 | 39 | 3 | 11 | 24 |
 
 ### Wrong answers, and who can read
 

@@ -206,7 +206,7 @@ class Disk:
         """In place, since that takes one sync and no room. A torn note fails its checksum."""
         note = _COMMIT.pack(*entry, _checksum(self._note(_LEDGER_NOTE), entry))
         descriptor = os.open(self._note_file(_COMMIT_NOTE), os.O_WRONLY | os.O_CREAT, 0o600)
-        with open(descriptor, "wb", buffering=0) as file:
+        with os.fdopen(descriptor, "wb", buffering=0) as file:
             file.write(note)
             os.fdatasync(descriptor)
 
