@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 77 | 39 | 3 | 11 | 24 |
+| New | 78 | 40 | 3 | 11 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -259,6 +259,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [S4](bug-s4-an-amendment-that-cannot-be-used.md): an amendment that could not be used ended every volunteer for good. Fixed.
 - [L5](bug-l5-a-slow-start.md): a ledger that took over a minute to load never returned after a power cut. Fixed.
 - [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. Fixed.
+- [N-ledger-11](bug-n-ledger-11-a-state-passed-for-an-entry.md): one flipped bit made a short log pass for the furthest, and the ledger stayed down. Fixed.
 - [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
 - [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger. **Partly fixed.** *Not reached.*
 - [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. **Partly fixed.** *Not reached.*

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import re
 import shutil
@@ -786,6 +787,24 @@ async def test_a_noted_commit_does_not_make_one_bad_disk_need_operators(
         rig.ledger.kill(A, B)
         ruin(rig, B, damage, marker)
         await assert_recovers_alone(rig, B)
+
+
+async def test_a_state_that_passes_for_an_entry_does_not_make_its_log_the_furthest(
+    tmp_path: Path,
+) -> None:
+    """A leader has voted for itself, and that member's id would be read as a term."""
+    async with rigged(tmp_path) as rig:
+        rig.ledger.kill(damaged := await rig.ledger.leader())
+        await rig.ledger.serving(*(others := set(EVERYONE) - {damaged}))
+        await save(rig)
+        rig.ledger.kill(*others)
+        segment = max(rig.disk(damaged).data.glob("member/wal/*.wal"))
+        image = bytearray(segment.read_bytes())
+        frames = itertools.pairwise(end for _, end in wal._frames(bytes(image)))
+        start, end = max(each for each in frames if image[each[0] + 9] == wal._STATE)
+        image[start + 9] ^= 1
+        segment.write_bytes(image[:end].ljust(len(image), b"\0"))
+        await assert_recovers_alone(rig, damaged)
 
 
 async def stop_with_the_leader_ahead(rig: Rig, marker: bytes) -> int:

@@ -182,6 +182,7 @@ class _Replay:
     first_index: int = 1  # of the entries that follow one another up to the last
     committed: int = 0
     copied_at: int = 0
+    false_entry_at: int | None = None
     snapshots: set[tuple[int, int]] = field(default_factory=set)
     changes: list[tuple[int, int, int]] = field(default_factory=list)  # index, kind, member
 
@@ -199,6 +200,10 @@ class _Replay:
 
     def _take_entry(self, entry: "_Fields") -> None:
         index = entry.number(3)
+        # No checksum covers a record's kind. A state that passes for an entry has its term where an
+        # entry has its type, and its vote where an entry has its term.
+        if entry.number(1) > _MEMBERSHIP_ENTRY:
+            self.false_entry_at = index
         if index > self.last[1] + 1:
             self.first_index = index
         self.last = (entry.number(2), index)
@@ -214,6 +219,8 @@ class _Replay:
     def finish(self, snapshot: Log) -> Log | None:
         if self.first_index > snapshot.index + 1:  # What came before is in a damaged snapshot.
             return None
+        if self.false_entry_at is not None and self.false_entry_at >= snapshot.index:
+            return None  # etcd would put it in place of the true one.
         roles = dict.fromkeys(snapshot.voters, _ADD_VOTER)
         roles |= dict.fromkeys(snapshot.learners, _ADD_LEARNER)
         for index, kind, member in self.changes:
