@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 93 | 53 | 5 | 11 | 24 |
+| New | 95 | 54 | 5 | 11 | 25 |
 
 ### Wrong answers, and who can read
 
@@ -181,6 +181,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-ledger-9](bug-n-ledger-9-a-cut-beside-an-old-disk.md): cutting a damaged log could lose a confirmed write. Fixed.
 - [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log lost a confirmed write. **Partly fixed.** *Unfixable:* if the log's end is gone.
 - [N-write-off-1](bug-n-write-off-1-a-consent-that-stayed.md): a write-off that was not needed stayed on disk, and later lost a confirmed write. Fixed.
+- [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log lost a confirmed write. **Partly fixed.** *Unfixable:* a wiped disk beside a rewound one. *Not reached:* a note that is damaged or too old, and a third replica that was just sent a database.
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
 - [N-gate-3](bug-n-gate-3-a-notice-between-pages.md): a notice that moved between pages was on none for a moment. Fixed.
 - [N-ledger-5](bug-n-ledger-5-a-backup-that-would-not-go-back.md): one registry could make every backup useless. Fixed.
@@ -273,6 +274,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [S4](bug-s4-an-amendment-that-cannot-be-used.md): an amendment that could not be used ended every volunteer for good. Fixed.
 - [L5](bug-l5-a-slow-start.md): a ledger that took over a minute to load never returned after a power cut. Fixed.
 - [L6](bug-l6-one-damaged-file.md): one damaged database or snapshot kept the ledger down. Fixed.
+- [N-ledger-11](bug-n-ledger-11-a-state-passed-for-an-entry.md): one flipped bit made a short log pass for the furthest, and the ledger stayed down. Fixed.
 - [N-office-1](bug-n-office-1-full-disks.md): full disks made two sound replicas give up their data. Fixed.
 - [N-gate-1](bug-n-gate-1-filling-the-ledger.md): one gateway, issuer or registry could fill the ledger. **Partly fixed.** *Not reached.*
 - [N-gate-2](bug-n-gate-2-filling-the-log.md): writes that fail could fill the replicas' logs. **Partly fixed.** *Not reached.*
