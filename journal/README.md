@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 83 | 44 | 4 | 11 | 24 |
+| New | 84 | 45 | 4 | 11 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -170,6 +170,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [L2](bug-l2-a-backup-of-nothing.md): during a restore, the daily backup overwrote the only backup with an empty one. Fixed.
 - [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. **Partly fixed.** *Unfixable:* the eighth death, while a token has eight attempts. *Tried and failed:* a death that takes the whole spare, and what is kept after a wrong tag.
 - [O2, K(h)](bug-o2-a-second-try-under-another-model.md): a second try after a change of model was charged again. Fixed.
+- [N-model-1](bug-n-model-1-a-change-that-was-undone.md): a change of model that was undone made a paid question pay again. Fixed.
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Partly fixed.** *Tried and failed.*

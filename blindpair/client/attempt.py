@@ -57,6 +57,11 @@ class Query:
         )
 
     @property
+    def chosen_temperature(self) -> float | None:
+        """None if the model leaves no choice of one."""
+        return float(self.temperature) if self.model.has_temperature else None
+
+    @property
     def length(self) -> int:
         """What the network is asked for. Only the client knows how much of it is padding."""
         return lengths.round_up(self.max_tokens)

@@ -243,7 +243,7 @@ class Client:
                 self._unanswered.remove(question)
                 with contextlib.ExitStack() as undo:
                     undo.callback(self._unanswered.append, question)
-                    yield unfinished.pack(question)
+                    yield unfinished.pack(question, name)
                     undo.pop_all()
                 return
         yield b" ".join(seeds)

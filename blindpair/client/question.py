@@ -7,6 +7,9 @@ import math
 from collections.abc import Callable, Sequence
 from itertools import takewhile
 
+from msgspec.structs import replace
+
+from blindpair.base.codec import Bytes32, Message
 from blindpair.base.errors import BlindpairError, Refused
 from blindpair.client.attempt import Query
 from blindpair.client.events import Disagreed, Piece, Unconfirmed
@@ -14,6 +17,17 @@ from blindpair.client.request import Progress, Request, State
 from blindpair.client.shortlist import Shortlist
 from blindpair.model.tokenizer import Speller
 from blindpair.protocol.privacy_pass import Credit
+
+
+class Draft(Message):
+    """An unfinished answer. It can go on only under the same model, at the same temperature."""
+
+    model: Bytes32
+    temperature: float | None
+    progresses: tuple[Progress, ...]
+
+    def is_for(self, query: Query) -> bool:
+        return (self.model, self.temperature) == (query.model.digest, query.chosen_temperature)
 
 
 class Question:
@@ -27,6 +41,7 @@ class Question:
         self.is_answered = False
         self.kept_until_s = math.inf  # between two tries
         self.requests: list[Request] = []
+        self.set_aside: list[Draft] = []  # of earlier models
 
     @property
     def credits_needed(self) -> int:
@@ -38,16 +53,36 @@ class Question:
         is_of_use = any(request.output or not request.needs_credit for request in self.requests)
         return is_of_use and not self._is_given_up
 
-    def restore(self, progresses: Sequence[Progress]) -> None:
+    def draft(self) -> Draft:
+        """Between two tries."""
+        progresses = tuple(request.progress() for request in self.requests)
+        return Draft(self.query.model.digest, self.query.chosen_temperature, progresses)
+
+    def restore(self, latest: Draft, set_aside: Sequence[Draft]) -> None:
         """Take a new question to where another process left it."""
-        for each in progresses:
-            self._add_request(each.credit, 0).restore(each)
+        self.set_aside = list(set_aside)
+        is_ours = latest.is_for(self.query)
+        for each in latest.progresses:
+            self._add_request(each.credit, 0).restore(each if is_ours else replace(each, keys=None))
+        if not is_ours:
+            self._turn_from(latest)
 
     def change_model(self, query: Query, shortlist: Shortlist) -> None:
-        """Another model gives another answer, so only the credit tokens stay."""
+        """Another model gives another answer, on the same credit tokens."""
+        latest = self.draft()
         self.query, self.shortlist = query, shortlist
+        self._turn_from(latest)
+
+    def _turn_from(self, latest: Draft) -> None:
+        """`latest` is kept, since its model may return before the ledger has counted any attempt
+        under another. The tokens then pay only for the rest of it."""
         for request in self.requests:
-            request.start_afresh(query, shortlist)
+            request.start_afresh(self.query, self.shortlist)
+        if ours := next((each for each in self.set_aside if each.is_for(self.query)), None):
+            self.set_aside.remove(ours)
+            for request, progress in zip(self.requests, ours.progresses, strict=False):
+                request.go_back(progress)
+        self.set_aside.append(latest)
 
     def begin(self, taken: Sequence[Credit], now_s: float) -> None:
         self._given, self._speller = 0, Speller(self.query.model.alphabet)

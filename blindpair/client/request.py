@@ -77,6 +77,7 @@ class _Change(enum.Enum):
     STOPPED = enum.auto()
     RESUMED = enum.auto()
     NEW_MODEL = enum.auto()
+    WAS_WHOLE = enum.auto()  # under a model that has returned
 
 
 # A change that is not listed leaves the state as it is: a charged request is never refused.
@@ -107,8 +108,8 @@ _TRANSITIONS: dict[State, dict[_Change, State]] = {
     State.FINISHED: {_Change.NEW_MODEL: State.FAILED},
     State.REFUSED: {_Change.RESUMED: State.UNSPENT},
     State.UNCONFIRMED: {_Change.RESUMED: State.IN_DOUBT},
-    State.FAILED: {_Change.RESUMED: State.CHARGED},
-    State.SPENT: {_Change.RESUMED: State.UNSPENT},
+    State.FAILED: {_Change.RESUMED: State.CHARGED, _Change.WAS_WHOLE: State.FINISHED},
+    State.SPENT: {_Change.RESUMED: State.UNSPENT, _Change.WAS_WHOLE: State.FINISHED},
 }
 _UNDER_WAY = (State.UNSPENT, State.SUBMITTED, State.IN_DOUBT, State.CHARGED)
 _PAID = (State.CHARGED, State.FINISHED, State.FAILED)
@@ -198,10 +199,20 @@ class Request:
 
     def restore(self, progress: Progress) -> None:
         """For a request that has just been made, on that credit token. `resume` comes next."""
-        self.state, self.output = progress.state, progress.output
-        self._attempts, self._operators = progress.attempts, set(progress.operators)
+        self.state, self._attempts = progress.state, progress.attempts
         self._moves = progress.moves
         self._series = progress.series
+        self._take_answer(progress)
+
+    def go_back(self, progress: Progress) -> None:
+        """After `start_afresh`, take up what our credit token had bought of this very query."""
+        if progress.credit == self.credit:
+            self._take_answer(progress)
+        if self.is_whole:
+            self._change(_Change.WAS_WHOLE)
+
+    def _take_answer(self, progress: Progress) -> None:
+        self.output, self._operators = progress.output, set(progress.operators)
         if keys := progress.keys:
             asker = self._query.asker(self.output[: keys.start], keys.master)
             self._inherited = Reader(keys, asker, self._holder)

@@ -3,12 +3,10 @@
 They pass by the sockets of `offered.py`, and are never written to a disk.
 """
 
-from msgspec.structs import replace
-
 from blindpair.base.codec import Bytes32, Decoder, Message, encode
 from blindpair.base.hashing import digest
 from blindpair.client.attempt import Query
-from blindpair.client.question import Question
+from blindpair.client.question import Draft, Question
 from blindpair.client.request import Progress
 
 
@@ -17,17 +15,23 @@ class _Record(Message):
     progresses: tuple[Progress, ...]
 
 
-_decode_record: Decoder[_Record] = Decoder(_Record)
+class _LongRecord(_Record):
+    """For use after a change of model. Older code rejects it, so we send it only then."""
+
+    drafts: tuple[Draft, ...] = ()  # the latest last
+
+
+_decode_record: Decoder[_LongRecord] = Decoder(_LongRecord)
 
 
 def name_of(query: Query, opinions: int) -> bytes:
     """It leaves the model out, and the temperature too if the model leaves no choice of one."""
-    return _name(query, query.seed, opinions, _chosen_temperature(query))
+    return _name(query, query.seed, opinions, query.chosen_temperature)
 
 
 def seed_name(query: Query, opinions: int) -> bytes:
     """It leaves the seed out too. By this a run that was given none asks for failed ones' seeds."""
-    return _name(query, None, opinions, _chosen_temperature(query))
+    return _name(query, None, opinions, query.chosen_temperature)
 
 
 def names_of(question: Question) -> list[bytes]:
@@ -40,12 +44,10 @@ def seed_names_of(question: Question) -> list[bytes]:
 
 def _names(question: Question, seed: int | None) -> list[bytes]:
     """Those that a later run may ask for it by, whichever model is then in force."""
-    temperatures = (float(question.query.temperature), None)
+    temperatures = [float(question.query.temperature), None]
+    if not question.query.model.has_temperature:  # So it may have had to give one up.
+        temperatures += [each.temperature for each in question.set_aside]
     return [_name(question.query, seed, question.opinions, each) for each in temperatures]
-
-
-def _chosen_temperature(query: Query) -> float | None:
-    return float(query.temperature) if query.model.has_temperature else None
 
 
 def _name(query: Query, seed: int | None, opinions: int, temperature: float | None) -> bytes:
@@ -53,17 +55,19 @@ def _name(query: Query, seed: int | None, opinions: int, temperature: float | No
     return digest("unfinished", query.prompt.encode(), query.expected.encode(), options.encode())
 
 
-def pack(question: Question) -> bytes:
-    """Between two tries."""
-    progresses = tuple(request.progress() for request in question.requests)
-    return encode(_Record(question.query.model.digest, progresses))
+def pack(question: Question, name: bytes) -> bytes:
+    """Between two tries, for a run that asked by `name`."""
+    latest = question.draft()
+    if name == name_of(question.query, question.opinions) and not question.set_aside:
+        return encode(_Record(latest.model, latest.progresses))
+    return encode(_LongRecord(latest.model, (), (*question.set_aside, latest)))
 
 
 def unpack_into(question: Question, packed: bytes) -> None:
     """`question` is new, and of the same name. Raises `PeerFault`, and then leaves it so."""
     record = _decode_record(packed)
-    if record.model == question.query.model.digest:
-        question.restore(record.progresses)
-    else:
-        question.restore([replace(each, keys=None) for each in record.progresses])
-        question.change_model(question.query, question.shortlist)
+    # A short record is at the temperature that we asked by. If we named none, and its model has
+    # one, then no query is ever taken to be its own.
+    short = Draft(record.model, question.query.chosen_temperature, record.progresses)
+    *set_aside, latest = record.drafts or (short,)
+    question.restore(latest, set_aside)

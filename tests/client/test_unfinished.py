@@ -82,7 +82,7 @@ def test_real_gateways_take_it_as_a_retry(gateway: int, opinions: int, has_new_m
     first = fail(world, opinions)
     if has_new_model:
         change_the_model(world)
-    unpack_into(second := asked(world, opinions), pack(first))
+    unpack_into(second := asked(world, opinions), pack(first, name_of(first.query, opinions)))
     if not has_new_model:
         assert [it.progress() for it in second.requests] == [it.progress() for it in first.requests]
         assert all(it.progress().operators for it in second.requests)

@@ -10,6 +10,7 @@ import { Failed } from "../src/client/events.ts";
 import type { Mirror } from "../src/client/mirror.ts";
 import { Poller } from "../src/client/poller.ts";
 import { Purse } from "../src/client/purse.ts";
+import { Question } from "../src/client/question.ts";
 import type { Request } from "../src/client/request.ts";
 import { Session } from "../src/client/session.ts";
 import { Shortlist } from "../src/client/shortlist.ts";
@@ -88,6 +89,40 @@ test("a token stays with its question when the model loses its temperature", asy
   }
   assert.equal(taken, 1);
 });
+
+for (const [temperature, length, then] of [
+  [0.8, 4, "wwww charged"],
+  [0.8, 16, `${"w".repeat(16)} finished`],
+  [1, 4, " charged"],
+] as const) {
+  test(`output returns only to its own model and temperature: ${then}`, (t) => {
+    const shortlistOf = (modelDigest: string) => {
+      const rules = { ...config.rules, modelDigest };
+      const roster = Object.assign(rosterOf(), { config: { ...config, rules } });
+      t.mock.method(roster, "copy", () => roster);
+      return new Shortlist(roster, new Uint8Array(32));
+    };
+    const query = { prompt: "why", seed: 1n, maxTokens: 16, length: 16, temperature: 0.8 };
+    const question = new Question(query, 1, shortlistOf("warm"), (size) => new Uint8Array(size));
+    question.begin([credit], 0);
+    const request = item(question.requests, 0);
+    const tryUnder = (model: string, at: number) => {
+      request.stop("it failed");
+      question.changeModel(shortlistOf(model), { ...query, temperature: at });
+      question.begin(Array(question.creditsNeeded).fill(credit), 0);
+      return `${request.output} ${request.state}`;
+    };
+    Object.assign(request, { state: "charged", output: "w".repeat(length) });
+    assert.equal(tryUnder("plain", 1), " charged");
+    request.output = "p";
+    assert.equal(tryUnder("warm", temperature), then);
+    assert.equal(tryUnder("plain", 1), "p charged");
+
+    request.state = "spent";
+    question.begin([credit], 0);
+    assert.equal(tryUnder("warm", temperature), " unspent");
+  });
+}
 
 test("a change of model buys a gateway no more committees", async (t) => {
   const [before, after] = ["0", "1"].map((digit) => {

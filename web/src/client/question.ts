@@ -43,10 +43,10 @@ export class Question {
     return !this.#isGivenUp && this.requests.some((each) => each.output || !each.needsCredit);
   }
 
-  /** Another model gives another answer, so only the credit tokens stay. */
+  /** Another model gives another answer, on the same credit tokens. */
   changeModel(shortlist: Shortlist, query = this.#occasion.query): void {
     this.#occasion = { ...this.#occasion, query, shortlist };
-    for (const request of this.requests) request.startAfresh(this.#occasion);
+    for (const request of this.requests) request.changeModel(this.#occasion);
   }
 
   begin(taken: readonly Credit[], nowS: number): void {

@@ -54,7 +54,8 @@ type Change =
   | "badToken"
   | "stopped"
   | "resumed"
-  | "newModel";
+  | "newModel"
+  | "wasWhole"; // under a model that has returned
 
 // A change that is not listed leaves the state as it is: a charged request is never refused.
 const TRANSITIONS: Record<State, Partial<Record<Change, State>>> = {
@@ -70,8 +71,8 @@ const TRANSITIONS: Record<State, Partial<Record<Change, State>>> = {
   finished: { newModel: "failed" },
   refused: { resumed: "unspent" },
   unconfirmed: { resumed: "in_doubt" },
-  failed: { resumed: "charged" },
-  spent: { resumed: "unspent" },
+  failed: { resumed: "charged", wasWhole: "finished" },
+  spent: { resumed: "unspent", wasWhole: "finished" },
 };
 const UNDER_WAY: readonly State[] = ["unspent", "submitted", "in_doubt", "charged"];
 const PAID: readonly State[] = ["charged", "finished", "failed"];
@@ -80,6 +81,18 @@ export interface Occasion {
   readonly query: Query;
   readonly shortlist: Shortlist;
   readonly entropy: (size: number) => Bytes;
+}
+
+/** What a credit token has bought of one answer. */
+interface Draft {
+  readonly output: string;
+  readonly operators: readonly string[];
+  readonly accepted: Attempt | null;
+}
+
+/** An answer can go on only under the same model, at the same temperature. */
+function answerName({ query, shortlist }: Occasion): string {
+  return [shortlist.rules.modelDigest, query.temperature ?? 1].join();
 }
 
 /**
@@ -102,6 +115,7 @@ export class Request {
   readonly #operators = new Set<string>(); // of every committee that it was sealed for
   #accepted: Attempt | null = null; // the latest, which is the one to fetch
   #submitted: Attempt | null = null; // awaits a gateway's decision
+  readonly #setAside = new Map<string, Draft>(); // of earlier models, on this credit token
   #place = 0; // on the shortlist, of the committee to ask for next
   #asked: Choice | null = null;
   #offer: Offer | null = null; // for that committee, while the other opinion has none
@@ -194,14 +208,28 @@ export class Request {
     this.#change("stopped", this.isFree ? refusal : this.#failure(refusal.reason));
   }
 
-  /** Between two tries, drop the answer so far. The token and the count of attempts stay. */
-  startAfresh(occasion: Occasion): void {
+  /**
+   * Between two tries, turn to another model's answer. The token and the count of attempts stay.
+   *
+   * The answer so far is kept, since its model may return before the ledger has counted any attempt
+   * under another. The token then pays only for the rest of it.
+   */
+  changeModel(occasion: Occasion): void {
+    const ours = this.#setAside.get(answerName(occasion));
+    this.#setAside.set(answerName(this.#occasion), {
+      output: this.output,
+      operators: [...this.#operators],
+      accepted: this.#accepted,
+    });
     this.#occasion = occasion;
-    this.output = "";
+    this.output = ours?.output ?? "";
     this.#place = 0;
     this.#operators.clear();
-    this.#accepted = this.#submitted = this.#asked = null;
+    for (const operator of ours?.operators ?? []) this.#operators.add(operator);
+    this.#accepted = ours?.accepted ?? null;
+    this.#submitted = this.#asked = null;
     this.#change("newModel");
+    if (this.isWhole) this.#change("wasWhole");
   }
 
   /** Ask for the rest, with a new deadline. `credit` is our own, unless `needsCredit`. */
@@ -209,6 +237,7 @@ export class Request {
     if (this.needsCredit) {
       this.#accepted = this.#submitted = null;
       this.#moves = 0;
+      this.#setAside.clear();
     }
     this.#change("resumed");
     this.credit = credit;
