@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 84 | 45 | 4 | 11 | 24 |
+| New | 86 | 46 | 4 | 12 | 24 |
 
 ### Wrong answers, and who can read
 
@@ -171,6 +171,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [H1, K(b), O1](bug-h1-an-answer-died-with-its-gateway.md): a paid answer died with its gateway. **Partly fixed.** *Unfixable:* the eighth death, while a token has eight attempts. *Tried and failed:* a death that takes the whole spare, and what is kept after a wrong tag.
 - [O2, K(h)](bug-o2-a-second-try-under-another-model.md): a second try after a change of model was charged again. Fixed.
 - [N-model-1](bug-n-model-1-a-change-that-was-undone.md): a change of model that was undone made a paid question pay again. Fixed.
+- [N-model-2](bug-n-model-2-the-finished-half-pays-again.md): after a change of model, the finished half of a second opinion pays again. **Open.** *Tried and failed.*
 - [C11](bug-c11-two-seeds-of-one-prompt.md): `serve` forgot a failed request's credit. Fixed.
 - [N-upgrade-1](bug-n-upgrade-1-a-temperature-that-is-gone.md): a paid token was stranded when the model lost its temperature. Fixed.
 - [N-meter-1](bug-n-meter-1-a-late-second-try.md): a second try that comes after two minutes can be charged again. **Partly fixed.** *Tried and failed.*
@@ -319,6 +320,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-check-11](bug-n-check-11-two-outages.md): a long answer that meets two outages runs out of time. **Open.** *Not reached.*
 - [N-check-12](bug-n-check-12-a-restore-voids-paid-answers.md): a restore voids the answers that were paid for and unfinished. **Open.** *Unfixable:* once the gateways have restarted. *Tried and failed:* otherwise.
 - [N-check-14](bug-n-check-14-more-than-eight-attempts.md): since O6's fix, a token can have more than eight attempts. **Open.** *Not reached.*
+- [N-check-18](bug-n-check-18-a-handover-passed-for-the-newest.md): after an amendment, restarted registries gave out its first roster as the newest. Fixed.
 - [N-registry-1](bug-n-registry-1-a-group-fell-at-a-restart.md): a registry that restarted took an honest group for fallen. Fixed.
 - [N-registry-2](bug-n-registry-2-the-simulator-stopped-early.md): the simulator stopped the nodes before a verdict could arrive. Fixed.
 - [N-registry-3](bug-n-registry-3-a-restore-stopped-the-rosters.md): a restore in the middle of an agreement stopped the rosters. Fixed.

@@ -9,7 +9,7 @@
 **Fix.** Both clients set the answer aside, under its model's digest and its temperature, and go on from it if just those return. To ask for only the rest is covered whether or not the ledger has forfeited it. An answer that was set aside goes with its credit token, and a new token takes up none of it.
 One run of `ask` hands these answers to the next, in a longer record. The short record is still read, and is still sent unless the model has changed.
 
-**Tests.** `tests/client/test_undone_model.py`, with real gateways, and `web/test/client.test.ts`. Both fail without the fix. They also check that no output passes to another model or temperature.
+**Tests.** `tests/client/test_undone_model.py`, with real gateways, and `web/test/client.test.ts`. Both fail without the fix. They also check that no output passes to another model or temperature. On real processes, the third try is now answered on the first token.
 
 **Cost.** A client keeps one answer in memory for each model that a question has met. A process of older code cannot read the longer record, and loses that question's credit if it asks for it.
 The short record does not say its temperature. So if older code hands a question over, and just one of the two models has a temperature, its answer is not taken up again.

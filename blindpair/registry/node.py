@@ -248,16 +248,18 @@ class Node:
 
     def _publish(self, chain: Chain, signed: SignedRoster) -> None:
         self._missed.knows_newest.set()
+        is_first = not self._news.gives_rosters
+        self._news.gives_rosters = True
         version = signed.certificate.version
         known = self._directory.rosters.get(version.epoch)
-        if known and known.version >= version.number:
+        if known and known.version >= version.number and not is_first:
             return
         before = copy.copy(known)
         with contextlib.suppress(PeerFault):  # only a majority of liars can have signed such
             self._directory.add_roster(SignedRoster(signed.listing, signed.certificate, chain))
             self._archive.note_roster()
             self._watcher.note_roster()
-            self._news.announce(is_new_epoch=not known)
+            self._news.announce(is_new_epoch=is_first or not known)
             self._log_change(before)
             self._write_status()
 

@@ -46,6 +46,8 @@ class News:
 
     def __init__(self) -> None:
         self.changed, self.new_epoch = asyncio.Event(), asyncio.Event()
+        # Until the ledger has shown the newest, our only roster may be a handover of any age.
+        self.gives_rosters = False
 
     def announce(self, is_new_epoch: bool = False) -> None:
         self.changed.set()
@@ -90,8 +92,8 @@ class Feed:
         self._hearings: dict[bytes, Terms] = {}  # of the conflicts that it was told, by manifest
         self._chain: Chain | None = None
 
-    def take(self) -> heartbeat.Update | None:
-        rosters = self._directory.rosters
+    def take(self, *, gives_rosters: bool = True) -> heartbeat.Update | None:
+        rosters = self._directory.rosters if gives_rosters else {}
         certificates = tuple(
             roster.signed.certificate
             for epoch, roster in reversed(rosters.items())
@@ -105,7 +107,7 @@ class Feed:
         if not (certificates or notices or chain or rumour) and suspended is None:
             return None
         is_mirror = self._machine.role is Role.MIRROR
-        endorsements = self._endorsements() if is_mirror else ()
+        endorsements = self._endorsements() if is_mirror and rosters else ()
         return heartbeat.Update(certificates, notices, endorsements, chain, suspended, rumour)
 
     def _take_rumour(self) -> ConflictNotice | None:
@@ -214,7 +216,7 @@ class Server:
                     link.post(encode(heartbeat.Ruling()))
                 case heartbeat.Download(digest):
                     await self._send(link, partial(self._files.get, digest))
-                case heartbeat.Newest():
+                case heartbeat.Newest() if self._news.gives_rosters:
                     await self._send(link, partial(encode, self._directory.newest.signed))
                 case heartbeat.Upholding() if self._is_registry(link.peer):
                     await self._send(link, lambda: encode(saved_words(self._folder)))
@@ -304,7 +306,8 @@ class Server:
         feed = Feed(self._attendance, machine, self._signer)
         due_s = clock.time() + heartbeat.KEEPALIVE_S
         while True:
-            changed, new_epoch, update = self._news.changed, self._news.new_epoch, feed.take()
+            changed, new_epoch = self._news.changed, self._news.new_epoch
+            update = feed.take(gives_rosters=self._news.gives_rosters)
             if update or clock.time() >= due_s:
                 await link.send(encode(update or heartbeat.Update()))
                 due_s = clock.time() + heartbeat.KEEPALIVE_S
