@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 98 | 56 | 5 | 12 | 25 |
+| New | 97 | 56 | 4 | 12 | 25 |
 
 ### Wrong answers, and who can read
 
@@ -181,7 +181,6 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [L11](bug-l11-one-bad-disk.md): one bad disk erased confirmed writes on all three. **Partly fixed.** *Tried and failed.*
 - [N-ledger-7](bug-n-ledger-7-a-torn-write-passed-for-damage.md): a torn write passed for a bad disk, so a rotten database was copied. Fixed.
 - [N-ledger-9](bug-n-ledger-9-a-cut-beside-an-old-disk.md): cutting a damaged log could lose a confirmed write. Fixed.
-- [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log lost a confirmed write. **Partly fixed.** *Unfixable:* if the log's end is gone.
 - [N-write-off-1](bug-n-write-off-1-a-consent-that-stayed.md): a write-off that was not needed stayed on disk, and later lost a confirmed write. Fixed.
 - [N-ledger-10](bug-n-ledger-10-two-bad-disks.md): a rewound disk beside a damaged log lost a confirmed write. **Partly fixed.** *Unfixable:* a wiped disk beside a rewound one. *Not reached:* a note that is damaged or too old, and a third replica that was just sent a database.
 - [N-ledger-1](bug-n-ledger-1-out-of-step.md): a replica whose database had rotted confirmed writes alone. Fixed.
