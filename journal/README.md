@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 86 | 46 | 5 | 11 | 24 |
+| New | 87 | 46 | 5 | 11 | 25 |
 
 ### Wrong answers, and who can read
 
@@ -311,6 +311,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-pace-3](bug-n-pace-3-any-fault-excused-every-failure.md): the simulator let any fault excuse every failure. **Partly fixed.** *Not reached.*
 - [N-fuzz-1](bug-n-fuzz-1-a-verdict-for-volunteers-alone.md): a verdict that only volunteers were told failed accepted asks. Fixed.
 - [N-pace-4](bug-n-pace-4-one-machine-in-all-three.md): one machine in all three committees strands a question. **Open.** *Unfixable:* among five volunteers. *Tried and failed:* among more.
+- [N-clients-8](bug-n-clients-8-a-stranded-second-opinion.md): a new draw can strand a paid second opinion in a small network. **Open.** *Not reached.*
 - [N-pace-5](bug-n-pace-5-newcomers-took-the-seats.md): after a gateway's restart, newcomers took the seats of accepted requests. Fixed.
 - [N-pace-6](bug-n-pace-6-one-dealer-slows-the-median.md): one slow dealer and a few tokens closed a quiet gateway. **Partly fixed.** *Not reached.*
 - [N-admission-1](bug-n-admission-1-a-kept-submission.md): a kept submission displaced the token's next question. **Partly fixed.** *Tried and failed.*

@@ -8,6 +8,6 @@
 
 **Fix.** A process stays, and keeps its mark, for ten minutes after a try whose words have named a committee or have a question that could go on.
 
-**Test.** The last in `tests/bugs/clients/test_handing_over.py` fails without the fix.
+**Test.** The last in `tests/bugs/clients/test_handing_over.py` fails without the fix. In the review's script, the third run now costs nothing.
 
 **Cost.** Such a process now stays for the ten minutes that the documents give. If it is killed meanwhile, other questions are put off, as after any failed run.
