@@ -28,7 +28,7 @@ The 224 in which only hosts lied are all in the last row. All with a gateway tha
 In 1,500 random rehearsals, no answer that came before was lost or needed another try. 479 more were answered, and 45 more tokens were used up, six of them by lies of 20 s together with a restart or a lying host.
 
 **A second review** found that the wait never ended if one of the three committees was out of reach: it counted only while the client named no other. Of 16 real asks that met both faults, 10 failed, and kept their tokens.
-The wait now has a clock of its own (`test_a_committee_that_takes_no_work...`). The counts of rehearsals here are from before that.
+The wait now has a clock of its own (`test_a_committee_that_takes_no_work...`). A third review then saw all 16 such asks answered at the first try. The counts of rehearsals here are from before that.
 By reading, such a committee also keeps a token from returning to the hosts of its only real wrong tag. That was left, since those hosts did lie.
 
 **Cost.** A token that returns can meet the lie again. Each of the 189 had a gateway that lied for 30 s or more, or four times, or else also met a death or a lying host. Before, such a token would have been served if its asker had kept trying until the question got new committees, after ten minutes.

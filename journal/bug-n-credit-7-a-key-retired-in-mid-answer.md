@@ -11,6 +11,8 @@
 **Tests.** `test_a_paid_answer_outlives_the_retirement_of_its_tokens_key`, in `tests/gateway/test_acceptance.py`, fails without the fix. Another there calls a new question a retry.
 The real case was run again, on overloaded cores. After the gateway's restart the answer was whole. After the volunteers' it went on from 23 characters to 231, and ran out of time, as did the question on the other key, at 238.
 
+**An independent review** had six real answers on a retired key meet a restart of the gateway or of volunteers. All came whole.
+
 **Cost.** For three minutes after a key is retired, a token under it that is called a retry reaches the ledger before it is refused.
 
 **What remains,** as an expected failure. A second try may come ten minutes later, and finds its key gone. That can happen once in 30 days. The gateways and the ledger could keep the key for longer, or a wallet could pass over a key that is about to go. Neither was built.

@@ -11,6 +11,8 @@
 **Tests.** `test_a_draw_whose_key_no_issuer_has_holds_up_no_other`, in `tests/client/test_wallet.py`, and its like in `web/test/client.test.ts`. Both fail without the fix. In the real case, run again, every member was served.
 
 **An independent review** found that a process with an older roster could then drop such a draw. Setting one aside now records the newer key (`test_an_old_roster_does_not_drop...`).
+On real processes it could not break the fix, in either client.
 
 **Cost.** While a draw is set aside, each later one asks the issuers twice, and the wallet's file has a field that older code takes for damage. After an outage across a change of key, a wallet can end up with two batches.
 If the lost issuer had been paid and its reply was lost, that batch goes with its key.
+By reading, a paid draw that is set aside waits for the next draw, so a member who seldom asks may never collect it.

@@ -11,4 +11,6 @@ The other two recovered without it, and the grant was gone. It took only one bad
 
 **Test.** `test_a_write_off_that_was_not_needed_is_not_kept_for_a_later_recovery`, in `tests/ledger/test_supervisor.py`, on real replicas. It fails without the fix. In the real case, run again, the two waited for the third, and the grant was kept.
 
+**An independent review** repeated that, and saw a needed consent last through seven minutes of a stop.
+
 **Cost.** Operators cannot give their consent ahead of the stop.

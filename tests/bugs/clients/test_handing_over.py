@@ -159,10 +159,11 @@ async def another_failed_run(world: Rehearsal, folder: Path) -> AsyncIterator[Cl
         yield other
 
 
+@pytest.mark.parametrize("late_s", [0, 60])
 @pytest.mark.parametrize("has_seed", [False, True])
 @pytest.mark.parametrize("is_killed", [False, True])
 async def test_a_killed_run_costs_no_other_question_its_credit(
-    is_killed: bool, has_seed: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    is_killed: bool, has_seed: bool, late_s: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """Its question failed five minutes after ours, whose process is well. The asker obeys hints."""
     world, again = Rehearsal(volunteers=40), run_in(tmp_path)
@@ -180,7 +181,7 @@ async def test_a_killed_run_costs_no_other_question_its_credit(
             else:
                 await seed_for(world, again, "why")
         except Refused as refusal:
-            pass_time(monkeypatch, refusal.retry_after_s + 60)
+            pass_time(monkeypatch, refusal.retry_after_s + late_s)
             if await has_left(holder):
                 await ours.aclose()
         assert not await credits_needed(world, tmp_path), "the second run takes a new credit token"
