@@ -244,7 +244,7 @@ class Attempt:
         self.short_for_s = 0.0  # the balance has not covered it, while others' debits are recalled
         self.debited_for_s = 0.0  # it has been ended and all debited, and no more has left
         self.is_refused = False  # by the ledger, which will debit it no further
-        self.was_declined = False  # by a member, so that it never ran
+        self.was_declined = False  # by a member, or one was silent, so it may never have run
         self.is_settling = False
         self.is_forgotten = False
 

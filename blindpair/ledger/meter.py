@@ -75,7 +75,7 @@ class Attempt(Message):
 class Status(enum.IntEnum):
     OPEN = 0  # Its gateway may send all that is debited.
     SETTLED = 1  # Its gateway has said how much was made, and how much sent.
-    DECLINED = 2  # Its gateway has said that it never ran, since a member turned it down.
+    DECLINED = 2  # Its gateway has said that it never ran, since a member declined or was silent.
     WRITTEN_OFF = 3  # Its gateway was gone. At most `sent` had left it.
     FORFEITED = 4  # A later attempt was under another model, so all of it is waste.
 

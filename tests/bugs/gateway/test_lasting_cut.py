@@ -1,0 +1,44 @@
+"""N-check-19: the members of a question's committees reach the gateway, but not each other."""
+
+from dataclasses import replace
+
+from blindpair.client.request import State
+from blindpair.protocol.assignment import Committee
+from blindpair.protocol.dispatch import Ended, Outcome
+from blindpair.protocol.envelopes import Seat
+from tests.support.known_bugs import known_bug
+from tests.support.rehearsal import STEP_S, Person, Rehearsal
+
+SILENT_AFTER_S = 6
+
+
+def ask_across_a_cut(world: Rehearsal) -> Person:
+    """The first three committees make nothing, until host A says that host B is silent."""
+    person, begun_at_s = world.ask(), dict[bytes, float]()
+    cut = set[Committee]()
+    while not person.request.is_over:
+        for manifest, work in list(world.work[world.core].items()):
+            committee = world.core.attempts[manifest].committee
+            if len(cut) < 3:
+                cut.add(committee)
+            if committee not in cut:
+                continue
+            work.committee[0] = replace(work.committee[0], pace_s=1000)
+            if world.now_s - begun_at_s.setdefault(manifest, world.now_s) >= SILENT_AFTER_S:
+                del world.work[world.core][manifest]
+                ended = Ended(manifest, Outcome.SILENT, Seat.HOST_B)
+                world.tell(world.core, work.committee[Seat.HOST_A], ended)
+        world.run(STEP_S)
+    return person
+
+
+def test_a_token_outlasts_a_lasting_cut() -> None:
+    person = ask_across_a_cut(Rehearsal(volunteers=40))
+    assert person.request.state is not State.SPENT, "its token is spent"
+    assert person.request.state is State.FAILED
+
+
+@known_bug("N-check-19", "did not finish")
+def test_so_does_its_answer() -> None:
+    person = ask_across_a_cut(Rehearsal(volunteers=40))
+    assert person.is_answered, person.request.error
