@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 99 | 56 | 4 | 12 | 27 |
+| New | 101 | 58 | 4 | 12 | 27 |
 
 ### Wrong answers, and who can read
 
@@ -153,6 +153,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [D2, D15a](bug-d2-a-view-for-nothing.md): a host opened its partner's view for nothing. Fixed.
 - [C5](bug-c5-one-relay-marks-an-asker.md): one relay marked an asker with an old epoch. Fixed.
 - [S3](bug-s3-only-the-padded-length.md): one gateway read the exact length of an answer, and of a prompt. Fixed.
+- [N-clients-9](bug-n-clients-9-a-long-seed.md): the page cut a long seed short, and gave another seed's answer. Fixed.
 - [C10](bug-c10-undo.md): Undo and Redo brought back a cleared question. Fixed.
 - [C13](bug-c13-committees-across-runs.md): asking again after a refusal named nine committees. **Partly fixed.** *Tried and failed:* a restarted `serve`, a reopened page, and a killed run's early end. *Not reached:* a late poll.
 - [C16](bug-c16-a-url-outlived-its-group.md): a relay that was removed went on seeing addresses. Fixed.
@@ -305,6 +306,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [F12](bug-f12-a-missing-file.md): an amendment with a missing file blocked all later ones. Fixed.
 - [F13](bug-f13-a-mistyped-relay.md): a mistyped relay ended every registry and mirror. Fixed.
 - [C8](bug-c8-errors-that-waited.md): `serve` and `ask` sat on errors. Fixed.
+- [N-clients-10](bug-n-clients-10-endless-patience.md): `ask --patience-s inf` ended the background process. Fixed.
 - [C15](bug-c15-a-replayed-chain.md): a replayed chain of amendments stopped a client. Fixed.
 - [G10](bug-g10-one-volunteers-flood.md): one volunteer can take 1.6 cores of a gateway. Fixed.
 - [D13, E4](bug-d13-a-volunteers-memory.md): a volunteer passes its memory limit, and leaked at each pause. **Partly fixed.** *Tried and failed.*

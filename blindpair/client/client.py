@@ -174,7 +174,8 @@ class Client:
                 if question.can_continue:
                     self._unanswered.append(question)
                 if question.is_answered:
-                    await self.wallet.offered.forget(query)
+                    # A reader that left during a wait here would lose the whole answer.
+                    await self.wallet.offered.forget(query, waits=not resumable_s)
                 else:
                     self.wallet.offered.keep(query, question.shortlist)
 

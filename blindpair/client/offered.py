@@ -94,6 +94,7 @@ class Offered:
         self.hand_over: Callable[[bytes], contextlib.AbstractContextManager[bytes]]
         self.hand_over = lambda _: contextlib.nullcontext(b"")
         self._handing_over = asyncio.Lock()
+        self._telling = set[asyncio.Task[None]]()
         self.unfinished: Callable[[], list[Query]] = list  # those that `hand_over` could give
 
     @contextlib.contextmanager
@@ -125,9 +126,16 @@ class Offered:
         if shortlist.named or _name(query) in self._unfinished_names():
             self._hold(_name(query), shortlist)
 
-    async def forget(self, query: Query) -> None:
-        """After an answer."""
+    async def forget(self, query: Query, *, waits: bool = True) -> None:
+        """After an answer. Unless it `waits`, the other processes hear of that afterwards."""
         self._release(name := _name(query))
+        if waits:
+            await self._tell_answered(name)
+        else:
+            self._telling.add(task := asyncio.create_task(self._tell_answered(name)))
+            task.add_done_callback(self._telling.discard)
+
+    async def _tell_answered(self, name: bytes) -> None:
         with contextlib.suppress(Refused):
             await self._call_others(_Call(name, is_answered=True), lambda _: None)
 

@@ -12,6 +12,7 @@ from playwright.async_api import Browser, Route, expect
 from blindpair.client.session import BUSY_DAY_BATCH
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.store import Store, StoreSettings
+from blindpair.model import catalogue, reference
 from blindpair.protocol.config import IDENTITY_SIDE
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES
@@ -52,6 +53,13 @@ async def test_the_answer_equals_the_reference_and_no_poll_stands_out(visit: Vis
     assert sizes == {visit.network.config().rules.poll_request_bytes}
     assert len({tuple(poll.headers.items()) for poll in visit.polls}) == 1
     await visit.network.audit(lambda audit: audit.charged == before.charged + 1)
+
+
+@pytest.mark.parametrize("seed", [2**64 - 3, 10**25 + 1])
+async def test_a_long_seed_gives_the_references_answer(visit: Visit, seed: int) -> None:
+    await visit.enter()
+    await visit.ask(PROMPT, seed=seed)
+    assert await visit.answer() == reference.answer(catalogue.load("tiny"), PROMPT, seed, 100)
 
 
 async def test_polls_stop_in_the_end_and_typing_starts_them_again(visit: Visit) -> None:

@@ -47,7 +47,9 @@ def ask(
     min_crowd: Annotated[
         int, typer.Option(min=0, help="Ask only once this many questions set off together.")
     ] = 0,
-    patience_s: Annotated[float, typer.Option(min=0, help="How long to wait for them.")] = 300,
+    patience_s: Annotated[
+        float, typer.Option(min=0, max=10**6, help="How long to wait for them.")
+    ] = 300,
 ) -> None:
     """Stream an answer through the network."""
     from blindpair.client.library import connect

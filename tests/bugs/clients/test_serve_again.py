@@ -117,6 +117,23 @@ async def test_a_program_that_times_out_and_retries_pays_once(
     assert (front.honest.charges, await front.wallet.count()) == (1, 3)
 
 
+async def test_a_whole_answer_does_not_wait_for_a_stuck_process(
+    served: Served, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A program that timed out meanwhile would lose the answer, and pay again."""
+    is_told = asyncio.Event()
+
+    async def call_others(call: Any, _: object) -> None:
+        if call.is_answered:
+            is_told.set()
+            await asyncio.Future()
+
+    monkeypatch.setattr(served.client.wallet.offered, "_call_others", call_others)
+    text = asyncio.create_task((await served.send()).text())
+    await is_told.wait()
+    assert await asyncio.wait_for(text, 10) == ANSWER
+
+
 @pytest.mark.parametrize("is_connected", [False, True])
 async def test_a_retry_that_comes_with_the_hang_up_pays_nothing(
     front: Front, served: Served, is_connected: bool
