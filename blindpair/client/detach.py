@@ -26,6 +26,7 @@ from blindpair.client.client import Client, connect
 from blindpair.client.events import Accepted, AnonymitySet, Attempting, Event, Reconnecting
 from blindpair.client.library import Note, Result, Wish
 from blindpair.net.logs import log_bug
+from blindpair.net.member import background
 
 _POLLING = "polling"  # a folder with a locked file for each such process, named by its pid
 
@@ -63,7 +64,8 @@ class _Server:
         min_crowd, patience_s = options.pop("min_crowd"), options.pop("patience_s")
         try:
             if min_crowd:
-                await client.wait_for_anonymity_set(min_crowd, self._tell, patience_s)
+                async with background(client.wallet.offered.announce(wish.prompt)):
+                    await client.wait_for_anonymity_set(min_crowd, self._tell, patience_s)
             async for piece in client.ask(
                 **options, on_progress=self._tell, on_seed=self._tell_seed
             ):

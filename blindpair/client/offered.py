@@ -48,7 +48,7 @@ class _Call(Message):
 class _Notice(_Call):
     """Not a field of every call: older code rejects one more, and would seem to hold nothing."""
 
-    put_off_s: Count = 0  # The caller has been refused for so long, and wants no reply.
+    put_off_s: Count = 0  # The caller will ask after so long, and wants no reply.
 
 
 class _Named(Message):
@@ -110,7 +110,7 @@ class Offered:
 
     async def shortlist(self, query: Query, roster: Roster) -> Shortlist:
         """The one that these words have, in any process, or else a new one. Raises `Refused`."""
-        known = self._held.get(name := _name(query))
+        known = self._held.get(name := _name(query.prompt))
         # Held before we call, so that of two processes that start together one finds the other.
         held = self._hold(name, known.shortlist if known else Shortlist(roster, os.urandom(32)))
         held.shortlist.follow(roster)
@@ -123,12 +123,12 @@ class Offered:
 
     def keep(self, query: Query, shortlist: Shortlist) -> None:
         """After a try that gave no answer."""
-        if shortlist.named or _name(query) in self._unfinished_names():
-            self._hold(_name(query), shortlist)
+        if shortlist.named or _name(query.prompt) in self._unfinished_names():
+            self._hold(_name(query.prompt), shortlist)
 
     async def forget(self, query: Query, *, waits: bool = True) -> None:
         """After an answer. Unless it `waits`, the other processes hear of that afterwards."""
-        self._release(name := _name(query))
+        self._release(name := _name(query.prompt))
         if waits:
             await self._tell_answered(name)
         else:
@@ -138,6 +138,13 @@ class Offered:
     async def _tell_answered(self, name: bytes) -> None:
         with contextlib.suppress(Refused):
             await self._call_others(_Call(name, is_answered=True), lambda _: None)
+
+    async def announce(self, prompt: str) -> None:
+        """Until cancelled, have any process with these words stay, since we shall ask them."""
+        notice = _Notice(_name(prompt), put_off_s=1)
+        while True:
+            await asyncio.gather(*(_call(it, notice, lambda _: None) for it in self._others()))
+            await asyncio.sleep(_COME_BACK_S / 4)
 
     async def take_over(self, name: bytes, take: Callable[[bytes], None]) -> None:
         """The others' unfinished questions of that name, or their seeds. Raises `Refused`.
@@ -175,7 +182,7 @@ class Offered:
         return [it for name, it in self._held.items() if it.shortlist.named or name in unfinished]
 
     def _unfinished_names(self) -> set[bytes]:
-        return set(map(_name, self.unfinished()))
+        return {_name(query.prompt) for query in self.unfinished()}
 
     def _keeps(self, held: _Held) -> bool:
         return _counts(held) or time.time() < self._awaited_until_s
@@ -205,8 +212,10 @@ class Offered:
             [size] = await reader.readexactly(1)
             call = _decode_call(await reader.readexactly(size))
             if call.put_off_s:
-                back_by_s = time.time() + call.put_off_s + _COME_BACK_S
-                self._awaited_until_s = max(self._awaited_until_s, back_by_s)
+                # One about a question or its seed comes only if we have replied for that name.
+                if call.takes_over or call.name in self._held:
+                    back_by_s = time.time() + call.put_off_s + _COME_BACK_S
+                    self._awaited_until_s = max(self._awaited_until_s, back_by_s)
             elif call.takes_over:
                 # In turn, or a caller that has given up would hide the question from the next.
                 async with self._handing_over:
@@ -220,8 +229,11 @@ class Offered:
             elif (held := self._held.get(call.name)) and self._keeps(held):
                 writer.write(encode(_record_of(held)))
 
+    def _others(self) -> list[Path]:
+        return [it for it in self._folder.glob("*") if it != self._link] if self._folder else []
+
     async def _call_others(self, call: _Call, take: Callable[[bytes], None]) -> None:
-        links = [it for it in self._folder.glob("*") if it != self._link] if self._folder else []
+        links = self._others()
         holders = list[Path]()
 
         def take_from(link: Path, reply: bytes) -> None:
@@ -231,7 +243,7 @@ class Offered:
         waits_s = await asyncio.gather(*(_call(it, call, partial(take_from, it)) for it in links))
         wait_s, link = max(zip(waits_s, links, strict=True), default=(0, None))
         if wait_s:
-            notice = _Notice(call.name, put_off_s=wait_s)
+            notice = _Notice(call.name, takes_over=call.takes_over, put_off_s=wait_s)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_REPLY_TIMEOUT_S):
                     await asyncio.gather(*(_call(it, notice, lambda _: None) for it in holders))
@@ -281,8 +293,8 @@ async def _open(link: Path) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]
     raise FileNotFoundError(path)
 
 
-def _name(query: Query) -> bytes:
-    return digest("offered", query.prompt.encode())
+def _name(prompt: str) -> bytes:
+    return digest("offered", prompt.encode())
 
 
 def _counts(held: _Held) -> bool:

@@ -18,6 +18,8 @@ from blindpair.net.links import split_address
 
 _HANDSHAKE_S = 5.0
 _CHUNK_BYTES = 1 << 18
+_HOLD_LOOKS = 5
+_LOOK_EVERY_S = 0.2
 
 
 def caller_of(writer: asyncio.StreamWriter) -> Holder:
@@ -52,10 +54,23 @@ async def _pass_on(
         is_admitted = partial(membership.admits, caller_of(writer))
         if not is_admitted():
             return
-        from_etcd, to_etcd = await asyncio.open_unix_connection(path, limit=_CHUNK_BYTES)
+        try:
+            from_etcd, to_etcd = await asyncio.open_unix_connection(path, limit=_CHUNK_BYTES)
+        except FileNotFoundError:
+            await _hold(Path(path))
+            return
         await asyncio.gather(
             _copy(reader, to_etcd, is_admitted), _copy(from_etcd, writer, is_admitted)
         )
+
+
+async def _hold(socket: Path) -> None:
+    """Peers dial again at once, and their handshakes would starve us. What they sent meanwhile may
+    be an old leader's, so the connection is closed even if etcd has started."""
+    for _ in range(_HOLD_LOOKS):
+        await asyncio.sleep(_LOOK_EVERY_S)
+        if socket.exists():  # noqa: ASYNC240
+            return
 
 
 async def _copy(

@@ -15,6 +15,8 @@ from blindpair.base.codec import Bytes32, Decoder, Message
 from blindpair.base.errors import Refused
 from blindpair.client import offered
 from blindpair.client.client import Client
+from blindpair.client.detach import _Server
+from blindpair.client.library import Wish
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.shortlist import MEMORY_S
 from blindpair.client.wallet import Wallet
@@ -202,6 +204,29 @@ async def test_words_are_kept_longer_only_for_a_run_of_them_that_was_put_off(
         pass_time(monkeypatch, kept_s - 300 - 5)
         assert not await has_left(first.wallet.offered)
         pass_time(monkeypatch, 10)
+        assert await has_left(first.wallet.offered)
+
+
+@pytest.mark.parametrize("prompt", ["why", "who"])
+async def test_a_run_that_waits_for_a_crowd_keeps_its_questions_credit(
+    prompt: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, waiting = Rehearsal(volunteers=40), run_in(tmp_path)
+    pass_time(monkeypatch, 0)
+    async with failed_run(world, tmp_path) as first:
+        pass_time(monkeypatch, MEMORY_S - 10)
+
+        async def wait(*_: object) -> None:
+            await asyncio.sleep(1)
+            pass_time(monkeypatch, 60)
+            assert await has_left(first.wallet.offered) == (prompt == "who")
+            raise Refused("nobody came", 1)
+
+        monkeypatch.setattr(waiting, "wait_for_anonymity_set", wait)
+        server = mock.Mock()
+        await _Server._answer(server, waiting, Wish(prompt, 1, 100, min_crowd=2))
+        assert "nobody came" in server._say.call_args.args[0].complaint
+        pass_time(monkeypatch, 70)
         assert await has_left(first.wallet.offered)
 
 
