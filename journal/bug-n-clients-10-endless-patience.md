@@ -2,12 +2,12 @@
 
 **Found by** an independent review of the clients at c716e7f.
 
-**Showed.** The command said that the client had stopped unexpectedly.
+**Showed.** The command said that the client had stopped unexpectedly. A second review gave the library such a patience after a failure, and the next try took a new credit token.
 
 **Cause.** Options reach the background process as JSON, which has no infinity, and it could not read them.
 
-**Fix.** The option takes at most a million seconds, and says so.
+**Fix.** The option takes at most a million seconds, and says so. The library checks that all its options can be read before it sends them.
 
-**Test.** `tests/bugs/clients/test_patience.py`, which fails without the fix.
+**Tests.** `tests/bugs/clients/test_patience.py`, and `test_an_option_that_cannot_be_sent...` in `tests/client/test_library.py`. Both fail without the fix.
 
-**Cost.** None. By reading, a program that gives the library an option of the wrong type still ends its process so.
+**Cost.** None.

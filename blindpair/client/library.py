@@ -143,6 +143,10 @@ class Connection:
         wish = Wish(prompt, seed, **options)
         tokenizer.encode(prompt, wish.max_tokens)
         check_temperature(wish.temperature, is_on_offer=True)  # JSON cannot carry what is no number
+        try:  # The other end would die of what it cannot read, with any credit that it holds.
+            msgspec.json.decode(msgspec.json.encode(wish), type=Wish)
+        except (TypeError, msgspec.ValidationError) as error:
+            raise BadInput(f"an option is of the wrong kind: {error}") from None
         self._send(wish)
         return self._pieces(self._sent)
 

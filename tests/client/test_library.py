@@ -1,9 +1,11 @@
 """`import blindpair`, against a real network."""
 
+import math
 import subprocess
 import sys
 import time
 from pathlib import Path
+from typing import Any
 
 import psutil
 import pytest
@@ -41,6 +43,16 @@ def test_it_answers_and_closes_while_its_polls_go_on(network: LocalNetwork) -> N
         woken = poller.num_ctx_switches().voluntary
         time.sleep(2 * network.config().rules.poll_period_s)
         assert poller.num_ctx_switches().voluntary > woken
+
+
+def test_an_option_that_cannot_be_sent_is_bad_input_and_ends_nothing(network: LocalNetwork) -> None:
+    """The background process may hold a failed question's credit."""
+    wrong: list[dict[str, Any]] = [{"patience_s": math.inf}, {"seed": "7"}, {"min_crowd": object()}]
+    with blindpair.connect(network.root) as connection:
+        for options in wrong:
+            with pytest.raises(blindpair.BadInput):
+                connection.ask(PROMPT, **options)
+        assert connection.ask(PROMPT, seed=2, max_tokens=16) == expected(2, 16)
 
 
 def test_a_wrong_code_is_said(network: LocalNetwork, tmp_path: Path) -> None:
