@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 103 | 60 | 4 | 12 | 27 |
+| New | 103 | 58 | 4 | 12 | 29 |
 
 ### Wrong answers, and who can read
 
@@ -196,7 +196,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-2](bug-n-clients-2-a-timeout-paid-three-times.md): a program that timed out on `serve` paid for every retry. Fixed.
 - [N-clients-3](bug-n-clients-3-another-answer-ended-a-failed-run.md): another answer to the same words threw a failed run's credit away. Fixed.
 - [N-clients-4](bug-n-clients-4-the-seed-of-another-request.md): a second try without a seed got that of another failed request, and paid again. Fixed.
-- [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed.
+- [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed, but for a gap. *Not reached.*
 - [N-clients-6](bug-n-clients-6-a-visit-that-wastes-two.md): a visit that gives up on a second opinion wastes two credits. **Open.** *Unfixable:* while the page stores nothing, and waits after a draw.
 - [N-clients-7](bug-n-clients-7-a-run-left-with-its-credit.md): in a long outage, a second run of `ask` took the credit token over and ended with it. Fixed.
 - [N-clients-11](bug-n-clients-11-a-wait-for-a-crowd.md): a second run that waited for a crowd paid again. Fixed.
@@ -303,7 +303,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [L8](bug-l8-one-replica-gone.md): with one replica gone, a restart stops the ledger, and two remedies failed. **Partly fixed.** *Not reached.*
 - [N-ledger-12](bug-n-ledger-12-a-joiner-starved-by-handshakes.md): a joiner that was short of processor time stayed a learner. Fixed.
 - [L14](bug-l14-the-fold-stuck.md): records with many committees stopped the fold for ever. Fixed.
-- [N-wallet-1](bug-n-wallet-1-a-draw-under-a-lost-key.md): a member who tried to draw while the only issuer was gone could not draw again. Fixed.
+- [N-wallet-1](bug-n-wallet-1-a-draw-under-a-lost-key.md): a member who tried to draw while the only issuer was gone could not draw again. Fixed, but for a gap. *Not reached.*
 - [F11](bug-f11-the-only-relay.md): a lost sole relay could not be replaced. Fixed.
 - [F12](bug-f12-a-missing-file.md): an amendment with a missing file blocked all later ones. Fixed.
 - [F13](bug-f13-a-mistyped-relay.md): a mistyped relay ended every registry and mirror. Fixed.

@@ -16,3 +16,5 @@
 **Tests.** The last two in `tests/bugs/clients/test_serve_again.py`, whose five cases are each charged again without the fix. The review's script now shows no new charge, and two texts.
 
 **Cost.** The call for seeds has a new name. For ten minutes after an upgrade, a question that failed in a process of the older code is found only with its `--seed`. `ask` prints the seed after a wait for a crowd, and not before.
+
+**An independent review** retried three equal runs of `ask` at once, with no seed. They cost nothing, and gave three right answers.

@@ -11,3 +11,5 @@
 **Tests.** In `tests/bugs/clients/test_page.py`, `test_a_failed_question_that_is_edited_back_continues_on_its_credit` fails without the fix. The next test shows that clearing forgets the seed. The review's script now shows no new charge.
 
 **Cost.** The page is a new one, which needs new endorsements. A question that was edited away, and not cleared, goes on with its old answer if it is typed again.
+
+**An independent review** retyped the words, and changed the length and back, at no charge. By reading, a failed question that was edited into another pays again once that other has been cleared. To keep its seed would leave a trace that clearing should remove.

@@ -11,3 +11,5 @@
 **Test.** The last in `tests/bugs/clients/test_handing_over.py` fails without the fix. In the review's script, the third run now costs nothing.
 
 **Cost.** Such a process now stays for the ten minutes that the documents give. If it is killed meanwhile, other questions are put off, as after any failed run.
+
+An independent review read the fix, and did not run it.

@@ -68,3 +68,6 @@ It takes two bad disks at once, and [the promise](../docs/PROMISES.md) is for on
 - **The third replica had just been sent a database,** so that the rule is off. To tell confirmed entries from the copy's was not tried.
 
 `test_no_plan_starts_without_a_write_that_two_replicas_saved`, in `tests/ledger/test_recovery.py`, has a case for each, which is expected to fail.
+
+**An independent review of the note** spoilt one disk in 44 rounds under load, through elections and joins. None of 2,804 confirmed writes was lost, and no round waited for operators. It ran only etcd 3.4.
+It found the three older tests that hide the note as strict as before, and so did another for the two that leave the field empty.

@@ -13,3 +13,5 @@ One run of `ask` hands these answers to the next, in a longer record. The short 
 
 **Cost.** A client keeps one answer in memory for each model that a question has met. A process of older code cannot read the longer record, and loses that question's credit if it asks for it.
 The short record does not say its temperature. So if older code hands a question over, and just one of the two models has a temperature, its answer is not taken up again.
+
+**An independent review** changed the model and back under three real members. Each got the whole, right answer on one token. It did not try the page, or a second opinion.

@@ -157,6 +157,7 @@ STARTS_WITHOUT = known_bug("N-ledger-10", "starts without a saved write")
         (True, None),
         (False, "a record"),
         (False, "its end is gone"),
+        (False, "its end and its note"),
         (True, "a record"),
         (True, "its end is gone"),
         pytest.param(True, "its end and its note", marks=STARTS_WITHOUT),
