@@ -3,14 +3,17 @@
 **Found by** an independent review of the servers under faults at c716e7f.
 
 **Showed.** Some honest volunteers could not reach each other for 130 s, while all reached the registries and the gateway. An accepted question had eight attempts on its three committees, each ended as silent after 6 s, and its token then bought no more.
-In a run with no other fault, 16 of 208 asks were accepted and failed, at least five tokens were used up, and two questions were charged twice.
+In a run with no other fault, 16 of 208 asks were accepted and failed. Two questions were charged twice there, but that run also retires the token key soon after the cut, which may be why.
 
 **Cause.** A link that never comes up leads to no complaint, so the roster does not part the couple, and the question keeps its committees. A token avoids a committee after three failures, and three times three is more than its eight attempts.
 
-**Fix, of the token alone.** An attempt that a member ends as silent, before either host has signed any output, counts as declined. The meter forgives 16 of those. Its committee is still avoided after three.
+**Fix, of the token alone.** An attempt that a member ends as silent, before either host has signed any output, counts as declined. The meter forgives 16 of those, and the token avoids a committee only after nine. The gateway's circuits space them out: six tries in a row made 18.
 
-**Test.** `tests/bugs/gateway/test_lasting_cut.py` fails without the fix. The run on real processes was not repeated.
+**Test.** `tests/bugs/gateway/test_lasting_cut.py` fails without the fix.
+
+**An independent review** cut 12 real volunteers off from each other for 110 s. The first version of the fix saved the token, but still avoided each committee after three such attempts. So the question stayed unanswered after the cut had healed, where before a second token got the answer.
+They now count as little as a decline (`test_a_try_after_the_cut_has_healed_is_answered`).
 
 **Cost.** More attempts fall under [N-check-14](../README.md#known-issues), and their committees may have read the prompt without pay. A cheat gains nothing, since its accomplice could already say that it declined.
 
-**What remains,** as an expected failure. The answer still fails, since the roster does not part such couples. The token then avoids all three committees, even if the cut heals, until they leave the question's list after ten minutes. Attempts that made some output before they fell silent still count towards the eight.
+**What remains,** as an expected failure. The answer still fails, since the roster does not part such couples. Attempts that made some output before they fell silent still count towards the eight, and so do those beyond the 16.

@@ -452,10 +452,9 @@ class Core:
             return
         member = attempt.committee.members[seat]
         if attempt.state is State.RUNNING:
-            is_turned_down = ended.outcome in (Outcome.FULL, Outcome.DECLINED)
-            is_free = is_turned_down and not attempt.output.reach
             # Members that cannot reach each other never begin. The meter checks for output.
-            attempt.was_declined = is_turned_down or ended.outcome is Outcome.SILENT
+            attempt.was_declined = ended.outcome in (Outcome.FULL, Outcome.DECLINED, Outcome.SILENT)
+            is_free = attempt.was_declined and not attempt.output.reach
             # Whoever blames another may be the victim, or the culprit.
             suspects = attempt.seats if ended.outcome in _BLAMES_ANOTHER else [member]
             self._note_setback(attempt, suspects, setbacks.DECLINE if is_free else setbacks.QUIT)

@@ -2,6 +2,8 @@
 
 from dataclasses import replace
 
+import pytest
+
 from blindpair.client.request import State
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.dispatch import Ended, Outcome
@@ -12,11 +14,13 @@ from tests.support.rehearsal import STEP_S, Person, Rehearsal
 SILENT_AFTER_S = 6
 
 
-def ask_across_a_cut(world: Rehearsal) -> Person:
+def ask_across_a_cut(world: Rehearsal, tries: int = 1) -> Person:
     """The first three committees make nothing, until host A says that host B is silent."""
     person, begun_at_s = world.ask(), dict[bytes, float]()
     cut = set[Committee]()
-    while not person.request.is_over:
+    while not person.request.is_over or (tries := tries - 1):
+        if person.request.state is State.FAILED:
+            person.request.resume(person.request.credit, world.now_s)
         for manifest, work in list(world.work[world.core].items()):
             committee = world.core.attempts[manifest].committee
             if len(cut) < 3:
@@ -36,6 +40,16 @@ def test_a_token_outlasts_a_lasting_cut() -> None:
     person = ask_across_a_cut(Rehearsal(volunteers=40))
     assert person.request.state is not State.SPENT, "its token is spent"
     assert person.request.state is State.FAILED
+
+
+@pytest.mark.parametrize("tries", [1, 2, 6])
+def test_a_try_after_the_cut_has_healed_is_answered(tries: int) -> None:
+    world = Rehearsal(volunteers=40)
+    person = ask_across_a_cut(world, tries)
+    assert person.request.state is not State.SPENT, "its token is spent"
+    person.request.resume(person.request.credit, world.now_s)
+    world.finish()
+    assert person.is_answered, person.request.error
 
 
 @known_bug("N-check-19", "did not finish")
