@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 103 | 58 | 4 | 12 | 29 |
+| New | 103 | 56 | 4 | 12 | 31 |
 
 ### Wrong answers, and who can read
 
@@ -199,7 +199,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-clients-5](bug-n-clients-5-an-edit-that-changed-nothing.md): the page paid again after an edit that changed nothing. Fixed, but for a gap. *Not reached.*
 - [N-clients-6](bug-n-clients-6-a-visit-that-wastes-two.md): a visit that gives up on a second opinion wastes two credits. **Open.** *Unfixable:* while the page stores nothing, and waits after a draw.
 - [N-clients-7](bug-n-clients-7-a-run-left-with-its-credit.md): in a long outage, a second run of `ask` took the credit token over and ended with it. Fixed.
-- [N-clients-11](bug-n-clients-11-a-wait-for-a-crowd.md): a second run that waited for a crowd paid again. Fixed.
+- [N-clients-11](bug-n-clients-11-a-wait-for-a-crowd.md): a second run that waited for a crowd paid again. **Partly fixed.** *Not reached.*
 - [N-credit-5](bug-n-credit-5-lossy-paths.md): polls that keep failing use up a token's attempts. **Partly fixed.** *Unfixable:* relays that never stop. *Tried and failed:* a token that is lost in one try, and a real loss after five moves.
 - [N-credit-6](bug-n-credit-6-receipts-slow-output.md): receipts slow output down, so that an answer can miss its deadline. **Partly fixed.** *Tried and failed.*
 - [N-credit-7](bug-n-credit-7-a-key-retired-in-mid-answer.md): a routine change of token key ended a paid answer at its first retry. **Partly fixed.** *Not reached.*
@@ -301,7 +301,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [F15, C17](bug-f15-c17-loopback-urls.md): a gateway could make relays call their own loopback. Fixed.
 - [L7](bug-l7-replacing-a-replica.md): replacing a replica by amendment stopped the ledger. Fixed.
 - [L8](bug-l8-one-replica-gone.md): with one replica gone, a restart stops the ledger, and two remedies failed. **Partly fixed.** *Not reached.*
-- [N-ledger-12](bug-n-ledger-12-a-joiner-starved-by-handshakes.md): a joiner that was short of processor time stayed a learner. Fixed.
+- [N-ledger-12](bug-n-ledger-12-a-joiner-starved-by-handshakes.md): a joiner that was short of processor time stayed a learner. Fixed, but for a gap. *Not reached.*
 - [L14](bug-l14-the-fold-stuck.md): records with many committees stopped the fold for ever. Fixed.
 - [N-wallet-1](bug-n-wallet-1-a-draw-under-a-lost-key.md): a member who tried to draw while the only issuer was gone could not draw again. Fixed, but for a gap. *Not reached.*
 - [F11](bug-f11-the-only-relay.md): a lost sole relay could not be replaced. Fixed.

@@ -7,6 +7,7 @@
 **Cause.** A backup cannot know which tokens were spent after it, so a restore retires every token key. That voids the tokens of unfinished answers too.
 
 **Test.** `test_a_paid_answer_outlives_a_restore_of_the_ledger`, in `tests/bugs/outside/test_stranded_answers.py`, is expected to fail.
+Since [N-credit-7](bug-n-credit-7-a-key-retired-in-mid-answer.md), it is the ledger that refuses such a retry. So the test now raises its stand-in ledger's floor, as a restore does.
 
 **No fix keeps both promises,** if the gateway has restarted too, as in the test. Take two tokens that were charged after the backup: one had 50 of its 300 output tokens, and the other all of them.
 Only their holders know which is which. Any proof of a charge that the first has, the second had too at its 50th output token, and can show alone. So to give the first its 250 gives the second 550, past the length plus 128.

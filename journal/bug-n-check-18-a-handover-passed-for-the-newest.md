@@ -12,3 +12,5 @@
 
 **Cost.** If all registries restart, a machine that starts with them waits for its first roster: up to 30 s while a majority is away, and longer if a draw was under way. A registry that an amendment brings in gives out none until that is in force.
 A lying registry can still give a machine that has just started any roster that has not expired, until an honest one is heard.
+
+**An independent review** brought back, eight times, a registry that had missed an amendment. The relay never served a stale roster.

@@ -11,3 +11,7 @@
 **Test.** `test_a_run_that_waits_for_a_crowd_keeps_its_questions_credit`, in `tests/bugs/clients/test_handing_over.py`, which fails without the fix.
 
 **Cost.** The earlier process, with all that it remembers, stays until two minutes after the wait.
+
+**An independent review** saw one token used in the real case, and with a wait of 630 s, a second opinion or two waiting runs.
+
+**What remains,** as an expected failure. A process that stays past its ten minutes has no mark. If it is stuck just then, the waiting run pays again. To prolong the mark would keep every other question out of the folder after a kill.

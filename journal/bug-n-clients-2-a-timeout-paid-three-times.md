@@ -20,3 +20,5 @@ The polls keep their times and sizes, and a question that has not left still nev
 That question was answered, so to ask it again is a new one. None of them retries by itself, and to keep the answer would leave a trace of what a person chose to stop. The guide now says so.
 
 That review sent 36 real requests, most of which hung up once or more. They took 36 tokens.
+
+With the hole mended, eight requests beside a paused process took eight tokens.

@@ -11,4 +11,7 @@ Its own calls to etcd then timed out, so it never asked for the seat.
 
 **Test.** `test_a_peer_cannot_dial_an_unused_port_without_pause`, in `tests/ledger/test_peer_gate.py`, which fails without the fix. With such a hold, the review's joiner served after 9 to 19 s.
 
-**Cost.** A replica that stands in takes a second longer to learn the members, and peers reach an etcd that starts up to 0.2 s later.
+**Cost.** A replica that stands in takes a second longer to learn the members, and peers reach an etcd that starts up to 0.2 s later. A join takes about 4 s, where it took under 2.
+
+**An independent review** saw the starved joiner serve after 3 to 10 s, and 64 faults under load lose or double none of 11,030 charges.
+With the fix and without, about one recovery in ten by a stand-in began again, because its etcd ended with "discovery failed". That paused the ledger for 26 s at most, and lost nothing. Its cause is not known.

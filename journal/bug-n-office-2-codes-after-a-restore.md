@@ -18,3 +18,5 @@ Issuers still may not write codes: one that runs changed code could bar every me
 With a full disk the office makes no code. A revocation still reaches the ledger, and the command asks to be run again.
 
 **What a restore cannot know.** If the office's folder is lost or given up together with the ledger, nothing that the federation trusts has the changes since the last backup. [The runbook](../docs/guides/runbook.md#restoring-a-backup) says to repeat them.
+
+**An independent review** took a backup, made 30,000 codes, revoked four, restored, and put the issuer back from its first copy. Those four were refused, and the good ones that it sampled signed in.

@@ -16,3 +16,5 @@ A majority has signed every handover, and the newest counts, so a liar can put n
 A handover is now read only once an amendment is known, so the test of a planted one in `tests/registry/test_catching_up.py` publishes an amendment too.
 
 **Cost.** Each registry writes one roster to the ledger when it starts and when the keys change. It reads the handovers once more for each amendment.
+
+**An independent review** published an amendment while every server was down, and started the ledger 20 s late. The keys were unchanged, in one run with no rotation. It did not try a majority of registries that come back from copies older than the amendment.

@@ -14,3 +14,5 @@ The file is now written only when it changes, so a full disk stops an issuer onl
 **Tests.** Both in `tests/bugs/ledger/test_missed_revocation.py` failed before.
 
 **Cost.** One more read of the ledger for each draw. Just after the office has changed any code, a draw waits up to 2 s for the copy. After 5 s it is refused for free, with a time to try again.
+
+**An independent review** could buy nothing with a revoked code in seven trials. During bulk changes of codes, a good member's slowest draw of 92 took 2.9 s.

@@ -13,3 +13,5 @@ A grant for cover lifts the mark, but only while the configuration gives that ro
 The test of a group that has left now asks an issuer's folder whether the code pays, where it looked for a revocation in the ledger.
 
 **Cost.** The ledger's codes have one more kind of value. After a restore, a node that had come back may need another grant.
+
+**An independent review** saw the returning cover node's code accepted twice, but did not see it draw.

@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/federation/test_signing_on_a_full_disk.py` failed before.
 
 **Cost.** The signer needs room for a second copy, and the right to write in the file's folder.
+
+**An independent review** signed three times on a full disk, and the file survived. By reading, the new file keeps the mode but not the owner.

@@ -11,3 +11,5 @@
 **Test.** `test_a_mistyped_code_is_never_reported_as_revoked`, in `tests/bugs/ledger/test_office.py`, failed before.
 
 **Cost.** A right code that is revoked twice gets that warning too, with exit code 2.
+
+**An independent review** got the warning both times. By reading, so does a right code that is revoked again because the office's disk was full.

@@ -51,7 +51,7 @@ class Taps:
     def _was_called(self, _: object, handler: object, transport: Any, __: object) -> None:
         self._saw("address", transport.get_extra_info("peername")[0])
 
-    def _sold(self, _: Issuer, group: str, key: object, epoch: int, *rest: Any) -> None:
+    def _sold(self, _: Issuer, code: str, group: str, key: object, epoch: int, *rest: Any) -> None:
         self._saw("group", group)
         for blinded in rest[0]:
             self._saw("blinded token", blinded)

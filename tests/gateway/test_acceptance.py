@@ -584,6 +584,18 @@ def test_so_does_a_second_try_once_the_earlier_rosters_are_forgotten(is_retired:
     assert person.is_answered, person.request.error
 
 
+def test_a_retry_gets_nothing_once_the_ledgers_floor_has_passed_its_key() -> None:
+    """As after a restore, although the gateway still has the roster with that key."""
+    world = Rehearsal()
+    person = midway(world)
+    retire_the_token_key(world)
+    world.ledger.floor = 1
+    world.kill(world.committee_of(person)[0])
+    world.finish()
+    assert person.request.state is State.SPENT
+    assert [len(each.entries) for each in world.ledger.meters.values()] == [1]
+
+
 @pytest.mark.parametrize("state", [State.UNSPENT, State.CHARGED])
 def test_a_retired_key_admits_no_question_though_it_is_called_a_retry(state: State) -> None:
     world = Rehearsal()

@@ -145,6 +145,7 @@ class Ledger:
 
     is_up: bool = True
     loses_replies: bool = False  # It saves each batch, but the gateway does not hear so.
+    floor: int = 0  # Tokens of earlier keys have expired.
     meters: dict[TokenId, Meter] = field(default_factory=dict)
     bars: dict[TokenId, bytes] = field(default_factory=dict)
     batches: list[tuple[float, list[Write]]] = field(default_factory=list)
@@ -168,8 +169,11 @@ class Ledger:
         self.batches.append((now_s, writes))
         if not self.is_up:
             return None
-        results = []
+        results: list[Meter | Refusal] = []
         for write in writes:
+            if write.token.epoch < self.floor:
+                results.append(Refusal.EXPIRED)
+                continue
             record, bar = self.meters.get(write.token), self.bars.get(write.token, b"")
             result, self.bars[write.token] = apply(record, bar, write)
             results.append(result)

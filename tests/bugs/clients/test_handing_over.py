@@ -20,9 +20,11 @@ from blindpair.client.library import Wish
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.shortlist import MEMORY_S
 from blindpair.client.wallet import Wallet
+from blindpair.net.member import background
 from tests.client.test_unfinished import asked, fail
 from tests.support.known_bugs import known_bug
 from tests.support.rehearsal import Rehearsal
+from tests.support.waiting import eventually
 
 PAYS_AGAIN = known_bug("N-credit-3", "the second run takes a new credit token")
 
@@ -228,6 +230,24 @@ async def test_a_run_that_waits_for_a_crowd_keeps_its_questions_credit(
         assert "nobody came" in server._say.call_args.args[0].complaint
         pass_time(monkeypatch, 70)
         assert await has_left(first.wallet.offered)
+
+
+@pytest.mark.parametrize(
+    "waited_s", [5, pytest.param(60, marks=known_bug("N-clients-11", "DID NOT RAISE"))]
+)
+async def test_a_run_that_has_waited_is_put_off_by_a_stuck_holder(
+    waited_s: int, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    world, waiting = Rehearsal(volunteers=40), run_in(tmp_path)
+    pass_time(monkeypatch, 0)
+    async with failed_run(world, tmp_path) as first:
+        pass_time(monkeypatch, MEMORY_S - 10)
+        async with background(waiting.wallet.offered.announce("why")):
+            await eventually(lambda: first.wallet.offered._awaited_until_s)
+        pass_time(monkeypatch, waited_s)
+        async with stuck(first):
+            with pytest.raises(Refused):
+                await credits_needed(world, tmp_path)
 
 
 async def test_a_run_that_is_not_put_off_calls_as_older_code_does(

@@ -57,6 +57,7 @@ def test_a_paid_answer_outlives_a_restore_of_the_ledger() -> None:
     world = Rehearsal()
     person = midway(world)
     world.directory.add_roster(restored_roster(world).signed)
+    world.ledger.floor = 1
     restart(world)
     world.finish()
     assert person.is_answered, person.request.error
