@@ -127,7 +127,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 | Bugs | All | Fixed | Unfixable | Tried and failed | Not reached |
 |---|---|---|---|---|---|
 | Old | 96 | 75 | 2 | 5 | 14 |
-| New | 103 | 56 | 4 | 12 | 31 |
+| New | 104 | 57 | 4 | 12 | 31 |
 
 ### Wrong answers, and who can read
 
@@ -319,6 +319,7 @@ A bug with several marks is counted once, under the last of them. The old bugs a
 - [N-guides-1](bug-n-guides-1-a-restarted-host.md): a restarted host was told that nobody could reach it. Fixed.
 - [L12](bug-l12-voting-before-catching-up.md): after a restart of all, a replica votes before it has caught up. **Open.** *Tried and failed.*
 - [X6, K(g)](bug-x6-runs-that-never-ended.md): one trial and two upgrade runs never ended. **Open.** *Not reached.*
+- [N-check-20](bug-n-check-20-a-liar-that-only-crashed.md): the lab's lying registry crashed, in place of lying. Fixed.
 - [N-check-3](bug-n-check-3-tracebacks-at-a-restart.md): a replica logged tracebacks at a polite restart. Fixed.
 - [N-pace-1](bug-n-pace-1-usual-answers-on-trust.md): a usual answer is admitted on the volunteers' word, and fails if all are far slower. **Partly fixed.** *Tried and failed:* a starved start. *Not reached:* a long answer on few measurements.
 - [N-pace-2](bug-n-pace-2-one-token-in-a-span.md): one token more or less in a measurement had homes' answers refused. Fixed.

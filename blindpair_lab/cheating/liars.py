@@ -178,21 +178,21 @@ class Liar:
     def _alter(self, method: Callable[..., Any], owner: type, alter: Callable[..., Any]) -> None:
         """While lying, `alter` gets the honest result and the arguments, and gives another."""
 
-        def altered(*arguments: object) -> object:
-            result = method(*arguments)
+        def altered(*arguments: object, **named: object) -> object:
+            result = method(*arguments, **named)
             return alter(result, *arguments) if self.is_lying() else result
 
-        async def altered_later(*arguments: object) -> object:
-            result = await method(*arguments)
+        async def altered_later(*arguments: object, **named: object) -> object:
+            result = await method(*arguments, **named)
             return alter(result, *arguments) if self.is_lying() else result
 
         wrapper = altered_later if asyncio.iscoroutinefunction(method) else altered
         mock.patch.object(owner, method.__name__, wrapper).start()
 
     def _skip(self, method: Callable[..., Any], owner: type, lie: str) -> None:
-        def skipped(*arguments: object) -> object:
+        def skipped(*arguments: object, **named: object) -> object:
             if not self.is_lying():
-                return method(*arguments)
+                return method(*arguments, **named)
             self.on_lie(lie)
             return asyncio.sleep(0) if asyncio.iscoroutinefunction(method) else None
 
