@@ -4,7 +4,7 @@
 
 **Showed.** In the outside check at 35cac83, six tokens had 9 to 13 accepted attempts, of which at most five ran. The promise D38 says "at most eight for a token". Earlier verdicts called that "held, but".
 
-**Cause.** [The fix of O6](bug-o6-declined-attempts.md) lets 16 attempts go uncounted if a member turned them down before any output.
+**Cause.** [The fix of O6](bug-o6-declined-attempts.md) lets 16 attempts go uncounted if a member turned them down before any output. Since [N-check-19](bug-n-check-19-a-lasting-cut.md), those that end as silent before any output are among them.
 
 **Test.** `test_a_token_has_at_most_eight_attempts`, in `tests/bugs/outside/test_costs_of_fixes.py`, is expected to fail.
 

@@ -11,3 +11,6 @@
 **Tests.** `tests/bugs/clients/test_patience.py`, and `test_an_option_that_cannot_be_sent...` in `tests/client/test_library.py`. Both fail without the fix.
 
 **Cost.** None.
+
+**An independent review** gave each of the library's six options 30 odd values. Each raised in the caller or could be read at the other end, except raw JSON with a line break in it (`msgspec.Raw`).
+Some raise `TypeError` or `ValueError`, and not `BadInput`, but nothing is sent then.

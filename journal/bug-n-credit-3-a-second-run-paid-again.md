@@ -16,7 +16,7 @@ That first version paid again if the other process took over 2 s to reply, and t
 
 **Cost.** One or two more calls to the member's other processes before each question, which wait 2 s each for one that is stuck, or 8 s if it has a mark. A process that stays stuck has every run refused for up to ten minutes.
 
-**What remains.** A process that was killed hands nothing over, and none stays beyond ten minutes unless a run of its words was put off. `test_a_second_run_pays_nothing_whatever_became_of_the_first[killed]` is expected to fail. [N-meter-1](bug-n-meter-1-a-late-second-try.md) applies as to any second try.
+**What remains.** A process that was killed hands nothing over, and none stays beyond ten minutes unless a run of its words was put off, or [waits for a crowd](bug-n-clients-11-a-wait-for-a-crowd.md). `test_a_second_run_pays_nothing_whatever_became_of_the_first[killed]` is expected to fail. [N-meter-1](bug-n-meter-1-a-late-second-try.md) applies as to any second try.
 
 No fix is possible that keeps the question from whoever searches the device:
 

@@ -6,7 +6,7 @@
 
 **Cause.** A gateway checked every submission against the newest roster's keys. The ledger waits 90 s before it raises its floor, for just these answers, but no retry reached it.
 
-**Fix.** A retry is checked against the keys of any roster that the gateway keeps. It admits no token, so a retired or stolen key still buys no new question. The ledger's floor ends it as before, at once after a restore.
+**Fix.** A retry is checked against the keys of any roster that the gateway keeps. It admits no token, so under a retired or stolen key only one that was already charged can go on. The ledger's floor ends it as before, at once after a restore.
 
 **Tests.** `test_a_paid_answer_outlives_the_retirement_of_its_tokens_key`, in `tests/gateway/test_acceptance.py`, fails without the fix. Another there calls a new question a retry.
 The real case was run again, on overloaded cores. After the gateway's restart the answer was whole. After the volunteers' it went on from 23 characters to 231, and ran out of time, as did the question on the other key, at 238.

@@ -18,6 +18,6 @@ An independent review found that the trial then never started such a log, and sk
 **Cost.** Part of L11's wait for operators is back: if the damaged log was the furthest, or its last entry or a record's length is damaged. The supervisors then see the same whether or not the other disk is old. The log is kept whole, and the runbook has the way on.
 
 **What two bad disks could still do.** If the rewound log reaches as far as the readable part of the damaged one, and the third can catch up from it, those two start. Nothing is cut, and the write is lost all the same: the review's first test met that in four runs of five. That is [N-ledger-10](bug-n-ledger-10-two-bad-disks.md).
-Those plans are older than the cut, and [the promise](../docs/PROMISES.md) is for one bad disk at a time. The ledger now waits whenever a damaged log shows that it reached furthest. That lets one flipped bit stop it, and does not help if the log's end is simply gone.
+Those plans are older than the cut, and [the promise](../docs/PROMISES.md) is for one bad disk at a time. The ledger now waits whenever a damaged log shows that it reached furthest. That lets one flipped bit stop it. If the log's end is simply gone, only [a note of the last commit](bug-n-ledger-10-two-bad-disks.md#a-log-whose-end-is-gone) helps.
 
 **A second independent review** read the fix, which only ever forbids a cut, and found no hole. The three older tests also passed three times with the other replica's log damaged on a tie.
