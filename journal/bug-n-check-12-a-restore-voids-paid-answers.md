@@ -9,6 +9,7 @@
 **Test.** `test_a_paid_answer_outlives_a_restore_of_the_ledger`, in `tests/bugs/outside/test_stranded_answers.py`, is expected to fail.
 Since [N-credit-7](bug-n-credit-7-a-key-retired-in-mid-answer.md), it is the ledger that refuses such a retry. So the test now raises its stand-in ledger's floor, as a restore does.
 An independent review found that as strict as before. The stand-in refuses what `ledger/metering.py` refuses, and the test fails in the same way if the records are dropped too. `tests/ledger/test_backup.py` shows a retry refused on real replicas.
+In one run of a real federation, a second try after a restore was told that its token bought no more. One before the restore went on with its token.
 
 **No fix keeps both promises,** if the gateway has restarted too, as in the test. Take two tokens that were charged after the backup: one had 50 of its 300 output tokens, and the other all of them.
 Only their holders know which is which. Any proof of a charge that the first has, the second had too at its 50th output token, and can show alone. So to give the first its 250 gives the second 550, past the length plus 128.

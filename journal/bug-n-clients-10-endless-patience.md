@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **An independent review** gave each of the library's six options 30 odd values. Each raised in the caller or could be read at the other end, except raw JSON with a line break in it (`msgspec.Raw`).
-Some raise `TypeError` or `ValueError`, and not `BadInput`, but nothing is sent then.
+Some raise `TypeError` or `ValueError`, and not `BadInput`, but nothing is sent then. In a real federation, a failed question kept its credit through three such options.
