@@ -21,3 +21,4 @@ An independent review measured that again, in 400 shortlists for each size, and 
 If each of six machines is missing from one of three committees, any two of them sit together in another. At least 12 of the 15 couples can then read, and so few only if the roster happens to list the right three pairs.
 
 **Test.** The last in `tests/gateway/test_failover.py`, an expected failure. The simulator counts these failures apart, as `stranded by one machine`.
+It does not excuse two machines. So of 3,000 schedules of the last code, from seed 98000001 on, one fails: in 98000361, two cheaters among six volunteers sit between them in all three committees. With the gateway of 111c932 it fails alike.

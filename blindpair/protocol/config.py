@@ -101,7 +101,7 @@ class Rules(Message):
     # It stops a stolen token key from making free tokens; there is no gain to measure. It is off
     # because it voids paid tokens too. Raise it after such a theft (docs/guides/runbook.md). A
     # restore raises the floor as well: see journal/bug-l15-the-floor-of-a-restore.md.
-    token_key_floor: Count = 0  # raising it voids the token keys below that number at once
+    token_key_floor: Count = 0  # raising it voids the token keys below that number
     # It gets the issuers a new key at once, and not in up to 30 days. It is off, and takes an
     # amendment, because an issuer could sort askers by frequent keys. Set it when no issuer has the
     # present key. See journal/bug-f10-the-only-issuer.md.
