@@ -10,4 +10,6 @@
 
 **Test.** `tests/lab/test_liars.py`, which fails without the fix.
 
+**Run again.** At c8b5815, in the acts `liars,complaints`, that registry offered a roster that it alone had signed 1,659 times, and logged no bug. Of 606 asks, none failed but 8 on stolen tokens. The checker's one finding was N-check-7.
+
 **Cost.** None.
