@@ -15,13 +15,11 @@ from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, ModelFault, Outdated
 from blindpair.base.hashing import digest
 from blindpair.model import catalogue
-from blindpair.model.model import Model
+from blindpair.model.model import Model, save
 from blindpair.model.tokenizer import ASCII, Alphabet
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, exchanges_per_token
 
-PROTOCOLS: tuple[int, ...] = (5,)
-"""A release that brings a new protocol keeps the one before it, so that machines can be upgraded
-one at a time. An amendment then moves the federation to the new one."""
+PROTOCOLS: tuple[int, ...] = (6,)
 
 _FIRST_SAFE_PROTOCOL = 5
 
@@ -53,6 +51,9 @@ CONTENT_SIDE = frozenset(Role) - IDENTITY_SIDE
 LISTED_ROLES = tuple(role for role in Role if role is not Role.COVER)
 
 _ACCEPTANCE_POLLS = 45
+
+MOST_REPLAYED_BYTES = 4 << 20
+"""Of a model's file. Every client downloads it, and runs it over the whole of each answer."""
 
 
 class Rules(Message):
@@ -107,6 +108,12 @@ class Rules(Message):
     # present key. See journal/bug-f10-the-only-issuer.md.
     token_key_after_s: Count = 0  # Unix time; a key from before gets a successor, and stays good
 
+    # Set by `with_model`. Every client replays such a model's output before it shows any. For a
+    # larger model, every client asks for a second opinion instead.
+    is_replayed: bool = True
+    # Fewer than ten groups lend, so two of them could read most questions. Every asker is told.
+    is_pilot: bool = False
+
     @property
     def acceptance_s(self) -> float:
         """How long an ask may wait to be accepted. Its `deadline_s` starts only then."""
@@ -138,6 +145,7 @@ def with_model(rules: Rules, model: Model) -> Rules:
         alphabet=model.alphabet,
         has_temperature=model.has_temperature,
         exchanges_per_token=exchanges_per_token(model),
+        is_replayed=len(save(model)) <= MOST_REPLAYED_BYTES,
     )
 
 

@@ -17,7 +17,6 @@ import msgspec
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
 from blindpair.base.errors import ClientFault, PeerFault
-from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol import bhttp, ohttp
 from blindpair.protocol.assignment import Committee
@@ -28,19 +27,17 @@ from blindpair.protocol.envelopes import SEALED_TOKEN_BYTES, Nonce, Question
 from blindpair.protocol.evidence import Expose
 from blindpair.protocol.privacy_pass import Token
 from blindpair.protocol.roster import Certificate, Removal, Roster, RosterVersion
+from blindpair.protocol.tickets import NotNow, Ticket
 
 VERSION = max(PROTOCOLS)
 POLL_PATH = f"/poll/{VERSION}"
 TOKENS_PER_REPLY = 96
 RUN_BYTES = 8
-SERIES_BYTES = 8
-PASS_BYTES = 32
-ENDORSEMENT_BYTES = 8 + 32 + 64  # an epoch, a gateway's key, and its signature
 
 _REST_OF_REPLY_BYTES = 1400  # a full stream, a refusal, and the wrapping of both
 _REMOVAL_CODES = (None, *Removal)
 
-_Pass = Annotated[bytes, msgspec.Meta(max_length=PASS_BYTES + ENDORSEMENT_BYTES)]
+_Run = Annotated[bytes, msgspec.Meta(min_length=RUN_BYTES, max_length=RUN_BYTES)]
 
 
 class Fetch(Message):
@@ -59,35 +56,19 @@ class Ask(Message, tag="ask"):
     epoch: Count
     roster_version: Count
     committee: Committee
-    answer_length: Count
-    left_s: Count  # until the client's deadline, or all of it until the request is accepted
-    is_retry: bool  # some gateway has accepted an attempt on this token, or may have
-    beside: _Pass = b""  # see `companion_pass`
+    answer_length: Count  # of this attempt, which ends with its part of the answer
+    left_s: Count  # until that part's deadline, or all of it until the part is accepted
+    number: Count  # of the ticket that it would use
 
 
 class Submit(Message, tag="submit"):
-    """An attempt. Its `number` is higher than that of any earlier one on this token."""
+    """An attempt. Its ticket names the manifest's committee, and at least the manifest's length."""
 
     token: Token
-    number: Count
+    ticket: Ticket
     question: Question
     left_s: Count
-    is_retry: bool
-    # The offer's, while a refusal would be free. A gateway forgets its refusals when it restarts,
-    # and a relay could then have a copy of this charged.
-    run: Annotated[bytes, msgspec.Meta(max_length=RUN_BYTES)] = b""
-    beside: _Pass = b""
-    # Until one is accepted. All that may still be charged for have the same (`ledger/bars.py`).
-    series: Annotated[bytes, msgspec.Meta(max_length=SERIES_BYTES)] = b""
-
-
-def companion_pass(token: Token) -> bytes:
-    """By this the second half of a second opinion shows that `token` has paid for the first.
-
-    Only the token's holder and its gateways can make it: no committee or ledger sees a signature.
-    It is followed by the endorsement that came with the first half's acceptance, if one did.
-    """
-    return digest("companion pass", token.signature)
+    run: _Run  # the offer's
 
 
 class Poll(Message):
@@ -133,6 +114,9 @@ class Offer(Message, tag="offer"):
     """Seal the rest of the answer for the committee that was named, with its members' nonces."""
 
     nonces: tuple[Nonce, Nonce, Nonce, Nonce]
+    # The gateway draws it when it starts, and takes no submission with another. A restart forgets
+    # which polls have been read, so a relay could otherwise have a refused one charged.
+    run: _Run
 
 
 class PackedRemovals(Message):
@@ -179,47 +163,40 @@ def removals_for_reply(roster: Roster, version: int) -> PackedRemovals | None:
 
 
 class Reason(enum.IntEnum):
-    """Why a step is refused. The tens say what the client does next."""
+    """Why admission refuses a step. The tens say what the client does next."""
 
-    # No committee would do better. A newcomer is refused, and a retry asks again.
+    # No committee would do better. A question that is still free is refused; any other asks again.
     BUSY = 10
     TOO_LONG = 11
     OLD_EPOCH = 12
+    MALFORMED = 13
+    TOKEN_FORGED = 14
+    TOKEN_EXPIRED = 15
 
     # Step down the list of committees. That counts, unless the roster has removed a member.
     UNAVAILABLE = 20
 
     # Ask again, for the same committee.
     STALE = 30
-    UNCHARGED = 31  # but as a newcomer: the token has no record, and this series is barred
-
-    # The token buys nothing more here.
-    MALFORMED = 40
-    TOKEN_FORGED = 41
-    TOKEN_EXPIRED = 42
-    TOKEN_SPENT = 43
 
 
 class Refusal(Message, tag="refusal"):
-    """It costs nothing, and is final for a `Submit`'s manifest. An earlier attempt is untouched."""
+    """The gateway will write nothing on account of this poll. An earlier attempt is untouched."""
 
     reason: Reason
     retry_after_s: Count = 0
-    fits: Count = 0  # with `TOO_LONG`: the longest answer that would finish in time
+    fits: Count = 0  # with `TOO_LONG`: the longest attempt that would finish in time
     removals: PackedRemovals | None = None  # with `UNAVAILABLE`, if the client's roster is older
 
 
-class Reply(Message):
-    """`stream` answers the fetch, and `decision` the step. Without either, say the same again.
+Decision = Offer | Refusal | NotNow
 
-    `run` changes when the gateway restarts. It may then refuse what it had already charged for.
-    """
+
+class Reply(Message):
+    """`stream` answers the fetch, and `decision` the step. Without either, say the same again."""
 
     stream: Stream | None = None
-    decision: Offer | Refusal | None = None
-    run: Annotated[bytes, msgspec.Meta(max_length=RUN_BYTES)] = b""
-    # With a newcomer's acceptance: this gateway's word for its `companion_pass`, good at any other.
-    endorsement: Annotated[bytes, msgspec.Meta(max_length=ENDORSEMENT_BYTES)] = b""
+    decision: Decision | None = None
 
 
 # What a gateway tells everyone, in every reply to a poll, of how many are asking.
