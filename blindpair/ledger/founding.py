@@ -11,7 +11,7 @@ from blindpair.ledger.credentials import OFFICE, Authority, Credentials, consent
 from blindpair.ledger.membership import CONFIG_FILE
 from blindpair.ledger.replica.etcd import Disk, alone_in
 from blindpair.ledger.replica.recovery import Past
-from blindpair.ledger.replica.settings import REPLICA_COUNT, Settings
+from blindpair.ledger.replica.settings import Settings
 from blindpair.net.folder import write_atomically
 from blindpair.net.links import split_address
 from blindpair.protocol.config import Config
@@ -57,6 +57,6 @@ def write_off(survivor: Settings, gone: int) -> None:
 
     If a survivor's disk is also old or empty, whatever only `gone` still had is lost.
     """
-    if gone not in set(range(REPLICA_COUNT)) - {survivor.index}:
-        raise BadInput("name one of the other two replicas, by its index")
+    if gone not in set(range(len(survivor.replicas))) - {survivor.index}:
+        raise BadInput("name one of the other replicas, by its index")
     Disk(survivor.folder).written_off = gone

@@ -39,7 +39,7 @@ PATIENCE_S = 60
 _GROUPS = {
     "gateway": (Role.GATEWAY,),
     "issuer": (Role.ISSUER,),
-    **dict.fromkeys(("registry", "keeper-0", "keeper-1", "keeper-2"), ()),
+    **dict.fromkeys(("registry", *(f"keeper-{index}" for index in range(5))), ()),
 }
 _PROLOGUE = """
 import asyncio, ctypes, msgspec, signal, sys
@@ -63,11 +63,13 @@ asyncio.run(serve())
 class LocalLedger:
     """With `forwarded`, replicas listen on other ports than they advertise: forward those."""
 
-    def __init__(self, folder: Path, program: str = SUPERVISED, forwarded: bool = False) -> None:
+    def __init__(
+        self, folder: Path, program: str = SUPERVISED, forwarded: bool = False, seats: int = 3
+    ) -> None:
         self._program = program
         self._ports = Ports()
         self._running: dict[int, subprocess.Popen[bytes]] = {}
-        public = (self._addresses(), self._addresses(), self._addresses())
+        public = tuple(self._addresses() for _ in range(seats))
         private = [self._addresses() if forwarded else each for each in public]
         self.replicas = [
             Settings(str(folder / f"ledger-{index}"), index, listen, public)
@@ -171,7 +173,8 @@ class LocalLedger:
 
     def _seats(self) -> tuple[Replica, ...]:
         return tuple(
-            Replica(f"keeper-{each.index}", *astuple(each.advertised)) for each in self.replicas[:3]
+            Replica(f"keeper-{each.index}", *astuple(each.advertised))
+            for each in self.replicas[: len(self.settings.replicas)]
         )
 
     def _addresses(self) -> Addresses:

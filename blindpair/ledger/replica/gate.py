@@ -34,7 +34,7 @@ from blindpair.ledger.replica.comparison import Standing
 from blindpair.ledger.replica.etcd import Disk, quota_bytes
 from blindpair.ledger.replica.peer_gate import guarding_peers
 from blindpair.ledger.replica.proposer import Proposer
-from blindpair.ledger.replica.settings import REPLICA_COUNT, Settings
+from blindpair.ledger.replica.settings import Settings
 from blindpair.ledger.replica.witness import WALK_TIMEOUT_S, Witnesses, decode_question
 from blindpair.ledger.rights import Caller
 from blindpair.ledger.shapes import Part
@@ -102,7 +102,7 @@ async def guarding(
     identity = credentials.key.read_bytes(), credentials.certificate.read_bytes()
     callers = credentials.trusted_callers.read_bytes()
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)
-    shares = Shares(Disk(settings.folder).root / "shares", quota_bytes() // REPLICA_COUNT)
+    shares = Shares(Disk(settings.folder).root / "shares", quota_bytes() // len(settings.replicas))
     with Disk(settings.folder).short_socket_path() as path:
         async with grpc.aio.insecure_channel(f"unix:{path}", REDIAL_OPTIONS) as etcd:
             witnesses = Witnesses(etcd, others, standing.outvote)

@@ -19,7 +19,7 @@ import enum
 from collections.abc import Mapping
 
 from blindpair.base.codec import Bytes32, Decoder, Message
-from blindpair.ledger.replica.settings import REPLICA_COUNT
+from blindpair.ledger.replica.settings import REPLICA_COUNT, majority
 from blindpair.ledger.replica.wal import Log, Reach
 
 _FOUNDING_TERM = 1  # No leader has been elected in it, so nothing has been saved.
@@ -45,6 +45,7 @@ class Report(Message):
     is_new: bool = False  # It tried to stand in, and no voter had its address: it is a successor.
     past_damage: Reach | None = None  # the furthest entry on its disk that `log` cannot get to
     committed: Reach | None = None  # the last entry that its supervisor noted as committed
+    seats: int = REPLICA_COUNT
     agreed: Mapping[int, Bytes32] | None = None
     running: bool = False
     has_caught_up: bool = False  # so that its database can be compared
@@ -76,7 +77,7 @@ def next_step(me: int, reports: Reports) -> Step:
     undecided = [report for report in reports.values() if report.agreed != current]
     if not undecided and (step := _plan(dict(sorted(reports.items()))).get(me)):
         return step
-    if sum(report.running for report in reports.values()) == REPLICA_COUNT - 1:
+    if sum(report.running for report in reports.values()) >= majority(reports[me].seats):
         return Step.JOIN
     if agreed:
         return Step.WAIT if current.items() <= agreed.items() else Step.NEW_TICKET
@@ -132,7 +133,7 @@ def lacks_a_commit(reports: Reports) -> bool:
 
 
 def _all_present(me: int, reports: Reports) -> bool:
-    return all(i in reports or i == reports[me].written_off for i in range(REPLICA_COUNT))
+    return all(i in reports or i == reports[me].written_off for i in range(reports[me].seats))
 
 
 def _plan(present: Reports) -> Mapping[int, Step]:
@@ -149,6 +150,8 @@ def _plan(present: Reports) -> Mapping[int, Step]:
     if lacks_a_commit(present):
         return dict.fromkeys(present, Step.WAIT_FOR_OPERATOR)
     others = [index for index in present if index != best]
+    if present[best].seats > REPLICA_COUNT:
+        return dict.fromkeys(present, Step.RESUME)
     # Unless one of the other disks is lost, the furthest may be the bad one. So a helper that keeps
     # its own database comes first, even if it must wait for room.
     sound = [index for index in others if not _is_lost(present[index], logs[best])]

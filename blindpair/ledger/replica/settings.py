@@ -1,8 +1,21 @@
 """What one replica is told: where everyone is, and where it listens itself."""
 
+from typing import Annotated
+
 import msgspec
 
+FEWEST_SEATS = 3  # as a federation of 0.4.0 has, until it has grown
+FULL_SEATS = 5  # A confirmed write is then on three disks, so any two may be bad.
 REPLICA_COUNT = 3
+
+
+def majority(seats: int) -> int:
+    return seats // 2 + 1
+
+
+def bad_disks_survived(seats: int) -> int:
+    """A confirmed write is on a majority's disks, and one of those must be sound."""
+    return majority(seats) - 1
 
 
 class Addresses(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -22,7 +35,8 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     folder: str
     index: int  # this replica's position in `replicas`
     listen: Addresses  # IP addresses to bind
-    replicas: tuple[Addresses, Addresses, Addresses]  # as others dial them
+    # As others dial them. An amendment may replace one, or add one at the end.
+    replicas: Annotated[tuple[Addresses, ...], msgspec.Meta(min_length=FEWEST_SEATS)]
 
     @property
     def advertised(self) -> Addresses:

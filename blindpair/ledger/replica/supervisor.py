@@ -183,7 +183,7 @@ class Peers:
                 await call_once(cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member.ID))
             elif member.peerURLs[0] not in theirs:
                 former[member.ID] = member.peerURLs[0]
-        has_others = sum(each.peerURLs[0] in theirs for each in members if not each.isLearner) == 2
+        has_others = sum(each.peerURLs[0] in theirs for each in members if not each.isLearner) >= 2
         if has_others and len(former) == 1 and former[leaver := min(former)] not in mine:
             move = rpc.MemberUpdateRequest(ID=leaver, peerURLs=[mine[last_port]])
             await call_once(cluster.MemberUpdate, move)
@@ -317,6 +317,7 @@ class Supervisor:
             self._is_new,
             past_damage,
             disk.noted_commit(),
+            len(self._peers.replicas) + 1,
         )
 
     async def _use_ticket(self) -> None:
