@@ -1,6 +1,5 @@
 """All the accounts at one revision, and whether they add up."""
 
-import contextlib
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -8,9 +7,11 @@ from typing import TypeVar
 
 from blindpair.base.errors import PeerFault
 from blindpair.ledger import records
-from blindpair.ledger.meter import Meter, decode_meter, is_sound, payouts
 from blindpair.ledger.records import Group, TokenId, Totals, Transfer
 from blindpair.ledger.store import Store
+from blindpair.protocol import tickets
+from blindpair.protocol.tickets import Record, decode_record
+from blindpair.protocol5 import records as protocol5
 
 K = TypeVar("K")
 V = TypeVar("V")
@@ -25,10 +26,16 @@ class Audit:
     groups: Mapping[str, Group]
     grants: list[Transfer]
     draws: list[Transfer]
-    meters: Mapping[TokenId, Meter]
+    tokens: Mapping[TokenId, Record]
     folded: Totals
     folded_payouts: Mapping[bytes, int]
+    old_tokens: Mapping[TokenId, Counter[bytes]] = field(default_factory=dict)  # protocol 5's pay
+    excess: int = 0  # the most charges without a draw that restores can account for
     spoilt: Mapping[str, bytes] = field(default_factory=dict)  # by key, and in none of the above
+
+    @property
+    def granted(self) -> int:
+        return sum(group.granted for group in self.groups.values())
 
     @property
     def drawn(self) -> int:
@@ -37,12 +44,19 @@ class Audit:
     @property
     def charged(self) -> int:
         spoilt = sum(key.startswith(records.TOKENS) for key in self.spoilt)
-        return self.folded.charged + len(self.meters) + spoilt
+        return self.folded.charged + len(self.tokens) + len(self.old_tokens) + spoilt
 
     @property
-    def debited(self) -> int:
+    def paid(self) -> int:
         """Output tokens, for each of which a committee has been paid."""
-        return self.folded.debited + sum(meter.debited for meter in self.meters.values())
+        old = sum(shares.total() for shares in self.old_tokens.values()) // COMMITTEE_SIZE
+        longest = (max(each.ticket.length for each in it.entries) for it in self.tokens.values())
+        return self.folded.paid + old + sum(longest)
+
+    @property
+    def writes(self) -> int:
+        """Of tokens' records that are not folded yet: one for each attempt."""
+        return sum(len(record.entries) for record in self.tokens.values())
 
     @property
     def unspent(self) -> int:
@@ -52,7 +66,10 @@ class Audit:
     @property
     def payouts(self) -> Counter[bytes]:
         """Shares earned by each machine's key."""
-        return Counter(self.folded_payouts) + payouts(self.meters.values())
+        shares = Counter(self.folded_payouts)
+        for each in (*map(tickets.pay, self.tokens.values()), *self.old_tokens.values()):
+            shares.update(each)
+        return +shares
 
     def violations(self) -> list[str]:
         return [complaint for holds, complaint in self._rules() if not holds]
@@ -63,11 +80,11 @@ class Audit:
         drawn = self.folded.drawn + sum(draw.count for draw in self.draws)
         yield not self.spoilt, "a record cannot be read"
         yield all(group.balance >= 0 for group in groups), "a group is overdrawn"
-        yield granted == sum(group.granted for group in groups), "grants do not match balances"
+        yield granted == self.granted, "grants do not match balances"
         yield drawn == self.drawn, "draws do not match balances"
-        yield self.unspent >= 0, "more tokens are charged than were drawn"
-        yield self.payouts.total() == COMMITTEE_SIZE * self.debited, "payouts do not match debits"
-        yield all(map(is_sound, self.meters.values())), "a token has more than it bought"
+        yield self.unspent + self.excess >= 0, "more tokens are charged than were drawn"
+        yield self.payouts.total() == COMMITTEE_SIZE * self.paid, "payouts do not match the output"
+        yield all(map(_is_signed, self.tokens.values())), "a ticket is not its holder's"
 
 
 async def take_audit(store: Store) -> Audit:
@@ -80,34 +97,41 @@ def read_audit(revision: int, values: Mapping[str, bytes]) -> Audit:
     """One spoilt record must not hide the others. Only a replica or the office can write one."""
     spoilt: dict[str, bytes] = {}
 
-    def under(
-        prefix: str, name: Callable[[str], K], decode: Callable[[bytes], V | None]
-    ) -> dict[K, V]:
+    def under(prefix: str, name: Callable[[str], K], decode: Callable[[bytes], V]) -> dict[K, V]:
         found = {}
         for key, value in values.items():
             if key.startswith(prefix):
-                with contextlib.suppress(PeerFault, ValueError):
-                    if (record := decode(value)) is not None:
-                        found[name(key.removeprefix(prefix))] = record
-                        continue
-                spoilt[key] = value
+                try:
+                    found[name(key.removeprefix(prefix))] = decode(value)
+                except (PeerFault, ValueError):
+                    spoilt[key] = value
         return found
 
     totals = under(records.TOTALS, str, records.decode_totals)
+    tokens = under(records.TOKENS, TokenId.from_key, _read_token)
     return Audit(
         revision=revision,
         floor=under(records.FLOOR, str, records.number).get("", 0),
         groups=under(records.GROUPS, str, records.decode_group),
         grants=list(under(records.GRANTS, str, records.decode_transfer).values()),
         draws=list(under(records.DRAWS, str, records.decode_transfer).values()),
-        meters=under(records.TOKENS, TokenId.from_key, _read_meter),
+        tokens={token: each for token, each in tokens.items() if isinstance(each, Record)},
         folded=totals.get("", Totals()),
         folded_payouts=under(records.PAYOUTS, bytes.fromhex, records.number),
+        old_tokens={token: each for token, each in tokens.items() if isinstance(each, Counter)},
+        excess=under(records.EXCESS, str, records.number).get("", 0),
         spoilt=spoilt,
     )
 
 
-def _read_meter(stored: bytes) -> Meter | None:
-    """One that breaks a limit is kept, for `violations` to name."""
-    meter = decode_meter(stored)
-    return meter if meter.entries else None
+def _read_token(stored: bytes) -> Record | Counter[bytes]:
+    try:
+        return decode_record(stored)
+    except PeerFault:
+        return protocol5.pay(stored)
+
+
+def _is_signed(record: Record) -> bool:
+    """The gates have checked it, but a replica could have gone round them."""
+    used = (entry.ticket for entry in record.entries)
+    return all(it.number == at and it.is_signed_by(record.holder) for at, it in enumerate(used))

@@ -42,7 +42,7 @@ class Sums:
     """Of all the tokens that were ever spent, whether or not their records have been folded."""
 
     charged: int
-    debited: int
+    paid: int
     payouts: Counter[bytes]
 
 
@@ -66,7 +66,7 @@ async def copy_accounts(store: Store) -> dict[str, bytes]:
     return {
         **values,
         **{records.payout_key(key): encode(shares) for key, shares in sums.payouts.items()},
-        records.TOTALS: encode(Totals(0, drawn, sums.charged, sums.debited)),
+        records.TOTALS: encode(Totals(0, drawn, sums.charged, sums.paid)),
     }
 
 
@@ -109,7 +109,7 @@ def _noted_floor(values: Mapping[str, bytes]) -> int:
 
 async def _add_up_unless_folding(store: Store) -> Sums | None:
     first = read_audit(0, await read(store, records.FLOOR, records.TOTALS))
-    charged, debited, payouts = 0, 0, Counter[bytes]()
+    charged, paid, payouts = 0, 0, Counter[bytes]()
     # A gateway can make up any number of machines to be paid.
     paid = await _patiently(partial(short_spans, store, *span_of(records.PAYOUTS)))
     for span in paid + await _token_spans(store, {first.folded.folded_below, first.floor}):
@@ -117,9 +117,9 @@ async def _add_up_unless_folding(store: Store) -> Sums | None:
         if part.folded.charged != first.folded.charged:
             return None
         charged += part.charged - part.folded.charged
-        debited += part.debited - part.folded.debited
+        paid += part.paid - part.folded.paid
         payouts += part.payouts
-    return Sums(first.charged + charged, first.debited + debited, payouts)
+    return Sums(first.charged + charged, first.paid + paid, payouts)
 
 
 async def _token_spans(store: Store, epochs: set[int]) -> list[Span]:

@@ -80,7 +80,7 @@ async def _fold(
         folded_below=following or epoch,
         drawn=totals.drawn + sum(draw.count for draw in part.draws),
         charged=totals.charged + part.charged,
-        debited=totals.debited + part.debited,
+        paid=totals.paid + part.paid,
     )
     transaction.write |= {**dict.fromkeys(found), records.TOTALS: encode(totals)}
     return True

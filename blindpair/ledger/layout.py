@@ -63,9 +63,9 @@ _OWN = f"({_DIGEST})"
 _VOTE = f"({_NAME}):{_below(VOTE_SLOTS)}(?:/{_below(VOTE_PAGES)})?"
 
 KINDS = (
+    # Sixteen tickets take under 4 KB, but a record of protocol 5 may be this large.
     Kind(records.TOKENS, f"{_NUMBER}/{_DIGEST}", 13 * _KB // 2, _GATEWAY, is_unbounded=True),
-    Kind(records.BARS, f"{_NUMBER}/{_DIGEST}", _KB, _GATEWAY, is_unbounded=True),
-    Kind(records.BATCHES, _OWN, 128 * _KB, _GATEWAY, Owner.CERTIFICATE),
+    Kind(records.BATCHES, _OWN, _KB, _GATEWAY, Owner.CERTIFICATE),
     Kind(REPORTS, _OWN, 4 * _KB, _GATEWAY, Owner.CERTIFICATE),
     Kind(records.GROUPS, _NAME, _KB, _ISSUER + _OFFICE, is_unbounded=True),
     Kind(records.DRAWS, f"{_NUMBER}/{_DIGEST}", _KB, _ISSUER, is_unbounded=True),

@@ -59,18 +59,23 @@ class Membership:
 
     @property
     def versions(self) -> Versions:
-        return Versions(self._in_force.version, self._latest.version)
+        return Versions(self._in_force.version, self.latest.version)
 
     @property
     def seats(self) -> tuple[Seat, ...]:
         return self._in_force.replicas
+
+    @property
+    def latest(self) -> Config:
+        """The last that the groups have signed, which may not be in force yet."""
+        return max([self._in_force, *self._signed], key=lambda config: config.version)
 
     def admits(self, holder: Holder) -> bool:
         return holder in self._holders or time.monotonic() < self._leaving_until_s.get(holder, 0)
 
     def take(self, proof: Proof) -> None:
         """Raises `PeerFault` if it is unsound. An old one changes nothing."""
-        config = open_chain(self._latest, proof.chain)
+        config = open_chain(self.latest, proof.chain)
         if config.version <= self._in_force.version:
             return
         if proof.certificate:
@@ -90,12 +95,8 @@ class Membership:
                 if config.version > self._in_force.version:
                     self._enforce(config)
 
-    @property
-    def _latest(self) -> Config:
-        return max([self._in_force, *self._signed], key=lambda config: config.version)
-
     def _enforce(self, config: Config) -> None:
-        """A gateway that has lost its role still debits the answers that it has in hand."""
+        """A gateway that has lost its role still writes the tickets that it has in hand."""
         until_s = time.monotonic() + 2 * self._in_force.rules.deadline_s
         for holder in holders(self._in_force) - holders(config):
             if holder.role == "gateway":

@@ -7,18 +7,19 @@ import msgspec
 from blindpair.base.codec import Bytes32, Decoder, Message
 from blindpair.base.errors import BadInput
 
-Committee = tuple[Bytes32, Bytes32, Bytes32, Bytes32]  # the public keys of those who are paid
+Committee = tuple[Bytes32, Bytes32, Bytes32, Bytes32]
 Amount = Annotated[int, msgspec.Meta(ge=0, le=2**62)]  # so that a sum of two can be encoded
 
 ROOT = "accounts/"
 FLOOR = ROOT + "floor"
 TOTALS = ROOT + "totals"
-BATCHES = ROOT + "batch/"  # each gateway's recalls, which every batch of its own rewrites
+EXCESS = ROOT + "excess"  # by how many charges may exceed draws, because of restores
+BATCHES = ROOT + "batch/"  # one for each gateway, which every batch of its own rewrites
 GROUPS = ROOT + "group/"
 GRANTS = ROOT + "grant/"
 DRAWS = ROOT + "draw/"
 TOKENS = ROOT + "token/"
-BARS = ROOT + "bar/"
+BARS = ROOT + "bar/"  # Protocol 5 wrote them. They mean nothing now, and are only folded away.
 PAYOUTS = ROOT + "payout/"
 BY_EPOCH = (TOKENS, BARS, DRAWS)  # These go when their token key is retired.
 
@@ -78,7 +79,7 @@ class Totals(Message):
     folded_below: Amount = 0
     drawn: Amount = 0
     charged: Amount = 0
-    debited: Amount = 0  # output tokens
+    paid: Amount = 0  # output tokens
 
 
 decode_group: Decoder[Group] = Decoder(Group)
@@ -102,10 +103,6 @@ def require_current(epoch: int, stored_floor: bytes | None) -> None:
 
 def token_key(token: TokenId) -> str:
     return TOKENS + token.path()
-
-
-def bar_key(token: TokenId) -> str:
-    return BARS + token.path()
 
 
 def payout_key(machine: bytes) -> str:

@@ -7,14 +7,14 @@ A write to the accounts must compare the value that it replaces. So the gate see
 checks the step between them without reading: etcd applies it only if the old value is true.
 
 A refusal fails a whole batch, which its sender repeats. So every rule here is one that the honest
-writers keep, and the simulator holds them to it.
+writers keep, and the simulator holds them to it. Tokens' records are for `vetting.py`.
 """
 
 from collections import Counter
 from typing import Any, NamedTuple
 
 from blindpair.base.errors import PeerFault
-from blindpair.ledger import codes, layout, meter, records, shapes
+from blindpair.ledger import codes, layout, records, shapes
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.layout import Kind, Owner
 from blindpair.ledger.shapes import Part
@@ -27,7 +27,7 @@ _KEEPERS = frozenset({"office", "ledger"})  # They may read anything.
 # it reads the records only of those that it was shown.
 _GETS = {"gateway": (records.FLOOR,), "issuer": (records.FLOOR,), "registry": ()}
 _SCANS = {
-    "gateway": (records.BATCHES,),
+    "gateway": (),
     "issuer": (codes.ROOT, BALLOTS),
     "registry": (
         *(layout.NOTICES, layout.UPHELD, layout.VOTES, layout.CHAINS, layout.HANDOVERS),
@@ -102,7 +102,7 @@ def _check_part(caller: Caller, part: Part) -> None:
             raise PeerFault("only a replica may delete")
         _require(0 < len(value) <= kind.most_bytes, "the value is empty, or too large")
         if kind.prefix == records.TOKENS:
-            _check_meter(caller, _before(part, key), payload(value))
+            _before(part, key)  # `vetting.py` checks the step from that value.
     if role == "issuer":
         _check_draws(part)
     if role == "office":
@@ -121,14 +121,6 @@ def _is_callers(caller: Caller, kind: Kind, key: str) -> bool:
         return True
     name = caller.holder.group if kind.owner is Owner.GROUP else caller.name
     return layout.owner_of(key) == name
-
-
-def _check_meter(caller: Caller, before: bytes | None, after: bytes) -> None:
-    old, new = None if before is None else meter.decode_meter(before), meter.decode_meter(after)
-    _require(meter.follows(old, new), "a token's record would go back")
-    if old is not None:
-        mark = meter.mark_of(caller.name)
-        _require(meter.is_own_step(mark, old, new), "that attempt is another gateway's")
 
 
 def _check_draws(part: Part) -> None:

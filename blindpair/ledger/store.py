@@ -63,7 +63,7 @@ class Contested(Unavailable):
     """Others kept changing what a transaction had read."""
 
 
-class _Overtaken(Unavailable):
+class Overtaken(Unavailable):
     """A try went unanswered, and someone else has written since: it may have applied."""
 
 
@@ -175,7 +175,7 @@ class Store:
         if reply.succeeded or _bears(reply, attempt_id):
             return True
         if repeated:
-            raise _Overtaken("the ledger did not say whether a write was saved")
+            raise Overtaken("the ledger did not say whether a write was saved")
         return False
 
     async def transact(
@@ -191,7 +191,7 @@ class Store:
             try:
                 if not transaction.write or await self.commit(transaction.change()):
                     return result
-            except _Overtaken:
+            except Overtaken:
                 continue
         raise Contested("too many writers are competing for one ledger entry")
 

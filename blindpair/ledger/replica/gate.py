@@ -40,6 +40,7 @@ from blindpair.ledger.rights import Caller
 from blindpair.ledger.shapes import Part
 from blindpair.ledger.shares import Shares
 from blindpair.ledger.store import payload, span_of
+from blindpair.ledger.vetting import TokenKeys, vet
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.protocol.roster import decode_signed_roster
@@ -137,6 +138,7 @@ class _Gate:
         self._standing, self._witnesses = standing, witnesses
         propose = partial(call_once, etcd.unary_unary("/etcdserverpb.KV/Txn"))
         self.proposer = Proposer(propose, shares, time.monotonic)
+        self._token_keys = TokenKeys(self._look, lambda: membership.latest)
         self._knows_members = False
         self._quiet_until_s: dict[Holder, float] = {}
 
@@ -161,8 +163,10 @@ class _Gate:
         while True:
             self._membership.reread()
             with contextlib.suppress(Unavailable, PeerFault):
-                floor = await self._look(rpc.RangeRequest(key=records.FLOOR.encode()))
-                self._shares.retire(records.number(payload(floor[0].value) if floor else None))
+                found = await self._look(rpc.RangeRequest(key=records.FLOOR.encode()))
+                floor = records.number(payload(found[0].value) if found else None)
+                self._shares.retire(floor)
+                self._token_keys.retire(floor)
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _learn_members(self) -> None:
@@ -232,6 +236,9 @@ class _Gate:
                 raise PeerFault("the configuration does not give its group that role")
             caller = await self._caller(holder, name_of(certificate))
             parts = call.check(caller, request) or ()
+            if parts:
+                for complaint in await vet(request, parts, self._token_keys, time.time()):
+                    self._note_refusal(holder, complaint)
             send: Any = partial(call_once, upstream)
             if isinstance(request, rpc.TxnRequest) and request.success:  # so it enters the log
                 send = partial(self.proposer.submit, caller.name, parts)

@@ -1,0 +1,125 @@
+"""The gate's check of tokens' records, so that a gateway can write only what a holder has signed.
+
+An honest gateway can send a record that fails, as when its token key has just left the roster. It
+repeats a batch that is refused, so that one token would hold up all the others for good. Instead,
+the transaction with that record is changed into one that cannot apply, and the rest go ahead.
+"""
+
+import contextlib
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any
+
+from aetcd import rpc
+
+from blindpair.base.codec import encode
+from blindpair.base.errors import BlindpairError, ClientFault, PeerFault
+from blindpair.ledger import layout, records
+from blindpair.ledger.records import TokenId
+from blindpair.ledger.shapes import Part
+from blindpair.ledger.store import NO_KEY, payload, span_of
+from blindpair.protocol.config import Config
+from blindpair.protocol.privacy_pass import TokenKey, keyring
+from blindpair.protocol.roster import Publication, Roster, decode_signed_roster
+from blindpair.protocol.tickets import CLOCK_SLACK_S, Record, decode_record, follows
+
+Look = Callable[[Any], Awaitable[Sequence[Any]]]
+"""Takes a `RangeRequest` to this replica's own etcd, and returns the pairs found."""
+
+
+class TokenKeys:
+    """The token keys that the registries have published, by their numbers.
+
+    A replica follows no roster. But each registry leaves one in the ledger whenever the keys
+    change, and it is signed, so it does not matter who put it there.
+    """
+
+    def __init__(self, look: Look, config: Callable[[], Config]) -> None:
+        self._look, self._config = look, config
+        self._keys: dict[tuple[int, bytes], TokenKey] = {}
+        self._versions_read: dict[bytes, int] = {}
+
+    def get(self, epoch: int, key_id: bytes) -> TokenKey | None:
+        return self._keys.get((epoch, key_id))
+
+    def add(self, publication: Publication) -> None:
+        ring = keyring(publication)
+        self._keys |= {(ring.key_epoch(key), key.id): key for key in ring.keys}
+
+    def retire(self, floor: int) -> None:
+        self._keys = {name: key for name, key in self._keys.items() if name[0] >= floor}
+
+    async def refresh(self) -> None:
+        """Only rosters that have changed are read, since a gateway can make us look at will."""
+        first, end = span_of(layout.HANDOVERS)
+        for listed in await self._look(rpc.RangeRequest(key=first, range_end=end, keys_only=True)):
+            if self._versions_read.get(listed.key) == listed.mod_revision:
+                continue
+            for pair in await self._look(rpc.RangeRequest(key=listed.key)):
+                self._versions_read[pair.key] = pair.mod_revision
+                with contextlib.suppress(BlindpairError):
+                    roster = Roster(self._config(), decode_signed_roster(payload(pair.value)))
+                    self.add(roster.listing.publication)
+
+
+async def vet(batch: Any, parts: Sequence[Part], keys: TokenKeys, now_s: float) -> list[str]:
+    """Disarm each transaction with a bad record, in `batch` and `parts`. Returns what was wrong.
+
+    `parts` are what `rights.check_batch` made of the batch.
+
+    A charge from the future raises `PeerFault`, which refuses the whole batch. That is no token's
+    fault, and if the wrong clock is ours, the gateway then goes on to another replica.
+    """
+    complaints = []
+    has_refreshed = False
+    for operation, part in zip(batch.success, parts, strict=True):
+        try:
+            for token, old, new in _steps(part):
+                if old is None and new.charged_at_s > now_s + CLOCK_SLACK_S:
+                    raise PeerFault("a charge is dated ahead of this replica's clock")
+                if old is None and not (has_refreshed or keys.get(token.epoch, new.token.key_id)):
+                    await keys.refresh()
+                    has_refreshed = True
+                _check(token, old, new, keys, now_s)
+        except ClientFault as fault:
+            complaints.append(str(fault))
+            _disarm(operation.request_txn, part)
+    return complaints
+
+
+def _steps(part: Part) -> list[tuple[TokenId, Record | None, Record]]:
+    """Each record before and after. One that was not compared by value had to be absent."""
+    return [
+        (TokenId.from_key(key), _read(part.values[key]) if key in part.values else None, _read(new))
+        for key, new in part.writes.items()
+        if key.startswith(records.TOKENS) and new is not None
+    ]
+
+
+def _read(stored: bytes) -> Record:
+    """MessagePack can spell one value at several lengths, and a longer one would waste room."""
+    with contextlib.suppress(PeerFault):
+        if encode(record := decode_record(payload(stored))) == payload(stored):
+            return record
+    raise ClientFault("a token's record cannot be read")
+
+
+def _check(token: TokenId, old: Record | None, new: Record, keys: TokenKeys, now_s: float) -> None:
+    if not follows(old, new, now_s):
+        raise ClientFault("a record does not add the next ticket, as its holder signed it")
+    members = new.entries[-1].ticket.members
+    if len(set(members)) < len(members):
+        raise ClientFault("a ticket names one machine twice")
+    if old is None:
+        # Under any other name, or another key's number, a spent token would look unused.
+        key = keys.get(token.epoch, new.token.key_id)
+        if key is None or token.digest != new.token.id:
+            raise ClientFault("a charge is not filed under its token and a published key")
+        key.verify(new.token, new.holder)
+
+
+def _disarm(transaction: Any, part: Part) -> None:
+    """No key has a version below zero, so its caller hears that the comparison failed."""
+    del transaction.success[:]
+    del transaction.compare[:]
+    transaction.compare.add(key=NO_KEY.encode(), target=rpc.Compare.MOD, mod_revision=-1)
+    part.writes.clear()

@@ -1,0 +1,40 @@
+"""A spent token's record, as release 0.4.0 wrote it. All that is left to do with one is to pay it.
+
+The last of them is folded away when its token key retires, 60 days after the upgrade at most.
+"""
+
+from collections import Counter
+from typing import Annotated
+
+import msgspec
+
+from blindpair.base.codec import Bytes32, Count, Decoder
+
+
+# Each has further fields, which say nothing of pay. A decoder skips what it is not told of.
+class _Attempt(msgspec.Struct, array_like=True):
+    number: Count
+    nonce: bytes
+    members: tuple[Bytes32, Bytes32, Bytes32, Bytes32]
+
+
+class _Entry(msgspec.Struct, array_like=True):
+    attempt: _Attempt
+    output_tokens: Count
+
+
+class _Record(msgspec.Struct, array_like=True):
+    length: Count
+    entries: Annotated[list[_Entry], msgspec.Meta(min_length=1)]
+
+
+_decode_record: Decoder[_Record] = Decoder(_Record)
+
+
+def pay(stored: bytes) -> Counter[bytes]:
+    """The shares of each machine's key. Raises `PeerFault` if it is no such record."""
+    shares = Counter[bytes]()
+    for entry in _decode_record(stored).entries:
+        for member in entry.attempt.members:
+            shares[member] += entry.output_tokens
+    return +shares
