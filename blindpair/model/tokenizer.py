@@ -60,12 +60,15 @@ class Alphabet(Message, dict=True):
         listed = dict(zip(self.tokens, self.spellings, strict=True))
         return [listed.get(token, bytes([token])) for token in range(INPUT_TOKENS)]
 
+    def split(self, text: bytes) -> list[bytes]:
+        """Into what each token will stand for: the longest spelling each time, or else one byte."""
+        pieces = sorted((spelt for spelt in self.spelling if len(spelt) > 1), key=len, reverse=True)
+        return re.findall(b"|".join([*map(re.escape, pieces), b"."]), text, re.DOTALL)
+
     def read(self, text: bytes) -> bytes:
-        """Takes the longest spelling each time. A byte that no token spells becomes padding."""
+        """A byte that no token spells becomes padding."""
         token_of = {spelt: bytes([token]) for token, spelt in enumerate(self.spelling)}
-        pieces = sorted((spelt for spelt in token_of if len(spelt) > 1), key=len, reverse=True)
-        pattern = re.compile(b"|".join([*map(re.escape, pieces), b"."]), re.DOTALL)
-        return b"".join(token_of.get(spelt, PAD) for spelt in pattern.findall(text))
+        return b"".join(token_of.get(spelt, PAD) for spelt in self.split(text))
 
     def encode(self, prompt: str, max_tokens: int) -> bytes:
         """Padded to the length of the bytes, so that nobody learns how well the words pack."""

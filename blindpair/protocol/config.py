@@ -14,9 +14,9 @@ import msgspec
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, ModelFault, Outdated
 from blindpair.base.hashing import digest
-from blindpair.model import catalogue
+from blindpair.model import catalogue, sight
 from blindpair.model.model import Model, save
-from blindpair.model.tokenizer import ASCII, Alphabet
+from blindpair.model.tokenizer import ASCII, CONTEXT_TOKENS, Alphabet
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, exchanges_per_token
 
 PROTOCOLS: tuple[int, ...] = (6,)
@@ -113,6 +113,8 @@ class Rules(Message):
     is_replayed: bool = True
     # Fewer than ten groups lend, so two of them could read most questions. Every asker is told.
     is_pilot: bool = False
+    # Set by `with_model`, so that a client without the file can say what the model cannot see.
+    reach_tokens: Annotated[int, msgspec.Meta(ge=1)] = CONTEXT_TOKENS
 
     @property
     def acceptance_s(self) -> float:
@@ -146,6 +148,7 @@ def with_model(rules: Rules, model: Model) -> Rules:
         has_temperature=model.has_temperature,
         exchanges_per_token=exchanges_per_token(model),
         is_replayed=len(save(model)) <= MOST_REPLAYED_BYTES,
+        reach_tokens=sight.reach(model),
     )
 
 
