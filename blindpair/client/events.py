@@ -17,8 +17,30 @@ class Piece(Message):
     tokens: str = ""  # a character for each, for those who check an answer against the reference
 
 
+class InParts(Message):
+    """The answer could not finish within one deadline, so it comes in `count` parts.
+
+    Each has up to `length` tokens, and all are on one credit. This is said before the charge.
+    """
+
+    count: int
+    length: int
+
+
 class Accepted(Message):
-    """The deadline starts, and the ask ends in an answer or in `Failed`. One for each opinion."""
+    """The deadline starts for the tokens from `start` up to `stop`. One for each opinion and part.
+
+    From here on the ask ends in an answer or in `Failed`.
+    """
+
+    start: int
+    stop: int
+
+
+class PartEnded(Message):
+    """The accepted part has come, up to `stop`. The answer is finished only by its last piece."""
+
+    stop: int
 
 
 class Attempting(Message):
@@ -29,6 +51,17 @@ class Attempting(Message):
     manifest: bytes
     gateway: bytes
     start: int  # the index of the first output token that it is to give
+    ticket: int
+
+
+class Stopped(Message):
+    """Both hosts vouched for a token at `index` that is not the reference's. It is never shown.
+
+    One cheater cannot get past the MACs, so two of this committee collude.
+    """
+
+    committee: Committee
+    index: int
 
 
 class Reconnecting(Message):
@@ -45,7 +78,7 @@ class AnonymitySet(Message):
     is_waiting: bool = False
 
 
-Event = Accepted | AnonymitySet | Attempting | Reconnecting
+Event = Accepted | AnonymitySet | Attempting | InParts | PartEnded | Reconnecting | Stopped
 
 
 class Failed(BlindpairError):
@@ -57,42 +90,49 @@ class Disagreed(Failed):
 
 
 class BadToken(Failed):
-    """The gateway says that the token is forged or spent."""
+    """The roster has retired the token's key, or a copy of the wallet has spent the token.
+
+    The same question goes on with another.
+    """
 
 
-class Unconfirmed(Failed):
-    """It was not accepted. Unlike a refusal it may have been charged, so ask the same again."""
+class Paused(Failed):
+    """The question keeps its credit and its answer so far, and goes on if it is asked again."""
 
     def __init__(self, reason: str, retry_after_s: float) -> None:
-        super().__init__(f"{reason}; ask the same again in {retry_after_s:.0f} s")
+        super().__init__(f"{reason}; ask the same again in {retry_after_s:.0f} s, on this credit")
+        self.reason = reason
         self.retry_after_s = retry_after_s
 
 
+class Unconfirmed(Paused):
+    """Nothing was accepted. Unlike a refusal, it may have been charged."""
+
+
 class TooLong(Refused):
-    def __init__(self, fits: int, retry_after_s: float) -> None:
+    """`fits` tokens would finish in time. The whole could come in so many `parts`, unless 0."""
+
+    def __init__(self, fits: int, retry_after_s: float, parts: int = 0) -> None:
         super().__init__(
             f"only an answer of up to {fits} tokens would finish in time", retry_after_s
         )
-        self.fits = fits
+        self.fits, self.parts = fits, parts
 
 
 _LONGEST_HINT_S = 3600
 _COMPLAINTS = {
     Reason.BUSY: "the network is busy",
     Reason.OLD_EPOCH: "the gateway has another roster",
-    Reason.UNAVAILABLE: "none of this question's committees is free",
     Reason.MALFORMED: "the gateway could not read the request",
-    Reason.TOKEN_FORGED: "the token is forged",
-    Reason.TOKEN_SPENT: "the token has been spent",
+    Reason.TOKEN_FORGED: "the gateway would not take the credit token",
+    Reason.TOKEN_EXPIRED: "the gateway has other token keys",
+    Reason.UNAVAILABLE: "none of this question's committees is free",
 }
 
 
-def error_for(refusal: Refusal) -> BlindpairError:
-    """What a refusal means to a request that no gateway has accepted."""
+def error_for(refusal: Refusal, parts: int = 0) -> Refused:
+    """What a refusal means to a question that cannot have been charged."""
     retry_after_s = min(max(refusal.retry_after_s, 1), _LONGEST_HINT_S)
     if refusal.reason is Reason.TOO_LONG:
-        return TooLong(lengths.round_down(refusal.fits), retry_after_s)
-    complaint = _COMPLAINTS[refusal.reason]
-    if refusal.reason < Reason.MALFORMED:
-        return Refused(complaint, retry_after_s)
-    return Failed(complaint) if refusal.reason is Reason.MALFORMED else BadToken(complaint)
+        return TooLong(lengths.round_down(refusal.fits), retry_after_s, parts)
+    return Refused(_COMPLAINTS[refusal.reason], retry_after_s)

@@ -78,6 +78,8 @@ class Poller:
                     await self._sleep_until(at_s - _PREPARE_S)
                     route, probe = self._session.depart(self._mirror.roster, self._now_s())
                     exchanges.create_task(self._exchange(route, self._next_aboard(), at_s))
+                    if self._aboard and self._session.is_over:
+                        self.prolong()  # for an answer in parts, as if another question were asked
                     if probe:
                         exchanges.create_task(self._post(probe, None, at_s))
         finally:
@@ -114,11 +116,11 @@ class Poller:
 
     async def _carry(self, route: Route, aboard: _Aboard, at_s: float) -> None:
         request, on_change = aboard
-        poll = request.poll(route.gateway.key, self._mirror.roster, time.monotonic())
-        turn = request.turn
+        sent = request.poll(route.gateway.key, self._mirror.roster, time.monotonic())
         on_change()
-        if reply := await self._post(route, poll, at_s):
-            request.hear(turn, reply, time.monotonic())
+        reply = await self._post(route, sent.poll if sent else None, at_s)
+        if sent and reply:
+            request.hear(sent, reply, time.monotonic())
             on_change()
 
     async def _post(

@@ -1,47 +1,39 @@
-"""One answer, for all the times that it is asked for: a request for each opinion.
+"""One answer, for all the times that it is asked for: an ordinary request for each opinion.
 
 There is no I/O here. Each try calls `begin`, `next_piece` as replies come, and `stop`.
 """
 
-import math
 from collections.abc import Callable, Sequence
 from itertools import takewhile
 
-from msgspec.structs import replace
-
-from blindpair.base.codec import Bytes32, Message
 from blindpair.base.errors import BlindpairError, Refused
-from blindpair.client.attempt import Query
+from blindpair.client.book import Book
 from blindpair.client.events import Disagreed, Piece, Unconfirmed
-from blindpair.client.request import Progress, Request, State
+from blindpair.client.query import Query
+from blindpair.client.replay import Replay
+from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
 from blindpair.model.tokenizer import Speller
 from blindpair.protocol.privacy_pass import Credit
 
 
-class Draft(Message):
-    """An unfinished answer. It can go on only under the same model, at the same temperature."""
-
-    model: Bytes32
-    temperature: float | None
-    progresses: tuple[Progress, ...]
-
-    def is_for(self, query: Query) -> bool:
-        return (self.model, self.temperature) == (query.model.digest, query.chosen_temperature)
-
-
 class Question:
+    """`replay` is of this query. It is None only if the rules say that the model is too large."""
+
     def __init__(
-        self, query: Query, opinions: int, shortlist: Shortlist, entropy: Callable[[int], bytes]
+        self,
+        query: Query,
+        opinions: int,
+        shortlist: Shortlist,
+        entropy: Callable[[int], bytes],
+        replay: Replay | None,
     ) -> None:
         self.query, self.opinions, self.shortlist = query, opinions, shortlist
-        self._entropy = entropy
+        self._entropy, self._replay = entropy, replay
         self._given = 0  # output tokens that the reader has had, in this try
         self._is_given_up = False
         self.is_answered = False
-        self.kept_until_s = math.inf  # between two tries
         self.requests: list[Request] = []
-        self.set_aside: list[Draft] = []  # of earlier models
 
     @property
     def credits_needed(self) -> int:
@@ -49,48 +41,32 @@ class Question:
 
     @property
     def can_continue(self) -> bool:
-        """Whether it holds a credit token or some output that another try could use."""
-        is_of_use = any(request.output or not request.needs_credit for request in self.requests)
+        """Whether another try could use its credit token, or its output.
+
+        That includes a token that was refused, since a lying gateway may have charged it anyway.
+        """
+        is_of_use = any(request.output or request.book.has_signed for request in self.requests)
         return is_of_use and not self._is_given_up
 
-    def draft(self) -> Draft:
-        """Between two tries."""
-        progresses = tuple(request.progress() for request in self.requests)
-        return Draft(self.query.model.digest, self.query.chosen_temperature, progresses)
+    def change_model(self, query: Query, shortlist: Shortlist, replay: Replay | None) -> None:
+        """Between two tries. Another model gives another answer, on the next tickets."""
+        self.query, self.shortlist, self._replay = query, shortlist, replay
+        books, self.requests = [request.book for request in self.requests], []
+        for book in books:
+            self._add_request(book)
 
-    def restore(self, latest: Draft, set_aside: Sequence[Draft]) -> None:
-        """Take a new question to where another process left it."""
-        self.set_aside = list(set_aside)
-        is_ours = latest.is_for(self.query)
-        for each in latest.progresses:
-            self._add_request(each.credit, 0).restore(each if is_ours else replace(each, keys=None))
-        if not is_ours:
-            self._turn_from(latest)
-
-    def change_model(self, query: Query, shortlist: Shortlist) -> None:
-        """Another model gives another answer, on the same credit tokens."""
-        latest = self.draft()
-        self.query, self.shortlist = query, shortlist
-        self._turn_from(latest)
-
-    def _turn_from(self, latest: Draft) -> None:
-        """`latest` is kept, since its model may return before the ledger has counted any attempt
-        under another. The tokens then pay only for the rest of it."""
-        for request in self.requests:
-            request.start_afresh(self.query, self.shortlist)
-        if ours := next((each for each in self.set_aside if each.is_for(self.query)), None):
-            self.set_aside.remove(ours)
-            for request, progress in zip(self.requests, ours.progresses, strict=False):
-                request.go_back(progress)
-        self.set_aside.append(latest)
-
-    def begin(self, taken: Sequence[Credit], now_s: float) -> None:
+    def begin(self, taken: Sequence[Credit], now_s: float, in_parts: bool = True) -> None:
+        """`taken` are the `credits_needed`. Without `in_parts`, a long answer may be `TooLong`."""
         self._given, self._speller = 0, Speller(self.query.model.alphabet)
-        fresh = iter(taken)
+        known = {request.book.credit: request.book for request in self.requests}
+        books = (known.get(credit) or Book(credit) for credit in taken)
         for request in self.requests:
-            request.resume(next(fresh) if request.needs_credit else request.credit, now_s)
-        for credit in fresh:
-            self._add_request(credit, now_s)
+            if request.needs_credit:
+                request.book = next(books)
+        for book in books:
+            self._add_request(book)
+        for request in self.requests:
+            request.begin(now_s, in_parts)
 
     def next_piece(self) -> Piece | None:
         """What all opinions have added. Raises once there will be no more.
@@ -125,16 +101,13 @@ class Question:
         is_abandoned = has_left and not has_failed and not is_resumable
         for request in self.requests:
             request.stop("the answer was abandoned")
-        unspent = [request.credit for request in self.requests if request.state is State.REFUSED]
         self._is_given_up = is_abandoned or self.is_answered or self._has_disagreed()
-        return unspent
+        return [request.book.credit for request in self.requests if request.book.is_free]
 
-    def _add_request(self, credit: Credit, now_s: float) -> Request:
-        request = Request(self.query, credit, self.shortlist, now_s, self._entropy)
-        for first in self.requests:
-            first.other, request.other = request, first
-        self.requests.append(request)
-        return request
+    def _add_request(self, book: Book) -> None:
+        self.requests.append(
+            Request(self.query, book, self.shortlist, self._entropy, self._replay, self.requests)
+        )
 
     def _has_disagreed(self) -> bool:
         outputs = [request.output for request in self.requests]
@@ -142,9 +115,8 @@ class Question:
 
     def _error(self) -> BlindpairError | None:
         error = next((request.error for request in self.requests if request.error), None)
-        if isinstance(error, Refused) and not all(request.is_free for request in self.requests):
-            reason = "one of the two opinions could not be had, and the other may be charged"
-            return Unconfirmed(reason, error.retry_after_s)
+        if isinstance(error, Refused) and not all(each.book.is_free for each in self.requests):
+            return Unconfirmed(error.reason, error.retry_after_s)  # The other opinion has left.
         return error
 
 

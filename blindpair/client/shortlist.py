@@ -10,6 +10,7 @@ get by refusing.
 """
 
 import copy
+import math
 from collections.abc import Set
 from dataclasses import dataclass
 
@@ -22,6 +23,8 @@ MEMORY_S = 600
 
 No client asks again by itself for this long: a question gets new committees only from a person.
 """
+
+FAILED_REST_S = 15
 
 
 @dataclass(frozen=True, repr=False)
@@ -42,6 +45,7 @@ class Shortlist:
     def __init__(self, roster: Roster, secret: bytes) -> None:
         self.secret = secret
         self.named = list[Choice]()
+        self._avoided_until_s = dict[int, float]()  # by place
         # A copy, since removals that a gateway gave to this question would mark the client's next.
         self.roster = copy.copy(roster)
 
@@ -52,24 +56,44 @@ class Shortlist:
         elif roster.epoch == self.roster.epoch:
             self.roster.amend(roster.signed.certificate)
 
-    def include(self, committee: Committee, roster: Roster, named_at_s: float) -> None:
-        """Count a committee that another process has named for the same question."""
-        self.follow(roster)
-        roster = self.roster if roster.epoch == self.roster.epoch else roster
-        self.named.append(Choice(len(self.named), committee, roster, named_at_s))
-
     def choose(self, place: int, avoided: Set[str], now_s: float) -> Choice | None:
         """The first from `place` on that has none of the `avoided` operators, going round."""
-        counted = [
+        counted = self._counted(now_s)
+        usable = [
             choice
-            for choice in self.named
-            if now_s - choice.named_at_s < MEMORY_S and self._is_whole(choice)
+            for choice in counted
+            if avoided.isdisjoint(choice.operators)
+            and now_s >= self._avoided_until_s.get(choice.place, now_s)
         ]
-        usable = [choice for choice in counted if avoided.isdisjoint(choice.operators)]
         chosen = next((choice for choice in usable if choice.place >= place), None)
         if chosen is None and len(counted) < MAX_COMMITTEES:
             chosen = self._draw(counted, avoided, now_s)
         return chosen or next(iter(usable), None)
+
+    def note_failure(self, choice: Choice, now_s: float) -> None:
+        """Every attempt uses a ticket, so a committee that has just failed is given a rest."""
+        if not self._has_forged(choice):
+            self._avoided_until_s[choice.place] = now_s + FAILED_REST_S
+
+    def note_forgery(self, choice: Choice) -> None:
+        """It is never used again. It goes on counting, or colluders could leave to make room."""
+        self._avoided_until_s[choice.place] = math.inf
+
+    def wait_for_honest_s(self, now_s: float) -> float:
+        """If all three have forged output, the time until another can be drawn. Otherwise 0."""
+        forgers = [choice for choice in self._counted(now_s) if self._has_forged(choice)]
+        return forgers[0].named_at_s + MEMORY_S - now_s if len(forgers) == MAX_COMMITTEES else 0
+
+    def _counted(self, now_s: float) -> list[Choice]:
+        return [
+            choice
+            for choice in self.named
+            if now_s - choice.named_at_s < MEMORY_S
+            and (self._has_forged(choice) or self._is_whole(choice))
+        ]
+
+    def _has_forged(self, choice: Choice) -> bool:
+        return self._avoided_until_s.get(choice.place) == math.inf
 
     def _draw(self, counted: list[Choice], avoided: Set[str], now_s: float) -> Choice | None:
         place, roster = len(self.named), self.roster

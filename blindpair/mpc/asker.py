@@ -14,6 +14,7 @@ class Asker:
 
     `seed` only samples the answer. `master` must be fresh from the operating system.
     The committee is asked for `spare` tokens more, which change none of those before them.
+    It is negative if the attempt ends with an early part of the answer.
     """
 
     def __init__(

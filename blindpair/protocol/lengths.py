@@ -2,7 +2,10 @@
 it.
 """
 
+import math
+
 from blindpair.model.tokenizer import CONTEXT_TOKENS
+from blindpair.mpc.job import EXCHANGES_PER_TOKEN
 
 USUAL_MAX_TOKENS = 300
 
@@ -16,3 +19,17 @@ def round_up(tokens: int) -> int:
 
 def round_down(tokens: int) -> int:
     return max((length for length in ANSWER_LENGTHS if length <= tokens), default=0)
+
+
+def always_whole(exchanges_per_token: int) -> int:
+    """An answer of up to this length is never split: `tiny`'s usual one, or one as quick."""
+    return round_down(USUAL_MAX_TOKENS * EXCHANGES_PER_TOKEN // exchanges_per_token)
+
+
+def count_parts(tokens: int, longest: int) -> int:
+    return math.ceil(tokens / longest)
+
+
+def first_part(tokens: int, longest: int) -> int:
+    """Parts are about equal, so that each has time for a retry. `longest` is a round length."""
+    return min(tokens, round_up(math.ceil(tokens / count_parts(tokens, longest))))

@@ -1,0 +1,71 @@
+"""A credit token in its holder's hands: which ticket to sign, and whether it may have been charged.
+
+Gateways may lie about both, so nothing here depends on their word for longer than one poll.
+"""
+
+from blindpair.protocol import tickets
+from blindpair.protocol.privacy_pass import Credit
+from blindpair.protocol.tickets import Members, NotNow, Ticket
+
+
+class Book:
+    """It serves one question. `now_s` is any steady clock."""
+
+    def __init__(self, credit: Credit) -> None:
+        self.credit, self.holder = credit, credit.holder
+        self.is_charged = False  # A gateway has said so.
+        self.is_void = False  # It can buy nothing for this question.
+        self._next = 0  # by the last word of any gateway
+        self._first_signed_at_s: float | None = None
+        self._charges = set[Ticket]()  # each ticket 0 that we have signed
+        self._polls_in_doubt = 0
+
+    @property
+    def is_free(self) -> bool:
+        """Whether admission refused every poll that carried the token, in that poll's own reply.
+
+        Otherwise the ledger may have seen it, and could link any other question that it paid for.
+        """
+        return not (self._polls_in_doubt or self.is_charged or self.is_void)
+
+    @property
+    def has_signed(self) -> bool:
+        return self._first_signed_at_s is not None
+
+    def number(self, now_s: float) -> int:
+        """Never one that has yet to open, or a lying gateway could collect the whole book.
+
+        If the next is not open we offer the highest that is, since we may have been misinformed.
+        """
+        return min(self._next, tickets.open_by(self._age_s(now_s)) - 1)
+
+    def wait_s(self, now_s: float) -> float:
+        """For the next ticket, if the last gateway was truthful. It is only ever a hint."""
+        number = min(self._next, tickets.TICKETS - 1)
+        return max(0.0, tickets.opens_after_s(number) - self._age_s(now_s))
+
+    def sign(self, length: int, members: Members, now_s: float) -> Ticket:
+        if self._first_signed_at_s is None:
+            self._first_signed_at_s = now_s
+        ticket = Ticket.signed(self.holder, self.number(now_s), length, members)
+        if ticket.number == 0:
+            self._charges.add(ticket)
+        return ticket
+
+    def note_sent(self) -> None:
+        self._polls_in_doubt += 1
+
+    def note_refused(self) -> None:
+        self._polls_in_doubt -= 1
+
+    def note_accepted(self, ticket: Ticket) -> None:
+        self.is_charged, self._next = True, ticket.number + 1
+
+    def note_not_now(self, not_now: NotNow) -> None:
+        """A ticket 0 that our key signed for another question proves that the token was copied."""
+        self._next, first = not_now.number, not_now.first
+        if first and first.number == 0 and first not in self._charges and not self.is_charged:
+            self.is_void = first.is_signed_by(self.holder.public)
+
+    def _age_s(self, now_s: float) -> float:
+        return 0.0 if self._first_signed_at_s is None else now_s - self._first_signed_at_s

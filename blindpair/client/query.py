@@ -1,0 +1,50 @@
+"""What is asked: everything that decides an answer."""
+
+from dataclasses import dataclass, field, replace
+
+from blindpair.model import reference, tokenizer
+from blindpair.model.model import Model
+from blindpair.mpc.asker import Asker
+from blindpair.protocol import lengths
+from blindpair.protocol.config import ModelCard
+
+
+@dataclass(frozen=True, repr=False)
+class Query:
+    """Making one raises `BadInput` if the model could not answer it.
+
+    A committee that forges a canary's output is exposed to the judges, and so is the canary.
+    No person's question is one.
+    """
+
+    model: Model | ModelCard = field(compare=False)
+    prompt: str
+    seed: int
+    max_tokens: int
+    temperature: float = 1
+    is_canary: bool = False
+
+    def __post_init__(self) -> None:
+        tokenizer.encode(self.prompt, self.max_tokens)
+        reference.check_temperature(self.temperature, self.model.has_temperature)
+
+    def may_follow(self, earlier: "Query") -> bool:
+        """Whether this is the same question as `earlier`, so that its credit token goes on.
+
+        Under another model the answer starts afresh, and the temperature may have had to change.
+        """
+        if self.model.digest == earlier.model.digest:
+            return self == earlier
+        return self.prompt == earlier.prompt and earlier == replace(
+            self, model=earlier.model, temperature=earlier.temperature
+        )
+
+    @property
+    def length(self) -> int:
+        """What the network is asked for. Only the client knows how much of it is padding."""
+        return lengths.round_up(self.max_tokens)
+
+    def asker(self, given: str, stop: int, master: bytes) -> Asker:
+        alphabet, most = self.model.alphabet, self.max_tokens
+        spare = stop - most
+        return Asker(alphabet, self.prompt, self.seed, most, given, master, spare, self.temperature)
