@@ -145,7 +145,7 @@ class Scene:
 
     def _forgeries(self) -> dict[str, float]:
         notes = (Notes(self._network.layout, n.name) for n in self._network.of_role("volunteer"))
-        lies = itertools.chain.from_iterable(each.corruptions() for each in notes)
+        lies = itertools.chain.from_iterable(each.forgeries() for each in notes)
         return {manifest: at for at, manifest in lies}
 
     def _forged_canaries(self) -> list[float]:
@@ -173,7 +173,7 @@ async def stage(
     folder: Path, coalition: Coalition, volunteers: int, cover_floor: float
 ) -> AsyncIterator[Scene]:
     lengths = ((PROMPT_BYTES, ANSWER_TOKENS),)
-    plan = Plan(volunteers, cover_floor=cover_floor, cover_lengths=lengths, colluding=True)
+    plan = Plan(volunteers, cover_floor=cover_floor, cover_lengths=lengths)
     async with launch(folder, plan) as network, Caller() as caller:
         settings = client_settings.load(network.layout.client_file)
         config = decode_config(read_file(settings.config))

@@ -48,7 +48,7 @@ class Cheater:
         self._orders, self.on_lie, self.random = orders, on_lie, random
         self.on_false_output = on_false_output or on_lie
         self.dares: Callable[[bytes], bool] = lambda _: True  # to lie in this manifest's attempt
-        self.engine = Engine(partial(_CheatingHost, self), partial(_CheatingDealer, self))
+        self.engine = Engine(partial(CheatingHost, self), partial(CheatingDealer, self))
 
     def pick(self, manifest: bytes, *, as_dealer: bool) -> Trick | None:
         orders = self._orders()
@@ -65,7 +65,7 @@ class _Plot:
     tokens_left: int  # to let through first
 
 
-class _CheatingHost(Host):
+class CheatingHost(Host):
     def __init__(
         self, cheater: Cheater, side: Side, signer: Signer, partner: bytes, seats: int
     ) -> None:
@@ -156,7 +156,7 @@ class _CheatingHost(Host):
         return event
 
 
-class _CheatingDealer(Dealer):
+class CheatingDealer(Dealer):
     def __init__(
         self,
         cheater: Cheater,

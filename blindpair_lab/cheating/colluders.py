@@ -1,7 +1,7 @@
 """Two members who pool their seeds, and so can alter an answer and still pass the check."""
 
 import enum
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import chain, product
 from pathlib import Path
@@ -17,13 +17,14 @@ from blindpair.model.tokenizer import INPUT_TOKENS
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment, Attempt
 from blindpair.mpc.circuit import history_length
-from blindpair.mpc.dealer import Chunk, Dealer
-from blindpair.mpc.host import Host
+from blindpair.mpc.dealer import Chunk
 from blindpair.mpc.job import Job, Side
 from blindpair.mpc.replay import Record
 from blindpair.net.folder import write_atomically
 from blindpair.protocol.assignment import Committee
 from blindpair.volunteer.channels import Engine
+from blindpair_lab.cheating.cheaters import Cheater, CheatingDealer, CheatingHost
+from blindpair_lab.cheating.orders import Orders
 
 _ERROR_BITS = 10
 _honest_masks = seeds.input_masks
@@ -41,7 +42,9 @@ class Coalition(enum.Enum):
         return [committee.hosts if self is Coalition.HOSTS else committee.dealers]
 
 
-_decode_plot: Decoder[tuple[Coalition, set[bytes]]] = Decoder(tuple[Coalition, set[bytes]])
+_decode_plot: Decoder[tuple[Coalition | None, set[bytes]]] = Decoder(
+    tuple[Coalition | None, set[bytes]]
+)
 
 
 class Ring:
@@ -50,18 +53,27 @@ class Ring:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
 
-    def recruit(self, coalition: Coalition, keys: tuple[bytes, ...]) -> None:
+    def recruit(self, coalition: Coalition | None, keys: Iterable[bytes]) -> None:
+        """These are the ring from now on. Without a `coalition`, they forge from any two seats."""
         self._folder.mkdir(exist_ok=True)
-        write_atomically(self._folder / "plot", encode((coalition, keys)), durable=False)
+        write_atomically(self._folder / "plot", encode((coalition, sorted(keys))), durable=False)
 
-    def coalition_of(self, member: bytes, committee: Committee) -> Coalition | None:
-        """If that member is of the ring, and the ring sits in this committee as it planned to."""
-        if not (plot := self._read("plot")):
-            return None
-        coalition, keys = _decode_plot(plot)
-        return (
-            coalition if member in keys and keys in map(set, coalition.couples(committee)) else None
-        )
+    def members(self) -> set[bytes]:
+        return self._plot()[1]
+
+    def coalition_in(self, committee: Committee, manifest: bytes) -> Coalition | None:
+        """If the ring can form several there, the manifest picks one, so that all four agree."""
+        planned, keys = self._plot()
+        possible = [
+            each
+            for each in ([planned] if planned else Coalition)
+            if any(keys.issuperset(couple) for couple in each.couples(committee))
+        ]
+        return possible[manifest[0] % len(possible)] if possible else None
+
+    def _plot(self) -> tuple[Coalition | None, set[bytes]]:
+        plot = self._read("plot")
+        return _decode_plot(plot) if plot else (None, set())
 
     def share(self, manifest: bytes, side: Side, seed: bytes) -> None:
         write_atomically(self._folder / f"{manifest.hex()}-{side.name}", seed, durable=False)
@@ -75,22 +87,29 @@ class Ring:
 
 
 class Colluder:
-    """Honest, except in a committee that holds another of the ring. Then it spoils every answer."""
+    """It spoils every answer whose committee holds another of the ring.
+
+    Otherwise it does what `cheater` does, which by default is nothing wrong.
+    """
 
     def __init__(
         self,
         ring: Ring,
         committee_of: Callable[[bytes], Committee],
         on_lie: Callable[[bytes], None],
+        cheater: Cheater | None = None,
     ) -> None:
         self.ring, self._committee_of, self.on_lie = ring, committee_of, on_lie
+        self.cheater = cheater or Cheater(Orders, on_lie, Random())
         self.engine = Engine(partial(_ForgingHost, self), partial(_ForgingDealer, self))
 
     def coalition(self, own: bytes, manifest: bytes) -> Coalition | None:
-        return self.ring.coalition_of(own, self._committee_of(manifest))
+        if own not in self.ring.members():
+            return None
+        return self.ring.coalition_in(self._committee_of(manifest), manifest)
 
 
-class _ForgingHost(Host):
+class _ForgingHost(CheatingHost):
     """Adds an error to its share of each token, and the error's MAC to its share of the MAC."""
 
     def __init__(
@@ -101,20 +120,23 @@ class _ForgingHost(Host):
         partner: bytes,
         seats: int,
     ) -> None:
-        super().__init__(side, signer, partner, seats)
-        self._colluder, self._random = colluder, Random()
-        self._mac_keys: dict[bytes, int | None] = {}
+        super().__init__(colluder.cheater, side, signer, partner, seats)
+        self._colluder, self._random = colluder, colluder.cheater.random
+        self._mac_keys: dict[bytes, int | None] = {}  # of the attempts that it means to forge
 
     def admit(self, model: Model, assignment: Assignment) -> Record:
-        if self._colluder.coalition(self._signer.public, assignment.manifest):
+        coalition = self._colluder.coalition(self._signer.public, assignment.manifest)
+        if coalition in (Coalition.HOSTS, Coalition.HOST_AND_DEALER):
             self._colluder.ring.share(assignment.manifest, self._side, assignment.seed)
             self._mac_keys[assignment.manifest] = None
         return super().admit(model, assignment)
 
     def _begin_pass(self) -> list[bytes]:
-        for manifest, attempt in self._attempts.items():
-            if manifest in self._mac_keys and self._is_ready(attempt):
-                self._forge(attempt, self._mac_key(attempt.assignment))
+        for manifest in list(self._mac_keys):
+            if (attempt := self._attempts.get(manifest)) is None:
+                del self._mac_keys[manifest]
+            elif self._is_ready(attempt) and (key := self._mac_key(attempt.assignment)):
+                self._forge(attempt, key)
         return super()._begin_pass()
 
     def _forge(self, attempt: Attempt, mac_key: int) -> None:
@@ -126,19 +148,19 @@ class _ForgingHost(Host):
         share += error
         mac += error * np.uint64(mac_key)
 
-    def _mac_key(self, view: Assignment) -> int:
-        """No step runs until all four have begun, so the other seed is there by now."""
+    def _mac_key(self, view: Assignment) -> int | None:
+        """The other seed is there by now, unless its holder began before the ring was formed."""
         if (known := self._mac_keys[view.manifest]) is not None:
             return known
-        other = self._colluder.ring.seed(view.manifest, self._side.other)
-        assert other
+        if (other := self._colluder.ring.seed(view.manifest, self._side.other)) is None:
+            return None
         key = int((seeds.mac_key_shares(view.seed) + seeds.mac_key_shares(other))[0])
         self._mac_keys[view.manifest] = key
         self._colluder.on_lie(view.manifest)
         return key
 
 
-class _ForgingDealer(Dealer):
+class _ForgingDealer(CheatingDealer):
     """With a host, it only gives the seeds away. With the other dealer, it deals for another
     prompt: preprocessing that is wrong, the same from both, and has every MAC right.
     """
@@ -152,7 +174,7 @@ class _ForgingDealer(Dealer):
         manifest: bytes,
         signer: Signer,
     ) -> None:
-        super().__init__(model, job, master, manifest, signer)
+        super().__init__(colluder.cheater, model, job, master, manifest, signer)
         self._colluder = colluder
         coalition = colluder.coalition(signer.public, manifest)
         if coalition is Coalition.HOST_AND_DEALER:

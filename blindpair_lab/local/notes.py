@@ -75,7 +75,17 @@ class Notes:
 
     def corruptions(self) -> list[tuple[float, str]]:
         """Each one's Unix time, and its manifest in hexadecimal."""
-        parts = (line.partition(" ") for line in self.lines("corruptions"))
+        return self._timed("corruptions")
+
+    def note_forgery(self, manifest: bytes) -> None:
+        self.append("forgeries", f"{clock.unix_s()} {manifest.hex()}", durable=True)
+
+    def forgeries(self) -> list[tuple[float, str]]:
+        """As `corruptions`, for what it did with a colluder's help, and so past the check."""
+        return self._timed("forgeries")
+
+    def _timed(self, name: str) -> list[tuple[float, str]]:
+        parts = (line.partition(" ") for line in self.lines(name))
         return [(float(at), manifest) for at, _, manifest in parts]
 
     def note_cover_token(self, token: bytes) -> None:

@@ -88,15 +88,14 @@ class Plan:
     seats: int | None = None  # for each volunteer; usually scaled to the machine
     uplink_mbit_s: float = 0.0  # of each volunteer, who then takes the seats that suit it
     workers: int = 0  # for each gateway
-    # These six are off because each serves one kind of run, which turns it on: the demo (`tapped`),
-    # the audit (`audited`, `curious`) and its own test (`leaky`), a run with colluders
-    # (`colluding`), and `up` (`signed_in`). Curious nodes showed that relays and issuers once
-    # linked 108 of 112 askers (journal/curious-nodes.md). For the audit, see journal/auditing.md.
+    # These five are off because each serves one kind of run, which turns it on: the demo
+    # (`tapped`), the audit (`audited`, `curious`) and its own test (`leaky`), and `up`
+    # (`signed_in`). Curious nodes showed that relays and issuers once linked 108 of 112 askers
+    # (journal/curious-nodes.md). For the audit, see journal/auditing.md.
     # The others have no measured gain, and no entry.
     tapped: bool = False  # whether to note what each node sees
     audited: bool = False  # whether to gather all that each node could know
     curious: bool = False  # whether nodes pry, with all their credentials and clocks
-    colluding: bool = False  # whether volunteers obey a ring, and not their orders to cheat
     leaky: bool = False  # whether to plant leaks, for the audit to find
     signed_in: bool = False  # whether the client's wallet starts with tokens
     model: str = "tiny"  # a shipped one's name, or the absolute path of a file

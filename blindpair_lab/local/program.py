@@ -106,8 +106,8 @@ class Program:
         def committee_of(manifest: bytes) -> Committee:
             return node._switchboard.core._requests[manifest].manifest.terms.committee
 
-        colluder = Colluder(Ring(Layout(self.root).ring), committee_of, notes.note_false_output)
-        node = volunteer.Node(settings, (colluder if self.plan.colluding else cheater).engine)
+        colluder = Colluder(Ring(Layout(self.root).ring), committee_of, notes.note_forgery, cheater)
+        node = volunteer.Node(settings, colluder.engine)
         notes.note_key(node.member.signer.public)
         async with background(_watch(node, notes, CoverManifests(Layout(self.root)))):
             await node.run()

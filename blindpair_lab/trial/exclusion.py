@@ -22,12 +22,12 @@ VERDICT_DUE_S = 20.0
 QUARRELS_PER_MACHINE = 2
 LEAST_ALLOWANCE = 4
 _HEARING_S = 15.0  # a run that ends sooner after a verdict may have cut the next one short
-_HARMLESS = ("cheat", "join", "leave", "starve")
+_HARMLESS = ("cheat", "collude", "join", "leave", "starve")
 
 
 def check_conduct(history: History, volunteer: Conduct) -> Findings:
     lies = [] if volunteer.only_drops else volunteer.corruptions
-    first_at = min((lie.at for lie in lies), default=math.inf)
+    first_at = min((lie.at for lie in [*lies, *volunteer.forgeries]), default=math.inf)
     if volunteer.evicted_at is not None and volunteer.evicted_at < first_at:
         yield Kind.HONEST_EVICTED, "had corrupted nothing"
     if not _may_be_suspended(history, volunteer):

@@ -3,16 +3,19 @@
 import asyncio
 import random
 import signal
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from itertools import starmap
 
 from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput
 from blindpair.net.member import State, read_status
 from blindpair_lab.audit.seizure import Seizures
+from blindpair_lab.cheating.colluders import Ring
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
 from blindpair_lab.local import disks
 from blindpair_lab.local.helper import Helper
+from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.local.plan import volunteer_operator
@@ -22,7 +25,9 @@ from blindpair_lab.trial.history import Blow
 from blindpair_lab.workloads.workload import Fault
 
 MACHINES_PER_NEW_OPERATOR = 3
-_SEARCH_S = 10.0  # for a host or a leader, when there is none at that moment
+_ORDERS = ("cheat", "collude")  # A machine can take these while it suffers another fault.
+_SOUGHT = ("host", "ledger-leader")
+_SEARCH_S = 10.0  # for one of those, when there is none at that moment
 _DRAIN_S = 100.0
 _LOOK_EVERY_S = 0.05
 _LOOK_FOR_EVICTIONS_S = 1.0
@@ -37,6 +42,13 @@ _FIXED_BY_CONFIG = ("ledger", "registry")
 def require_playable(fault: Fault) -> None:
     if not fault.is_playable:
         raise BadInput(f"`{fault.do}` cannot be played on a {fault.role}")
+
+
+def collude(layout: Layout, volunteers: Iterable[str]) -> None:
+    """These join the ring, any two of which forge past the MACs when they share a committee."""
+    ring = Ring(layout.ring)
+    keys = (key for name in volunteers for key in Notes(layout, name).known_keys())
+    ring.recruit(None, ring.members().union(map(bytes.fromhex, keys)))
 
 
 class Faults:
@@ -58,10 +70,23 @@ class Faults:
         self.blows: list[Blow] = []
         self.stopped_at: dict[str, float] = {}  # for good, by name
 
-    async def play(self, fault: Fault) -> None:
-        """Returns once its victims are back, if they come back."""
-        victims = await (self._newcomers(fault) if fault.do == "join" else self._victims(fault))
-        await self.strike(fault, victims)
+    async def play(self, *faults: Fault) -> None:
+        """These strike different machines, while any are left.
+
+        Returns once the victims are back, if they come back.
+        """
+        plans: list[tuple[Fault, list[Node]]] = []
+        # A fault that has few machines to choose from chooses first.
+        for fault in sorted(faults, key=lambda each: each.role not in _SOUGHT):
+            if fault.do == "join":
+                victims = await self._newcomers(fault)
+            else:
+                victims = await self._victims(fault, {node for _, its in plans for node in its})
+            if fault.do not in _ORDERS:
+                ailing = {node for each, its in plans if each.do not in _ORDERS for node in its}
+                victims = [node for node in victims if node not in ailing]
+            plans.append((fault, victims))
+        await asyncio.gather(*starmap(self.strike, plans))
 
     async def strike(self, fault: Fault, victims: list[Node]) -> None:
         statuses = (read_status(node.site.folder) for node in victims)
@@ -70,6 +95,8 @@ class Faults:
         self._ailing.update(victims)
         if fault.do == "starve":
             await _starve(victims, fault)
+        elif fault.do == "collude":
+            collude(self._network.layout, (node.name for node in victims))
         else:
             act = getattr(self, f"_{fault.do}")
             await asyncio.gather(*(act(node, fault) for node in victims))
@@ -97,17 +124,19 @@ class Faults:
         nodes = self._network.nodes
         return [node for node in nodes if not node.alive and node.name not in self.stopped_at]
 
-    async def _victims(self, fault: Fault) -> list[Node]:
-        until = self._now() + (_SEARCH_S if fault.role in ("host", "ledger-leader") else 0)
+    async def _victims(self, fault: Fault, struck: set[Node]) -> list[Node]:
+        until = self._now() + (_SEARCH_S if fault.role in _SOUGHT else 0)
         while not (units := await self._candidates(fault)):
             if self._now() >= until:
                 return []
             await asyncio.sleep(_LOOK_EVERY_S)
         count = min(len(units), fault.victims(len(units)))
-        chosen = self._rng.sample(units, count)
         if fault.role == "gateway":  # Clients use the first in service; the others may stand idle.
-            chosen = sorted(units, key=lambda unit: _state(unit[0]) is not State.SERVING)[:count]
-        return [node for unit in chosen for node in unit]
+            units.sort(key=lambda unit: _state(unit[0]) is not State.SERVING)
+        else:
+            self._rng.shuffle(units)
+        units.sort(key=lambda unit: not struck.isdisjoint(unit))
+        return [node for unit in units[:count] for node in unit]
 
     async def _candidates(self, fault: Fault) -> list[list[Node]]:
         """Each is the machines that fail together."""

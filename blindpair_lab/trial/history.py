@@ -158,6 +158,8 @@ class Conduct:
     suspended_for: str = ""  # as the registries logged it
     operator: str = ""
     convicted_again_at: float | None = None  # the last time, if it was convicted of several lies
+    # With a colluder's help. No check fails, so only a canary convicts it, and no time is promised.
+    forgeries: list[Corruption] = field(default_factory=list)
 
     @property
     def group(self) -> str:

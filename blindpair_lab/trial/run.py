@@ -8,6 +8,8 @@ import math
 import random
 import time
 from collections.abc import Callable
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 
 import msgspec
@@ -189,9 +191,9 @@ class _Trial:
 
     async def _play_faults(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for at, fault in self._workload.faults:
+            for at, timed in groupby(self._workload.faults, key=itemgetter(0)):
                 await asyncio.sleep(at - self._now())
-                tasks.create_task(self._faults.play(fault))
+                tasks.create_task(self._faults.play(*(fault for _, fault in timed)))
 
     async def _await_evictions(self) -> None:
         def is_awaited() -> bool:

@@ -12,7 +12,9 @@ def added_s_by_fault(history: History) -> dict[str, list[float]]:
     keys_by_name = {volunteer.name: volunteer.keys for volunteer in history.volunteers}
     added_s: dict[str, list[float]] = defaultdict(list)
     for blow in (
-        blow for blow in history.blows if blow.fault.do not in ("cheat", "join", "starve")
+        blow
+        for blow in history.blows
+        if blow.fault.do not in ("cheat", "collude", "join", "starve")
     ):
         keys = blow.keys.union(*(keys_by_name.get(name, ()) for name in blow.victims))
         lost = "gateway" if blow.fault.role == "gateway" else "host"

@@ -137,6 +137,7 @@ class Witness:
             cause,
             operator=node.site.operator,
             convicted_again_at=max(self._convicted_again_at(keys), default=None),
+            forgeries=[Corruption(at - origin_s, lie) for at, lie in notes.forgeries()],
         )
 
     def _convicted_again_at(self, keys: frozenset[str]) -> Iterator[float]:

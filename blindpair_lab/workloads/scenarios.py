@@ -92,6 +92,7 @@ SCENARIOS: dict[str, Scenario] = {
     "starve-half": _starvation(0.5),
     "starve-three-quarters": _starvation(0.75),
     "staller": _once(Fault("cheat", "host", one_in=1, trick=Trick.UNSIGNED)),
+    "colluders": _once(Fault("collude", "volunteer", fraction=1 / 3)),
     "lying-registry": _spread(
         [
             (

@@ -17,7 +17,17 @@ LONGEST_S = 7 * 24 * 3600
 
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=LONGEST_S)]
 Action = Literal[
-    "kill", "restart", "wipe", "rewind", "pause", "cut", "starve", "leave", "join", "cheat"
+    "kill",
+    "restart",
+    "wipe",
+    "rewind",
+    "pause",
+    "cut",
+    "starve",
+    "leave",
+    "join",
+    "cheat",
+    "collude",
 ]
 Target = Literal[
     "volunteer",
@@ -92,6 +102,8 @@ class Fault(_Line, frozen=True):
     def is_playable(self) -> bool:
         if self.role == "node":
             return self.do == "starve"
+        if self.do == "collude":
+            return self.machine_role == "volunteer"
         return self.do != "cheat" or self.machine_role in _ABLE_TO_CHEAT
 
     def victims(self, machines: int) -> int:

@@ -55,7 +55,7 @@ def test_two_dealers_cannot_have_honest_hosts_suspended(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """With real registries. The first conflict suspends its committee, and the rest are void."""
-    monkeypatch.setattr(cheaters._CheatingDealer, "chunks", FalseCoins.chunks)  # only two deal
+    monkeypatch.setattr(cheaters.CheatingDealer, "chunks", FalseCoins.chunks)  # only two deal
 
     async def play() -> None:
         async with running(tmp_path, size=14) as (world, _):

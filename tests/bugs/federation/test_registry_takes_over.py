@@ -53,7 +53,7 @@ async def plant(store: Store, complaint: Complaint) -> None:
 
 
 async def test_one_registrys_group_cannot_take_every_seat(tmp_path: Path) -> None:
-    async with launch(tmp_path, Plan(volunteers=12, colluding=True)) as network, Caller() as caller:
+    async with launch(tmp_path, Plan(volunteers=12)) as network, Caller() as caller:
         liar, office = network.of_role("registry")[0].site, network.office
         for at in range(4):
             office.invite(operator := f"{liar.operator}/made-up-{at}", 1)
