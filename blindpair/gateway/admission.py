@@ -10,10 +10,10 @@ from bisect import bisect_left
 from blindpair.gateway.attempt import Attempt, State
 from blindpair.gateway.health import Hosts, Pair
 from blindpair.gateway.pace import START_S, Estimate, Paces
-from blindpair.ledger.meter import MAX_ATTEMPTS
 from blindpair.protocol.config import Rules
 from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 from blindpair.protocol.polls import Reason
+from blindpair.protocol.tickets import BEFORE_NEWCOMERS
 
 _FETCH_S = 1.5  # for the last token to reach its client
 _RETRY_S = 0.02  # kept for one retry, for each output token: a retry reads all the output again
@@ -25,13 +25,13 @@ _LATE_SHARE = 0.1  # of running answers, for which the limit does not fall
 _STRAGGLING = 2.0  # times the usual pace
 _BATCHES_TO_SET_ASIDE = 3  # over the limit, so that one pause costs nobody an attempt
 _RISE_PER_BATCH = 1.05
-_FIRST_PACE_WITHIN_S = 15.0  # for which long answers wait at a gateway that has measured nothing
+_SHORTEST_PART = 150  # tokens; the longest answer then needs seven
 
 _LEAST_SAVING = 0.15  # of the time left: a pace is only so exact, and each move repeats a prompt
 _MOVES_PER_ATTEMPT = 0.1  # the retry budget: what each new attempt earns
 _FIRST_BUDGET = 4.0
 _MOST_BUDGET = 64.0
-_ATTEMPTS_FOR_FAULTS = 3  # of a token's attempts, which no move may use
+_TICKETS_FOR_FAULTS = 2  # that must still be open after a move
 
 
 class Admission:
@@ -40,7 +40,6 @@ class Admission:
         self.paces = Paces(rules)
         self.load = 0  # the attempts in flight
         self._owed = 0  # accepted requests that have lost their attempt, and could still finish
-        self._first_pace_by_s = math.inf
         self.limit = math.inf
         # Once attempts have been set aside, only so many newcomers may come in a batch. Otherwise a
         # herd would enter on the pace of an empty network that has just proved short of time.
@@ -49,33 +48,53 @@ class Admission:
         # So many attempts do not slow each other: one for each pair, and one that changes pairs.
         self._unhindered = 1
         self._budget = _FIRST_BUDGET
+        self.slow: set[Attempt] = set()  # whose clients are offered another pair
+        self._moved: set[Attempt] = set()  # that replace a slow one, or the successor of one
 
     # The limit
 
-    def count_start(self) -> None:
+    def count_start(self, attempt: Attempt, earlier: Attempt | None) -> None:
+        """`earlier` is the last attempt that its token ran here."""
         self.load += 1
         self._budget = min(_MOST_BUDGET, self._budget + _MOVES_PER_ATTEMPT)
+        if earlier in self.slow or earlier in self._moved:
+            self._moved.add(attempt)
 
-    def objection(self, tokens: int, left_s: float, now_s: float) -> tuple[Reason, int] | None:
+    def forget(self, attempt: Attempt) -> None:
+        self._moved.discard(attempt)
+
+    def objection(self, tokens: int, left_s: float) -> tuple[Reason, int] | None:
         """Why a newcomer may not come in, and how many tokens would fit if it is too long.
 
-        Volunteers advertise the seats that they have time for with usual answers. For a longer one
-        nothing vouches but a measurement, which the first answer of any length gives.
+        A long answer can come in parts. So it is told what fits under the present load, where a
+        usual one is told to come back.
         """
         load = self.load + self._owed
         if load >= self.limit or (self.paces.is_belied and load >= self._unhindered):
             return Reason.BUSY, 0
-        fits = self.longest_answer(left_s)
-        if tokens > fits:
-            lacks_only_pace = tokens <= self._longest_by(self.paces.usual, left_s, 0)
-            if lacks_only_pace and not self.paces.seen:
-                self._first_pace_by_s = min(self._first_pace_by_s, now_s + _FIRST_PACE_WITHIN_S)
-                if now_s < self._first_pace_by_s:
-                    return Reason.STALE, 0  # so its client asks again with the next poll
+        fits = self.longest_answer(left_s, load)
+        if tokens <= fits:
+            return None
+        if tokens > USUAL_MAX_TOKENS and fits >= _SHORTEST_PART:
             return Reason.TOO_LONG, int(fits)
-        return (Reason.BUSY, 0) if tokens > self.longest_answer(left_s, load) else None
+        fits_alone = self.longest_answer(left_s)
+        return (Reason.TOO_LONG, int(fits_alone)) if tokens > fits_alone else (Reason.BUSY, 0)
+
+    def objection_to_retry(
+        self, hosts: Hosts, tokens: int, left_s: float
+    ) -> tuple[Reason, int] | None:
+        """It comes in unless it would only use a ticket, and slow the attempts that can finish."""
+        if tokens * self.paces.fastest_s + _FETCH_S > left_s:
+            return Reason.TOO_LONG, int(min(self.longest_answer(left_s), tokens - 1))
+        prompt_s, token_s = self.paces.expected(self.load)
+        needed_s = (prompt_s + tokens * token_s) / self.paces.lead_of(hosts)
+        is_admitted = self.load < self._unhindered or needed_s + _FETCH_S <= left_s
+        return None if is_admitted else (Reason.BUSY, 0)
 
     def longest_answer(self, left_s: float, load: int = 0) -> float:
+        """Volunteers advertise the seats that they have time for with usual answers. For a longer
+        one nothing vouches but a measurement, which the first answer of any length gives.
+        """
         seen = self._longest_by(self.paces.seen, left_s, load) if self.paces.seen else 0.0
         return min(self._longest_by(self.paces.usual, left_s, load), max(seen, USUAL_MAX_TOKENS))
 
@@ -89,12 +108,6 @@ class Admission:
         idle_s = self.paces.usual.at_load(min(self._unhindered, self.paces.usual.load))
         self._owed = sum(it.tokens_left * idle_s + START_S < it.deadline_s - now_s for it in lost)
 
-    def admits_retry(self, hosts: Hosts, tokens: int, left_s: float) -> bool:
-        """Unless it would only slow the attempts that can still finish."""
-        prompt_s, token_s = self.paces.expected(self.load)
-        needed_s = (prompt_s + tokens * token_s) / self.paces.lead_of(hosts)
-        return self.load < self._unhindered or needed_s + _FETCH_S <= left_s
-
     def update(self, attempts: list[Attempt], pairs: list[Pair], now_s: float) -> list[Attempt]:
         """Once a batch, with all that are in flight. Returns those that must be set aside."""
         running = [each for each in attempts if each.state is State.RUNNING]
@@ -102,13 +115,10 @@ class Admission:
         self._unhindered = len(pairs) + 1
         self.paces.follow(self.rules)
         self.paces.update(running, pairs, self.load, now_s)
-        if self.paces.seen:
-            self._first_pace_by_s = math.inf
         self._rise *= _RISE_PER_BATCH
         self.limit = min(self.bearable_load(running, now_s), self.load + self._rise)
         is_over_limit = len(running) > self.limit
-        for attempt in running:
-            attempt.is_slow = not is_over_limit and self._may_move(attempt, now_s)
+        self.slow = {it for it in running if not is_over_limit and self._may_move(it, now_s)}
         # Silence may be a cut in our own link, which no attempt's giving way would mend.
         is_starved = is_over_limit and not self.paces.is_silent
         self._batches_over_limit = self._batches_over_limit + 1 if is_starved else 0
@@ -165,12 +175,12 @@ class Admission:
         is_doomed = attempt.tokens_left * pace_s + _FETCH_S > left_s
         # Only an answer that has nothing to lose moves on a guess. One move is then enough to find
         # out whether the other pairs are any faster.
-        is_blind = self.paces.is_guessed and (attempt.follows_a_move or not is_doomed)
-        if is_blind or attempt.ordinal + _ATTEMPTS_FOR_FAULTS >= MAX_ATTEMPTS:
+        is_blind = self.paces.is_guessed and (attempt in self._moved or not is_doomed)
+        if is_blind or not _can_spare_a_ticket(attempt, now_s):
             return False
         if not self._gains(pace_s, self.paces.usual.token_s, attempt.tokens_left, left_s):
             return False
-        if attempt.is_slow or is_doomed:
+        if attempt in self.slow or is_doomed:
             return True  # It has been paid for, or is free because it saves the answer.
         can_pay = self._budget >= 1
         self._budget -= can_pay
@@ -182,6 +192,12 @@ class Admission:
         aim_before_s = max(0.0, self.rules.deadline_s - self.rules.aim_s)
         misses_aim = staying_s + _FETCH_S > left_s - aim_before_s
         return misses_aim and START_S + tokens * other_s < (1 - _LEAST_SAVING) * staying_s
+
+
+def _can_spare_a_ticket(attempt: Attempt, now_s: float) -> bool:
+    """A move that only saves time must not leave its client waiting for a ticket after a fault."""
+    goes_first = attempt.number + 1 + _TICKETS_FOR_FAULTS in BEFORE_NEWCOMERS
+    return goes_first and attempt.tickets_open(now_s) > _TICKETS_FOR_FAULTS
 
 
 def _tokens_within(left_s: float, pace_s: float) -> float:
@@ -200,6 +216,6 @@ def _needed_pace_s(running: list[Attempt], usual_s: float, now_s: float) -> floa
     their pair, and not the load.
     """
     usual = (each for each in running if (each.pace.latest_s or 0.0) <= _STRAGGLING * usual_s)
-    firsts = (each for each in usual if not (each.is_retry or each.is_guest))
+    firsts = (each for each in usual if not each.is_retry)
     paces_s = sorted((it.deadline_s - now_s - START_S - _FETCH_S) / it.tokens_left for it in firsts)
     return paces_s[int(_LATE_SHARE * len(paces_s))] if paces_s else math.inf

@@ -27,12 +27,6 @@ def of_conflict(attempt: Attempt, index: int) -> Dispute | None:
     return Dispute(attempt.manifest, TokenConflict((a.as_proof(), b.as_proof())))
 
 
-def names_what_was_signed(attempt: Attempt, mismatch: TagMismatch) -> bool:
-    """If not, the output was altered after its host had sent it, or the client made it up."""
-    signed = attempt.output.sealed(mismatch.index, mismatch.index + 1)
-    return mismatch.sealed == signed[mismatch.side]
-
-
 def of_mismatch(attempt: Attempt, mismatch: TagMismatch) -> Dispute | None:
     tokens = attempt.output.message_with(mismatch.side, mismatch.index)
     return Dispute(attempt.manifest, BadTag(mismatch, tokens.as_proof())) if tokens else None

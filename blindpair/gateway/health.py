@@ -26,8 +26,6 @@ QUIT = 1
 """Points for giving work up."""
 STALL = _POINTS_TO_OPEN
 """Points for silence, which may be nothing worse than a busy machine."""
-JUNK = 5 * _POINTS_TO_OPEN
-"""Points for output that only one host signed: enough to outlast the question that paid for it."""
 BREACH = 6 * _POINTS_TO_OPEN
 """Points for a failed check or a broken message: enough for the longest time."""
 

@@ -33,6 +33,11 @@ class CoreCollector(Collector):
         yield GaugeMetricFamily(
             "gateway_batch_wait_max_seconds", "Longest wait for a batch", core.queue.longest_wait_s
         )
+        yield GaugeMetricFamily(
+            "gateway_ledger_wait_max_seconds",
+            "Longest wait for the ledger, after the batch",
+            totals.longest_ledger_wait_s,
+        )
 
 
 class LastHour:

@@ -21,8 +21,8 @@ from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.metrics import CoreCollector, LastHour
 from blindpair.gateway.server import Server
 from blindpair.gateway.workers import Post
-from blindpair.ledger import meter, reports
-from blindpair.ledger.metering import read_recalls, write_batch
+from blindpair.ledger import reports
+from blindpair.ledger.charging import write_batch
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net import http
 from blindpair.net.folder import Folder
@@ -99,24 +99,19 @@ class Gateway:
         self._member = member
         self._store = store
         self._tasks = tasks
-        self.core = Core(
-            member.follower.directory,
-            random.SystemRandom(),
-            meter.mark_of(store.name),
-            member.signer,
-        )
+        self.core = Core(member.follower.directory, random.SystemRandom())
         # A link is named by its server and that server's number for it.
         self._links: dict[bytes, tuple[Post, int]] = {}
         self._volunteers: dict[tuple[Post, int], bytes] = {}
-        self._last_answered = asyncio.Event()  # of the saves
-        self._last_answered.set()
         self._canary_room = WeakValueDictionary[bytes, asyncio.Semaphore]()  # by judge
         member.publish_again()
 
     async def keep_ticking(self) -> None:
         while True:
-            await asyncio.sleep(until_next(self._member.config.rules.batch_s))
-            self.core.tick(time.monotonic())
+            batch_s = self._member.config.rules.batch_s
+            await asyncio.sleep(until_next(batch_s))
+            boundary_s = round(time.time() / batch_s) * batch_s
+            self.core.tick(time.monotonic(), int(boundary_s))
             self._carry_out()
 
     async def keep_posting(self) -> None:
@@ -137,9 +132,7 @@ class Gateway:
         self._carry_out()
 
     def close(self, server: Post) -> None:
-        lost = {key for key, (post, _) in self._links.items() if post == server}
-        self.core.excuse(lost)
-        for volunteer in lost:
+        for volunteer in [key for key, (post, _) in self._links.items() if post == server]:
             self._drop(volunteer)
         self._carry_out()
 
@@ -185,17 +178,10 @@ class Gateway:
                 server(messages.Post(link, encode(effect.message)))
 
     async def _save(self, save: Save) -> None:
-        """It leaves at once, but the core hears the answers in order."""
-        earlier, answered = self._last_answered, asyncio.Event()
-        self._last_answered, results = answered, None
+        found = None
         with self._store.lane() as store, contextlib.suppress(BlindpairError):
-            results = await write_batch(store, save.writes, save.recalls)
-        await earlier.wait()
-        self.core.saved(results, time.monotonic())
-        answered.set()
-        self._carry_out()
-        with contextlib.suppress(BlindpairError):
-            self.core.recall(await read_recalls(self._store))
+            found = await write_batch(store, save.uses, save.at_s)
+        self.core.saved(save, found, time.monotonic())
         self._carry_out()
 
     async def _prosecute(self, case: Prosecute) -> None:

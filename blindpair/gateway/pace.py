@@ -87,7 +87,7 @@ class Paces:
 
     def note_end(self, attempt: Attempt) -> None:
         self.is_belied &= attempt.tokens_left > 0
-        token_s = attempt.pace.seen_s(None if attempt.tokens_left else attempt.gathered_at_s) or 0.0
+        token_s = attempt.pace.seen_s(None if attempt.tokens_left else attempt.left_at_s) or 0.0
         if token_s > 0 and attempt.model == self._rules.model_digest:
             self._ended.append(_Measurement(token_s, fmean(self._loads), 0))
 
@@ -103,6 +103,11 @@ class Paces:
         token_s = max(by.token_s, by.at_load(load + 1))
         queueing_s = max(0.0, token_s - self._guessed_s)
         return self._prompt_tokens * queueing_s, token_s + margin * queueing_s
+
+    @property
+    def fastest_s(self) -> float:
+        """What the median pair's round trips alone take for a token. No lower load shortens it."""
+        return min(self.usual.token_s, max(0.0, self._guessed_s - _COMPUTING_S))
 
     def lead_of(self, hosts: Hosts) -> float:
         """How many times faster than the median a pair is proving itself now, and at least 1."""

@@ -244,7 +244,7 @@ class Volunteer:
             self._end_predecessor(request)
 
     def _end_predecessor(self, request: Request) -> None:
-        """The client has left another gateway, which cannot tell so if it has lost the ledger.
+        """The client has left another gateway, which cannot tell so and would keep our seat.
 
         Call it only once the envelope has opened, which proves that the client signed it.
         """
