@@ -1,6 +1,6 @@
 """Load on a ledger, and a check that it kept every acknowledgement. Faults come from outside.
 
-Two gateways race for every token, and closed tokens are offered again all the while.
+Two gateways race for every ticket, and used tickets are offered again all the while.
 """
 
 import asyncio
@@ -9,7 +9,7 @@ import math
 import os
 import random
 import time
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -17,26 +17,23 @@ from typing import TypeVar
 import msgspec
 
 from blindpair.base.errors import BlindpairError, Unavailable
-from blindpair.ledger import meter
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.audit import Audit, take_audit
-from blindpair.ledger.meter import Attempt, Debit, Entry, Meter, Refusal, Settle, Write
-from blindpair.ledger.metering import write_batch
-from blindpair.ledger.records import Committee, TokenId
+from blindpair.ledger.charging import Void, write_batch
+from blindpair.ledger.records import TokenId
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.member import background
+from blindpair.protocol.tickets import Entry, Members, Record, Use
+from blindpair_lab.bench.books import LENGTH, Book
 
 T = TypeVar("T")
 
-LENGTH = 300
-
-_MOST_TOKENS = LENGTH + meter.SPARE_TOKENS
 _GRANT = 10**9
 _DRAW = 16
 _MACHINES = 200
-_STOPPED_SHARE = 0.1  # of attempts, which fail after their first block and are tried again
-_GREEDY_SHARE = 0.1  # of attempts, which ask for more than the token bought
-_BATCHES_PER_ANSWER = 8
+_STOPPED_SHARE = 0.2  # of attempts, which fail half way and are tried again
+_MOST_ATTEMPTS = 4  # So many tickets are open at once.
+_BATCHES_PER_ANSWER = 1 / (1 - _STOPPED_SHARE)
 _RETRY_S = 0.1
 _SETTLE_S = 90.0
 
@@ -58,8 +55,8 @@ class History:
 
     drawn: Counter[str] = field(default_factory=Counter)
     offered: set[TokenId] = field(default_factory=set)
-    yielded: Counter[TokenId] = field(default_factory=Counter)
-    closed: dict[TokenId, Committee] = field(default_factory=dict)
+    confirmed: dict[TokenId, list[Entry]] = field(default_factory=lambda: defaultdict(list))
+    closed: dict[TokenId, Members] = field(default_factory=dict)  # the last committee of each
     earned: Counter[bytes] = field(default_factory=Counter)  # by machine
     sold_twice: set[TokenId] = field(default_factory=set)
     surprises: set[str] = field(default_factory=set)
@@ -70,28 +67,36 @@ class History:
 
 
 class _Gateway:
-    """Gathers writes for the batch boundary, and repeats a batch until it is answered."""
+    """Gathers uses for the batch boundary, and repeats a batch until it is answered."""
 
     def __init__(self, store: Store, history: History) -> None:
         self._store, self._history = store, history
-        self._waiting: dict[asyncio.Future[Meter | Refusal], Write] = {}
+        self._waiting: dict[TokenId, tuple[Use, asyncio.Future[Record | Void | None]]] = {}
 
-    def write(self, write: Write) -> asyncio.Future[Meter | Refusal]:
-        reply: asyncio.Future[Meter | Refusal] = asyncio.Future()
-        self._waiting[reply] = write
-        return reply
+    async def enter(self, token: TokenId, use: Use) -> bool:
+        """Whether the ledger took it, so that a gateway would start the committee."""
+        while True:
+            self._waiting[token] = use, (reply := asyncio.Future())
+            found = await reply
+            if isinstance(found, Void):
+                raise BlindpairError(f"a token is {found.name.lower()}")
+            count, number = len(found.entries) if found else 0, use.entry.ticket.number
+            if count < number:
+                raise BlindpairError("a ticket that was entered has gone")
+            if found and count > number:
+                return found.entries[-1] == use.entry
 
     async def run(self, period_s: float) -> None:
         while True:
             await asyncio.sleep(-time.monotonic() % period_s)
             batch, self._waiting = self._waiting, {}
+            uses = {token: use for token, (use, _) in batch.items()}
             began_s = time.monotonic()
-            results = await _insist(write_batch, self._store, list(batch.values()))
+            results = await _insist(write_batch, self._store, uses, int(time.time()))
             self._history.batches_s.append(time.monotonic() - began_s)
-            self._history.writes += sum(isinstance(result, Meter) for result in results)
-            for reply, result in zip(batch, results, strict=True):
+            for token, (_, reply) in batch.items():
                 if not reply.done():
-                    reply.set_result(result)
+                    reply.set_result(results[token])
 
 
 class Load:
@@ -101,7 +106,7 @@ class Load:
         self.workers = math.ceil(rate * period_s * _BATCHES_PER_ANSWER)
         self._store, self._period_s = stores[0], period_s
         self._machines = [os.urandom(32) for _ in range(_MACHINES)]
-        self._recent: deque[TokenId] = deque(maxlen=self.workers)
+        self._recent: deque[Book] = deque(maxlen=self.workers)
         self._began_s = time.monotonic()
         self._ending = False
         self._working: list[asyncio.Task[None]] = []
@@ -135,68 +140,46 @@ class Load:
                     await asyncio.gather(self._spend(), self._respend())
 
     async def _spend(self) -> None:
-        """The rival has the same number, as from a cheating client, or the next."""
-        token = TokenId(0, os.urandom(32))
-        self.history.offered.add(token)
-        first, second = random.sample(self.gateways, 2)
-        rival = self._answer(second, token, random.choice((1, 2)))
-        await asyncio.gather(self._answer(first, token, 1), rival)
-
-    async def _answer(self, gateway: _Gateway, token: TokenId, number: int) -> None:
-        attempt, sent = self._attempt(number), 0
-        wanted = 2 * LENGTH if random.random() < _GREEDY_SHARE else LENGTH
-        is_stopped = random.random() < _STOPPED_SHARE
-        is_refused = False
-        while (up_to := meter.next_total(sent, sent, wanted)) > sent:
-            result = await gateway.write(Debit(token, attempt, LENGTH, up_to))
-            if isinstance(result, Refusal):
-                is_refused = True
+        book, length = Book.made_up(), LENGTH
+        self.history.offered.add(book.id)
+        for number in range(_MOST_ATTEMPTS):
+            members = await self._race(book, number, length)
+            is_stopped = number + 1 < _MOST_ATTEMPTS and random.random() < _STOPPED_SHARE
+            given = length // 2 if is_stopped else length
+            self.history.earned.update(dict.fromkeys(members, given))
+            if not (length := length - given):
                 break
-            sent = result.entries[-1].debited
-            if sent < up_to or is_stopped:
-                break
-        # As a gateway does, it settles after a refusal too: an earlier try may have been saved.
-        most = sent // 2 if is_stopped else sent
-        result = await gateway.write(Settle(token, attempt, most, not (is_stopped or is_refused)))
-        if isinstance(result, Refusal):
-            raise BlindpairError("a record that was debited has gone")
-        own = next((each for each in result.entries if each.attempt == attempt), Entry(attempt))
-        if not own.is_open or not result.is_closed:
-            self._yield(token, attempt, most, paid=most)
-        else:  # The rival closed the record first, so nothing went back, even of a debit in doubt.
-            self._yield(
-                token,
-                attempt,
-                sent,
-                paid=max(sent, min(own.debited, up_to)) if is_refused else sent,
-            )
-        if is_refused:
-            return
-        if is_stopped:
-            await self._answer(gateway, token, number + 2)
-        elif result.is_closed and result.entries[-1].attempt == attempt:
-            if token in self.history.closed:
-                self.history.sold_twice.add(token)
-            self.history.closed[token] = attempt.committee
-            self._recent.append(token)
+        self.history.closed[book.id] = members
+        self._recent.append(book)
 
-    def _yield(self, token: TokenId, attempt: Attempt, count: int, paid: int) -> None:
-        if count:
-            self.history.yielded[token] += count
-        self.history.earned.update(dict.fromkeys(attempt.committee, paid))
+    async def _race(self, book: Book, number: int, length: int) -> Members:
+        """A cheating client gives one number to both gateways. Returns the winner's committee."""
+        uses = [book.use(number, length, self._committee()) for _ in self.gateways]
+        taken = await asyncio.gather(
+            *(each.enter(book.id, use) for each, use in zip(self.gateways, uses, strict=True))
+        )
+        winners = [use.entry for use, is_taken in zip(uses, taken, strict=True) if is_taken]
+        if not winners:
+            raise BlindpairError("a ticket was entered that nobody was told of")
+        if len(winners) > 1:
+            self.history.sold_twice.add(book.id)
+        self.history.confirmed[book.id].append(winners[0])
+        self.history.writes += 1
+        return winners[0].ticket.members
 
     async def _respend(self) -> None:
-        """The newest closings are the ones that a bad recovery would forget."""
+        """The newest tickets are the ones that a bad recovery would forget."""
         if self._recent:
-            token, gateway = random.choice(self._recent), random.choice(self.gateways)
-            if await gateway.write(Debit(token, self._attempt(1000), LENGTH, 1)) is Refusal.SPENT:
-                self.history.respends_refused += 1
+            book = self._recent.pop()
+            number = random.randrange(len(self.history.confirmed[book.id]))
+            if await random.choice(self.gateways).enter(book.id, book.use(number)):
+                self.history.sold_twice.add(book.id)
             else:
-                self.history.sold_twice.add(token)
+                self.history.respends_refused += 1
 
-    def _attempt(self, number: int) -> Attempt:
+    def _committee(self) -> Members:
         a, b, c, d = random.sample(self._machines, 4)
-        return Attempt(number, os.urandom(meter.NONCE_BYTES), (a, b, c, d))
+        return a, b, c, d
 
 
 @contextlib.asynccontextmanager
@@ -218,22 +201,17 @@ async def run_load(
 
 
 def check(history: History, audit: Audit) -> Findings:
-    meters = {token: each for token, each in audit.meters.items() if token in history.offered}
-    closed = {
-        token: it.entries[-1].attempt.committee for token, it in meters.items() if it.is_closed
-    }
-    lost = {token for token, paid in history.closed.items() if closed.get(token) != paid}
-    for token, yielded in history.yielded.items():
-        if token not in meters or meters[token].balance > _MOST_TOKENS - yielded:
-            lost.add(token)
+    saved = {token: list(record.entries) for token, record in audit.tokens.items()}
+    told = history.confirmed
+    lost = {it for it in told if saved.get(it, [])[: len(told[it])] != told[it]}
+    unasked = {it for it in history.offered if len(saved.get(it, [])) > len(told.get(it, []))}
     paid = history.earned
     payouts = audit.payouts
     drawn = {name: group.drawn for name, group in audit.groups.items()}
     complaints = {
         "an acknowledged charge was lost": lost,
         "a token was sold twice": history.sold_twice,
-        "a token yielded too much": max(history.yielded.values(), default=0) > _MOST_TOKENS,
-        "a token was closed unasked": closed.keys() - history.closed.keys(),
+        "a ticket was entered unasked": unasked,
         "a payout was lost or doubled": any(payouts[each] != paid[each] for each in paid),
         "a draw was lost or doubled": not history.drawn.items() <= drawn.items(),
         "nothing was charged": not history.closed,
@@ -241,7 +219,7 @@ def check(history: History, audit: Audit) -> Findings:
     }
     times_s = sorted(history.batches_s) or [0.0]
     return Findings(
-        charges=len(history.yielded),
+        charges=len(history.confirmed),
         writes_per_s=round(history.writes / history.seconds),
         batch_s=[round(times_s[int(share * (len(times_s) - 1))], 3) for share in (0.5, 0.99, 1)],
         lost=len(lost),

@@ -46,7 +46,7 @@ def bench_engine(
 
 def bench_ledger(
     replicas: Annotated[list[str], typer.Argument(help="Each replica's HOST:PORT for clients.")],
-    credentials: Annotated[Path, typer.Option(help="A folder with the office's certificate.")],
+    credentials: Annotated[Path, typer.Option(help="A folder with a replica's certificate.")],
     seconds: Annotated[float, typer.Option(min=1, max=3600)] = 30,
     rate: Annotated[float, typer.Option(min=10, max=5000, help="Tokens a second, at most.")] = 400,
     period: Annotated[float, typer.Option(min=0.01, help="Seconds between batches.")] = 1.5,
