@@ -11,22 +11,23 @@ import os
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
-from itertools import chain, count
+from itertools import count
 from random import Random
 from typing import Any
 
-from blindpair.base.errors import ClientFault
+from blindpair.base.errors import ClientFault, Refused
 from blindpair.base.signing import Signer
-from blindpair.client.attempt import Query
-from blindpair.client.events import Accepted, Attempting, Event
-from blindpair.client.request import Request, State
+from blindpair.client.book import Book
+from blindpair.client.events import Accepted, Attempting, Event, PartEnded
+from blindpair.client.query import Query
+from blindpair.client.replay import Replay
+from blindpair.client.request import Request
 from blindpair.client.session import Route, Session
 from blindpair.client.shortlist import Choice, Shortlist
 from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core, Send
 from blindpair.gateway.disputes import Prosecute
 from blindpair.gateway.messages import verified
-from blindpair.ledger import records
 from blindpair.model import catalogue, tokenizer
 from blindpair.protocol import polls
 from blindpair.protocol.assignment import Committee, draw_committee
@@ -43,6 +44,7 @@ from tests.support.stand_ins import Ledger, Volunteer, Work
 from tests.support.tokens import mint
 
 STEP_S = 0.25
+MOST_PARTS = 7
 
 
 @functools.cache
@@ -58,6 +60,8 @@ class Person:
     asked_at_s: float
     accepted_at_s: float | None = None
     ended_at_s: float | None = None
+    longest_part_s: float = 0.0  # from its acceptance to its end, or to that of the request
+    part_accepted_at_s: float | None = None
     is_present: bool = True
     is_cut_off: bool = False
     events: list[Event] = field(default_factory=list)
@@ -72,11 +76,15 @@ class Person:
 
     @property
     def holder(self) -> bytes:
-        return self.request.credit.holder.public
+        return self.request.book.holder.public
+
+    @property
+    def credit(self) -> Credit:
+        return self.request.book.credit
 
     @property
     def is_refused(self) -> bool:
-        return self.request.state is State.REFUSED
+        return isinstance(self.request.error, Refused)
 
     @property
     def attempts(self) -> list[Attempting]:
@@ -92,11 +100,23 @@ class Person:
         return self.ended_at_s - self.asked_at_s
 
     def is_punctual(self, rules: Rules) -> bool:
-        """It was accepted, or ended, in the time for that. If accepted, it met its deadline."""
+        """It was accepted, or ended, in the time for that. Each part met its deadline."""
         assert self.ended_at_s is not None
         decided_at_s = self.accepted_at_s or self.ended_at_s
         is_decided = decided_at_s - self.asked_at_s <= rules.acceptance_s + rules.poll_period_s
-        return is_decided and self.ended_at_s - decided_at_s < rules.deadline_s
+        return is_decided and self.longest_part_s < rules.deadline_s
+
+    def note_events(self, now_s: float) -> None:
+        if self.part_accepted_at_s is not None:
+            self.longest_part_s = max(self.longest_part_s, now_s - self.part_accepted_at_s)
+        for event in self.request.take_events():
+            self.events.append(event)
+            if isinstance(event, Accepted):
+                self.accepted_at_s, self.part_accepted_at_s = self.accepted_at_s or now_s, now_s
+            elif isinstance(event, PartEnded):
+                self.part_accepted_at_s = None
+        if self.request.is_over:
+            self.ended_at_s, self.part_accepted_at_s = now_s, None
 
 
 class Rehearsal:
@@ -133,7 +153,7 @@ class Rehearsal:
         return core
 
     def new_core(self) -> Core:
-        return Core(self.directory, self.random, b"", self.federation.signers[self.gateways[0].key])
+        return Core(self.directory, self.random)
 
     def ask(
         self,
@@ -141,19 +161,28 @@ class Rehearsal:
         credit: Credit | None = None,
         canary: bool = False,
         committee: Committee | None = None,
+        in_parts: bool = True,
     ) -> Person:
         """With `committee`, a dishonest client that names only that one."""
         prompt = f"question {len(self.people)}"
-        expected = continuation(tokenizer.encode(prompt, max_tokens), max_tokens).decode()
-        query = Query(self.model, prompt, 1, max_tokens, expected if canary else "")
+        query = Query(self.model, prompt, 1, max_tokens, is_canary=canary)
+        padded = continuation(tokenizer.encode(prompt, max_tokens), query.length).decode()
         shortlist = Shortlist(self.roster, self.random.randbytes(32))
         if committee:
             choice = Choice(0, committee, self.roster, self.now_s)
             shortlist.choose = lambda *_: choice  # type: ignore[method-assign]
-        request = Request(query, credit or mint(issuer_key()), shortlist, self.now_s, os.urandom)
+        book = Book(credit or mint(issuer_key()))
+        request = Request(query, book, shortlist, os.urandom, Replay(padded))
+        request.begin(self.now_s, in_parts)
         session = Session(self.roster, self.random, self.now_s)
-        self.people.append(Person(request, session, expected, self.now_s))
+        self.people.append(Person(request, session, padded[:max_tokens], self.now_s))
         return self.people[-1]
+
+    def ask_again(self, person: Person) -> None:
+        """The same words, on the same credit."""
+        person.request.begin(self.now_s)
+        person.session = Session(self.roster, self.random, self.now_s)
+        person.asked_at_s, person.accepted_at_s, person.ended_at_s = self.now_s, None, None
 
     def core_of(self, person: Person) -> Core:
         return self.cores[person.session.route.gateway.key]
@@ -212,19 +241,17 @@ class Rehearsal:
             self._step()
 
     def finish(self) -> None:
-        """Until nobody has anything left to say or to settle."""
-        self.run_until(lambda: all(person.request.is_over for person in self._present()))
-        self.run_until(
-            lambda: not any(core.in_flight or core.accounts.open for core in self._live())
-        )
+        """Until nobody has anything left to say or to compute."""
+        for _ in range(MOST_PARTS):
+            until_s = self.now_s + self.rules.deadline_s
+            self.run_until(lambda: self._are_all_over() or self.now_s >= until_s)  # noqa: B023
+        self.run_until(self._are_all_over)
+        self.run_until(lambda: not any(core.in_flight for core in self._live()))
 
-    def close(self) -> list[records.Committee]:
-        """Wait until the gateways have forgotten everything. Returns `ledger.closed`."""
+    def close(self) -> None:
+        """Wait until the gateways have forgotten everything."""
         self.finish()
-        self.run_until(
-            lambda: not any(each.attempts or each.accounts.open for each in self._live())
-        )
-        return self.ledger.closed
+        self.run_until(lambda: not any(each.attempts for each in self._live()))
 
     def at(self, at_s: float, act: Callable[[], object]) -> None:
         heapq.heappush(self._agenda, (at_s, next(self._order), act))
@@ -247,6 +274,9 @@ class Rehearsal:
 
     def _present(self) -> list[Person]:
         return [person for person in self.people if person.is_present]
+
+    def _are_all_over(self) -> bool:
+        return all(person.request.is_over for person in self._present())
 
     def _live(self) -> list[Core]:
         return [core for core in self.cores.values() if core not in self.down]
@@ -271,7 +301,7 @@ class Rehearsal:
             if work.is_done:
                 del self.work[core][work.manifest]
         if self.now_s % self.rules.batch_s == 0:
-            core.tick(self.now_s)
+            core.tick(self.now_s, int(self.now_s))
 
     def tell(self, core: Core, volunteer: Volunteer, message: FromVolunteer) -> None:
         if volunteer.is_awake:
@@ -280,17 +310,15 @@ class Rehearsal:
     def _poll(self, person: Person) -> None:
         request, session = person.request, person.session
         route, probe = session.depart(self.roster, self.now_s)
-        poll = request.poll(route.gateway.key, self.roster, self.now_s)
-        if poll and self._reaches(person, route):
-            request.hear(request.turn, self._exchange(person, route.gateway.key, poll), self.now_s)
+        if session.is_over:
+            session.prolong(self.now_s)  # for an answer in parts
+        sent = request.poll(route.gateway.key, self.roster, self.now_s)
+        if sent and self._reaches(person, route):
+            request.hear(sent, self._exchange(person, route.gateway.key, sent.poll), self.now_s)
         if probe:
             self._reaches(person, probe)
-        person.events += request.take_events()
-        if person.accepted_at_s is None and Accepted() in person.events:
-            person.accepted_at_s = self.now_s
+        person.note_events(self.now_s)
         assert person.expected.startswith(request.text)
-        if person.ended_at_s is None and (request.is_over or request.is_whole):
-            person.ended_at_s = self.now_s
 
     def _reaches(self, person: Person, route: Route) -> bool:
         core = self.cores[route.gateway.key]
@@ -312,7 +340,7 @@ class Rehearsal:
     def _exchange(self, person: Person, gateway: bytes, poll: SignedPoll) -> Reply:
         honest = polls.decode_poll(poll.poll)
         if (altered := person.alter_poll(honest)) is not honest:
-            poll = SignedPoll.signed(person.request.credit.holder, gateway, altered)
+            poll = SignedPoll.signed(person.request.book.holder, gateway, altered)
         heard = polls.unpack_poll(polls.pack_poll(self.rules, poll))
         assert heard
         person.said.append((gateway, heard))
@@ -335,11 +363,7 @@ class Rehearsal:
 
     def _save(self, core: Core, save: Save) -> None:
         is_cut = core in self.without_ledger
-        results = None if is_cut else self.ledger.save(save.writes, self.now_s)
-        core.saved(results, self.now_s)
-        if results is not None:
-            self.ledger.recalls[core] = save.recalls
-            core.recall(chain(*self.ledger.recalls.values()))
+        core.saved(save, None if is_cut else self.ledger.save(save, self.now_s), self.now_s)
 
     def _deliver(self, core: Core, message: FromGateway) -> None:
         if isinstance(message, Cancel):

@@ -8,6 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from blindpair.gateway.batch import Save
 from blindpair.gateway.core import Core
 from blindpair.judge import node as judge
 from blindpair.protocol.dispatch import Ended, Outcome
@@ -127,9 +128,9 @@ def the_ledger_goes_as_the_first_debit_is_saved(schedule: Schedule) -> Schedule:
     """For odd seeds, both gateways restart after the committee is done and before it is back."""
     strike, saved = _striker(schedule, "ledger"), Core.saved
 
-    def falter(core: Core, results: Any, now_s: float) -> None:
-        saved(core, results, now_s)
-        if results:
+    def falter(core: Core, save: Save, found: Any, now_s: float) -> None:
+        saved(core, save, found, now_s)
+        if found:
             strike()
 
     substitute(Core, saved=falter)
@@ -188,10 +189,10 @@ def everything_loses_power_as_an_epoch_is_drawn(schedule: Schedule) -> Schedule:
     is_asked, is_cut = [], []
     tick, cut, reveal = Core.tick, FaultPlayer._power_cut, Agreement._reveal
 
-    def note_ask(core: Core, now_s: float) -> None:
+    def note_ask(core: Core, now_s: float, boundary_s: int) -> None:
         if core.in_flight:
             is_asked.append(True)
-        tick(core, now_s)
+        tick(core, now_s, boundary_s)
 
     async def note_cut(faults: FaultPlayer, *arguments: Any) -> None:
         is_cut.append(True)

@@ -1,35 +1,33 @@
-"""Volunteers, a ledger and a gateway that speak to real cores, and compute next to nothing."""
+"""Volunteers and a ledger that speak to real cores, and compute next to nothing."""
 
 import os
-from collections.abc import Callable, Iterator, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from nacl.bindings import crypto_scalarmult_base
 
 from blindpair.base.errors import ClientFault
 from blindpair.base.signing import Signer
-from blindpair.ledger.bars import apply
-from blindpair.ledger.meter import Debit, Meter, Refusal, Write
-from blindpair.ledger.records import Committee, TokenId
+from blindpair.gateway.batch import Save
+from blindpair.ledger.charging import Void
+from blindpair.ledger.records import TokenId
 from blindpair.model.tokenizer import ASCII, PRINTABLE
 from blindpair.mpc import seeds
 from blindpair.mpc.job import EXCHANGES_PER_TOKEN
-from blindpair.mpc.seeds import output_masks
+from blindpair.protocol import tickets
 from blindpair.protocol.dispatch import AdvertisedCapacity, Ended, FromVolunteer, Outcome, Tokens
 from blindpair.protocol.envelopes import (
-    SEALED_TOKEN_BYTES,
     HostSecrets,
     Part,
-    Question,
     Seat,
     open_as_dealer,
     open_as_host,
     reply_key,
     seal_tokens,
 )
-from blindpair.protocol.polls import Ask, Poll, Reply, Stream, Submit
+from blindpair.protocol.tickets import Record, Use
 from blindpair_lab.cheating.cheaters import flipped
-from blindpair_lab.cheating.fisher import OFFER
 from blindpair_lab.simulation.sketch import continuation
 
 
@@ -141,99 +139,47 @@ class Work:
 
 @dataclass
 class Ledger:
-    """The real meter's rules, on a dictionary."""
+    """The real rule of tickets, and the gate's check of it, on a dictionary."""
 
     is_up: bool = True
     loses_replies: bool = False  # It saves each batch, but the gateway does not hear so.
     floor: int = 0  # Tokens of earlier keys have expired.
-    meters: dict[TokenId, Meter] = field(default_factory=dict)
-    bars: dict[TokenId, bytes] = field(default_factory=dict)
-    batches: list[tuple[float, list[Write]]] = field(default_factory=list)
-    recalls: dict[object, list[tuple[bytes, int]]] = field(default_factory=dict)  # by gateway
-
-    @property
-    def closed(self) -> list[Committee]:
-        """Of each closed record, the committee that finished its answer."""
-        meters = self.meters.values()
-        return [each.entries[-1].attempt.committee for each in meters if each.is_closed]
-
-    def view(self) -> list[tuple[float, str, tuple[object, ...]]]:
-        """Every write, as a replica can read it: of what is sealed, only its serial and size."""
-        return [
-            (at_s, type(write).__name__, _as_seen(write)[2:])
-            for at_s, batch in self.batches
-            for write in batch
-        ]
-
-    def save(self, writes: list[Write], now_s: float) -> list[Meter | Refusal] | None:
-        self.batches.append((now_s, writes))
-        if not self.is_up:
-            return None
-        results: list[Meter | Refusal] = []
-        for write in writes:
-            if write.token.epoch < self.floor:
-                results.append(Refusal.EXPIRED)
-                continue
-            record, bar = self.meters.get(write.token), self.bars.get(write.token, b"")
-            result, self.bars[write.token] = apply(record, bar, write)
-            results.append(result)
-            if isinstance(result, Meter):
-                self.meters[write.token] = result
-        return None if self.loses_replies else results
-
-
-def _as_seen(write: Write) -> Write:
-    write = write._replace(receipt=write.receipt[:4].ljust(len(write.receipt)))
-    write = write._replace(kept=write.kept[:12].ljust(len(write.kept)))
-    return write._replace(secret=b"", series=b"") if isinstance(write, Debit) else write
-
-
-def stream_of(
-    question: Question, secrets: Mapping[bytes, bytes], answer: str, first: int, last: int
-) -> Stream:
-    """Output `first` to `last` of an attempt at the end of `answer`, as its hosts would seal it.
-
-    `secrets` are the members' sealing secrets, by key.
-    """
-    manifest, terms = question.manifest.id(), question.manifest.terms
-    keys = [secrets[member] for member in terms.committee.members]
-    master = open_as_dealer(question.part(Seat.DEALER_A), keys[Seat.DEALER_A])
-    places = map(PRINTABLE.find, answer.encode()[-terms.job.answer_length :])  # -1 is in no answer
-    pairs = zip(places, output_masks(master, terms.job), strict=False)
-    masked = bytes((place + mask) % 256 for place, mask in pairs)
-
-    def sealed_by(seat: Seat) -> bytes:
-        host = open_as_host(question.part(seat), keys[seat])
-        sealed = seal_tokens(reply_key(manifest, host.seed, host.input_key), 0, masked)
-        return sealed[SEALED_TOKEN_BYTES * first : SEALED_TOKEN_BYTES * last]
-
-    return Stream(manifest, first, (sealed_by(Seat.HOST_A), sealed_by(Seat.HOST_B)))
-
-
-class Gateway:
-    """An honest gateway, whose committees make `pace` output tokens of `answer` for each poll.
-
-    `answer` includes the padding. An attempt whose manifest is put in `lost` makes no more.
-    """
-
-    def __init__(self, secrets: Mapping[bytes, bytes], answer: str, pace: int = 20) -> None:
-        self._secrets, self.answer, self.pace = secrets, answer, pace
-        self.accepted: dict[bytes, Submit] = {}  # by manifest
-        self.lost: set[bytes] = set()
+    records: dict[TokenId, Record] = field(default_factory=dict)
+    batches: list[tuple[float, Save]] = field(default_factory=list)
 
     @property
     def charges(self) -> int:
-        return len({submit.token for submit in self.accepted.values()})
+        return len(self.records)
 
-    def say(self, poll: Poll) -> Reply:
-        if isinstance(poll.step, Submit):
-            self.accepted[poll.step.question.manifest.id()] = poll.step
-        fetch = poll.fetch
-        offer = OFFER if isinstance(poll.step, Ask) else None
-        if fetch is None or fetch.manifest not in self.accepted:
-            return Reply(None, offer)
-        is_lost = fetch.manifest in self.lost
-        last = fetch.index if is_lost else fetch.index + self.pace
-        question = self.accepted[fetch.manifest].question
-        stream = stream_of(question, self._secrets, self.answer, fetch.index, last)
-        return Reply(stream, offer if is_lost else None)
+    @property
+    def writes(self) -> int:
+        return sum(len(record.entries) for record in self.records.values())
+
+    @property
+    def pay(self) -> Counter[bytes]:
+        return sum(map(tickets.pay, self.records.values()), Counter())
+
+    def view(self) -> list[tuple[float, int, int, int]]:
+        """Every ticket sent, as a replica sees it: when, its date, its number and its length."""
+        return [
+            (at_s, save.at_s, use.entry.ticket.number, use.entry.ticket.length)
+            for at_s, save in self.batches
+            for use in save.uses.values()
+        ]
+
+    def save(self, save: Save, now_s: float) -> dict[TokenId, Record | Void | None] | None:
+        self.batches.append((now_s, save))
+        if not self.is_up:
+            return None
+        found = {token: self._enter(token, use, save.at_s) for token, use in save.uses.items()}
+        return None if self.loses_replies else found
+
+    def _enter(self, token: TokenId, use: Use, at_s: int) -> Record | Void | None:
+        if token.epoch < self.floor:
+            return Void.EXPIRED
+        old = self.records.get(token)
+        new = tickets.enter(old, use, at_s)
+        if isinstance(new, Record) and new != old:
+            assert tickets.follows(old, new, at_s)
+            self.records[token] = new
+        return self.records.get(token)
