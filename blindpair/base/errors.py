@@ -17,6 +17,10 @@ class Outdated(BlindpairError):
     """The federation has moved to a protocol that this release does not speak."""
 
 
+class NotUpgraded(Outdated):
+    """The other way round: the federation has yet to move to the protocol of this release."""
+
+
 class Refused(BlindpairError):
     """Not now, and free of charge."""
 

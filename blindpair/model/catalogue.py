@@ -5,7 +5,7 @@ from functools import lru_cache
 from pathlib import Path
 
 from blindpair.base.errors import BadInput, ModelFault
-from blindpair.model.model import Model, parse, save
+from blindpair.model.model import Model, parse
 
 SUFFIX = ".safetensors"
 FILES = "files"  # in a node's folder, each named by its SHA-256
@@ -37,8 +37,8 @@ def load(name: str) -> Model:
 
 
 def read(name: str) -> bytes:
-    """The file whose SHA-256 is the model's digest, however the one at `name` was laid out."""
-    return save(load(name))
+    """The file whose SHA-256 is the model's digest."""
+    return load(name).file
 
 
 def find(digest: bytes, folder: Path, fetched: bytes | None = None) -> Model:

@@ -147,9 +147,14 @@ class Model:
         return self.pivot is not None
 
     @cached_property
+    def file(self) -> bytes:
+        """The bytes that it was parsed from. Only a model that was made in memory is encoded."""
+        return save(self)
+
+    @cached_property
     def digest(self) -> bytes:
         """Of its file, so that `sha256sum` shows which model a federation runs."""
-        return hashlib.sha256(save(self)).digest()
+        return hashlib.sha256(self.file).digest()
 
 
 def _require(holds: bool | np.bool_, otherwise: str) -> None:
@@ -313,6 +318,8 @@ def parse(data: bytes) -> Model:
         later.append(take(LaterLayer, f"{len(later) + 1}."))
     model: Model = take(Model, "", first=first, later=tuple(later))
     _require(not parts, f"the model file has unknown parts: {', '.join(parts)}")
+    # A federation names its model by these bytes, however a later release would encode it.
+    vars(model)["file"] = bytes(data)
     return model
 
 

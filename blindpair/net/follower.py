@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable
 
 from blindpair.base.codec import encode
-from blindpair.base.errors import BlindpairError, Outdated, PeerFault, Unavailable
+from blindpair.base.errors import BlindpairError, NotUpgraded, Outdated, PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.net.links import Link, Links, RateLimit
 from blindpair.net.logs import Event, Key, log
@@ -210,6 +210,8 @@ class Follower:
                 with await self._links.dial(registry.address, registry.key) as link:
                     await self._join(link)
                     await self._follow(registry, Session(link))
+            except NotUpgraded as error:  # We wait for the groups, or this registry lies.
+                await self._stay_away(registry.key, str(error))
             except Outdated:
                 raise
             except BlindpairError:
@@ -223,9 +225,13 @@ class Follower:
         )
         self.objection = ruling.objection if isinstance(ruling, heartbeat.Ruling) else ""
         if self.objection:
-            log(EnrolmentRefused(link.peer, self.objection))
-            await asyncio.sleep(REFUSED_RETRY_S)
+            await self._stay_away(link.peer, self.objection)
             raise Unavailable("the registry refused the enrolment")
+
+    async def _stay_away(self, registry: bytes, objection: str) -> None:
+        self.objection = objection
+        log(EnrolmentRefused(registry, objection))
+        await asyncio.sleep(REFUSED_RETRY_S)
 
     async def _follow(self, registry: Registry, session: Session) -> None:
         self._sessions[registry] = session

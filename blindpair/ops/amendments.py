@@ -18,10 +18,10 @@ from blindpair.model import catalogue
 from blindpair.net.files import Files
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.ops import founding, page, review, sites
-from blindpair.ops.rules import amend_rules
+from blindpair.ops.rules import amend_rules, upgrade_rules
 from blindpair.protocol import amendments
 from blindpair.protocol.amendments import Chain
-from blindpair.protocol.config import Config, Replica
+from blindpair.protocol.config import HOW_TO_UPGRADE, PROTOCOLS, Config, Replica
 from blindpair.registry.amendments import CHAIN_FILE
 
 
@@ -49,9 +49,9 @@ def write(path: Path, amendment: Amendment) -> None:
     path.chmod(mode)
 
 
-def own_chain(group: Path) -> Chain | None:
-    """A registry's own copy needs no roster, so even a stalled federation can be amended."""
-    path = group / "registry" / CHAIN_FILE
+def stored_chain(registry: Path) -> Chain | None:
+    """A registry's own copy needs no roster, so even a stopped federation can be amended."""
+    path = registry / CHAIN_FILE
     return amendments.decode_chain(path.read_bytes()) if path.exists() else None
 
 
@@ -66,12 +66,18 @@ def equip(registry: Path, *files: bytes) -> None:
         Files(registry).add(content)
 
 
-def propose(known: Config, earlier: Chain | None, changes: Sequence[str]) -> Amendment:
-    """Each change is "NAME=VALUE", as `blindpair amendment propose --help` lists them."""
+def propose(
+    known: Config, earlier: Chain | None, changes: Sequence[str], registry: Path = Path()
+) -> Amendment:
+    """Each change is "NAME=VALUE", as `blindpair amendment propose --help` lists them.
+
+    An upgrade needs the folder of a `registry`, for the file of a model that is not shipped.
+    """
     if earlier is None:
         raise Unavailable("a relay left the chain of amendments out of the roster; try again")
     present = _open(known, earlier)
-    config, files, rules = replace(present, previous=amendments.lineage(present)), [], {}
+    config, files = _successor(present, changes, registry)
+    rules = {}
     for name, _, value in (change.partition("=") for change in changes):
         if name == "page":
             files.append(_own_page() if value == "release" else read_file(value))
@@ -95,7 +101,17 @@ def propose(known: Config, earlier: Chain | None, changes: Sequence[str]) -> Ame
     config = replace(config, rules=amend_rules(config.rules, rules), replicas=replicas)
     config = replace(config, former_groups=review.former_groups(present, config.groups))
     founding.check_roles_filled(config)
-    return Amendment(earlier, _dated(config), tuple(files))
+    named = (config.page, config.rules.model_digest)
+    enclosed = (each for each in dict.fromkeys(files) if hashlib.sha256(each).digest() in named)
+    return Amendment(earlier, _dated(config), tuple(enclosed))
+
+
+def is_before_upgrade(config: Config) -> bool:
+    return config.rules.protocol_version not in PROTOCOLS
+
+
+def is_upgrade(known: Config, amendment: Amendment) -> bool:
+    return is_before_upgrade(_open(known, amendment.earlier))
 
 
 def examine(
@@ -133,9 +149,17 @@ def describe(known: Config, amendment: Amendment) -> Iterator[str]:
                 yield f"  {name}: their order changes"
         else:
             yield f"  {name}: {_shown(old)} -> {_shown(new)}"
+    yield from _remarks(present, config)
+
+
+def _remarks(present: Config, config: Config) -> Iterator[str]:
     if config.page != present.page:
         is_ours = config.page == hashlib.sha256(_own_page()).digest()
         yield f"The page is {'' if is_ours else 'NOT '}the one in your release of Blindpair."
+    if is_before_upgrade(present):
+        yield "Once it is published, no node of the earlier release can serve again."
+    if config.rules.is_pilot and not present.rules.is_pilot:
+        yield "It marks the federation as a pilot, with few lending groups. Every asker is told."
     if names := review.changed_groups(present, config):
         yield (
             f"Only {', '.join(names)} can tell that those keys and addresses are theirs. Before "
@@ -158,21 +182,55 @@ def sign_once(amendment: Amendment, group: Path) -> Amendment:
     return replace(amendment, signatures=amendment.signatures | signature)
 
 
-def publish(copies: Sequence[Amendment], known: Config, registry: Path) -> Config:
-    """Hands it to one registry, which tells the others. Groups may have signed separate copies."""
+def ratify(copies: Sequence[Amendment], known: Config) -> tuple[Config, Chain]:
+    """`BadInput` unless enough groups have signed. They may have signed separate copies."""
     first = copies[0]
     signatures: dict[str, str] = {}
     for copy in (copy for copy in copies if copy.config == first.config):
         signatures |= copy.signatures
     chain = amendments.extend(first.earlier, first.config, signatures)
     config = _open(known, chain)
+    if is_before_upgrade(config):
+        raise BadInput(HOW_TO_UPGRADE)
     if config.version <= known.version:
         raise BadInput(f"the federation already has version {known.version} of its configuration")
     review.check_files(_open(known, first.earlier), config, first.files)
-    for content in first.files:
+    return config, chain
+
+
+def publish(copies: Sequence[Amendment], known: Config, registry: Path) -> Config:
+    """Hands it to one registry, which tells the others."""
+    config, chain = ratify(copies, known)
+    for content in copies[0].files:
         Files(registry).add(content)
     write_atomically(registry / CHAIN_FILE, encode(chain))
     return config
+
+
+def _successor(
+    present: Config, changes: Sequence[str], registry: Path
+) -> tuple[Config, list[bytes]]:
+    """The next version before `changes`, and the files that its signers need.
+
+    That of an earlier release gets this one's protocol and page. The proposer must ask for that by
+    name, since nobody can run the earlier release afterwards.
+    """
+    config = replace(present, previous=amendments.lineage(present))
+    if not is_before_upgrade(present):
+        return config, []
+    if f"protocol_version={max(PROTOCOLS)}" not in changes:
+        raise BadInput(HOW_TO_UPGRADE)
+    model = catalogue.find(config.rules.model_digest, registry)
+    rules = upgrade_rules(config.rules, model)
+    # Such a federation always was a pilot, and now its askers are told. The proposer may instead
+    # raise `min_groups`.
+    if not any(change.startswith("min_groups=") for change in changes):
+        rules = replace(rules, is_pilot=rules.min_groups < founding.FEWEST_LENDERS)
+    files = [
+        _own_page(),
+        *([] if model.digest.hex() in catalogue.SHIPPED.values() else [model.file]),
+    ]
+    return replace(config, rules=rules, page=hashlib.sha256(_own_page()).digest()), files
 
 
 def _with_group(config: Config, application: founding.Application) -> Config:
@@ -216,16 +274,17 @@ def _token_key_rule(present: Config, config: Config) -> dict[str, str]:
 
 
 def _seated(before: tuple[Replica, ...], after: tuple[Replica, ...]) -> tuple[Replica, ...]:
-    """The newcomer takes the seat that was left. It copies the ledger from the other two."""
-    newcomers = [each for each in after if each not in before]
-    if len(after) != len(before) or len(newcomers) > 1:
-        raise BadInput("an amendment may replace one of the ledger's replicas, and no more")
-    return tuple(each if each in after else newcomers[0] for each in before)
+    """Those that stay keep their seats. A newcomer takes one that was left, or else a new one."""
+    newcomers = (each for each in after if each not in before)
+    kept = [each if each in after else next(newcomers, None) for each in before]
+    seats = (*filter(None, kept), *newcomers)
+    review.check_seats(before, seats)
+    return seats
 
 
 def _open(known: Config, chain: Chain) -> Config:
     try:
-        return amendments.open_chain(known, chain)
+        return amendments.open_to_amend(known, chain)
     except PeerFault as fault:
         raise BadInput(str(fault)) from None
 

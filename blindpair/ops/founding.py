@@ -29,6 +29,7 @@ from blindpair.protocol.config import (
     Replica,
     Role,
     Rules,
+    store,
 )
 from blindpair.protocol.enrolment import is_confidential
 
@@ -100,10 +101,10 @@ class Bundle(Message):
     def fingerprint(self) -> str:
         """Groups that read out the same one have accepted the same federation, whether they
         founded it or joined later. No later bundle can change what it covers."""
-        return _spoken(digest("federation", self.office_key, encode(self.genesis)))
+        return _spoken(digest("federation", self.office_key, self.genesis.stored))
 
     def signed_by(self, office: Signer) -> bytes:
-        return encode((self, office.sign("bundle", encode(self))))
+        return encode((self, office.sign("bundle", store(self))))
 
 
 _decode_bundle: Decoder[tuple[Bundle, bytes]] = Decoder(tuple[Bundle, Bytes64], BadInput)
@@ -119,7 +120,7 @@ def read_application(path: Path) -> Application:
 def read_bundle(path: Path) -> Bundle:
     """It is signed by the key that it names. The caller must still recognise that key."""
     bundle, signature = sites.read_message(path, _decode_bundle, "a federation's bundle")
-    if not is_signed(bundle.office_key, signature, "bundle", encode(bundle)):
+    if not is_signed(bundle.office_key, signature, "bundle", store(bundle)):
         raise BadInput(f"{path} is not properly signed")
     return bundle
 

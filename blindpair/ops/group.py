@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from blindpair.base.codec import Decoder, encode
+from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.issuer.members import code_hash
@@ -29,18 +29,17 @@ from blindpair.ops.sign_in import CARD_FILE, Card
 from blindpair.ops.sites import CONFIG_FILE, SETTINGS_FILE, Port, Site
 from blindpair.ops.volunteering import InvitationFile
 from blindpair.protocol import heartbeat
+from blindpair.protocol.amendments import Chain
 from blindpair.protocol.assignment import JUDGES_TO_LEND
 from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role, Rules
 from blindpair.protocol.enrolment import invite
 from blindpair.protocol.notices import revoke
-from blindpair.protocol.roster import Publication, Roster
+from blindpair.protocol.roster import Publication, Roster, decode_publication
 
 RECORD_FILE = "group.json"
 METRICS_PORTS = {role: 7420 + at for at, role in enumerate(("supervisor", *ROLES[1:]))}
 _REPORT_TIMEOUT_S = 10.0
 _ENROLLING = {role.value for role in LISTED_ROLES}
-
-_decode_publication: Decoder[Publication] = Decoder(Publication, BadInput)
 
 
 class Record(msgspec.Struct):
@@ -129,13 +128,34 @@ class GroupFolder(Anchored):
         if not (folder / SETTINGS_FILE).exists():  # Its owner may have edited it.
             sites.write_settings(folder / SETTINGS_FILE, self._settings(role, config))
 
+    async def chain(self) -> Chain | None:
+        """That of the latest configuration. A roster is fetched only if no copy is stored."""
+        if stored := amendments.stored_chain(self.path / "registry"):
+            return stored
+        if not amendments.is_before_upgrade(self.config):
+            return (await self.roster()).signed.chain
+        raise BadInput("a group that runs a registry must propose the upgrade")
+
     def publish(self, copies: Sequence[amendments.Amendment]) -> Config:
-        """A registry that the amendment brings in starts at once: the others may need its vote."""
-        if "registry" not in self.application.roles:
+        """A registry that the amendment brings in starts at once: the others may need its vote.
+
+        So does every role under an upgrade, which any group publishes for itself: until it is in
+        force, nothing runs that could pass it on.
+        """
+        known = self.config
+        is_upgrade = amendments.is_upgrade(known, copies[0])
+        if "registry" in self.application.roles:
+            config = amendments.publish(copies, known, self.path / "registry")
+        elif is_upgrade:
+            config, _ = amendments.ratify(copies, known)
+        else:
             raise BadInput("only a group that runs a registry can publish an amendment")
-        config = amendments.publish(copies, self.config, self.path / "registry")
-        if "registry" not in self.duties():
+        if is_upgrade or "registry" not in self.duties():
             write_atomically(self.path / CONFIG_FILE, encode(config))
+        if is_upgrade:
+            self.renew_handouts()
+            for role in self.duties():
+                self.prepare(role)
         return config
 
     def follow_replicas(self) -> None:
@@ -246,7 +266,7 @@ class GroupFolder(Anchored):
             amendments.equip(folder, *bundle.files)
             # The registry keeps the present token keys in this file. Only a restore voids them.
             path, floor = folder / sites.PUBLICATION_FILE, bundle.token_key_floor
-            if not path.exists() or _decode_publication(path.read_bytes()).token_key_floor < floor:
+            if not path.exists() or decode_publication(path.read_bytes()).token_key_floor < floor:
                 write_atomically(path, encode(Publication(token_key_floor=floor)))
         if role in _ENROLLING and not (folder / sites.CREDENTIAL_FILE).exists():
             signer, name = Folder(self.path).signer(), self.application.name

@@ -7,6 +7,7 @@ have refused it. Each check here reads the very configuration that the group wou
 import hashlib
 import time
 from collections.abc import Iterator, Sequence
+from itertools import zip_longest
 from urllib.parse import urlsplit
 
 from msgspec.structs import replace
@@ -16,8 +17,17 @@ from blindpair.ledger.replica.settings import REPLICA_COUNT
 from blindpair.model import catalogue
 from blindpair.model.model import parse
 from blindpair.ops import founding
-from blindpair.ops.rules import check_rules
-from blindpair.protocol.config import Config, Group, Role, is_url, with_model
+from blindpair.ops.rules import OF_THE_MODEL, check_rules
+from blindpair.protocol.config import (
+    HOW_TO_UPGRADE,
+    PROTOCOLS,
+    Config,
+    Group,
+    Replica,
+    Role,
+    is_url,
+    with_model,
+)
 from blindpair.protocol.enrolment import is_loopback, may_serve_at
 from blindpair.protocol.heartbeat import MAX_FILE_BYTES
 from blindpair.protocol.launching import PAGE_MAX_BYTES
@@ -25,7 +35,6 @@ from blindpair.protocol.launching import PAGE_MAX_BYTES
 LIFETIME_S = 2 * 365 * 24 * 3600  # Any amendment, even an empty one, starts this afresh.
 _CLOCK_SLACK_S = 7 * 24 * 3600
 _FLOOR_SLACK = 2**10  # for keys elected since; a restore leaves more than that
-_OF_THE_MODEL = ("model_digest", "model_name", "alphabet", "has_temperature", "exchanges_per_token")
 
 
 def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
@@ -44,9 +53,8 @@ def check_amendment(present: Config, config: Config, restored_floor: int = 0) ->
     """`restored_floor` is that of the last restore, if there has been one."""
     if config.former_groups != former_groups(present, config.groups):
         raise BadInput("the amendment misstates which groups have left or changed")
-    changed = sum(old != new for old, new in zip(present.replicas, config.replicas, strict=False))
-    if len(config.replicas) != len(present.replicas) or changed > 1:
-        raise BadInput("an amendment may replace one of the ledger's replicas, and no more")
+    check_seats(present.replicas, config.replicas)
+    _check_protocol(present, config)
     new, old = config.rules, present.rules
     renews = (
         new.token_key_after_s > old.token_key_after_s or new.token_key_floor > old.token_key_floor
@@ -57,6 +65,13 @@ def check_amendment(present: Config, config: Config, restored_floor: int = 0) ->
     if new.token_key_floor != old.token_key_floor:
         _check_floor(new.token_key_floor, restored_floor)
     _check_structure(config)
+
+
+def check_seats(before: Sequence[Replica], after: Sequence[Replica]) -> None:
+    """A newcomer copies the ledger from the others, and a majority must hold it meanwhile."""
+    newcomers = sum(old != new for old, new in zip_longest(before, after))
+    if len(after) < len(before) or newcomers > 1:
+        raise BadInput("an amendment may add or replace one of the ledger's replicas, and no more")
 
 
 def check_own_entries(ours: founding.Application, present: Config, config: Config) -> None:
@@ -92,7 +107,9 @@ def check_files(present: Config, config: Config, files: Sequence[bytes]) -> None
     """An amendment cannot be taken back, and without its files it could never take effect."""
     if config.page != present.page:
         _enclosed(files, config.page, "page", PAGE_MAX_BYTES // 2)  # with room for `config`
-    if any(getattr(config.rules, name) != getattr(present.rules, name) for name in _OF_THE_MODEL):
+    # An earlier release said less of the model, so an upgrade must describe it afresh.
+    described = ("protocol_version", *OF_THE_MODEL)
+    if any(getattr(config.rules, name) != getattr(present.rules, name) for name in described):
         _check_model(config, files)
 
 
@@ -106,6 +123,17 @@ def _keyed(entries: founding.Entries) -> founding.Entries:
     """Less the URLs, which an amendment may set by themselves, and which a person can read."""
     group, registries, replicas = entries
     return group and replace(group, relay_url="", mirror_url=""), registries, replicas
+
+
+def _check_protocol(present: Config, config: Config) -> None:
+    if config.rules.protocol_version not in PROTOCOLS:
+        raise BadInput(HOW_TO_UPGRADE)
+    if config.rules.protocol_version == present.rules.protocol_version:
+        return
+    if config.page == present.page:
+        raise BadInput("the present page cannot speak the new protocol, so it must change too")
+    if config.replicas != present.replicas:  # They would take it as in force while they are down.
+        raise BadInput("change the ledger's replicas in a later amendment than the protocol")
 
 
 def _check_floor(floor: int, restored_floor: int) -> None:

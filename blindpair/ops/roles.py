@@ -15,8 +15,9 @@ import uvloop
 
 from blindpair.base.errors import BadInput, BlindpairError
 from blindpair.net.logs import Event, log, log_bug
-from blindpair.net.member import background
-from blindpair.ops.sites import module_of, read_settings
+from blindpair.net.member import background, read_config
+from blindpair.ops.sites import CONFIG_FILE, module_of, read_settings
+from blindpair.protocol.config import require_protocol
 
 Run = Callable[[Any], Coroutine[Any, Any, None]]
 
@@ -34,6 +35,11 @@ def run_node(role: str, settings_file: Path, run: Run | None = None) -> None:
     """Serve until SIGTERM or SIGINT. Paths in the settings are relative to their file."""
     module = module_of(role)
     settings = enter_settings(settings_file, module.Settings)
+    if role != "volunteer":  # which hears of the upgrade from the registries, and waits for it
+        config = read_config(
+            getattr(settings, "config", None) or Path(settings.folder, CONFIG_FILE)
+        )
+        require_protocol(config.rules.protocol_version, config.release)
     run_until_signalled(role, (run or module.run)(settings))
 
 

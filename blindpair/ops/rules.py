@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 from blindpair.base.errors import BadInput
 from blindpair.ledger.audit import COMMITTEE_SIZE
 from blindpair.model import catalogue
+from blindpair.model.model import Model
 from blindpair.mpc.job import ENGINE_VERSION
 from blindpair.protocol.config import PROTOCOLS, Rules, with_model
 from blindpair.protocol.heartbeat import LINK_SILENCE_S
@@ -27,12 +28,18 @@ _RANGES: dict[str, tuple[float, float]] = {  # any other rule need only be posit
     "min_groups": (COMMITTEE_SIZE, 10_000),
     "plain_http": (0, 1),
     "has_temperature": (0, 1),
+    "is_replayed": (0, 1),
+    "is_pilot": (0, 1),
     "token_key_floor": (0, 2**32 - 2**16),
     "token_key_after_s": (0, 2**32 - 1),
 }
 # Polls of two sizes would split the askers into two anonymity sets, so these need a new protocol.
-_FIXED_AT_FOUNDING = ("poll_request_bytes", "poll_response_bytes")
-_OF_THE_MODEL = ("has_temperature", "exchanges_per_token")
+_FIXED_BY_PROTOCOL = ("poll_request_bytes", "poll_response_bytes")
+# All that `with_model` sets.
+OF_THE_MODEL = (
+    *("model_digest", "model_name", "alphabet", "has_temperature", "exchanges_per_token"),
+    *("is_replayed", "reach_tokens"),
+)
 _LARGEST = 10**9
 _HEARTBEATS_MISSED = 2
 _FEWEST_POLLS = 10
@@ -47,11 +54,18 @@ def amend_rules(rules: Rules, changes: Mapping[str, str]) -> Rules:
     return _changed(rules, changes)
 
 
+def upgrade_rules(rules: Rules, model: Model) -> Rules:
+    """Those of an earlier release, with only the changes that this one needs. `model` is theirs."""
+    sizes = {name: max(getattr(rules, name), getattr(_USUAL, name)) for name in _FIXED_BY_PROTOCOL}
+    rules = replace(rules, protocol_version=max(PROTOCOLS), engine_version=ENGINE_VERSION, **sizes)
+    return with_model(rules, model)
+
+
 def check_rules(rules: Rules, present: Rules | None) -> None:
     """For rules that somebody else drew up: the first, or those that would replace `present`."""
     before = asdict(present) if present else {}
     changed = {name: value for name, value in asdict(rules).items() if value != before.get(name)}
-    if present:
+    if present and present.protocol_version == rules.protocol_version:
         _refuse_fixed(changed)
     for name, value in changed.items():
         if isinstance(value, int | float):
@@ -63,7 +77,7 @@ def _changed(rules: Rules, changes: Mapping[str, str]) -> Rules:
     for name, text in changes.items():
         if name == "model":
             rules = with_model(rules, catalogue.load(text))
-        elif name in _OF_THE_MODEL and _parse(name, text) != getattr(rules, name):
+        elif name in OF_THE_MODEL and _parse(name, text) != getattr(rules, name):
             raise BadInput("a rule that describes the model can change only with the model")
         else:
             rules = replace(rules, **{name: _parse(name, text)})
@@ -72,7 +86,7 @@ def _changed(rules: Rules, changes: Mapping[str, str]) -> Rules:
 
 
 def _refuse_fixed(names: Container[str]) -> None:
-    if fixed := next((name for name in _FIXED_AT_FOUNDING if name in names), None):
+    if fixed := next((name for name in _FIXED_BY_PROTOCOL if name in names), None):
         raise BadInput(f"the rule {fixed} is fixed at founding")
 
 

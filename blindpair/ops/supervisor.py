@@ -26,9 +26,10 @@ from blindpair.net.calls import Caller
 from blindpair.net.logs import Event, log
 from blindpair.net.member import background
 from blindpair.net.metrics import serve_metrics
-from blindpair.ops import founding, status
+from blindpair.ops import amendments, founding, status
 from blindpair.ops.group import GroupFolder
 from blindpair.ops.sites import PORTS, SETTINGS_FILE, module_of, read_settings
+from blindpair.protocol.config import HOW_TO_UPGRADE
 from blindpair.protocol.rotation import due_key_epoch
 
 _LOOK_EVERY_S = 1.0
@@ -56,13 +57,21 @@ class RoleExited(Event):
     code: int  # negative for a signal
 
 
+class AwaitingUpgrade(Event):
+    """No role starts until this group has published the upgrade, or has heard of it."""
+
+    advice: str
+
+
 class Supervisor:
     def __init__(self, path: Path) -> None:
         self._group = GroupFolder(path)
-        self._duties = self._group.duties()
+        self._duties = _duties_now(self._group)
 
     async def run(self) -> None:
         """Until cancelled, and then until every role has drained."""
+        if amendments.is_before_upgrade(self._group.config):
+            log(AwaitingUpgrade(HOW_TO_UPGRADE))
         async with serve_metrics(self._group.metrics_listen("supervisor")), Caller() as caller:
             mirror = self._group.mirror(caller)
             keepers = map(self._keep, founding.ROLES)
@@ -77,7 +86,7 @@ class Supervisor:
                 _ROSTER_EXPIRY.set(roster.listing.expires_at_s)
                 _KEY_DUE.set(due_key_epoch(roster) is not None)
             self._group = group = GroupFolder(self._group.path)  # It may have applied again.
-            self._duties = group.duties()
+            self._duties = _duties_now(group)
             group.renew_handouts()
             with contextlib.suppress(BadInput, OSError):  # The role itself will say what is wrong.
                 group.follow_cover()
@@ -167,6 +176,10 @@ class Supervisor:
             files.append(Path(tls))
         settings = _own_seat if role == "ledger" else _content
         return [settings(folder / SETTINGS_FILE), *map(_content, files)]
+
+
+def _duties_now(group: GroupFolder) -> list[str]:
+    return [] if amendments.is_before_upgrade(group.config) else group.duties()
 
 
 def _own_seat(file: Path) -> bytes:

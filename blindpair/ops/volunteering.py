@@ -28,7 +28,13 @@ from blindpair.ops import roles, sites
 from blindpair.ops.sites import CONFIG_FILE, CREDENTIAL_FILE, SETTINGS_FILE
 from blindpair.protocol.amendments import lineage
 from blindpair.protocol.assignment import open_count
-from blindpair.protocol.config import Config, Role, decode_config, require_engine, require_protocol
+from blindpair.protocol.config import (
+    Config,
+    Role,
+    decode_config,
+    require_engine,
+    require_followable,
+)
 from blindpair.protocol.enrolment import Credential
 from blindpair.protocol.roster import Roster
 from blindpair.volunteer.node import Node, Settings
@@ -117,7 +123,7 @@ def set_up(
     if invitation:
         given = read_invitation(invitation)
         require_engine(given.config.rules)
-        require_protocol(given.config.rules.protocol_version, given.config.release)
+        require_followable(given.config.rules.protocol_version, given.config.release)
         if not _has_followed(Folder(folder).path, given.config):
             write_atomically(folder / CONFIG_FILE, encode(given.config))
         write_atomically(folder / CREDENTIAL_FILE, encode(given.credential))

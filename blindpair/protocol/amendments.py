@@ -16,11 +16,11 @@ from itertools import pairwise
 
 import msgspec
 
-from blindpair.base.codec import Decoder, Message, encode
-from blindpair.base.errors import BadInput, PeerFault
+from blindpair.base.codec import Decoder, Message
+from blindpair.base.errors import BadInput, Outdated, PeerFault
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
-from blindpair.protocol.config import PROTOCOLS, Config, require_protocol
+from blindpair.protocol.config import PROTOCOLS, Config, require_followable, require_protocol
 
 _PURPOSE = "launcher root"
 
@@ -95,7 +95,7 @@ def extend(earlier: Chain | None, config: Config, signatures: Mapping[str, str])
     roots = roots_of(earlier) if earlier else ()
     root = SignedRoot(root_of(config), dict(signatures))
     root = SignedRoot(root.text, _genuine_signatures(roots[-1], root) if roots else {})
-    return Chain(encode(config), msgspec.json.encode((*roots, root)))
+    return Chain(config.stored, msgspec.json.encode((*roots, root)))
 
 
 def sign(group: Signer, config: Config) -> dict[str, str]:
@@ -107,10 +107,28 @@ def sign(group: Signer, config: Config) -> dict[str, str]:
 def open_chain(known: Config, chain: Chain) -> Config:
     """The chain's configuration, which is `known`, one of its ancestors, or a descendant.
 
-    Raises `PeerFault` for any other, and `Outdated` if this release cannot read a genuine one.
+    Raises `PeerFault` for any other, and `Outdated` for a genuine one that this release cannot use.
     """
+    last = last_root(known, chain)
+    if last.protocol < min(PROTOCOLS) <= known.rules.protocol_version:
+        # Anyone can replay it, so it is no sign that the federation is still on that protocol.
+        raise PeerFault("the configuration is an earlier one, of a protocol that has been dropped")
+    require_protocol(last.protocol, last.release)
+    return _config_in(chain, last)
+
+
+def open_to_amend(known: Config, chain: Chain) -> Config:
+    """As `open_chain`, but its configuration may also be one that this release only upgrades."""
+    last = last_root(known, chain)
+    require_followable(last.protocol, last.release)
+    return _config_in(chain, last)
+
+
+def last_root(known: Config, chain: Chain) -> Root:
+    """The root that vouches for `chain.config`, of whatever release. Raises `PeerFault` unless the
+    chain runs through `known`, or leads to it, and the groups have signed every link."""
     signed = roots_of(chain)
-    hashes = tuple(root_hash(each.text) for each in signed)
+    hashes = _hashes(chain)
     if not hashes or any(one != other for one, other in zip(hashes, lineage(known), strict=False)):
         raise PeerFault("the configuration is of another federation, or of a fork of this one")
     # Every roster carries the chain, so whoever could pad it could make rosters too large to send.
@@ -122,15 +140,24 @@ def open_chain(known: Config, chain: Chain) -> Config:
     last = _read(signed[-1])
     if last.config != digest("config", chain.config).hex():
         raise PeerFault("the groups signed another configuration")
-    if len(hashes) <= len(known.previous) and last.protocol not in PROTOCOLS:
-        # Anyone can replay it, so it is no sign that this release is too old.
-        raise PeerFault("the configuration is an earlier one, of a protocol that has been dropped")
-    require_protocol(last.protocol, last.release)
+    return last
+
+
+def _hashes(chain: Chain) -> tuple[bytes, ...]:
+    return tuple(root_hash(each.text) for each in roots_of(chain))
+
+
+def _config_in(chain: Chain, last: Root) -> Config:
     try:
         config = _decode_config(chain.config)
     except BadInput as error:
         raise PeerFault(f"the groups signed a configuration that is unsound: {error}") from None
-    if lineage(config) != hashes:
+    except PeerFault:
+        # The groups have signed these very bytes, so they have fields that this release lacks.
+        raise Outdated(
+            f"the federation has rules that this release lacks; install blindpair {last.release}"
+        ) from None
+    if lineage(config) != _hashes(chain):
         raise PeerFault("the configuration does not agree with its root")
     return config
 

@@ -1,27 +1,42 @@
 """The configuration: what a federation's groups have agreed, and the root of all trust in it.
 
 Founding writes the first, called the genesis. `amendments.py` says how one follows another.
+
+A configuration is named by the hash of its stored bytes, for as long as the federation lives. So a
+release may add a field only at the end of a message, with a default that never changes. `store`
+leaves such a field out while it holds that default. Then every earlier configuration keeps its
+bytes, and a release that lacks the field can read any configuration that does not use it.
 """
 
 import re
 from enum import Enum
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated, NamedTuple
 from urllib.parse import urlsplit
 
 import msgspec
+from msgspec.structs import astuple, fields
 
 from blindpair.base.codec import Bytes32, Count, Decoder, Message, encode
-from blindpair.base.errors import BadInput, ModelFault, Outdated
+from blindpair.base.errors import BadInput, ModelFault, NotUpgraded, Outdated
 from blindpair.base.hashing import digest
 from blindpair.model import catalogue, sight
-from blindpair.model.model import Model, save
+from blindpair.model.model import Model
 from blindpair.model.tokenizer import ASCII, CONTEXT_TOKENS, Alphabet
 from blindpair.mpc.job import ENGINE_VERSION, EXCHANGES_PER_TOKEN, exchanges_per_token
 
 PROTOCOLS: tuple[int, ...] = (6,)
+"""Those that this release speaks."""
 
-_FIRST_SAFE_PROTOCOL = 5
+UPGRADABLE_PROTOCOL = 5
+"""That of release 0.4.0. Nothing is served under it, but its amendments are followed."""
+
+HOW_TO_UPGRADE = (
+    "the federation is still on protocol 5, of blindpair 0.4.0, which this release does not serve. "
+    "Its groups must stop their nodes, sign `blindpair amendment propose protocol_version=6`, and "
+    "each publish it: see docs/guides/upgrading.md"
+)
 
 EPOCHS_PER_CONFIG = 2**20
 """Each configuration has epoch numbers of its own. So two sets of registries never sign the same
@@ -147,7 +162,7 @@ def with_model(rules: Rules, model: Model) -> Rules:
         alphabet=model.alphabet,
         has_temperature=model.has_temperature,
         exchanges_per_token=exchanges_per_token(model),
-        is_replayed=len(save(model)) <= MOST_REPLAYED_BYTES,
+        is_replayed=len(model.file) <= MOST_REPLAYED_BYTES,
         reach_tokens=sight.reach(model),
     )
 
@@ -205,7 +220,7 @@ class Registry(Message):
 
 
 class Replica(Message):
-    """One of the ledger's three. Each address is "host:port"."""
+    """One seat of the ledger. Each address is "host:port"."""
 
     operator: Name
     client: Address
@@ -213,12 +228,12 @@ class Replica(Message):
     peers: tuple[Address, Address]
 
 
-class Config(Message, cache_hash=True):
+class Config(Message, cache_hash=True, dict=True):
     name: str
     registries: tuple[Registry, ...]
     groups: tuple[Group, ...]
     rules: Rules
-    replicas: tuple[Replica, ...] = ()  # a replacement takes the position of the one it replaces
+    replicas: tuple[Replica, ...] = ()  # a new seat goes last, and a replacement in the old place
     page: bytes = b""  # SHA-256 of the web page's template
     pardons: tuple[Bytes32, ...] = ()  # convicted keys whose operators may enrol new machines
     previous: tuple[Bytes32, ...] = ()  # the hashes of all earlier roots, from the genesis
@@ -277,9 +292,14 @@ class Config(Message, cache_hash=True):
         """The URLs of the page's mirrors, each of another group."""
         return tuple(group.mirror_url for group in self.groups if group.mirror_url)
 
+    @cached_property
+    def stored(self) -> bytes:
+        """The bytes that the groups signed for, whichever release wrote them."""
+        return store(self)
+
     def digest(self) -> bytes:
         """It is part of every roster's signature, so that none counts under another one."""
-        return digest("config", encode(self))
+        return digest("config", self.stored)
 
     def identity_side(self) -> set[str]:
         return {group.name for group in self.groups if group.is_on_identity_side}
@@ -294,30 +314,61 @@ class Config(Message, cache_hash=True):
         return next((group for group in self.groups if group.name == name), None)
 
 
+# How many fields each had in release 0.4.0, which wrote them all. These numbers never change.
+_FIRST_FIELDS: dict[type, int] = {Config: 11, Rules: 30, Group: 5, Registry: 3, Replica: 4}
+
 _decode_config: Decoder[Config] = Decoder(Config, BadInput)
 _FOUND_AGAIN = "a federation of blindpair 0.3.0 or earlier is unsafe, and must be founded again"
 
 
+def store(message: Message) -> bytes:
+    """As `encode`, for a configuration or a message with one in it that is hashed or signed."""
+    return encode(_without_unused_fields(message))
+
+
+def _without_unused_fields(value: object) -> object:
+    if isinstance(value, tuple):
+        return [_without_unused_fields(each) for each in value]
+    if not isinstance(value, Message):
+        return value
+    values = list(astuple(value))
+    fewest = _FIRST_FIELDS.get(type(value), len(values))
+    while len(values) > fewest and values[-1] == fields(value)[len(values) - 1].default:
+        values.pop()
+    return [_without_unused_fields(each) for each in values]
+
+
 def decode_config(data: bytes) -> Config:
-    """The file in a node's or a client's folder, which another release may have left there."""
+    """The file in a node's or a client's folder, which another release may have left there.
+
+    It may be of `UPGRADABLE_PROTOCOL`, and is then only a place from which to follow the chain.
+    """
     try:
         config = _decode_config(data)
     except BadInput as error:
         raise BadInput(
             f"the configuration is damaged, or of another release ({error}); {_FOUND_AGAIN}"
         ) from None
-    require_protocol(config.rules.protocol_version, config.release)
+    require_followable(config.rules.protocol_version, config.release)
     return config
 
 
-def require_protocol(version: int, release: str) -> None:
-    if version < _FIRST_SAFE_PROTOCOL:
+def require_followable(version: int, release: str) -> None:
+    """Of a configuration from which this release is to follow the amendments."""
+    if version < UPGRADABLE_PROTOCOL:
         raise Outdated(f"the federation uses protocol {version}; {_FOUND_AGAIN}")
-    if version not in PROTOCOLS:
+    if version > max(PROTOCOLS):
         raise Outdated(
             f"the federation uses protocol {version}, which this release does not speak; "
             f"install blindpair {release}"
         )
+
+
+def require_protocol(version: int, release: str) -> None:
+    """Of a configuration under which this release is to serve or to ask."""
+    require_followable(version, release)
+    if version not in PROTOCOLS:
+        raise NotUpgraded(HOW_TO_UPGRADE)
 
 
 def is_url(text: str) -> bool:

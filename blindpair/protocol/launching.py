@@ -49,7 +49,7 @@ class Proof(msgspec.Struct, frozen=True):
 
 def render_page(template: bytes, config: Config) -> bytes:
     """Registries and mirrors each make the page for themselves, so it is the same everywhere."""
-    federation = Federation(encode(config), lineage(config)[-1])
+    federation = Federation(config.stored, lineage(config)[-1])
     reach = " ".join(sorted(set(map(_reach, config.relays))))
     page = template.replace(b"{{federation}}", encode(federation).hex().encode())
     return page.replace(b"{{reach}}", reach.encode())

@@ -14,7 +14,7 @@ from typing import Annotated
 import msgspec
 
 from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message, encode
-from blindpair.base.errors import PeerFault, Unavailable
+from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.protocol.amendments import Chain, open_chain
@@ -27,6 +27,7 @@ from blindpair.protocol.config import (
     Role,
     Rules,
     group_of,
+    require_protocol,
 )
 
 MAX_ROSTER_BYTES = 4 * 2**20
@@ -112,6 +113,7 @@ class SignedRoster(Message):
 
 
 _decode_listing: Decoder[Listing] = Decoder(Listing)
+decode_publication: Decoder[Publication] = Decoder(Publication, BadInput)  # a registry's own file
 decode_signed_roster: Decoder[SignedRoster] = Decoder(SignedRoster)
 decode_certificate: Decoder[Certificate] = Decoder(Certificate)
 
@@ -154,6 +156,7 @@ class Roster:
 
     def __init__(self, known: Config, signed: SignedRoster) -> None:
         self.config = config = open_chain(known, signed.chain) if signed.chain else known
+        require_protocol(config.rules.protocol_version, config.release)
         check_certificate(config, signed.certificate)
         self.listing = _decode_listing(signed.listing)
         check_listing(config, self.listing)

@@ -7,7 +7,6 @@ nothing.
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -18,7 +17,8 @@ from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import write_if_room
 from blindpair.protocol.amendments import decode_chain
 from blindpair.protocol.directory import Directory
-from blindpair.protocol.roster import Publication, SignedRoster, decode_signed_roster
+from blindpair.protocol.roster import Publication
+from blindpair.registry.handover import Handover
 from blindpair.registry.pages import READING_S
 
 CHAIN_FILE = "chain"
@@ -26,7 +26,11 @@ _EVERY_S = 1.0
 
 
 async def spread(
-    folder: Path, store: Store, directory: Directory, announce: Callable[[], None]
+    folder: Path,
+    store: Store,
+    directory: Directory,
+    handover: Handover,
+    announce: Callable[[], None],
 ) -> None:
     path = folder / CHAIN_FILE
 
@@ -55,51 +59,14 @@ async def spread(
                 await store.compare_and_set(key, version, encode(directory.chain))
             # An amendment may come while we are down, and must find the token keys that are in use.
             keys = directory.newest.listing.publication if directory.rosters else handed_keys
-            if keys != handed_keys and await _leave_newest(store, directory):
+            if keys != handed_keys and await handover.leave():
                 handed_keys = keys
             if handed_version < (latest := directory.latest.version):
                 is_in_force = _is_in_force(directory)
-                await hand_over(store, directory)
+                await handover.take()
                 handed_version = latest if is_in_force else handed_version
         await asyncio.sleep(_EVERY_S)
 
 
 def _is_in_force(directory: Directory) -> bool:
     return bool(directory.rosters) and directory.config == directory.latest
-
-
-async def hand_over(store: Store, directory: Directory) -> None:
-    """The first epoch under an amendment carries on from the last before it: from its token keys,
-    for instance. A registry that is new, or has just restarted, can get that only from the others.
-
-    A roster under the amendment then shows a replica with an old disk that it is in force.
-    """
-    if not directory.latest.previous:  # Until there is an amendment, nobody needs an old roster.
-        return
-    entries = await store.list(layout.HANDOVERS, page_timeout_s=READING_S)
-    copies: list[SignedRoster] = []
-    for entry in entries.values():
-        with contextlib.suppress(PeerFault):
-            copies.append(decode_signed_roster(entry.value))
-    for signed in sorted(copies, key=_place, reverse=True):
-        with contextlib.suppress(PeerFault):
-            directory.add_roster(signed)
-            directory.forget(time.time())  # It may be of any age, and must give nobody standing.
-            break
-    if directory.rosters:
-        await _leave_newest(store, directory)
-
-
-async def _leave_newest(store: Store, directory: Directory) -> bool:
-    """Whether our handover is now of our newest epoch, or of a later one."""
-    key = layout.HANDOVERS + store.name
-    entry = await store.get(key)
-    with contextlib.suppress(PeerFault):
-        if entry and _place(decode_signed_roster(entry.value))[0] >= directory.newest.epoch:
-            return True
-    version = entry.version if entry else ABSENT
-    return await store.compare_and_set(key, version, encode(directory.newest.signed))
-
-
-def _place(signed: SignedRoster) -> tuple[int, int]:
-    return signed.certificate.version.epoch, signed.certificate.version.number

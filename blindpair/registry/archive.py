@@ -39,6 +39,7 @@ WRITE_S = 0.5
 _ROSTER_WAIT_S = 1.0
 
 PREFIX = layout.NOTICES
+ROSTERS_FOLDER = "rosters"
 LastingNotice = Verdict | Complaint | Revocation
 decode_notice: Decoder[LastingNotice] = Decoder(LastingNotice)
 # With the Unix time at which the record's clock read zero.
@@ -64,7 +65,7 @@ class Archive:
         self._reported: dict[tuple[int, bytes], list[bytes]] = {}  # conflicts, by epoch and host
         self._verdicts = Folder(folder.path / "verdicts").path
         self._complaints = Folder(folder.path / "complaints").path
-        self._rosters = Folder(folder.path / "rosters").path
+        self._rosters = Folder(folder.path / ROSTERS_FOLDER).path
         self._kept_epochs: list[int] | None = None  # until those on disk have been restored
         self._has_news = asyncio.Event()
         self._has_unsaved = False

@@ -26,10 +26,11 @@ from blindpair.protocol.amendments import Chain
 from blindpair.protocol.config import LISTED_ROLES, Config, Role
 from blindpair.protocol.directory import Directory
 from blindpair.protocol.roster import Removal, Roster, SignedRoster
-from blindpair.registry.amendments import hand_over, spread
+from blindpair.registry.amendments import spread
 from blindpair.registry.archive import Archive
 from blindpair.registry.attendance import Attendance
 from blindpair.registry.catching_up import CatchingUp
+from blindpair.registry.handover import Handover
 from blindpair.registry.missed_rosters import MissedRosters
 from blindpair.registry.seat import Seat, has_opened
 from blindpair.registry.server import News, Server
@@ -109,6 +110,7 @@ class Node:
         self._attendance = Attendance(self._directory, time.monotonic(), time.monotonic)
         suspensions = self._attendance.suspensions
         self._archive = Archive(self._folder, store, suspensions, self._news.announce)
+        self._handover = Handover(self._folder, store, self._directory, Path(settings.publication))
         self._upholder = Upholder(self._folder, store, self._directory, self._news.announce)
         self._watcher = Watcher(self._folder.path, self._directory, settings.watch_proxy)
         self._catching_up = CatchingUp(self._folder.signer(), suspensions, self._watcher)
@@ -117,7 +119,9 @@ class Node:
     async def run(self) -> None:
         take, answer = self._archive.take, self._catching_up.answer
         server = Server(self._folder, self._links, self._attendance, self._news, take, answer)
-        amendments = spread(self._folder.path, self._store, self._directory, self._news.announce)
+        amendments = spread(
+            self._folder.path, self._store, self._directory, self._handover, self._news.announce
+        )
         informing = [keep_informed(each, self._directory) for each in self._store.replicas]
         self._write_status()
         collect_seldom()
@@ -181,7 +185,7 @@ class Node:
         """Without the last roster, our first call would begin again from the founding keys."""
         while True:
             with contextlib.suppress(Unavailable):
-                return await hand_over(self._store, self._directory)
+                return await self._handover.take()
             await asyncio.sleep(TICK_S)
 
     async def _patience_s(self, config: Config) -> float:
@@ -199,7 +203,7 @@ class Node:
         """The configuration in force. Our file has the latest, for which nobody may be ready."""
         while True:
             with contextlib.suppress(Unavailable):
-                await hand_over(self._store, self._directory)
+                await self._handover.take()
                 latest, chain = await self._latest(after_version=0)
                 await self._upholder.catch_up()
                 rosters = (*self._directory.rosters.values(), *self._archive.saved_rosters())

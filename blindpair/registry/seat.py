@@ -20,7 +20,7 @@ from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.protocol import rotation
 from blindpair.protocol.config import Config
-from blindpair.protocol.roster import Listing, Publication, Roster, SignedRoster
+from blindpair.protocol.roster import Listing, Publication, Roster, SignedRoster, decode_publication
 from blindpair.registry.agenda import (
     Agenda,
     Changes,
@@ -41,8 +41,6 @@ T = TypeVar("T")
 BUSY_ROUND_S = 0.05
 IDLE_ROUND_S = 0.5
 _OPINION_S = 0.25
-
-_decode_publication: Decoder[Publication] = Decoder(Publication, BadInput)
 
 
 class Seat:
@@ -65,7 +63,7 @@ class Seat:
         self.has_read = False  # the table, and published its roster if it has one
         self._weighed_s = 0.0
         self._opinion: tuple[float, Listing, Changes] | None = None  # and when we formed it
-        self._publication = _decode_publication(read_file(first_keys))
+        self._publication = decode_publication(read_file(first_keys))
 
     async def run(self, page_hash: bytes, publish: Callable[[SignedRoster], None]) -> None:
         """Without the ledger nothing new is signed, and the server gives out what we have."""
@@ -148,7 +146,7 @@ class Seat:
         """Token keys follow from the last epoch's. Our file says where they begin: at founding,
         and again, from a higher floor, after the ledger has been restored."""
         with contextlib.suppress(BadInput):  # The file is being replaced, or is damaged.
-            self._publication = _decode_publication(read_file(self._first_keys))
+            self._publication = decode_publication(read_file(self._first_keys))
         agenda, ours = self._agreement.agenda, self._publication
         last = agenda and agreed_publication(self._config, agenda.opening.calls)
         if self._directory.rosters:

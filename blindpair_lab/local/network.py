@@ -113,7 +113,8 @@ class Network:
             await self.wiring.cap_uplinks(self.layout, self.plan.uplink_mbit_s)
         for role, operator in self.plan.machines():
             await self._place(role, operator)
-        rules = Rules("", bytes(32), cover_floor=self.plan.cover_floor)
+        # One person runs all of its groups, so it protects nobody, however many of them lend.
+        rules = Rules("", bytes(32), cover_floor=self.plan.cover_floor, is_pilot=True)
         rules = with_model(rules, catalogue.load(self.plan.model))
         sites = [node.site for node in self.nodes]
         self.office = found(self.layout.office, "local", GROUP_NAMES, sites, rules)

@@ -22,7 +22,7 @@ from blindpair.issuer.members import new_code
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.credentials import Authority, holder_in
 from blindpair.ledger.founding import found_ledger
-from blindpair.ledger.replica.settings import REPLICA_COUNT
+from blindpair.ledger.replica.settings import FEWEST_SEATS
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.ops import amendments, page, sites
 from blindpair.ops.office import Office, open_office
@@ -120,8 +120,8 @@ def found(
 ) -> LocalOffice:
     """Make every key, the configuration, and each machine's folder. Nothing needs to be running."""
     replicas = [site for site in machines if site.role == "ledger"]
-    if len(replicas) != REPLICA_COUNT:
-        raise BadInput(f"a federation needs {REPLICA_COUNT} ledger replicas")
+    if len(replicas) < FEWEST_SEATS:
+        raise BadInput(f"a federation needs at least {FEWEST_SEATS} ledger replicas")
     config = open_office(folder, _config(Folder(folder).path, name, groups, machines, rules)).config
     key = IssuerKey.generate()
     secrets = _Secrets({group: new_code() for group in groups}, new_code(), key.pem())

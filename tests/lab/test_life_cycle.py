@@ -19,7 +19,7 @@ from tests.support.waiting import wait_until
 def family_of(root: Path) -> list[Process]:
     launcher = Layout(root).census().launcher
     family = [launcher, *launcher.descendants()]
-    assert sum(psutil.Process(member.pid).name() == "etcd" for member in family) == 3
+    assert sum(psutil.Process(member.pid).name() == "etcd" for member in family) == 5
     return family
 
 

@@ -13,7 +13,7 @@ Changes = Annotated[
     list[str] | None,
     typer.Argument(
         help="RULE=VALUE, model=NAME_OR_FILE, page=release or page=FILE, pardon=MACHINE_KEY, "
-        "join=APPLICATION (also for a group whose roles change), leave=GROUP, "
+        "join=APPLICATION (also for new roles, such as a seat of the ledger), leave=GROUP, "
         "or relays=GROUP=URL and mirrors=GROUP=URL (where clients call those groups)."
     ),
 ]
@@ -25,8 +25,8 @@ def propose(folder: Folder, out: Annotated[Path, typer.Option()], changes: Chang
     from blindpair.ops import amendments, group
 
     ours = group.GroupFolder(folder)
-    chain = amendments.own_chain(folder) or asyncio.run(ours.roster()).signed.chain
-    amendment = amendments.propose(ours.config, chain, changes or [])
+    chain = asyncio.run(ours.chain())
+    amendment = amendments.propose(ours.config, chain, changes or [], folder / "registry")
     floor = ours.bundle().token_key_floor
     typer.echo("\n".join(amendments.examine(ours.config, amendment, restored_floor=floor)))
     amendments.write(out, amendment)
@@ -53,7 +53,10 @@ def sign(
 
 @app.command()
 def publish(files: list[Path], folder: Folder) -> None:
-    """Give a signed amendment to this group's registry. Name every copy that groups signed."""
+    """Give a signed amendment to this group's registry. Name every copy that groups signed.
+
+    Every group publishes an upgrade to a new protocol for itself, with its nodes stopped.
+    """
     from blindpair.ops import amendments, group
 
     config = group.GroupFolder(folder).publish([amendments.read(file) for file in files])

@@ -1,0 +1,94 @@
+"""A signed roster of protocol 5. Only its token keys outlive the upgrade, and wallets need them."""
+
+from typing import NamedTuple
+
+from msgspec import Raw
+
+from blindpair.base.codec import Bytes32, Bytes64, Count, Decoder, Message
+from blindpair.base.errors import PeerFault
+from blindpair.base.hashing import digest
+from blindpair.base.signing import is_signed
+from blindpair.protocol.amendments import Chain, Root, last_root
+from blindpair.protocol.config import Config
+from blindpair.protocol.roster import Publication
+
+_PROTOCOL = 5
+
+
+class _Publication(Message):
+    token_keys: tuple[bytes, ...]
+    page_hash: bytes
+    token_key_floor: Count
+    token_key_since_s: Count
+
+
+class _Listing(Message):
+    epoch: Count
+    starts_at_s: Count
+    expires_at_s: Count
+    randomness: Bytes32
+    publication: _Publication
+    machines: Raw
+    pairs: Raw
+    dealers: Raw
+
+
+class _Version(Message):
+    epoch: Count
+    number: Count
+    listing_digest: Bytes32
+    removals: Raw
+    separated: Raw
+
+
+class _Certificate(Message):
+    version: Raw  # as it was signed
+    signatures: tuple[tuple[Count, Bytes64], ...]
+
+
+class _SignedRoster(Message):
+    listing: bytes
+    certificate: _Certificate
+    chain: Chain
+
+
+class TokenKeys(NamedTuple):
+    epoch: int
+    publication: Publication
+
+
+_decode_roster: Decoder[_SignedRoster] = Decoder(_SignedRoster)
+_decode_listing: Decoder[_Listing] = Decoder(_Listing)
+_decode_version: Decoder[_Version] = Decoder(_Version)
+
+
+def token_keys_in(known: Config, data: bytes) -> TokenKeys:
+    """Raises `PeerFault` unless `data` is a roster of protocol 5, which a majority of the
+    registries signed under one of the configurations that led to `known`."""
+    signed = _decode_roster(data)
+    root = last_root(known, signed.chain)
+    if root.protocol != _PROTOCOL:
+        raise PeerFault("the roster is not of protocol 5")
+    _check_signatures(root, signed.certificate)
+    version = _decode_version(bytes(signed.certificate.version))
+    if version.listing_digest != digest("listing", signed.listing):
+        raise PeerFault("the signatures are for another listing")
+    old = _decode_listing(signed.listing).publication
+    publication = Publication(
+        token_keys=old.token_keys,
+        token_key_floor=old.token_key_floor,
+        token_key_since_s=old.token_key_since_s,
+    )
+    return TokenKeys(version.epoch, publication)
+
+
+def _check_signatures(root: Root, certificate: _Certificate) -> None:
+    statement = bytes.fromhex(root.config), bytes(certificate.version)
+    signatures = dict(certificate.signatures)
+    signed = sum(
+        is_signed(bytes.fromhex(key), signatures[position], "roster", *statement)
+        for position, key in enumerate(root.registries.keys)
+        if position in signatures
+    )
+    if signed < root.registries.threshold:
+        raise PeerFault("the roster lacks the signatures of a majority of registries")
