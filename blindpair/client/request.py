@@ -199,6 +199,9 @@ class Request:
         if not self.is_over and _is_retired(self.book, roster):
             self.book.is_void = True
             self._drop_token("the credit token has expired")
+        # A canary stays, to deliver its objection.
+        if (wait_s := self._shortlist.wait_for_honest_s(now_s)) and not self._query.is_canary:
+            self.stop("all three of this question's committees gave forged output", wait_s)
         if self.is_over:
             return None
         if gateway != self._gateway:
@@ -213,12 +216,10 @@ class Request:
     def _next_poll(self, now_s: float) -> Poll:
         have, attempt = len(self.output), self._attempt
         left_s = int(self._ends_at_s - now_s if self._accepted_stop else self._span_s)
-        # It goes with a submission too, since an offer may have come with the very output at fault.
-        objection = attempt.objection if attempt else None
         if self._submission:
             sealed, ticket, run = self._submission
             submit = Submit(self.book.credit.token, ticket, sealed.question, left_s, run)
-            return Poll(sealed.fetch(have), submit, objection)
+            return Poll(sealed.fetch(have), submit)
         # Beside a fetch this names the fallback, so that an offer comes with the news of a loss.
         ask = None
         if choice := self._choose(now_s):
@@ -227,7 +228,7 @@ class Request:
                 roster.epoch, roster.version, choice.committee, self._stop - have, left_s, number
             )
         fetch = attempt.fetch(have) if attempt and not attempt.is_spoilt else None
-        return Poll(fetch, ask, objection)
+        return Poll(fetch, ask, attempt.objection if attempt else None)
 
     def _choose(self, now_s: float) -> Choice | None:
         others = (each.operators for each in self._opinions if each is not self)
@@ -296,33 +297,33 @@ class Request:
             self._attempt = self._submission.attempt
             self._place = self._attempt.choice.place + 1
             self.book.note_accepted(self._submission.ticket)
+            self._accept_part(self._attempt, now_s)
             self._change(_Change.DECIDED)
         attempt = self._attempt
         if attempt is None or stream.manifest != attempt.manifest or attempt.is_spoilt:
             return
-        if self._accepted_stop != attempt.stop:
-            self._accepted_stop, self._ends_at_s = attempt.stop, now_s + self._span_s
-            self._events.append(events.Accepted(len(self.output), attempt.stop))
-            self._change(_Change.DECIDED)  # An earlier try's attempt may overtake a submission.
-        self.output += attempt.read(stream, len(self.output), self._replay)
+        if text := attempt.read(stream, len(self.output), self._replay):
+            self._accept_part(attempt, now_s)  # It may be left from an earlier try.
+            self.output += text
         if attempt.is_spoilt:
             self._note_failure(attempt, now_s)
+            self._change(_Change.DECIDED)  # so that the objection leaves before another attempt
         if attempt.is_forged:
-            self._note_forgery(attempt, now_s)
+            self._events.append(events.Stopped(attempt.choice.committee, len(self.output)))
+            self._shortlist.note_forgery(attempt.choice)
         if len(self.output) == attempt.stop:
             self._end_part(attempt, now_s)
+
+    def _accept_part(self, attempt: Attempt, now_s: float) -> None:
+        if not self._accepted_stop:
+            self._accepted_stop, self._ends_at_s = attempt.stop, now_s + self._span_s
+            self._events.append(events.Accepted(len(self.output), attempt.stop))
+            self._change(_Change.DECIDED)  # Any other submission may be for another length.
 
     def _note_failure(self, attempt: Attempt, now_s: float) -> None:
         if attempt is not self._last_failed:
             self._last_failed = attempt
             self._shortlist.note_failure(attempt.choice, now_s)
-
-    def _note_forgery(self, attempt: Attempt, now_s: float) -> None:
-        self._events.append(events.Stopped(attempt.choice.committee, len(self.output)))
-        self._shortlist.note_forgery(attempt.choice)
-        # A canary stays, to deliver its objection.
-        if (wait_s := self._shortlist.wait_for_honest_s(now_s)) and not attempt.objection:
-            self.stop("all three of this question's committees gave forged output", wait_s)
 
     def _end_part(self, attempt: Attempt, now_s: float) -> None:
         """The next part goes to the same committee if it can, so that no more see the question."""

@@ -16,8 +16,9 @@ from blindpair.protocol.polls import (
     Stream,
     Submit,
 )
+from blindpair.protocol.tickets import TICKETS, NotNow
 
-OFFER = Offer((bytes([1] * 8), bytes(8), bytes(8), bytes(range(8))))
+OFFER = Offer((bytes([1] * 8), bytes(8), bytes(8), bytes(range(8))), bytes(8))
 
 
 def _made_up_stream(poll: Poll, tokens: int) -> Stream | None:
@@ -29,6 +30,13 @@ def _saying(reason: Reason) -> Callable[[Poll], Reply]:
     return lambda _: Reply(None, Refusal(reason, 0, 50))
 
 
+def _not_now(poll: Poll, ahead: int) -> Offer | NotNow:
+    """It collects a ticket for each offer."""
+    if not isinstance(poll.step, Submit):
+        return OFFER
+    return NotNow(poll.step.ticket.number + ahead, 0, poll.step.ticket)
+
+
 _UNSIGNED_REMOVALS = PackedRemovals(99, b"\x11" * 8, ((0, bytes(64)), (1, bytes(64))))
 TRICKS: dict[str, Callable[[Poll], Reply]] = {
     "stalls": lambda _: Reply(),
@@ -36,6 +44,8 @@ TRICKS: dict[str, Callable[[Poll], Reply]] = {
     "forces retries": lambda poll: Reply(_made_up_stream(poll, 0), OFFER),
     "forges output": lambda poll: Reply(_made_up_stream(poll, 3), OFFER),
     "forges removals": lambda _: Reply(None, Refusal(Reason.UNAVAILABLE, 0, 0, _UNSIGNED_REMOVALS)),
+    "says a ticket is used": lambda poll: Reply(None, _not_now(poll, 1)),
+    "says the book is empty": lambda poll: Reply(None, _not_now(poll, TICKETS)),
     **{f"says {reason.name}": _saying(reason) for reason in Reason},
 }
 

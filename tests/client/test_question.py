@@ -1,32 +1,19 @@
 """The client's core, on a made-up clock, against gateways that lie."""
 
-import asyncio
-import contextlib
-import itertools
 import math
-import os
-import socket
-import tempfile
-import threading
-import time
 from collections.abc import Callable
-from pathlib import Path
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
-from blindpair.base.errors import BadInput, BlindpairError, Refused
-from blindpair.client.attempt import Query
-from blindpair.client.events import Accepted, Attempting, Disagreed, Event, Failed
-from blindpair.client.offered import Offered
-from blindpair.client.question import Question
-from blindpair.client.request import State
+from blindpair.base.errors import BadInput, Refused
+from blindpair.client.events import Accepted, Disagreed, Failed, Paused, Stopped
+from blindpair.client.query import Query
+from blindpair.client.request import Sent
 from blindpair.client.shortlist import MEMORY_S, Shortlist
 from blindpair.model import catalogue
-from blindpair.protocol import lengths
-from blindpair.protocol.assignment import Committee
-from blindpair.protocol.config import Config, Role
+from blindpair.protocol.config import Role
 from blindpair.protocol.dispatch import TagMismatch
 from blindpair.protocol.envelopes import Seat, open_as_dealer
 from blindpair.protocol.polls import (
@@ -36,92 +23,22 @@ from blindpair.protocol.polls import (
     Reason,
     Refusal,
     Reply,
+    SignedPoll,
     Stream,
     Submit,
 )
-from blindpair.protocol.privacy_pass import Credit
-from blindpair.protocol.roster import Removal, Roster, SignedRoster
+from blindpair.protocol.roster import Removal, Roster
 from blindpair_lab.cheating.fisher import OFFER, TRICKS, Fisher
-from tests.support import stand_ins
-from tests.support.tokens import mint
+from tests.support import paper_gateway
+from tests.support.person import ANSWER, Gateway, Person
 from tests.web.world import World
 
 Sealed = tuple[bytes, bytes]
-Gateway = Callable[[Poll], Reply]
-
-ANSWER = "".join(Random(1).choices("abcdefghijklmnopqrstuvwxyz ", k=300))
-ACCEPTANCE_S, DEADLINE_S = 45, 90
 
 
 @pytest.fixture(scope="module")
 def world() -> World:
     return World(volunteers=120, operators=120)
-
-
-class Person:
-    """Polls once a second, and checks after every poll that all it has read is right."""
-
-    def __init__(self, world: World, max_tokens: int = 300, opinions: int = 1) -> None:
-        self._world, self._opinions = world, opinions
-        self.roster, self.gateway, self.now_s = world.roster, world.gateways[0], 0
-        self.query = Query(world.model, "why", 1, max_tokens)
-        self.honest = stand_ins.Gateway(
-            world.sealing_secrets, ANSWER[: lengths.round_up(max_tokens)]
-        )
-        self.shortlist = Shortlist(self.roster, os.urandom(32))
-        self.question = Question(self.query, opinions, self.shortlist, os.urandom)
-        self.events: list[Event] = []
-        self.said: list[Poll] = []
-        self.returned: list[Credit] = []
-        self.drawn = 0
-        self.roster_at: Callable[[float], Roster] = lambda _: self.roster
-
-    @property
-    def committees(self) -> list[Committee]:
-        return [event.committee for event in self.events if isinstance(event, Attempting)]
-
-    def ask(self, gateway: Gateway | None = None) -> BlindpairError | None:
-        """One try, to its end, which must come in time."""
-        if self.query != self.question.query or not self.question.can_continue:
-            self.question = Question(self.query, self._opinions, self.shortlist, os.urandom)
-        taken = [self._credit() for _ in range(self.question.credits_needed)]
-        self.question.begin(taken, began_at_s := self.now_s)
-        self.text, acceptances = "", self.events.count(Accepted())
-        is_continued = all(request.state is State.CHARGED for request in self.question.requests)
-        self.accepted_at_s = began_at_s if is_continued else None
-        try:
-            while not all(request.is_over for request in self.question.requests):
-                self._poll(gateway or self.honest.say)
-                if self.accepted_at_s is None:
-                    assert self.now_s - began_at_s <= ACCEPTANCE_S
-                    if self.events.count(Accepted()) > acceptances:
-                        self.accepted_at_s = self.now_s
-                else:
-                    assert self.now_s - self.accepted_at_s < DEADLINE_S
-                while not self.question.is_answered and (piece := self.question.next_piece()):
-                    assert piece.index == len(self.text)
-                    self.text += piece.text
-                    assert ANSWER.startswith(self.text)
-        except BlindpairError as error:
-            return error
-        finally:
-            self.returned += self.question.stop()
-        assert self.text == ANSWER[: self.query.max_tokens]
-        return None
-
-    def _credit(self) -> Credit:
-        self.drawn += not self.returned
-        return self.returned.pop() if self.returned else mint(self._world.issuer_key)
-
-    def _poll(self, gateway: Gateway) -> None:
-        self.now_s += 1
-        for request in self.question.requests:
-            request.check_time(self.now_s)
-        request, key = self.question.requests[self.now_s % self._opinions], self.gateway
-        if signed := request.poll(key, self.roster_at(self.now_s), self.now_s):
-            self.said.append(signed.open(key))
-            request.hear(request.turn, gateway(self.said[-1]), self.now_s)
-        self.events += request.take_events()
 
 
 def on_streams(person: Person, alter: Callable[[Stream], Stream], times: int) -> Gateway:
@@ -138,16 +55,12 @@ def on_streams(person: Person, alter: Callable[[Stream], Stream], times: int) ->
     return lie
 
 
-def midway(person: Person, then: Gateway) -> Gateway:
-    return lambda poll: then(poll) if len(person.text) > 50 else person.honest.say(poll)
-
-
 def refusing(reason: Reason) -> Gateway:
     return TRICKS[f"says {reason.name}"]
 
 
-def offers_then_says_spent(poll: Poll) -> Reply:
-    return TRICKS["says TOKEN_SPENT" if isinstance(poll.step, Submit) else "offers"](poll)
+def offers_then_says_forged(poll: Poll) -> Reply:
+    return TRICKS["says TOKEN_FORGED" if isinstance(poll.step, Submit) else "offers"](poll)
 
 
 def on_sealed(alter: Callable[[bytes, bytes], Sealed]) -> Callable[[Stream], Stream]:
@@ -185,7 +98,8 @@ def test_a_passing_lie_costs_only_time(world: World, lie: str) -> None:
 @pytest.mark.parametrize("lie", sorted(LIES.keys() - {"cuts a token short"}))
 def test_a_lasting_lie_ends_in_an_explicit_failure(world: World, lie: str) -> None:
     person = Person(world)
-    assert isinstance(person.ask(on_streams(person, LIES[lie], times=1000)), Failed)
+    assert isinstance(person.ask(on_streams(person, LIES[lie], times=1000)), Paused)
+    assert not person.told(Stopped)
 
 
 def test_a_mismatch_names_the_bad_tag_and_none_is_signed_for_good_ones(world: World) -> None:
@@ -195,7 +109,7 @@ def test_a_mismatch_names_the_bad_tag_and_none_is_signed_for_good_ones(world: Wo
     assert isinstance(mismatch, TagMismatch)
     assert (mismatch.side, mismatch.index) == (1, 1)
 
-    person = Person(world)
+    person = Person(world, is_replayed=False)
     person.honest.answer = "\x1b" * 300
     assert isinstance(person.ask(), Failed)
     assert len(person.committees) > 1
@@ -210,9 +124,9 @@ def test_a_mismatch_is_sent_even_if_an_offer_came_with_the_bad_tag(world: World)
         is_first = len(person.committees) == 1
         return replace(lie(poll), decision=OFFER) if is_first else person.honest.say(poll)
 
-    assert person.ask(midway(person, lie_and_quit)) is None
+    assert person.ask(person.midway(lie_and_quit)) is None
     [objecting] = [poll for poll in person.said if poll.objection]
-    assert isinstance(objecting.step, Submit)
+    assert isinstance(person.said[person.said.index(objecting) + 1].step, Submit)
 
 
 @pytest.mark.parametrize(("with_offers", "most"), [(False, 1), (True, 3)])
@@ -235,9 +149,10 @@ def test_a_decision_that_was_overtaken_is_ignored(world: World) -> None:
 
     def late(poll: Poll) -> Reply:
         [request] = person.question.requests
-        for turn in range(request.turn):
-            request.hear(turn, Reply(None, OFFER), person.now_s)
-            request.hear(turn, Reply(None, Refusal(Reason.TOKEN_SPENT)), person.now_s)
+        signed = SignedPoll.signed(request.book.holder, person.gateway, Poll())
+        for turn in range(request._turn):
+            for decision in (OFFER, Refusal(Reason.BUSY)):
+                request.hear(Sent(signed, turn, False), Reply(None, decision), person.now_s)
         return person.honest.say(poll)
 
     assert person.ask(late) is None
@@ -247,8 +162,8 @@ def test_a_decision_that_was_overtaken_is_ignored(world: World) -> None:
 @pytest.mark.parametrize("trick", TRICKS)
 def test_an_accepted_request_is_never_refused_or_called_done(world: World, trick: str) -> None:
     person = Person(world)
-    assert isinstance(person.ask(midway(person, TRICKS[trick])), Failed)
-    assert person.events.count(Accepted()) == 1
+    assert isinstance(person.ask(person.midway(TRICKS[trick])), Paused)
+    assert len(person.told(Accepted)) == 1
     assert not person.returned
 
 
@@ -278,7 +193,7 @@ def test_an_epoch_without_volunteers_costs_time_or_is_a_free_refusal(
 
     person.roster_at = roster_at
     error = person.ask()
-    if for_s == math.inf and Accepted() not in person.events:
+    if for_s == math.inf and not person.told(Accepted):
         assert isinstance(error, Refused)
         assert error.reason == "too few volunteers are online"
         assert len(person.returned) == 1
@@ -304,13 +219,13 @@ def test_a_refusal_is_free_only_if_every_question_that_left_was_refused(
     assert len(person.returned) == is_decided
 
 
-@pytest.mark.parametrize("reason", [Reason.BUSY, Reason.TOKEN_SPENT])
+@pytest.mark.parametrize("reason", [Reason.BUSY, Reason.TOKEN_FORGED])
 def test_a_gateway_that_has_restarted_cannot_say_that_a_question_was_never_taken(
     world: World, reason: Reason
 ) -> None:
-    person = Person(world)
-    no, offer = Reply(None, Refusal(reason), b"second"), Reply(None, OFFER, b"first")
-    assert isinstance(person.ask(lambda _: no if person.committees else offer), Failed)
+    """It queued the first poll with the token, and refuses all that come after its restart."""
+    person, replies = Person(world), iter([Reply(None, OFFER), Reply()])
+    assert isinstance(person.ask(lambda _: next(replies, Reply(None, Refusal(reason)))), Failed)
     assert not person.returned
 
 
@@ -321,7 +236,7 @@ def test_a_lost_host_takes_one_poll_to_mend_and_each_attempt_has_new_seeds(world
         person.honest.lost.add(next(iter(person.honest.accepted)))
         return person.honest.say(poll)
 
-    assert person.ask(midway(person, lose_one)) is None
+    assert person.ask(person.midway(lose_one)) is None
     assert person.now_s == 1 + 300 // person.honest.pace + 1
     assert len(set(person.committees)) == 2
     masters = {
@@ -335,28 +250,34 @@ def test_a_lost_gateway_changes_neither_the_committee_nor_the_token(world: World
     person = Person(world)
 
     def lose(poll: Poll) -> Reply:
+        if person.gateway == world.gateways[1]:
+            return person.honest.say(poll)
         person.gateway = world.gateways[1]
-        return person.honest.say(poll)
+        person.honest.forgotten |= person.honest.accepted.keys()
+        return Reply()
 
-    assert person.ask(midway(person, lose)) is None
+    assert person.ask(person.midway(lose)) is None
     first, second = person.honest.accepted.values()
     assert person.committees[0] == person.committees[1]
-    assert (second.token, second.number, second.is_retry) == (first.token, first.number + 1, True)
+    assert (second.token, first.ticket.number, second.ticket.number) == (first.token, 0, 1)
     assert second.question.manifest.terms.job.answer_length < 250
 
 
 @pytest.mark.parametrize(
-    ("trick", "tokens"),
-    [(TRICKS["stalls"], 1), (TRICKS["says TOKEN_SPENT"], 1), (offers_then_says_spent, 2)],
+    "trick",
+    [
+        TRICKS["stalls"],
+        TRICKS["says TOKEN_FORGED"],
+        TRICKS["says the book is empty"],
+        offers_then_says_forged,
+    ],
 )
-def test_another_try_continues_the_answer_and_on_the_same_token_if_it_can(
-    world: World, trick: Gateway, tokens: int
-) -> None:
+def test_another_try_continues_the_answer_on_the_same_token(world: World, trick: Gateway) -> None:
     person = Person(world)
-    assert isinstance(person.ask(midway(person, trick)), Failed)
+    assert isinstance(person.ask(person.midway(trick)), Failed)
     person.honest.lost |= person.honest.accepted.keys()
     assert person.ask() is None
-    assert person.drawn == person.honest.charges == tokens
+    assert person.drawn == person.honest.charges == 1
     *_, last = person.honest.accepted.values()
     assert last.question.manifest.terms.job.answer_length == 240
 
@@ -368,12 +289,12 @@ def test_whatever_a_gateway_does_it_hears_of_three_committees(
 ) -> None:
     """The asker tries again and again, with new tokens, seeds, gateways and epochs."""
     person, fisher, dice = Person(world, opinions=opinions), Fisher(seed), Random(seed)
-    while person.now_s < MEMORY_S - DEADLINE_S:
-        assert person.ask(fisher.say)
+    while person.now_s < MEMORY_S:
+        assert person.ask(lambda poll: fisher.say(poll) if person.now_s <= MEMORY_S else Reply())
         person.gateway = dice.choice(world.gateways)
-        if dice.random() < 0.3:
+        if dice.random() < 0.3 or len(fisher.holders) <= 3:
             person.query = Query(world.model, "why", dice.getrandbits(32), 300)
-        if dice.random() < 0.05:
+        if dice.random() < 0.05 or person.roster is world.roster:
             epoch, randomness = person.roster.epoch + 1, dice.randbytes(32)
             listing = replace(world.listing, epoch=epoch, randomness=randomness)
             person.roster = Roster(world.config, world.federation.sign(listing))
@@ -382,27 +303,12 @@ def test_whatever_a_gateway_does_it_hears_of_three_committees(
     assert len(fisher.offered) == len(fisher.shown) == 3
 
 
-@pytest.mark.parametrize("trick", ["stalls", "says BUSY", "says TOKEN_SPENT", "says OLD_EPOCH"])
+@pytest.mark.parametrize("trick", ["stalls", "says BUSY", "says TOKEN_FORGED", "says OLD_EPOCH"])
 def test_a_refusal_that_no_committee_would_mend_moves_nothing(world: World, trick: str) -> None:
     person, fisher = Person(world), Fisher(tricks=(trick,))
     for _ in range(10):
         assert person.ask(fisher.say)
     assert len(fisher.offered) == 1
-
-
-async def test_a_new_process_that_asks_again_after_a_refusal_names_the_same_committees(
-    world: World, tmp_path: Path
-) -> None:
-    fisher, wallet = Fisher(tricks=("says UNAVAILABLE", "says BUSY", "offers")), list[Credit]()
-    async with contextlib.AsyncExitStack() as processes:
-        for _ in range(20):
-            person, offered = Person(world), Offered(tmp_path)
-            await processes.enter_async_context(offered.shared())
-            person.returned, person.now_s = wallet, int(time.monotonic())
-            person.shortlist = await offered.shortlist(person.query, person.roster)
-            assert isinstance(person.ask(fisher.say), Refused)
-            offered.keep(person.query, person.shortlist)
-    assert len(fisher.offered) == 3
 
 
 def test_only_signed_removals_buy_more_committees_and_they_mark_no_other_question(
@@ -453,7 +359,7 @@ def test_nothing_is_sealed_for_a_committee_that_the_client_knows_to_be_removed(
         person.gateway = world.gateways[1]
         return TRICKS["forces retries"](poll)
 
-    person.ask(midway(person, evict))
+    person.ask(person.midway(evict))
     assert len(person.committees) > 9
     assert all(person.committees[0].hosts[0] not in each.hosts for each in person.committees[1:])
 
@@ -463,12 +369,15 @@ def test_the_committees_of_a_second_opinion_share_no_operator() -> None:
     for _ in range(10):
         person = Person(world, opinions=2)
 
-        def lossy(poll: Poll, honest: stand_ins.Gateway = person.honest) -> Reply:
+        def lossy(poll: Poll, honest: paper_gateway.Gateway = person.honest) -> Reply:
             if poll.fetch and dice.random() < 0.2:
                 honest.lost.add(poll.fetch.manifest)
             return honest.say(poll)
 
-        assert person.ask(lossy) is None
+        while error := person.ask(lossy):  # It may have to wait for a ticket.
+            assert isinstance(error, Paused)
+            assert person.now_s < MEMORY_S
+        assert person.honest.charges == 2
         operators: dict[bytes, set[str]] = {}
         for submit in person.honest.accepted.values():
             members = submit.question.manifest.terms.committee.members
@@ -484,8 +393,8 @@ def test_eight_volunteers_are_nearly_always_enough_for_a_second_opinion() -> Non
 
 
 def test_a_second_opinion_shows_only_what_both_committees_have_said(world: World) -> None:
-    person = Person(world, opinions=2)
-    liar = stand_ins.Gateway(world.sealing_secrets, ANSWER[:70] + ANSWER[70:].upper(), pace=90)
+    person = Person(world, opinions=2, is_replayed=False)
+    liar = person.gateway_of(ANSWER[:70] + ANSWER[70:300].upper(), pace=90)
     error = person.ask(lambda poll: (liar if person.now_s % 2 else person.honest).say(poll))
     assert isinstance(error, Disagreed)
     assert person.text == ANSWER[:70]
@@ -508,24 +417,25 @@ def test_the_network_sees_a_round_length_and_the_client_fetches_all_of_it(world:
     assert len({tuple(map(looks, person.said)) for person in people}) == 1
 
 
-@pytest.mark.parametrize("opinions", [1, 2])
+@pytest.mark.parametrize(("opinions", "is_replayed"), [(1, True), (2, True), (2, False)])
 @pytest.mark.parametrize("trouble", ["lost host", "lost gateway", "refusal", "silence", "lie"])
 def test_trouble_in_the_padding_is_met_as_it_is_in_the_answer(
-    world: World, trouble: str, opinions: int
+    world: World, trouble: str, opinions: int, is_replayed: bool
 ) -> None:
     """It comes after 280 of 300 tokens. The gateway sees the same, and so does the clock."""
 
     def seen(max_tokens: int) -> object:
-        person = Person(world, max_tokens, opinions)
+        person = Person(world, max_tokens, opinions, is_replayed)
         person.shortlist = Shortlist(world.roster, bytes(32))
-        liar = stand_ins.Gateway(world.sealing_secrets, ANSWER[:280] + "!" * 20)
+        liar = person.gateway_of(ANSWER[:280] + "!" * 20)
 
         def gateway(poll: Poll) -> Reply:
             if trouble == "lie":
-                return (liar if opinions == 2 and person.now_s % 2 else person.honest).say(poll)
+                return (liar if opinions == 1 or person.now_s % 2 else person.honest).say(poll)
             if not poll.fetch or poll.fetch.index < 280:
                 return person.honest.say(poll)
             if trouble == "lost gateway":
+                person.honest.forgotten.add(poll.fetch.manifest)
                 person.gateway = world.gateways[1]
             if trouble == "lost host":
                 person.honest.lost.add(poll.fetch.manifest)
@@ -544,83 +454,9 @@ def test_trouble_in_the_padding_is_met_as_it_is_in_the_answer(
 
 def test_a_second_try_that_is_cancelled_before_it_leaves_keeps_its_token(world: World) -> None:
     person = Person(world)
-    assert isinstance(person.ask(midway(person, TRICKS["stalls"])), Failed)
+    assert isinstance(person.ask(person.midway(TRICKS["stalls"])), Failed)
     person.question.begin([], person.now_s)
     person.question.stop()
     person.honest.lost |= person.honest.accepted.keys()
     assert person.ask() is None
     assert person.drawn == person.honest.charges == 1
-
-
-async def test_what_was_offered_is_erased_once_it_is_answered_or_has_ceased_to_count(
-    world: World, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    offered, query = Offered(tmp_path), Query(world.model, "why", 1, 300)
-    async with offered.shared():
-        shortlist = await offered.shortlist(query, world.roster)
-        shortlist.choose(0, set(), time.monotonic())
-        offered.keep(query, shortlist)
-        assert (await Offered(tmp_path).shortlist(query, world.roster)).named
-        await Offered(tmp_path).forget(query)
-        assert not (await Offered(tmp_path).shortlist(query, world.roster)).named
-        offered.keep(query, shortlist)
-        outliving = asyncio.create_task(offered.outlive())
-        assert not (await asyncio.wait([outliving], timeout=0.1))[0]
-        woken_at_s = time.time() + MEMORY_S  # from a sleep, which stops the monotonic clock
-        monkeypatch.setattr(time, "time", lambda: woken_at_s)
-        assert not (await Offered(tmp_path).shortlist(query, world.roster)).named
-        await outliving
-    assert not [*tmp_path.iterdir()]  # noqa: ASYNC240
-
-
-async def test_processes_that_ask_at_once_draw_the_same_committees(
-    world: World, tmp_path: Path
-) -> None:
-    one, other, query = Offered(tmp_path), Offered(tmp_path), Query(world.model, "why", 1, 300)
-    (tmp_path / "killed").symlink_to(tmp_path / "gone" / "socket")
-    async with one.shared(), other.shared():
-        both = await asyncio.gather(*(each.shortlist(query, world.roster) for each in (one, other)))
-    for shortlist, place in itertools.product(both, range(5)):
-        shortlist.choose(place, set(), time.monotonic())
-    assert len({choice.committee for shortlist in both for choice in shortlist.named}) == 3
-    assert not [*tmp_path.iterdir()]  # noqa: ASYNC240
-
-
-async def test_taking_in_another_process_shortlist_holds_up_no_poll(
-    world: World, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """A large roster is slow to check, and a late poll would show a relay when someone asked."""
-    threads = list[threading.Thread]()
-
-    def check(config: Config, signed: SignedRoster) -> Roster:
-        threads.append(threading.current_thread())
-        return Roster(config, signed)
-
-    monkeypatch.setattr("blindpair.client.offered.Roster", check)
-    first, query = Offered(tmp_path), Query(world.model, "why", 1, 300)
-    async with first.shared():
-        theirs = await first.shortlist(query, world.roster)
-        for place in range(3):
-            theirs.choose(place, set(), time.monotonic())
-        ours = await Offered(tmp_path).shortlist(query, world.roster)
-    assert len(ours.named) == 3
-    assert threads
-    assert threading.main_thread() not in threads
-
-
-async def test_a_stuck_process_holds_up_no_ask_and_another_users_socket_is_never_called(
-    world: World, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("blindpair.client.offered._REPLY_TIMEOUT_S", 0.1)
-    query, stranger = Query(world.model, "why", 1, 300), os.getuid() + 1
-    with tempfile.TemporaryDirectory() as folder, socket.socket(socket.AF_UNIX) as stuck:
-        stuck.bind(path := f"{folder}/socket")
-        stuck.listen()
-        stuck.setblocking(False)
-        (tmp_path / "link").symlink_to(path)
-        assert not (await Offered(tmp_path).shortlist(query, world.roster)).named
-        stuck.accept()[0].close()
-        monkeypatch.setattr(os, "getuid", lambda: stranger)
-        await Offered(tmp_path).shortlist(query, world.roster)
-        with pytest.raises(BlockingIOError):
-            stuck.accept()

@@ -4,11 +4,11 @@ import os
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
-from blindpair.client.attempt import Attempt, Query
+from blindpair.client.attempt import Attempt
+from blindpair.client.query import Query
 from blindpair.client.shortlist import Shortlist
 from blindpair.protocol import bhttp, ohttp, polls
 from blindpair.protocol.config import Rules
@@ -28,33 +28,32 @@ from blindpair.protocol.polls import (
     Submit,
 )
 from blindpair.protocol.roster import Removal, Roster
+from blindpair.protocol.tickets import NotNow, Ticket
 from tests.support.federation import Federation
-from tests.support.rehearsal import Rehearsal, issuer_key
 from tests.support.tokens import mint
+from tests.web.world import World
 
 RULES = Rules("tiny", bytes(32))
 LARGEST = 2**32 - 1
-OFFER = Offer((bytes(8),) * 4)
+OFFER = Offer((bytes(8),) * 4, bytes(polls.RUN_BYTES))
 KEY = ohttp.GatewayKey(bytes(32))
 
 
 def test_every_poll_has_one_size_even_with_the_longest_question() -> None:
-    world, credit = Rehearsal(), mint(issuer_key())
+    world = World()
+    credit = mint(world.issuer_key)
     choice = Shortlist(world.roster, bytes(32)).choose(0, set(), 0)
     assert choice
     query, fetch = Query(world.model, "x", 1, 1023), Fetch(bytes(32), LARGEST)
-    attempt = Attempt(query, "", choice, OFFER, credit.holder, os.urandom(32))
-    submit = Submit(credit.token, LARGEST, attempt.question, LARGEST, True, bytes(polls.RUN_BYTES))
-    beside = bytes(polls.PASS_BYTES + polls.ENDORSEMENT_BYTES)
-    # Only a request that has yet to be accepted has these, and it has nothing to object to.
-    first = replace(submit, beside=beside, series=bytes(polls.SERIES_BYTES))
-    ask = Ask(LARGEST, LARGEST, choice.committee, LARGEST, LARGEST, is_retry=True)
+    attempt = Attempt(query, "", 1023, choice, OFFER, credit.holder, os.urandom(32))
+    ticket = Ticket.signed(credit.holder, 15, 1023, choice.committee.members)
+    submit = Submit(credit.token, ticket, attempt.question, LARGEST, OFFER.run)
+    ask = Ask(LARGEST, LARGEST, choice.committee, LARGEST, LARGEST, LARGEST)
     expose = Expose(bytes(32), bytes(64), (bytes(112),) * 3)
     contents = (
         Poll(fetch),
         Poll(fetch, ask, expose),
-        Poll(fetch, submit, expose),
-        Poll(fetch, first),
+        Poll(fetch, submit),
     )
     for poll in (None, *(SignedPoll.signed(credit.holder, bytes(32), each) for each in contents)):
         request, _ = ohttp.seal_request(KEY.config, polls.pack_poll(RULES, poll))
@@ -82,8 +81,8 @@ def test_every_reply_has_one_size_even_with_the_removals_of_the_target() -> None
     largest = Refusal(Reason.UNAVAILABLE, LARGEST, LARGEST, removals)
     room = RULES.poll_response_bytes - len(encode(removals))
     assert room >= polls._REST_OF_REPLY_BYTES
-    accepted = Reply(stream, None, b"?" * polls.RUN_BYTES, b"?" * polls.ENDORSEMENT_BYTES)
-    for reply in (None, Reply(), Reply(stream, OFFER), Reply(stream, largest), accepted):
+    not_now = Reply(stream, NotNow(LARGEST, LARGEST, Ticket(15, 1023, (b"?" * 32,) * 4, b"?" * 64)))
+    for reply in (None, Reply(), Reply(stream, OFFER), Reply(stream, largest), not_now):
         packed = polls.pack_reply(
             RULES, reply, GatewayStatus(999_999, is_busy=True, lacks_ledger=True, epoch=2**32 - 1)
         )
@@ -110,7 +109,7 @@ VALUES = st.recursive(
     st.none()
     | st.booleans()
     | st.integers(-1, 2**33)
-    | st.sampled_from(["ask", "submit", "mismatch", "expose", "offer", "refusal"])
+    | st.sampled_from(["ask", "submit", "mismatch", "expose", "offer", "refusal", "not-now"])
     | st.sampled_from([bytes(size) for size in (0, 8, 16, 32, 64)]),
     lambda inner: st.lists(inner, max_size=5),
 )

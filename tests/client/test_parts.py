@@ -1,0 +1,131 @@
+"""An answer that could not finish within one deadline comes in parts, on one credit."""
+
+import pytest
+
+from blindpair.client.events import Accepted, Attempting, InParts, PartEnded, Paused, TooLong
+from blindpair.protocol import lengths, tickets
+from blindpair.protocol.polls import Poll, Reply, Submit
+from tests.support.person import Person
+from tests.web.world import World
+
+
+@pytest.fixture(scope="module")
+def world() -> World:
+    return World(volunteers=120, operators=120)
+
+
+def person_on(world: World, tokens: int, fits: int, opinions: int = 1) -> Person:
+    """Its committees take about 80 s for what fits."""
+    person = Person(world, tokens, opinions)
+    person.honest.fits, person.honest.pace = fits, opinions * (fits // 80 + 1)
+    return person
+
+
+@pytest.mark.parametrize(
+    ("tokens", "fits", "stops"),
+    [
+        (1000, 330, [250, 500, 750, 1000]),
+        (1021, 330, [300, 550, 800, 1023]),
+        (301, 330, [200, 350]),
+        (1000, 160, [150, 300, 450, 600, 750, 900, 1000]),
+        (600, 600, [600]),
+    ],
+)
+def test_each_part_is_accepted_by_itself_and_the_asker_is_told_before_the_charge(
+    world: World, tokens: int, fits: int, stops: list[int]
+) -> None:
+    person = person_on(world, tokens, fits)
+    assert person.ask() is None
+    assert [event.stop for event in person.told(Accepted)] == stops
+    assert [event.stop for event in person.told(PartEnded)] == stops
+    news = [InParts(len(stops), stops[0])] if len(stops) > 1 else []
+    assert person.told(InParts) == news == person.events[: len(news)]
+    assert len(set(person.committees)) == 1
+    [record] = person.honest.records.values()
+    assert len(record.entries) == len(stops)
+
+
+def test_each_committee_is_paid_for_the_tokens_that_it_gave(world: World) -> None:
+    person = person_on(world, 1000, 330)
+
+    def lose_one(poll: Poll) -> Reply:
+        if poll.fetch and len(person.text) == 300 and not person.honest.lost:
+            person.honest.lost.add(poll.fetch.manifest)
+        return person.honest.say(poll)
+
+    assert person.ask(lose_one) is None
+    first, *_, last = person.committees
+    [record] = person.honest.records.values()
+    assert tickets.pay(record) == dict.fromkeys(first.members, 300) | dict.fromkeys(
+        last.members, 700
+    )
+    assert [event.stop for event in person.told(Accepted)] == [250, 500, 750, 1000]
+
+
+def test_an_asker_who_wants_to_choose_is_refused_for_free_with_both_choices(world: World) -> None:
+    person = person_on(world, 1000, 330)
+    error = person.ask(in_parts=False)
+    assert isinstance(error, TooLong)
+    assert (error.fits, error.parts, len(person.returned)) == (300, 4, 1)
+    assert not person.signed
+
+
+@pytest.mark.parametrize(("tokens", "fits"), [(300, 299), (1000, 149), (1000, 0)])
+def test_a_usual_answer_is_never_split_nor_any_into_more_parts_than_have_tickets(
+    world: World, tokens: int, fits: int
+) -> None:
+    person = person_on(world, tokens, fits)
+    error = person.ask()
+    assert isinstance(error, TooLong)
+    assert not error.parts
+    assert not person.signed
+
+
+def test_a_dearer_model_may_split_a_shorter_answer() -> None:
+    assert [lengths.always_whole(each) for each in (9, 13, 17)] == [300, 200, 150]
+
+
+def test_a_network_that_slows_down_gets_shorter_parts_but_no_accepted_one_shrinks(
+    world: World,
+) -> None:
+    person = person_on(world, 1000, 500)
+
+    def slow_down(poll: Poll) -> Reply:
+        if poll.fetch and len(person.text) > 100:
+            person.honest.fits = 250
+            person.honest.lost |= set() if person.honest.lost else {poll.fetch.manifest}
+        return person.honest.say(poll)
+
+    assert isinstance(person.ask(slow_down), Paused)
+    assert [event.stop for event in person.told(Accepted)] == [500]
+    assert not person.told(InParts)[1:]
+    assert person.ask() is None
+    assert [event.stop for event in person.told(PartEnded)] == [355, 605, 805, 1000]
+    assert person.honest.charges == 1
+
+
+def test_a_failure_between_parts_is_not_a_finished_answer_and_goes_on(world: World) -> None:
+    person = person_on(world, 1000, 330)
+    error = person.ask(lambda poll: Reply() if person.told(PartEnded) else person.honest.say(poll))
+    assert isinstance(error, Paused)
+    assert len(person.text) == 250
+    assert not person.question.is_answered
+    assert person.ask() is None
+    assert person.drawn == person.honest.charges == 1
+
+
+def test_parts_do_not_show_where_the_padding_begins(world: World) -> None:
+    def seen(tokens: int) -> object:
+        person = person_on(world, tokens, 330)
+        assert person.ask() is None
+        submits = (poll.step for poll in person.said if isinstance(poll.step, Submit))
+        return [(it.ticket.length, it.question.manifest.terms.job) for it in submits], person.now_s
+
+    assert seen(951) == seen(1000)
+
+
+def test_a_second_opinion_comes_in_parts_too(world: World) -> None:
+    person = person_on(world, 700, 330, opinions=2)
+    assert person.ask() is None
+    assert person.honest.charges == 2
+    assert len(person.told(Attempting)) == 6
