@@ -10,6 +10,7 @@ from random import Random
 from statistics import mean
 from typing import NamedTuple, cast
 
+from blindpair.ops.odds import signed_roster
 from blindpair.protocol.assignment import MEMBERS, draw_committee, has_committee
 from blindpair.protocol.config import Role
 from blindpair.protocol.directory import Directory
@@ -17,7 +18,6 @@ from blindpair.protocol.enrolment import Enrolment
 from blindpair.protocol.notices import Accusation, Attestation, Complaint
 from blindpair.protocol.roster import Machine, Roster
 from blindpair.registry.suspension import VERDICT_DUE_S, Suspensions
-from blindpair_lab.bench.odds import signed_roster
 
 EPOCHS = 12
 RUNS = 3

@@ -1,21 +1,25 @@
 """The threat model's figures."""
 
-from random import Random
 from typing import Annotated
 
 import msgspec
 import typer
 
+from blindpair.base.errors import BadInput
+
 
 def odds(
     epochs: Annotated[int, typer.Option(min=1, help="Draws of pairs and dealers.")] = 20,
-    # Turn it on for a script to read. Off, the output is for a person. There is no gain to measure.
-    # No journal entry treats it.
     as_json: Annotated[bool, typer.Option("--json", help="Print shares of 1, as JSON.")] = False,
-    # It shows the far worse odds of a small federation: two groups of four read 78% of questions.
-    # It is off because it replaces the table for 2,500 machines. Turn it on before founding a small
-    # one. No journal entry treats it; see docs/SECURITY.md.
     small: Annotated[bool, typer.Option("--small", help="Among 120, of 4 or 10 groups.")] = False,
+    reachable: Annotated[
+        float,
+        typer.Option(
+            metavar="SHARE",
+            help="Of the honest machines, from 0 to 1, that can be dialled. Of the rest, 70% can "
+            "be punched through, which does not yet let them host. Every colluder can be dialled.",
+        ),
+    ] = 1.0,
     # It shows what false quarrels cost: from 9% to 55% of honest machines out. It is off because it
     # replaces the usual table. Turn it on after a change to suspensions. See
     # journal/bug-d9-quarrels.md.
@@ -24,8 +28,12 @@ def odds(
     ] = False,
 ) -> None:
     """How often each coalition could read or alter an answer, among 2,500 machines."""
-    from blindpair_lab.bench.odds import COALITIONS, SMALL_COALITIONS, as_table, measure
+    from blindpair_lab.bench.odds import COALITIONS, SMALL_COALITIONS, as_table, measure_at
 
+    if not 0 < reachable <= 1:
+        raise BadInput("--reachable is a share of 1, above 0, such as 0.2")
+    if quarrels and reachable < 1:
+        raise BadInput("--quarrels takes every machine to be reachable")
     if quarrels:
         from blindpair_lab.bench.quarrels import table
 
@@ -33,5 +41,12 @@ def odds(
             typer.echo(line)
         return
     coalitions = SMALL_COALITIONS if small else COALITIONS
-    found = [measure(coalition, epochs, Random(0)) for coalition in coalitions]
+    found = [measure_at(coalition, reachable, epochs) for coalition in coalitions]
+    typer.echo(
+        "Every machine can be dialled here. Among homes the odds are worse: see --reachable."
+        if reachable == 1
+        else "Today only a machine that can be dialled may host. The last figure of each row is a "
+        "forecast for hole punching, which is not built; the others are today's.",
+        err=True,
+    )
     typer.echo(msgspec.json.encode(found).decode() if as_json else "\n".join(as_table(found)))

@@ -10,16 +10,25 @@ import numpy as np
 import pytest
 from typer.testing import CliRunner
 
+from blindpair.base.errors import BadInput
 from blindpair.client.attempt import Query
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
+from blindpair.ops import odds
 from blindpair.ops.commands.main import app
+from blindpair.ops.odds import Coalition, measure
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.polls import Ask, Reply
 from blindpair.protocol.privacy_pass import Credit, IssuerKey
 from blindpair.protocol.roster import Roster
-from blindpair_lab.bench import odds
-from blindpair_lab.bench.odds import COALITIONS, MACHINES, SMALL_COALITIONS, Coalition, measure
+from blindpair_lab.bench.odds import (
+    COALITIONS,
+    FULL,
+    MACHINES,
+    SMALL_COALITIONS,
+    OddsAtHomes,
+    measure_at,
+)
 from blindpair_lab.bench.quarrels import Attack, Hour
 from blindpair_lab.cheating.fisher import OFFER, Fisher
 from tests.support.asking import MODEL
@@ -34,7 +43,7 @@ def by_hand(colluders: int) -> float:
 
 
 def test_random_colluders_have_the_odds_of_four_seats_three_times_over() -> None:
-    found, reading = measure(Coalition("", 0.1), 3, Random(0)), by_hand(250)
+    found, reading = measure(Coalition("", FULL, 0.1), 3, Random(0)), by_hand(250)
     assert found.reads == pytest.approx(reading, rel=0.03)
     assert found.reads < found.reads_forcing_retries < found.reads_with_gateway
     assert found.reads_with_gateway == pytest.approx(1 - (1 - reading) ** 3, rel=0.03)
@@ -50,7 +59,7 @@ def test_one_operator_or_group_never_reads_or_alters(giant: Coalition) -> None:
 
 def test_two_of_only_four_lending_groups_sit_in_every_committee() -> None:
     printed = CliRunner().invoke(app, ["odds", "--small", "--json", "--epochs", "1"]).stdout
-    [two] = (row for row in json.loads(printed) if row["coalition"] == "Two of the guide's 4")
+    [two] = (row for row in json.loads(printed) if row["coalition"] == "Two of a pilot's 4")
     assert two["alters"] == 1
 
 
@@ -60,6 +69,26 @@ def test_the_command_prints_shares_and_judges_without_a_cheater_read_nothing() -
     assert all(0 <= row["alters"] < 1 for row in rows)
     [judges] = (row for row in rows if row["coalition"] == "2 judges of 12")
     assert judges["reads_with_gateway"] == 0
+
+
+def test_colluders_gain_the_seats_of_hosts_that_cannot_be_dialled() -> None:
+    """By hand: of 560 reachable machines 75 collude, and so do 3% of all that deal."""
+    host, dealer = 75 / 560, 0.03
+    reading = host**2 + 2 * host * (1 - host) * (1 - (1 - dealer) ** 2)
+    arguments = ["odds", "--json", "--epochs", "1", "--reachable", "0.2", "--small"]
+    assert "not built" in CliRunner().invoke(app, arguments).stderr
+    found = measure_at(COALITIONS[0], 0.2, 4)
+    assert isinstance(found, OddsAtHomes)
+    # Hosts are spared dealing, which leaves fewer colluders to deal than that.
+    assert host**2 < found.reads < reading
+    assert found.reads == pytest.approx(0.019, abs=0.003)
+    assert by_hand(75) < found.unbuilt_reads_with_punching < found.reads / 2
+
+
+@pytest.mark.parametrize("share", ["0", "20", "-0.1", "nan"])
+def test_a_share_that_is_none_is_refused(share: str) -> None:
+    with pytest.raises(BadInput, match="--reachable"):
+        CliRunner().invoke(app, ["odds", f"--reachable={share}"], catch_exceptions=False)
 
 
 def is_fished(
@@ -81,7 +110,7 @@ def is_fished(
 
 
 def test_a_gateway_that_plays_against_real_clients_reads_what_the_odds_say() -> None:
-    coalition, random, credit = Coalition("", 0.25), Random(0), mint(IssuerKey.generate())
+    coalition, random, credit = Coalition("", FULL, 0.25), Random(0), mint(IssuerKey.generate())
     roster = odds.draw_roster(coalition, random)
     rings = odds.draw_rings(coalition, roster, random)[:, :1]
     ring = {
