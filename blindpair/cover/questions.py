@@ -8,6 +8,7 @@ from pathlib import Path
 from random import Random
 
 from blindpair.client.attempt import Query
+from blindpair.cover.phrases import sentences_of
 from blindpair.model import reference
 from blindpair.model.model import Model
 from blindpair.model.tokenizer import CONTEXT_TOKENS, PAD_MULTIPLE
@@ -21,9 +22,9 @@ _ODD_PROMPT_SHARE = 0.3
 _COOLED_SHARE = 0.5
 _PAGES_TEMPERATURE = 2 / 3  # its only choice other than 1
 _DRAFTS = 32
+_TEXTS_MIXED = 40  # enough, even if they are short, to fill the longest prompt
 _PHRASES = tomllib.loads(Path(__file__).with_name("phrases.toml").read_text())
 _CHOICE = re.compile(r"\{([^{}]*)\}")
-_SENTENCE_END = re.compile(r"(?<=[.?!])\s+")
 
 
 class Composer:
@@ -42,7 +43,9 @@ class Composer:
         temperature = (
             random.choice([_PAGES_TEMPERATURE, random.uniform(0.5, 1)]) if is_cooled else 1
         )
-        return Query(self._model, self._write(size_bytes), seed, tokens, temperature=temperature)
+        return Query(
+            self._model, self._write(size_bytes, tokens), seed, tokens, temperature=temperature
+        )
 
     def compose_canary(self) -> Query:
         """This runs the plain model, which takes a while."""
@@ -64,10 +67,12 @@ class Composer:
         [tokens] = random.choices(choices, weights=[5, 2, 2, 1])
         return round(size_bytes), min(round(tokens), CONTEXT_TOKENS - round(size_bytes))
 
-    def _write(self, size_bytes: int) -> str:
+    def _write(self, size_bytes: int, tokens: int) -> str:
         """A prompt that is padded to the same length as one of `size_bytes`."""
         least_bytes = size_bytes - (size_bytes - 1) % PAD_MULTIPLE
-        drafts = (self._draft(size_bytes) for _ in range(_DRAFTS))
+        most_bytes = min(least_bytes + PAD_MULTIPLE - 1, CONTEXT_TOKENS - tokens)
+        # Whole sentences may not come to that very size, and then any that is padded alike will do.
+        drafts = (self._draft(size) for size in (size_bytes, most_bytes) for _ in range(_DRAFTS))
         fitting = (draft for draft in drafts if len(draft.encode()) >= least_bytes)
         return next(fitting, None) or self._cut(size_bytes)
 
@@ -92,7 +97,11 @@ class Composer:
         """About as many as the longest prompt holds. The last is the question."""
         random, common = self._random, _PHRASES["circumstances"]
         if self._texts:
-            return _SENTENCE_END.split(random.choice(self._texts).strip())
+            # The others only lengthen the first. A prompt cut in mid-word would be a sure canary.
+            texts = random.sample(self._texts, min(len(self._texts), _TEXTS_MIXED))
+            (*own, last), *others = map(sentences_of, texts)
+            borrowed = (sentence for each in others for sentence in each)
+            return [*dict.fromkeys(each for each in (*own, *borrowed) if each != last), last]
         topic = _PHRASES[random.choice(["housing", "abuse"])]
         body = [*random.sample(topic, 6), *random.sample(common, 4)]
         body += [each for each in (*topic, *common) if each not in body]

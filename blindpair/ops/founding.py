@@ -16,10 +16,10 @@ from blindpair.base.errors import BadInput
 from blindpair.base.hashing import digest
 from blindpair.base.signing import Signer, is_signed
 from blindpair.ledger.credentials import Admission
-from blindpair.ledger.replica.settings import REPLICA_COUNT
+from blindpair.ledger.replica.settings import FULL_SEATS
 from blindpair.net.folder import read_file
 from blindpair.ops import sites
-from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, may_lend
+from blindpair.protocol.assignment import FEWEST_JUDGES, JUDGES_TO_LEND, MEMBERS, may_lend
 from blindpair.protocol.config import (
     IDENTITY_SIDE,
     Address,
@@ -32,6 +32,9 @@ from blindpair.protocol.config import (
     store,
 )
 from blindpair.protocol.enrolment import is_confidential
+
+FEWEST_LENDERS = 10
+"""Unless the federation is a pilot. Among four groups, any two read 78% of the questions."""
 
 BUNDLE_FILE = "federation.bundle"
 ROLES = ("ledger", "registry", "gateway", "judge", "issuer", "relay", "cover", "mirror")
@@ -194,8 +197,11 @@ def check_machines(applications: Sequence[Application], rules: Rules) -> None:
 
 
 def check_enough(applications: Sequence[Application]) -> None:
-    if (count := len(running(applications, "ledger"))) != REPLICA_COUNT:
-        raise BadInput(f"exactly {REPLICA_COUNT} groups must run a ledger, and {count} do")
+    if (count := len(running(applications, "ledger"))) < FULL_SEATS:
+        raise BadInput(
+            f"at least {FULL_SEATS} groups must run a ledger, so that two bad disks lose nothing, "
+            f"and {count} do"
+        )
 
 
 def check_roles_filled(config: Config) -> None:
@@ -206,12 +212,31 @@ def check_roles_filled(config: Config) -> None:
     for role, fewest in _FEWEST.items():
         if counts[role] < fewest:
             raise BadInput(f"at least {fewest} must run the role {role}, and {counts[role]} do")
-    if (count := len(lenders(config))) < config.rules.min_groups:
+    _check_lenders(config)
+
+
+def usual_min_groups(config: Config) -> int:
+    """Half of the groups that may lend, so that the others may be away."""
+    return max(MEMBERS if config.rules.is_pilot else FEWEST_LENDERS, len(lenders(config)) // 2)
+
+
+def _check_lenders(config: Config) -> None:
+    """A group may be listed and lend nothing. So the floor is put on `min_groups`, to which every
+    client holds every roster."""
+    rules, count = config.rules, len(lenders(config))
+    as_pilot = (
+        "With fewer, two groups could read most questions. A pilot may have fewer, and tells every "
+        "asker that it is not private: found it with --pilot, or amend it with is_pilot=1"
+    )
+    if count < rules.min_groups:
+        is_below_floor = not rules.is_pilot and count < FEWEST_LENDERS
         raise BadInput(
-            f"at least {config.rules.min_groups} groups must be able to invite volunteers, and "
-            f"{count} are. A group that sees who asks cannot, nor one with a judge unless "
-            f"{JUDGES_TO_LEND} run one"
+            f"at least {rules.min_groups} groups must be able to invite volunteers, and {count} "
+            f"are. A group that sees who asks cannot, nor one with a judge unless {JUDGES_TO_LEND} "
+            f"run one. {as_pilot if is_below_floor else 'The rule min_groups sets that number'}"
         )
+    if not rules.is_pilot and rules.min_groups < FEWEST_LENDERS:
+        raise BadInput(f"the rule min_groups must be {FEWEST_LENDERS} or more. {as_pilot}")
 
 
 def cover_nodes(config: Config) -> int:

@@ -14,6 +14,7 @@ import msgspec
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.base.signing import Signer
+from blindpair.cover.phrases import PHRASES_FILE, read_phrases
 from blindpair.issuer.members import code_hash
 from blindpair.ledger.credentials import Credentials, consent
 from blindpair.ledger.founding import start_afresh
@@ -85,6 +86,8 @@ class GroupFolder(Anchored):
         bundle = founding.read_bundle(file)
         earlier = self.bundle() if (self.path / BUNDLE_FILE).exists() else None
         self._check(bundle, earlier)
+        if not (self.path / "cover" / SETTINGS_FILE).exists():  # A restore must not wait for them.
+            self.require_phrases(self.config if earlier else bundle.genesis)
         if helpline is not None:
             self.record.helpline = helpline
         handouts = self._handouts(self.config if earlier else bundle.genesis)
@@ -175,6 +178,33 @@ class GroupFolder(Anchored):
             saved = sites.read_settings(path, sites.module_of("cover").Settings)
             if saved.nodes != (nodes := founding.cover_nodes(self.config)):
                 sites.write_settings(path, msgspec.structs.replace(saved, nodes=nodes))
+
+    def set_phrases(self, file: Path) -> int:
+        """Give the cover node the group's own questions, and say how many. They go no further."""
+        if "cover" not in self.application.roles:
+            raise BadInput("only a group that runs cover may know its questions")
+        questions, folder = read_phrases(file), Folder(self.path / "cover").path
+        write_atomically(folder / PHRASES_FILE, "".join(f"{each}\n" for each in questions).encode())
+        if (path := folder / SETTINGS_FILE).exists():
+            saved = sites.read_settings(path, sites.module_of("cover").Settings)
+            sites.write_settings(path, msgspec.structs.replace(saved, texts=PHRASES_FILE))
+        return len(questions)
+
+    def require_phrases(self, config: Config) -> None:
+        """Only a pilot's cover may use the built-in phrases, which colluders can look up."""
+        if "cover" not in self.application.roles or config.rules.is_pilot:
+            return
+        path = self.path / "cover" / SETTINGS_FILE
+        is_set_up = path.exists()
+        if not (sites.read_settings(path, dict).get("texts") if is_set_up else self._phrases()):
+            raise BadInput(
+                "this group's cover has no questions of its own. Write some, as the founding guide "
+                f"says, and run `blindpair group phrases FILE --dir {self.path}`"
+            )
+
+    def _phrases(self) -> str:
+        """The cover node's setting `texts`."""
+        return PHRASES_FILE if (self.path / "cover" / PHRASES_FILE).exists() else ""
 
     async def invite(self, person: str, machine_limit: int) -> bytes:
         """These refusals only save a volunteer's time. Registries and clients enforce the rules."""
@@ -299,7 +329,8 @@ class GroupFolder(Anchored):
         site = self._site(role)
         if role == "cover":
             nodes = founding.cover_nodes(config)
-            return sites.cover_settings(site, _cover_code(self.path), nodes)
+            settings = sites.cover_settings(site, _cover_code(self.path), nodes)
+            return msgspec.structs.replace(settings, texts=self._phrases())
         if role == "ledger":
             return sites.replica_settings(site, config.replicas)
         return sites.node_settings(site, [replica.client for replica in config.replicas])
@@ -360,10 +391,16 @@ def describe(bundle: Bundle) -> Iterator[str]:
     rules = config.rules
     yield f"  volunteers may come from: {', '.join(founding.lenders(config))}"
     yield f"  nobody may ask until {rules.min_operators} people of {rules.min_groups} groups lend"
+    if rules.is_pilot:
+        yield "  it is a PILOT: two groups may read most questions, and askers are told so"
     yield f"  the model is {rules.model_name!r}, whose SHA-256 is {rules.model_digest.hex()}"
     usual = Rules(rules.model_name, rules.model_digest, alphabet=rules.alphabet)
     for name, value in msgspec.structs.asdict(rules).items():
-        if value != getattr(usual, name) and name not in ("min_operators", "min_groups"):
+        if value != getattr(usual, name) and name not in (
+            "min_operators",
+            "min_groups",
+            "is_pilot",
+        ):
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
     if floor := bundle.token_key_floor:
         yield f"  the ledger was restored, which voids every token key numbered below {floor}"

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 from msgspec.structs import replace
 
 from blindpair.base.errors import BadInput, ModelFault
-from blindpair.ledger.replica.settings import REPLICA_COUNT
+from blindpair.ledger.replica.settings import FULL_SEATS
 from blindpair.model import catalogue
 from blindpair.model.model import parse
 from blindpair.ops import founding
@@ -41,8 +41,8 @@ def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
     # A launcher trusts the first root that a configuration names, and whatever follows from it.
     if genesis.previous or genesis.former_groups or genesis.pardons:
         raise BadInput("the bundle's first configuration claims a past")
-    if len(genesis.replicas) != REPLICA_COUNT:
-        raise BadInput(f"exactly {REPLICA_COUNT} groups must run a ledger")
+    if len(genesis.replicas) < FULL_SEATS:
+        raise BadInput(f"at least {FULL_SEATS} groups must run a ledger")
     check_rules(genesis.rules, None)
     _check_floor(genesis.rules.token_key_floor, 0)
     _check_structure(genesis)

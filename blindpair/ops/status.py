@@ -22,13 +22,13 @@ from blindpair.base.signing import Signer
 from blindpair.ledger.accounts import COVER_ACCOUNT, Accounts
 from blindpair.ledger.credentials import Credentials, holder_of
 from blindpair.ledger.layout import COVER_DREW_AT
-from blindpair.ledger.replica.settings import REPLICA_COUNT
+from blindpair.ledger.replica.settings import FULL_SEATS, bad_disks_survived, majority
 from blindpair.ledger.reports import HourlyReport, read_reports
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.calls import Caller
 from blindpair.net.links import Links
 from blindpair.net.metrics import STEP
-from blindpair.ops import accounts, founding, group, office, page, roles, volunteering
+from blindpair.ops import accounts, founding, group, odds, office, page, roles, volunteering
 from blindpair.protocol.assignment import FEWEST_JUDGES, has_committee, judges_needed
 from blindpair.protocol.config import LISTED_ROLES, Config, Registry, Role
 from blindpair.protocol.launching import PROOF_PATH
@@ -123,6 +123,10 @@ async def _of_group(ours: group.GroupFolder) -> Status:
             status.problems[role] = f"The {role} is not running. The service's log says why."
         elif missing.get(role):
             status.problems[role] = f"The {role} runs, but is not in service."
+    try:
+        ours.require_phrases(config)
+    except BadInput as lack:
+        status.problems["phrases"] = f"Colluders can spare the canaries: {lack}."
     if not config.group(name):
         status.problems["group"] = "The configuration in force does not include this group."
     elif not ours.is_as_applied():
@@ -171,12 +175,21 @@ async def _read_ledger(status: Status, ours: office.Office, config: Config) -> N
 
 
 def assess_ledger(status: Status, sizes: Sequence[int]) -> None:
-    up = sum(map(bool, sizes))
+    """`sizes` has one entry for each seat."""
+    up, seats = sum(map(bool, sizes)), len(sizes)
     status.figures |= {"ledger_replicas": up, "ledger_mb": max(sizes) // 10**6}
-    if up < REPLICA_COUNT - 1:
+    status.figures["ledger_seats"] = seats
+    if up < majority(seats):
         status.problems["ledger"] = "The ledger is down, so new questions are refused."
-    elif up < REPLICA_COUNT:
-        status.problems["ledger"] = "A ledger replica is missing. One more restart would stop it."
+    elif up < seats:
+        risk = " One more restart would stop it." if up == majority(seats) else ""
+        status.problems["ledger"] = f"Only {up} of the ledger's {seats} replicas answer.{risk}"
+    if seats < FULL_SEATS:
+        status.problems["ledger_seats"] = (
+            f"The ledger has {seats} replicas, so it survives only {bad_disks_survived(seats)} bad "
+            f"disk: two can lose a confirmed charge. Add {FULL_SEATS - seats} more, with one "
+            "amendment for each."
+        )
     if max(sizes) >= _LARGE_LEDGER_BYTES:
         status.problems["ledger_size"] = (
             f"The ledger holds {max(sizes) / 1e9:.1f} GB, and stops at 4. "
@@ -188,7 +201,15 @@ def assess_roster(status: Status, roster: Roster) -> None:
     volunteers, pairs = roster.serving(Role.VOLUNTEER), roster.working_pairs()
     operators, publication = {each.operator for each in volunteers}, roster.listing.publication
     rules = roster.config.rules
-    if not has_committee(roster):
+    lending = {each.group for each in volunteers}.intersection(founding.lenders(roster.config))
+    if rules.is_pilot:
+        status.notes.append(
+            f"This is a pilot, and askers are told that it is not private. {len(lending)} groups "
+            f"lend; with {founding.FEWEST_LENDERS}, an amendment can end the pilot."
+        )
+    if has_committee(roster):
+        _assess_odds(status, roster)
+    else:
         status.problems["volunteers"] = (
             f"Too few volunteers: nobody can ask until {rules.min_operators} people of "
             f"{rules.min_groups} groups take part, machines of {rules.min_host_groups} of those "
@@ -206,13 +227,29 @@ def assess_roster(status: Status, roster: Roster) -> None:
         )
     status.figures |= {
         "volunteers": len(volunteers),
+        "reachable_volunteers": sum(bool(each.address) for each in volunteers),
         "operators": len(operators),
+        "lending_groups": len(lending),
         "suspended": [*roster.removals.values()].count(Removal.SUSPENDED),
         "pairs": len(pairs),
         "pairs_in_reserve": len(roster.reserve_pairs()),
         "seats": roster.seats_at(pairs),
         "next_token_key": publication.token_key_floor + len(publication.token_keys),
     }
+
+
+def _assess_odds(status: Status, roster: Roster) -> None:
+    machines, groups = odds.of_roster(roster)
+    for name, who, found in (
+        ("machines", f"{machines.coalition} that can be dialled", machines),
+        ("two_groups", "the two groups with the most seats", groups),
+    ):
+        reads, helped = map(odds.as_percent, (found.reads, found.reads_with_gateway))
+        status.figures[f"percent_read_by_{name}"] = reads
+        status.notes.append(
+            f"If {who} worked together, they would read {reads:g}% of questions, "
+            f"or {helped:g}% with a gateway's help."
+        )
 
 
 def assess_cover(status: Status, config: Config, nodes: int, credit: int, drew_at_s: int) -> None:

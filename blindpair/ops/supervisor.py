@@ -19,6 +19,7 @@ from prometheus_client import Gauge
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Unavailable
 from blindpair.client.mirror import Mirror
+from blindpair.cover.phrases import PHRASES_FILE
 from blindpair.ledger.accounts import Accounts
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.replica import tether
@@ -171,7 +172,7 @@ class Supervisor:
     def _inputs(self, role: str) -> list[bytes]:
         """What the role reads only as it starts."""
         folder, tls = self._group.path / role, self._group.record.tls
-        files = [Credentials(folder).certificate]
+        files = [Credentials(folder).certificate, folder / PHRASES_FILE]
         if tls and "http" in PORTS[role]:
             files.append(Path(tls))
         settings = _own_seat if role == "ledger" else _content

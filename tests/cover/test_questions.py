@@ -4,10 +4,12 @@ from collections import Counter
 from random import Random
 
 from blindpair.client.attempt import Query
+from blindpair.cover.phrases import sentences_of
 from blindpair.cover.questions import Composer
 from blindpair.model import catalogue, tokenizer
 from blindpair.mpc.job import Job
 from blindpair.protocol.lengths import round_up
+from tests.support.apart import PHRASES
 
 MODEL = catalogue.load("tiny")
 
@@ -56,3 +58,15 @@ def test_every_length_that_the_stock_clients_offer_is_common_for_any_prompt() ->
     jobs = Counter(job_of(composer.compose()) for _ in range(3000))
     for input_length in range(64, 705, 64):
         assert min(jobs[Job(input_length, 100)], jobs[Job(input_length, 300)]) >= 3
+
+
+def test_short_questions_of_the_federations_own_fill_long_prompts_in_whole_sentences() -> None:
+    """A prompt that stopped in mid-word would be a canary for certain."""
+    own = {sentence for text in PHRASES for sentence in sentences_of(text)}
+    composer = Composer(MODEL, [(600, 300)], PHRASES, Random(1))
+    queries = [composer.compose() for _ in range(100)]
+    assert {job_of(query) for query in queries} == {Job(640, 300)}
+    assert len({query.prompt for query in queries}) == len(queries)
+    for query in queries:
+        assert query.prompt.endswith("?")
+        assert own.issuperset(sentences_of(query.prompt))

@@ -11,7 +11,7 @@ import shutil
 import signal
 import urllib.request
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import pytest
@@ -49,13 +49,18 @@ ANSWER = reference.answer(catalogue.load("tiny"), "Hello?", 1, 8)
 GUIDE = Path(__file__).parents[2] / "docs/guides/founding.md"
 # Cover would spoil the counts of answers.
 RULES = {"epoch_s": 5, "token_key_s": 30, "deadline_s": 30, "aim_s": 30, "cover_floor": 0}
+AS_PILOT = ("--pilot", "--rule=min_operators=4")  # so that four volunteers are enough
 
 
-def founding_commands() -> list[list[str]]:
-    """The guide's, up to the first invitation. Those shown for one group are made for each."""
+def founding_commands(lenders: Sequence[str] = LENDERS) -> list[list[str]]:
+    """The guide's, up to the first invitation. Those shown for one group are made for each.
+
+    Of its groups with no server, only `lenders` apply.
+    """
     text = GUIDE.read_text().partition("## 5.")[0]
     shown = [line.split()[1:] for line in text.splitlines() if line.startswith("    blindpair ")]
-    groups_that = {"accept": (*GROUPS, *LENDERS), "--dir": GROUPS}  # the second is `run --dir`
+    shown = [words for words in shown if words[1] != "apply" or words[2] in (*GROUPS, *lenders)]
+    groups_that = {"accept": (*GROUPS, *lenders), "--dir": GROUPS}  # the second is `run --dir`
     return [
         [group if word == "alder" else word for word in words]
         for words in shown
@@ -63,14 +68,17 @@ def founding_commands() -> list[list[str]]:
     ]
 
 
-def _follow_the_guide(apart: Apart) -> None:
-    for words in founding_commands():
+def _follow_the_guide(
+    apart: Apart, lenders: Sequence[str] = LENDERS, options: Sequence[str] = AS_PILOT
+) -> None:
+    apart.write_phrases()
+    for words in founding_commands(lenders):
         if words[0] == "run":
             apart.supervise(words[-1])
             continue
         if words[1] == "found":
             words[-1:] = map(str, sorted(apart.root.glob(words[-1])))
-            words += [f"--rule={name}={value}" for name, value in RULES.items()]
+            words += [*(f"--rule={name}={value}" for name, value in RULES.items()), *options]
         with contextlib.chdir(apart.root):
             command(*(apart.new_host() if each.endswith(".org") else each for each in words))
 

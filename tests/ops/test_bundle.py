@@ -116,7 +116,7 @@ def test_two_groups_on_one_machine_are_refused(tmp_path: Path) -> None:
 
 def test_too_few_judges_for_each_view_to_have_its_own_are_refused(tmp_path: Path) -> None:
     with pytest.raises(BadInput, match="role judge"):
-        applied(tmp_path, gorse="registry").found()
+        applied(tmp_path, gorse="ledger,registry").found()
 
 
 def test_a_missing_role_is_named(tmp_path: Path) -> None:
@@ -257,7 +257,7 @@ def test_a_federation_that_could_never_seat_four_groups_is_not_founded(tmp_path:
     for group in LENDERS[1:]:
         apart.group(group, "apply", group)
     with pytest.raises(BadInput, match="at least 4 groups must be able to invite volunteers"):
-        apart.office("found", "test", *tmp_path.glob("*/*.application"))
+        apart.office("found", "test", *tmp_path.glob("*/*.application"), "--pilot")
 
 
 def test_min_groups_is_half_of_those_that_may_lend_unless_it_is_given(tmp_path: Path) -> None:

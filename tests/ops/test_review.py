@@ -287,7 +287,7 @@ def test_a_cover_node_takes_over_the_share_of_one_that_has_left(tmp_path: Path) 
 @pytest.fixture(scope="module")
 def joining(apart: Apart) -> amendments.Amendment:
     """Maple has been admitted, and would take the place of gorse."""
-    apart.apply("maple", "registry,judge")
+    apart.apply("maple", "ledger,registry,judge")
     apart.office("admit", application := apart.root / "maple" / "maple.application")
     apart.accept("maple")
     return proposal(apart, f"join={application}", "leave=gorse")
@@ -298,7 +298,10 @@ SWAPS: dict[str, Edit] = {
     "its registry's key": entry("registries", "maple", key=bytes(32)),
     "its name": both(
         group("maple", name="map1e"),
-        entry("registries", "maple", operator="map1e", key=bytes(32)),
+        both(
+            entry("registries", "maple", operator="map1e", key=bytes(32)),
+            entry("replicas", "maple", operator="map1e"),
+        ),
     ),
 }
 

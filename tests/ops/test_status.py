@@ -1,7 +1,9 @@
 """The status must not flatter."""
 
+import dataclasses
 from collections import Counter
 from pathlib import Path
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +11,9 @@ from msgspec.structs import replace
 from blindpair.gateway.attempt import Ending
 from blindpair.gateway.core import Totals
 from blindpair.gateway.metrics import LastHour
+from blindpair.ops.odds import Coalition, draw_roster
 from blindpair.ops.status import Status, assess_answers, assess_cover, assess_ledger, assess_roster
+from blindpair_lab.bench.odds import FULL, PILOT
 from tests.support.apart import GROUPS, Apart
 from tests.support.federation import Federation
 
@@ -63,5 +67,37 @@ def test_a_boastful_pair_does_not_swell_the_capacity() -> None:
 
 @pytest.mark.parametrize(("ledger_mb", "warns"), [(700, False), (1200, True)])
 def test_a_ledger_that_has_grown_large_calls_for_a_rotation(ledger_mb: int, warns: bool) -> None:
-    assess_ledger(status := Status("test"), [ledger_mb * 10**6] * 3)
+    assess_ledger(status := Status("test"), [ledger_mb * 10**6] * 5)
     assert ("ledger_size" in status.problems) == warns
+
+
+@pytest.mark.parametrize(
+    ("up", "seats", "words"),
+    [
+        (5, 5, {}),
+        (4, 5, {"ledger": "4 of the ledger's 5 replicas answer."}),
+        (3, 5, {"ledger": "One more restart would stop it."}),
+        (2, 5, {"ledger": "new questions are refused."}),
+        (3, 3, {"ledger_seats": "Add 2 more, with one amendment for each."}),
+        (2, 4, {"ledger": "refused.", "ledger_seats": "Add 1 more, with one amendment for each."}),
+    ],
+)
+def test_the_ledger_is_judged_by_its_own_seats(up: int, seats: int, words: dict[str, str]) -> None:
+    assess_ledger(status := Status("test"), [10**6] * up + [0] * (seats - up))
+    assert status.problems.keys() == words.keys()
+    assert all(status.problems[name].endswith(words[name]) for name in words)
+
+
+@pytest.mark.parametrize(("reachable", "percent"), [(1, 0.43), (0.2, 1.9)])
+def test_the_odds_are_those_of_the_roster_in_force(reachable: float, percent: float) -> None:
+    size = dataclasses.replace(FULL, reachable=reachable)
+    roster = draw_roster(Coalition("", size, 0.03), Random(0))
+    assess_roster(status := Status("test"), roster)
+    assert status.figures["percent_read_by_machines"] == pytest.approx(percent, rel=0.15)
+    assert status.figures["reachable_volunteers"] == 75 + round(reachable * 2425)
+
+
+def test_two_groups_of_four_are_said_to_read_most_questions() -> None:
+    assess_roster(status := Status("test"), draw_roster(Coalition("", PILOT, groups=2), Random(0)))
+    assert (status.figures["percent_read_by_two_groups"] or 0) >= 83  # five couples of seats in six
+    assert any("two groups" in note for note in status.notes)

@@ -27,12 +27,13 @@ GROUPS = {
     "birch": "ledger,registry,judge",
     "cedar": "ledger,registry,judge",
     "dunes": "issuer,relay,cover",
-    "gorse": "registry,judge",
-    "hazel": "judge",
+    "gorse": "ledger,registry,judge",
+    "hazel": "ledger,judge",
     "larch": "judge",
     "holly": "mirror",
 }
 LENDERS = ("olive", "pines", "reeds", "sedge")  # They have no server, and only invite.
+PHRASES = [f"I have rented flat {number} for years. May they evict me?" for number in range(40)]
 
 
 def command(*arguments: object) -> str:
@@ -58,8 +59,9 @@ class Apart:
         later = ["--later"] if (self.root / "office").exists() else []
         self.group(group, "apply", group, "--run", roles, "--host", host or self.new_host(), *later)
 
-    def found(self, *options: str, name: str = "test") -> str:
+    def found(self, *options: str, name: str = "test", is_pilot: bool = True) -> str:
         """The `LENDERS` apply and accept here. The other groups do so for themselves."""
+        options += ("--pilot",) * is_pilot
         for group in LENDERS:
             self.group(group, "apply", group)
         said = self.office("found", name, *sorted(self.root.glob("*/*.application")), *options)
@@ -69,6 +71,11 @@ class Apart:
 
     def accept(self, group: str) -> str:
         return self.group(group, "accept", self.root / "office" / "federation.bundle")
+
+    def write_phrases(self) -> Path:
+        """Under the name that the guide gives the file."""
+        (path := self.root / "questions.txt").write_text("\n".join(PHRASES))
+        return path
 
     def status(self, folder: str = "office", *options: object) -> Status:
         arguments = ["status", "--json", "--dir", self.root / folder, *options]

@@ -47,6 +47,7 @@ def sign(
     amendment, ours = amendments.read(file), group.GroupFolder(folder)
     floor = ours.bundle().token_key_floor
     typer.echo("\n".join(amendments.examine(ours.config, amendment, ours.application, floor)))
+    ours.require_phrases(amendment.config)
     if yes or typer.confirm("Sign it?", abort=True):
         amendments.write(file, amendments.sign_once(amendment, folder))
 

@@ -60,10 +60,24 @@ def apply(
     typer.echo(f"Its fingerprint, to read out to them: {made.fingerprint()}")
     if ports := [str(n) for (role, _), n in founding.PORT_NUMBERS.items() if role in roles]:
         typer.echo(f"Open these TCP ports: {', '.join(ports)}.")
+    if "cover" in roles:
+        typer.echo("Write questions for cover, and give them to `blindpair group phrases`.")
     if not tls and {"issuer", "relay", "mirror"} & set(roles):
         typer.echo(
             "Without --tls, members' codes travel in the clear and browsers refuse the page."
         )
+
+
+@app.command()
+def phrases(
+    file: Annotated[Path, typer.Argument(help="Made-up questions in UTF-8, one to a line.")],
+    folder: Folder,
+) -> None:
+    """Give this group's cover its own questions, which colluders cannot look up and spare."""
+    from blindpair.ops.group import GroupFolder
+
+    count = GroupFolder(folder).set_phrases(file)
+    typer.echo(f"Cover now borrows from these {count} questions. Show them to no other group.")
 
 
 @app.command()

@@ -16,6 +16,7 @@ from blindpair.ops.commands.arguments import ModelName, read_prompt
 if TYPE_CHECKING:
     from blindpair.ops.accounts import Treasurer
     from blindpair.ops.office import Office
+    from blindpair.protocol.config import Config
 
 T = TypeVar("T")
 
@@ -34,23 +35,38 @@ def found(
     rule: Annotated[
         list[str] | None, typer.Option(help="Change a rule, as in cover_floor=2. Repeatable.")
     ] = None,
+    pilot: Annotated[
+        bool,
+        typer.Option(
+            "--pilot",
+            help="Allow fewer than ten lending groups. Askers are told it is not private.",
+        ),
+    ] = False,
 ) -> None:
     """Write the federation's bundle from the groups' applications."""
     from blindpair.model import catalogue
     from blindpair.ops import founding, office
     from blindpair.ops.rules import make_rules
-    from blindpair.protocol.assignment import AMPLE_JUDGES, MEMBERS
+    from blindpair.protocol.assignment import AMPLE_JUDGES
 
     groups = [founding.read_application(path) for path in applications]
     changes = dict(each.partition("=")[::2] for each in rule or ())
-    lenders = founding.lenders(founding.config_of(name, groups, make_rules(model, {})))
-    rules = make_rules(model, {"min_groups": str(max(MEMBERS, len(lenders) // 2)), **changes})
+    if pilot:
+        changes["is_pilot"] = "1"
+    draft = founding.config_of(name, groups, make_rules(model, changes))
+    rules = make_rules(model, {"min_groups": str(founding.usual_min_groups(draft)), **changes})
     files = [] if model in catalogue.SHIPPED else [catalogue.read(model)]
     founded = office.found(folder, founding.config_of(name, groups, rules), groups, files)
     rows = [(each.name, ",".join(each.roles) or "-", each.fingerprint()) for each in groups]
     _table(("group", "runs", "its application's fingerprint"), rows)
+    _tell_odds(founded.config)
     _ask_to_accept(founded, "every group")
-    if not founding.running(groups, "cover"):
+    if covering := ", ".join(each.name for each in founding.running(groups, "cover")):
+        typer.echo(
+            f"Have {covering} write questions for cover, and run `blindpair group phrases`. "
+            "The office must never see them."
+        )
+    else:
         typer.echo("Nobody runs cover, so on a quiet day a question will set off alone.")
     if len(founding.running(groups, "judge")) < AMPLE_JUDGES:
         typer.echo(f"Fewer than {AMPLE_JUDGES} run a judge, so losing one can let a cheater stay.")
@@ -237,6 +253,25 @@ def _in_ledger(
             return await work(treasurer)
 
     return asyncio.run(run(_office(folder)))
+
+
+def _tell_odds(config: "Config") -> None:
+    from blindpair.ops import founding, odds
+    from blindpair.protocol.config import Role
+
+    judges = [group.name for group in config.groups if Role.JUDGE in group.roles]
+    rows = [
+        (
+            each.coalition,
+            *(f"{odds.as_percent(share):g}%" for share in (each.reads, each.reads_with_gateway)),
+        )
+        for each in odds.of_groups(founding.lenders(config), judges, config.rules)
+    ]
+    typer.echo("\nOne group alone can read no question. Those who work together can:")
+    _table(("colluders", "questions read", "with a gateway's help"), rows)
+    if config.rules.is_pilot:
+        typer.echo("This is a pilot, so every asker is told that it is not private.")
+    typer.echo()
 
 
 def _ask_to_accept(office: "Office", whom: str) -> None:
