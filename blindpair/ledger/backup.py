@@ -1,7 +1,7 @@
-"""A copy of the accounts that outlives all three replicas. It holds totals, and no token.
+"""A copy of the accounts that outlives every replica. It holds totals, and no token.
 
-No copy can know which tokens were spent after it was taken. So a restored ledger honours no token
-at all from before: its floor is above every key that there has been.
+A restored ledger keeps the token keys, so that nobody loses a wallet or an unfinished answer. It
+has forgotten which tokens were spent, so each of those can be charged once more (`_excess`).
 """
 
 import asyncio
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger import records
-from blindpair.ledger.audit import read_audit
+from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.records import Totals
 from blindpair.ledger.spans import CROWDED_BUCKET, WALK_TIMEOUT_S, Span, short_spans
 from blindpair.ledger.store import Store, span_of
@@ -33,7 +33,6 @@ _PAUSE_S = 1.0
 _MOST_EPOCHS = 32  # to look at, since a gateway can make any number look crowded
 _KEYS_APART = 2  # The floor follows the keys in use, and an amendment can make them skip one.
 
-_KEYS_SINCE = 2**12  # far more than can have been elected since a floor was noted
 _HIGHEST_FLOOR = 2**32 - 2**15  # No rule reaches it, and there is room for more keys above it.
 
 
@@ -44,6 +43,31 @@ class Sums:
     charged: int
     paid: int
     payouts: Counter[bytes]
+    unfolded: int  # of those charged
+
+
+@dataclass(frozen=True)
+class Tally:
+    """In credits, since the federation was founded."""
+
+    granted: int
+    drawn: int
+    charged: int
+
+
+async def tally(store: Store) -> Tally:
+    """Tokens' records are only counted, so it is quick. A fold that is under way may hide some."""
+
+    async def accounts(*prefixes: str) -> Audit:
+        revision = await store.revision()
+        parts = [await store.list(prefix, revision) for prefix in prefixes]
+        return read_audit(revision, {key: it.value for part in parts for key, it in part.items()})
+
+    first = await accounts(records.FLOOR, records.TOTALS)
+    spans = await _token_spans(store, {first.folded.folded_below, first.floor})
+    counts = [await store.count(*span, WALK_TIMEOUT_S) for span in spans]
+    groups = await accounts(records.GROUPS)  # After the tokens, so that each has been drawn.
+    return Tally(groups.granted, groups.drawn, first.charged + sum(counts))
 
 
 async def add_up(store: Store) -> Sums:
@@ -61,13 +85,23 @@ async def copy_accounts(store: Store) -> dict[str, bytes]:
     """As they would be with every epoch folded."""
     sums = await add_up(store)
     # After the tokens, so that each of them has been drawn.
-    values = await read(store, records.GROUPS, records.GRANTS, records.FLOOR)
-    drawn = read_audit(0, values).drawn
+    values = await read(store, records.GROUPS, records.GRANTS, records.FLOOR, records.EXCESS)
+    accounts = read_audit(0, values)
     return {
         **values,
         **{records.payout_key(key): encode(shares) for key, shares in sums.payouts.items()},
-        records.TOTALS: encode(Totals(0, drawn, sums.charged, sums.paid)),
+        records.TOTALS: encode(Totals(0, accounts.drawn, sums.charged, sums.paid)),
+        records.EXCESS: encode(_excess(accounts, sums.unfolded)),
     }
+
+
+def _excess(accounts: Audit, unfolded: int) -> int:
+    """By how many charges may exceed draws, once a copy of these accounts has been restored.
+
+    Each token whose record was still there counts as charged, and can be charged again. And the
+    groups may have drawn all that they had left, after the copy was taken.
+    """
+    return accounts.excess + unfolded + max(0, accounts.granted - accounts.drawn)
 
 
 async def read(store: Store, *prefixes: str) -> dict[str, bytes]:
@@ -78,18 +112,21 @@ async def read(store: Store, *prefixes: str) -> dict[str, bytes]:
 async def restore(store: Store, values: Mapping[str, bytes], known_floors: Iterable[int]) -> int:
     """Into a new ledger that nobody else can reach yet. If it is interrupted, repeat it.
 
-    Token keys are numbered upwards from zero, or from one of `known_floors`. Returns the new floor.
+    No key that is known to be retired comes back. Returns the floor.
     """
     # The replicas raise the floor of any ledger that they serve, and fold up to it.
     held = await read(store, records.ROOT)
-    if held.keys() - values.keys() - {records.FLOOR, records.TOTALS}:
+    if held.keys() - values.keys() - {records.FLOOR, records.TOTALS, records.EXCESS}:
         raise BadInput(
             "this ledger is in use, or holds part of another backup; "
             "begin again with `office new-ledger`"
         )
-    floor = max(*known_floors, _noted_floor(values), _noted_floor(held)) + _KEYS_SINCE
+    floor = max(*known_floors, _noted_floor(values), _noted_floor(held))
     totals = records.decode_totals(values[records.TOTALS])
     last = {
+        # Release 0.4.0 did not note how many of the charges had been folded.
+        records.EXCESS: values.get(records.EXCESS)
+        or encode(_excess(read_audit(0, values), totals.charged)),
         records.TOTALS: encode(replace(totals, folded_below=floor)),
         records.FLOOR: encode(floor),
     }
@@ -111,15 +148,15 @@ async def _add_up_unless_folding(store: Store) -> Sums | None:
     first = read_audit(0, await read(store, records.FLOOR, records.TOTALS))
     charged, paid, payouts = 0, 0, Counter[bytes]()
     # A gateway can make up any number of machines to be paid.
-    paid = await _patiently(partial(short_spans, store, *span_of(records.PAYOUTS)))
-    for span in paid + await _token_spans(store, {first.folded.folded_below, first.floor}):
+    machines = await _patiently(partial(short_spans, store, *span_of(records.PAYOUTS)))
+    for span in machines + await _token_spans(store, {first.folded.folded_below, first.floor}):
         part = read_audit(0, await _read_spans(store, [span, span_of(records.TOTALS)]))
         if part.folded.charged != first.folded.charged:
             return None
         charged += part.charged - part.folded.charged
         paid += part.paid - part.folded.paid
         payouts += part.payouts
-    return Sums(first.charged + charged, first.paid + paid, payouts)
+    return Sums(first.charged + charged, first.paid + paid, payouts, charged)
 
 
 async def _token_spans(store: Store, epochs: set[int]) -> list[Span]:

@@ -12,6 +12,7 @@ from blindpair.protocol.rotation import BALLOTS
 
 REPORTS = "status/gateway/"
 COVER_DREW_AT = "status/cover"  # Unix time, written by the issuers
+SHED_BELOW = "status/shed-below"  # a token key's number, while the ledger is nearly full
 CODES = "codes/"
 CODE_HASHES = CODES + "hash/"
 CODES_CHANGED = CODES + "changed"
@@ -51,7 +52,7 @@ class Kind(NamedTuple):
     most_bytes: int
     writers: tuple[str, ...]
     owner: Owner | None = None
-    is_unbounded: bool = False  # A writer can make any number, so `shares.py` counts them.
+    is_unbounded: bool = False  # There is no limit to their number.
 
 
 def _below(count: int) -> str:

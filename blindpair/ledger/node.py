@@ -2,16 +2,18 @@
 
 import asyncio
 import contextlib
+import time
 from pathlib import Path
 
 from blindpair.base.errors import PeerFault, Unavailable
 from blindpair.ledger.connection import Replica
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.folding import fold_retired_epoch
-from blindpair.ledger.replica.etcd import alone_in
+from blindpair.ledger.replica.etcd import alone_in, quota_bytes
 from blindpair.ledger.replica.gate import guarding
 from blindpair.ledger.replica.settings import Addresses, Settings
 from blindpair.ledger.replica.supervisor import Peers, Supervisor
+from blindpair.ledger.shedding import Shedder
 from blindpair.ledger.store import Store, StoreSettings
 from blindpair.net.logs import Event, log
 
@@ -47,10 +49,15 @@ async def _fold_while_leading(settings: Settings, own: Replica) -> None:
     """Two replicas may fold at once without harm. Leaving it to the leader only saves work."""
     ours = StoreSettings((settings.listen.client,), settings.folder)
     async with Store(ours, [settings.advertised.client]) as store:
+        shedder = None
         while True:
-            if await own.leads():
+            if not await own.leads():
+                shedder = None
+            else:
+                shedder = shedder or Shedder(store, quota_bytes(), time.monotonic())
                 try:
                     await fold_retired_epoch(store)
+                    await shedder.look(time.monotonic())
                 except Unavailable:
                     pass
                 except PeerFault:

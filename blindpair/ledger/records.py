@@ -4,10 +4,9 @@ from typing import Annotated, NamedTuple, Self
 
 import msgspec
 
-from blindpair.base.codec import Bytes32, Decoder, Message
+from blindpair.base.codec import Decoder, Message
 from blindpair.base.errors import BadInput
 
-Committee = tuple[Bytes32, Bytes32, Bytes32, Bytes32]
 Amount = Annotated[int, msgspec.Meta(ge=0, le=2**62)]  # so that a sum of two can be encoded
 
 ROOT = "accounts/"
@@ -38,11 +37,6 @@ class TokenExpired(BadInput):
 class TokenId(NamedTuple):
     epoch: int  # the number of the issuing key
     digest: bytes
-
-    @property
-    def handle(self) -> bytes:
-        """Enough for a gateway to know a token that it was shown, but not to find its record."""
-        return self.digest[:16]
 
     def path(self) -> str:
         return f"{self.epoch}/{self.digest.hex()}"

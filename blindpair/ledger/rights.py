@@ -25,7 +25,7 @@ _KEEPERS = frozenset({"office", "ledger"})  # They may read anything.
 
 # Beside these, a role may read any one key that it may write. A gateway cannot scan the tokens, so
 # it reads the records only of those that it was shown.
-_GETS = {"gateway": (records.FLOOR,), "issuer": (records.FLOOR,), "registry": ()}
+_GETS = {"gateway": (records.FLOOR,), "issuer": (records.FLOOR,), "registry": (layout.SHED_BELOW,)}
 _SCANS = {
     "gateway": (),
     "issuer": (codes.ROOT, BALLOTS),
@@ -72,7 +72,7 @@ def check_listing(caller: Caller, request: Any) -> None:
 
 
 def check_batch(caller: Caller, request: Any) -> list[Part]:
-    """Returns what counts towards the caller's share of the ledger."""
+    """Returns its transactions, or none if the caller may do as it likes."""
     parts, role = shapes.read_batch(request), caller.holder.role
     if role == "ledger":  # It would gain nothing by a gate: its own etcd has the log.
         return []

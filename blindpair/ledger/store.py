@@ -32,7 +32,7 @@ _SLICE_BYTES = 1 << 17  # An office may be on a home line.
 _ATTEMPT_ID_BYTES = 8
 _PAGE_KEYS = 1000
 _MAX_CONFLICTS = 32
-_MAX_BATCH = 512
+_MAX_BATCH = 1024
 _MAX_BATCH_BYTES = 1 << 20
 _MAX_WAITING = 8192
 

@@ -95,18 +95,17 @@ class Treasurer:
         return encode(Backup(now_s, values, _digest(now_s, values)))
 
     async def restore(self, data: bytes) -> int:
-        """Returns when the backup was taken. Every token key that there has been is void."""
+        """Returns when the backup was taken. The token keys stay good."""
         copy = _read_backup(data)
         if not self.office.is_ledger_closed:
             raise BadInput("a backup goes only into a new ledger; begin with `office new-ledger`")
-        # Our folder may be an old copy, which has not heard of an earlier restore. The clock has.
         rules, bundle = self.office.config.rules, self.office.bundle()
-        floors = (rules.token_key_floor, bundle.token_key_floor, int(time.time()))
+        floors = (rules.token_key_floor, bundle.token_key_floor)
         values = codes.restored(copy.values, read_members(self.office.path))
         try:
             floor = await backup.restore(self.store, values, floors)
         except Unavailable:
-            raise Unavailable("the new ledger does not answer: start all three replicas") from None
+            raise Unavailable("the new ledger does not answer: start all its replicas") from None
         self.office.open_ledger(floor)
         return copy.taken_at_s
 

@@ -294,7 +294,7 @@ class GroupFolder(Anchored):
             Credentials(folder).install(admission)
         if role == "registry":
             amendments.equip(folder, *bundle.files)
-            # The registry keeps the present token keys in this file. Only a restore voids them.
+            # The registry keeps the present token keys in this file. A restore may raise their floor.
             path, floor = folder / sites.PUBLICATION_FILE, bundle.token_key_floor
             if not path.exists() or decode_publication(path.read_bytes()).token_key_floor < floor:
                 write_atomically(path, encode(Publication(token_key_floor=floor)))
@@ -403,7 +403,7 @@ def describe(bundle: Bundle) -> Iterator[str]:
         ):
             yield f"  the rule {name} is {value}, in place of {getattr(usual, name)}"
     if floor := bundle.token_key_floor:
-        yield f"  the ledger was restored, which voids every token key numbered below {floor}"
+        yield f"  the ledger was restored, and honours no token key numbered below {floor}"
 
 
 def _cover_code(path: Path) -> str:

@@ -115,8 +115,8 @@ class Rules(Message):
 
     token_key_s: float = 30 * 86400.0  # a key is drawn under for so long, and spent for twice it
     # It stops a stolen token key from making free tokens; there is no gain to measure. It is off
-    # because it voids paid tokens too. Raise it after such a theft (docs/guides/runbook.md). A
-    # restore raises the floor as well: see journal/bug-l15-the-floor-of-a-restore.md.
+    # because it voids paid tokens too. Raise it after such a theft (docs/guides/runbook.md).
+    # journal/a-restore-keeps-the-token-keys.md treats it.
     token_key_floor: Count = 0  # raising it voids the token keys below that number
     # It gets the issuers a new key at once, and not in up to 30 days. It is off, and takes an
     # amendment, because an issuer could sort askers by frequent keys. Set it when no issuer has the

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import Decoder, encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
-from blindpair.ledger import layout
+from blindpair.ledger import layout, records
 from blindpair.ledger.store import ABSENT, Entry, Store
 from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.protocol import rotation
@@ -62,6 +62,7 @@ class Seat:
         self._agreement = Agreement(config, signer, self._saved)
         self.has_read = False  # the table, and published its roster if it has one
         self._weighed_s = 0.0
+        self._shed_below = 0
         self._opinion: tuple[float, Listing, Changes] | None = None  # and when we formed it
         self._publication = decode_publication(read_file(first_keys))
 
@@ -71,7 +72,8 @@ class Seat:
         last, changed_s, thought_s = None, 0.0, 0.0
         while True:
             with contextlib.suppress(Unavailable):
-                entries = await self._store.get_together(keys)
+                *entries, asked = await self._store.get_together([*keys, layout.SHED_BELOW])
+                self._shed_below = _parse(records.number, asked) or 0
                 if entries != last:
                     last, changed_s = entries, time.monotonic()
                 # While the table stands still, only time can give us something new to say.
@@ -158,7 +160,9 @@ class Seat:
         return replace(last, page_hash=ours.page_hash)
 
     async def _rotated(self, roster: Roster) -> Publication:
-        """Its publication, with the next token key if the issuers have elected one."""
+        """Its publication, with the next token key if one is elected, or less one that is shed."""
+        if shorter := rotation.shed(roster, self._shed_below, time.time()):
+            return shorter
         if rotation.due_key_epoch(roster) is None:
             return roster.listing.publication
         entries = (await self._store.list(rotation.BALLOTS, page_timeout_s=READING_S)).values()
@@ -224,7 +228,7 @@ def _joined(slot: str, entries: Mapping[str, Entry]) -> bytes:
     return b"".join(pages)
 
 
-def _parse(decode: Decoder[T], entry: Entry | None) -> T | None:
+def _parse(decode: Callable[[bytes], T], entry: Entry | None) -> T | None:
     with contextlib.suppress(PeerFault):
         return decode(entry.value) if entry else None
     return None

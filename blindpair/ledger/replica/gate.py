@@ -103,7 +103,7 @@ async def guarding(
     identity = credentials.key.read_bytes(), credentials.certificate.read_bytes()
     callers = credentials.trusted_callers.read_bytes()
     tls = grpc.ssl_server_credentials([identity], callers, require_client_auth=True)
-    shares = Shares(Disk(settings.folder).root / "shares", quota_bytes() // len(settings.replicas))
+    shares = Shares(quota_bytes(), len(settings.replicas))
     with Disk(settings.folder).short_socket_path() as path:
         async with grpc.aio.insecure_channel(f"unix:{path}", REDIAL_OPTIONS) as etcd:
             witnesses = Witnesses(etcd, others, standing.outvote)
@@ -115,9 +115,7 @@ async def guarding(
             try:
                 async with (
                     guarding_peers(settings, membership),
-                    background(
-                        gate.keep_current(), gate.proposer.keep_padding(), shares.keep_saved()
-                    ),
+                    background(gate.keep_current(), gate.proposer.keep_padding()),
                 ):
                     yield membership
             finally:
@@ -134,7 +132,7 @@ class _Gate:
         standing: Standing,
         witnesses: Witnesses,
     ) -> None:
-        self._etcd, self._membership, self._shares = etcd, membership, shares
+        self._etcd, self._membership = etcd, membership
         self._standing, self._witnesses = standing, witnesses
         propose = partial(call_once, etcd.unary_unary("/etcdserverpb.KV/Txn"))
         self.proposer = Proposer(propose, shares, time.monotonic)
@@ -164,9 +162,7 @@ class _Gate:
             self._membership.reread()
             with contextlib.suppress(Unavailable, PeerFault):
                 found = await self._look(rpc.RangeRequest(key=records.FLOOR.encode()))
-                floor = records.number(payload(found[0].value) if found else None)
-                self._shares.retire(floor)
-                self._token_keys.retire(floor)
+                self._token_keys.retire(records.number(payload(found[0].value) if found else None))
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _learn_members(self) -> None:

@@ -198,7 +198,7 @@ def backup(file: Annotated[Path, typer.Argument(help="Where to write.")], folder
 
 
 # `--yes` lets a script run this; there is no gain to measure. It is off so that a person
-# confirms a step that voids every token. Turn it on only in a script that has a backup. No
+# confirms a step that gives up the ledger. Turn it on only in a script that has a backup. No
 # journal entry treats it.
 @app.command()
 def new_ledger(
@@ -207,18 +207,18 @@ def new_ledger(
     """Give up the ledger for an empty one, to restore a backup into."""
     office = _office(folder)
     if not yes:
-        typer.confirm("This cannot be undone, and voids every token. Have a backup?", abort=True)
+        typer.confirm("This cannot be undone. Have a backup?", abort=True)
     asyncio.run(office.catch_up())
     office.close_ledger()
     _ask_to_accept(office, "each group that runs a replica, with its service stopped")
-    typer.echo("Once all three run again, use `office restore`.")
+    typer.echo("Once they all run again, use `office restore`.")
     if groups := ", ".join(office.uncertifiable()):
         typer.echo(f"First `office admit` the applications that are in force for: {groups}.")
 
 
 @app.command()
 def restore(file: Annotated[Path, typer.Argument(help="A backup.")], folder: Folder) -> None:
-    """Fill a new ledger from a backup. Every earlier token is void, so none is spent twice."""
+    """Fill a new ledger from a backup. Tokens stay good, and a spent one can be used once more."""
     taken_at_s = _in_ledger(
         folder, lambda treasurer: treasurer.restore(file.read_bytes()), even_if_closed=True
     )
