@@ -118,11 +118,10 @@ def examine(
     known: Config,
     amendment: Amendment,
     signer: founding.Application | None = None,
-    restored_floor: int = 0,
 ) -> list[str]:
     """What a group is shown before it signs. `BadInput` for an amendment that it should not."""
     lines, present = list(describe(known, amendment)), _open(known, amendment.earlier)
-    review.check_amendment(present, amendment.config, restored_floor)
+    review.check_amendment(present, amendment.config)
     if signer:
         review.check_own_entries(signer, present, amendment.config)
     return lines

@@ -34,7 +34,6 @@ from blindpair.protocol.launching import PAGE_MAX_BYTES
 
 LIFETIME_S = 2 * 365 * 24 * 3600  # Any amendment, even an empty one, starts this afresh.
 _CLOCK_SLACK_S = 7 * 24 * 3600
-_FLOOR_SLACK = 2**10  # for keys elected since; a restore leaves more than that
 
 
 def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
@@ -44,13 +43,11 @@ def check_genesis(genesis: Config, files: Sequence[bytes]) -> None:
     if len(genesis.replicas) < FULL_SEATS:
         raise BadInput(f"at least {FULL_SEATS} groups must run a ledger")
     check_rules(genesis.rules, None)
-    _check_floor(genesis.rules.token_key_floor, 0)
     _check_structure(genesis)
     _check_model(genesis, files)
 
 
-def check_amendment(present: Config, config: Config, restored_floor: int = 0) -> None:
-    """`restored_floor` is that of the last restore, if there has been one."""
+def check_amendment(present: Config, config: Config) -> None:
     if config.former_groups != former_groups(present, config.groups):
         raise BadInput("the amendment misstates which groups have left or changed")
     check_seats(present.replicas, config.replicas)
@@ -62,8 +59,6 @@ def check_amendment(present: Config, config: Config, restored_floor: int = 0) ->
     if replaces_every_issuer(present, config) and not renews:
         raise BadInput("no issuer would have the token key, unless token_key_after_s is raised")
     check_rules(new, old)
-    if new.token_key_floor != old.token_key_floor:
-        _check_floor(new.token_key_floor, restored_floor)
     _check_structure(config)
 
 
@@ -134,13 +129,6 @@ def _check_protocol(present: Config, config: Config) -> None:
         raise BadInput("the present page cannot speak the new protocol, so it must change too")
     if config.replicas != present.replicas:  # They would take it as in force while they are down.
         raise BadInput("change the ledger's replicas in a later amendment than the protocol")
-
-
-def _check_floor(floor: int, restored_floor: int) -> None:
-    """A restore must void every key, whether or not the office has heard of each amendment. It
-    knows the time and its own last floor, so no key may be numbered far above both."""
-    if floor > max(time.time(), restored_floor) + _FLOOR_SLACK:
-        raise BadInput("token_key_floor is too high; use the status's `next token key`")
 
 
 def _check_structure(config: Config) -> None:

@@ -27,8 +27,7 @@ def propose(folder: Folder, out: Annotated[Path, typer.Option()], changes: Chang
     ours = group.GroupFolder(folder)
     chain = asyncio.run(ours.chain())
     amendment = amendments.propose(ours.config, chain, changes or [], folder / "registry")
-    floor = ours.bundle().token_key_floor
-    typer.echo("\n".join(amendments.examine(ours.config, amendment, restored_floor=floor)))
+    typer.echo("\n".join(amendments.examine(ours.config, amendment)))
     amendments.write(out, amendment)
 
 
@@ -45,8 +44,7 @@ def sign(
     from blindpair.ops import amendments, group
 
     amendment, ours = amendments.read(file), group.GroupFolder(folder)
-    floor = ours.bundle().token_key_floor
-    typer.echo("\n".join(amendments.examine(ours.config, amendment, ours.application, floor)))
+    typer.echo("\n".join(amendments.examine(ours.config, amendment, ours.application)))
     ours.require_phrases(amendment.config)
     if yes or typer.confirm("Sign it?", abort=True):
         amendments.write(file, amendments.sign_once(amendment, folder))
