@@ -58,8 +58,10 @@ async def _write(
         return old
     key = records.token_key(token)
     # The floor must not have moved, since a record that is folded away looks like an unused token.
-    versions = {records.FLOOR: _version(floor), key: _version(entry)}
-    change = Change(versions, {key: encode(new)}, {key: entry.stored} if entry else {})
+    seen = {records.FLOOR: floor, key: entry}
+    versions = {name: each.version if each else ABSENT for name, each in seen.items()}
+    values = {name: each.stored for name, each in seen.items() if each}
+    change = Change(versions, {key: encode(new)}, values)
     with contextlib.suppress(Overtaken):
         if await store.commit(change):
             return new
@@ -75,7 +77,3 @@ def _read(token: TokenId, floor: Entry | None, entry: Entry | None) -> Record | 
         return decode_record(entry.value)
     except PeerFault:
         return Void.SPENT
-
-
-def _version(entry: Entry | None) -> int:
-    return entry.version if entry else ABSENT

@@ -102,7 +102,8 @@ def _check_part(caller: Caller, part: Part) -> None:
             raise PeerFault("only a replica may delete")
         _require(0 < len(value) <= kind.most_bytes, "the value is empty, or too large")
         if kind.prefix == records.TOKENS:
-            _before(part, key)  # `vetting.py` checks the step from that value.
+            _before(part, key)  # `vetting.py` relies on both being compared.
+            _before(part, records.FLOOR)
     if role == "issuer":
         _check_draws(part)
     if role == "office":

@@ -45,9 +45,6 @@ class TokenKeys:
         ring = keyring(publication)
         self._keys |= {(ring.key_epoch(key), key.id): key for key in ring.keys}
 
-    def retire(self, floor: int) -> None:
-        self._keys = {name: key for name, key in self._keys.items() if name[0] >= floor}
-
     async def refresh(self) -> None:
         """Only rosters that have changed are read, since a gateway can make us look at will."""
         first, end = span_of(layout.HANDOVERS)
@@ -79,6 +76,7 @@ async def vet(batch: Any, parts: Sequence[Part], keys: TokenKeys, now_s: float) 
                 if old is None and not (has_refreshed or keys.get(token.epoch, new.token.key_id)):
                     await keys.refresh()
                     has_refreshed = True
+                _check_floor(token, part)
                 _check(token, old, new, keys, now_s)
         except ClientFault as fault:
             complaints.append(str(fault))
@@ -87,7 +85,7 @@ async def vet(batch: Any, parts: Sequence[Part], keys: TokenKeys, now_s: float) 
 
 
 def _steps(part: Part) -> list[tuple[TokenId, Record | None, Record]]:
-    """Each record before and after. One that was not compared by value had to be absent."""
+    """Each record before and after. One that was not compared by value must be absent."""
     return [
         (TokenId.from_key(key), _read(part.values[key]) if key in part.values else None, _read(new))
         for key, new in part.writes.items()
@@ -101,6 +99,13 @@ def _read(stored: bytes) -> Record:
         if encode(record := decode_record(payload(stored))) == payload(stored):
             return record
     raise ClientFault("a token's record cannot be read")
+
+
+def _check_floor(token: TokenId, part: Part) -> None:
+    """Below the floor, records have been folded away, so a spent token looks unused."""
+    floor = part.values.get(records.FLOOR)
+    if floor is not None and token.epoch < records.number(payload(floor)):
+        raise ClientFault("a token's key has been retired")
 
 
 def _check(token: TokenId, old: Record | None, new: Record, keys: TokenKeys, now_s: float) -> None:

@@ -294,7 +294,7 @@ class GroupFolder(Anchored):
             Credentials(folder).install(admission)
         if role == "registry":
             amendments.equip(folder, *bundle.files)
-            # The registry keeps the present token keys in this file. A restore may raise their floor.
+            # The registry keeps the present token keys in this file. A restore sets a floor.
             path, floor = folder / sites.PUBLICATION_FILE, bundle.token_key_floor
             if not path.exists() or decode_publication(path.read_bytes()).token_key_floor < floor:
                 write_atomically(path, encode(Publication(token_key_floor=floor)))

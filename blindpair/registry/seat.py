@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from blindpair.base.codec import Decoder, encode
+from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, PeerFault, Unavailable
 from blindpair.ledger import layout, records
 from blindpair.ledger.store import ABSENT, Entry, Store

@@ -17,7 +17,7 @@ from aetcd import rpc
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, PeerFault, Unavailable
-from blindpair.ledger import layout, records, rights
+from blindpair.ledger import layout, rights
 from blindpair.ledger.connection import (
     CALL_TIMEOUT_S,
     GATE_SERVICE,
@@ -160,9 +160,6 @@ class _Gate:
     async def keep_current(self) -> None:
         while True:
             self._membership.reread()
-            with contextlib.suppress(Unavailable, PeerFault):
-                found = await self._look(rpc.RangeRequest(key=records.FLOOR.encode()))
-                self._token_keys.retire(records.number(payload(found[0].value) if found else None))
             await asyncio.sleep(_LOOK_EVERY_S)
 
     async def _learn_members(self) -> None:
