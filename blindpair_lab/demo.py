@@ -1,6 +1,5 @@
 """One question through a whole network, and what each party saw of it."""
 
-import asyncio
 import contextlib
 import sys
 import tempfile
@@ -22,6 +21,7 @@ from blindpair.model import catalogue, reference
 from blindpair.net.calls import Caller
 from blindpair.net.folder import read_file
 from blindpair.protocol.config import decode_config
+from blindpair.protocol.tickets import TICKETS
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.network import MODEL, Network, Node, launch
 from blindpair_lab.local.notes import Notes
@@ -40,8 +40,6 @@ PROMPT = (
 SEED, MAX_TOKENS = 2027, 300
 FRAGMENT_BYTES = 12
 _SHOWN_BYTES = 8
-_SETTLE_WITHIN_S = 60.0
-_LOOK_EVERY_S = 0.2
 _LABELS_OF_TEXT = {
     "address": "the asker's address",
     "code": "member's code",
@@ -96,16 +94,8 @@ async def _ask(network: Network) -> tuple[str, Audit]:
                 answer += piece.text
                 sys.stdout.write(piece.text)
                 sys.stdout.flush()
-            return answer, await _charge(network)
-
-
-async def _charge(network: Network) -> Audit:
     async with network.office.store() as store:
-        for _ in range(round(_SETTLE_WITHIN_S / _LOOK_EVERY_S)):
-            if (audit := await take_audit(store)).payouts:
-                return audit
-            await asyncio.sleep(_LOOK_EVERY_S)
-    raise BlindpairError("the answer was never charged for")
+        return answer, await take_audit(store)  # The charge is saved before any output is made.
 
 
 def _table(network: Network, audit: Audit) -> Table:
@@ -148,8 +138,10 @@ def _describe(kind: str, values: list[bytes], names: dict[bytes, str]) -> str:
 def _ledger_lines(audit: Audit, names: dict[bytes, str]) -> Iterator[str]:
     for draw in audit.draws:
         yield f"{draw.group} drew {draw.count} token"
-    for token, meter in audit.meters.items():
-        yield f"token {_glimpse(token.digest)} is charged, for {meter.debited} output tokens"
+    for token, record in audit.tokens.items():
+        used, length = len(record.entries), record.entries[0].ticket.length
+        yield f"token {_glimpse(token.digest)} is charged, for {length} output tokens"
+        yield f"tickets used: {used} of {TICKETS}, at one write each"
     yield "paid: " + ", ".join(names[key] for key in audit.payouts)
 
 

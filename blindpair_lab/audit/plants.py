@@ -7,7 +7,7 @@ from contextvars import ContextVar
 from typing import Any
 from unittest import mock
 
-from blindpair.client.attempt import Query
+from blindpair.client.query import Query
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.job import Side
 from blindpair.mpc.seeds import host_seed

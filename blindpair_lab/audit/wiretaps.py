@@ -167,7 +167,7 @@ class ClientTaps(_Taps):
         self._truth.write(Known(manifest, Secret.TOKEN, holder.public))
 
     def _entrusted(self, attempt: client_attempt.Attempt, *parts: Any) -> None:
-        _, _, choice, _, _, master, _ = parts
+        _, _, _, choice, _, _, master, _ = parts
         roster, committee = choice.roster, choice.committee
         panels = [panel(roster, committee, view) for view in View]
         judges = tuple(key for each in panels for key in each[:2])

@@ -5,6 +5,7 @@ import dataclasses
 from collections.abc import Callable, Iterator
 from functools import partial
 from random import Random
+from typing import Any
 from unittest import mock
 
 from msgspec.structs import replace
@@ -192,9 +193,9 @@ def framing_client(on_lie: Callable[[], None] = lambda: None) -> Iterator[None]:
     lies = iter([True])
     honest_read = client.Attempt.read
 
-    def misread(attempt: client.Attempt, stream: Stream, have: int) -> str:
+    def misread(attempt: client.Attempt, stream: Stream, *rest: Any) -> str:
         if not (all(stream.sealed) and next(lies, False)):
-            return honest_read(attempt, stream, have)
+            return honest_read(attempt, stream, *rest)
         on_lie()
         sealed = stream.sealed[Side.A][:SEALED_TOKEN_BYTES]
         mismatch = TagMismatch.signed(

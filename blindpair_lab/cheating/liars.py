@@ -1,7 +1,7 @@
 """A lying gateway, relay, issuer, mirror, judge and registry, for the outside check and trials.
 
 Each wraps the honest code in its own process, and tells every kind of lie that we know for its
-role. None falsifies the accounts, with which gateways and issuers are trusted.
+role. None falsifies the accounts, which are trusted to the issuers and the ledger's gate.
 """
 
 import asyncio
@@ -29,8 +29,10 @@ from blindpair.registry.server import Feed
 from blindpair.registry.votes import Vote
 from blindpair.relay.service import Relay
 from blindpair_lab.cheating.cheaters import flipped
+from blindpair_lab.cheating.swindler import Swindler
 
 _ONE_POLL_IN = 6
+_ONE_SUBMISSION_IN = 3
 _DELAY_S = 3.0
 _WRONG_TIME_S = 3600
 
@@ -55,7 +57,11 @@ class Liar:
                 return replace(reply, decision=self._false_decision())
             return reply
 
+        def strikes() -> bool:
+            return self.is_lying() and self.random.randrange(_ONE_SUBMISSION_IN) == 0
+
         self._alter(Core.poll, Core, alter)
+        Swindler(strikes, lambda swindle, _: self.on_lie(swindle.value), self.random).corrupt()
 
     def _false_stream(self, stream: polls.Stream) -> polls.Stream | None:
         of_a, of_b = stream.sealed
@@ -72,7 +78,7 @@ class Liar:
         lies: dict[str, Offer | Refusal] = {
             "a committee is unavailable": Refusal(Reason.UNAVAILABLE),
             "busy, with no hint": Refusal(Reason.BUSY),
-            "an invented offer": Offer((nonce, nonce, nonce, nonce)),
+            "an invented offer": Offer((nonce, nonce, nonce, nonce), nonce),
         }
         return lies[self._pick(*lies)]
 

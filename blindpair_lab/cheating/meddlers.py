@@ -29,7 +29,7 @@ class Meddler:
 
         async def forward(relay: Relay, gateway: Machine, sealed: bytes) -> Reply:
             reply = await honest(relay, gateway, sealed)
-            if not self._strikes():
+            if not self.strikes():
                 return reply
             self.on_lie(b"")
             return dataclasses.replace(reply, body=self._spoiled(reply.body))
@@ -44,7 +44,7 @@ class Meddler:
             reply = honest(core, holder, heard, now_s)
             if (stream := reply.stream) is None:
                 return reply
-            if stream.index or not all(stream.sealed) or not self._strikes():
+            if stream.index or not all(stream.sealed) or not self.strikes():
                 return reply
             self.on_lie(stream.manifest)
             sealed = (self._spoiled(stream.sealed[0]), stream.sealed[1])
@@ -58,16 +58,16 @@ class Meddler:
         """In each batch it ends one running attempt in `one_in`, as if a member were lost."""
         honest = Core.tick
 
-        def tick(core: Core, now_s: float) -> None:
+        def tick(core: Core, now_s: float, boundary_s: int) -> None:
             for attempt in list(core.in_flight):
-                if attempt.state is State.RUNNING and is_on() and self._strikes():
+                if attempt.state is State.RUNNING and is_on() and self.strikes():
                     self.on_lie(attempt.manifest)
                     core._fail(attempt, Ending.MEMBER_LOST, now_s)
-            honest(core, now_s)
+            honest(core, now_s, boundary_s)
 
         return mock.patch.object(Core, "tick", tick)
 
-    def _strikes(self) -> bool:
+    def strikes(self) -> bool:
         return self.random.randrange(self.one_in) == 0
 
     def _spoiled(self, data: bytes) -> bytes:

@@ -22,6 +22,7 @@ from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.office import LocalOffice
 from blindpair_lab.local.plan import GROUP_NAMES, cores
 from blindpair_lab.local.processes import Process
+from blindpair_lab.simulation import sketch
 from blindpair_lab.trial.crowd import Gather, Play
 from blindpair_lab.trial.history import Blow, Record
 from blindpair_lab.trial.people import Person
@@ -117,7 +118,6 @@ class _Player:
             await asyncio.sleep(_LOOK_EVERY_S - self._now() % _LOOK_EVERY_S + _LOOK_EVERY_S / 100)
             processes = {node.name: node.process for node in self._machine.nodes} | self._crowds
             self._meter.look(self._now(), processes, self._machine.serving())
-            await self._witness.read_gateways()
             self._testify()
 
     def _testify(self) -> None:
@@ -132,8 +132,9 @@ class _Player:
             witness.removals(),
             faults.blows,
             node_violations(self._machine, faults, witness),
-            witness.batch_wait_max_s,
+            witness.waits(),
             witness.tamperings(),
+            witness.misreported(),
             witness.cover_tokens(),
             witness.cover_attempts(),
             self._digests,
@@ -165,9 +166,10 @@ class _Player:
     async def _crowd(self, number: int, share: Play) -> list[Record]:
         crowd = await Helper.start("blindpair_lab.trial.crowd")
         self._crowds[f"{CROWD}-{number}"] = crowd.process
+        replay_by = sketch.replay if self._script.stand_ins else None
         try:
             await self._until(-_GATHER_AHEAD_S)
-            await crowd.call(Gather(self._layout.client_file))
+            await crowd.call(Gather(self._layout.client_file, replay_by=replay_by))
             records: list[Record] = await crowd.call(share)
             return records
         finally:

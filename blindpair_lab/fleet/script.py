@@ -105,7 +105,7 @@ def read_asks(layout: Layout) -> list[tuple[float, Ask]]:
 def write_script(layout: Layout, fleet: Map, events: Workload) -> Script:
     """Founds the federation too. Every machine gets a copy of the whole folder."""
     casting, rules = _Casting(fleet, sample_lengths(events)[:_COVER_LENGTHS]), _rules(fleet)
-    blows = [Blow(at, fault, casting.victims(fault)) for at, fault in events.faults]
+    blows = [Blow(at, fault, casting.victims(at, fault)) for at, fault in events.faults]
     crowds = [at for each in fleet.machines for at in each.addresses for _ in range(each.crowds)]
     if not crowds or not events.asks:
         raise BadInput("a trial needs some asks, and a machine with crowds to ask them")
@@ -152,6 +152,7 @@ class _Casting:
         self._new_operators = itertools.count(fleet.operators)
         self._gone: set[str] = set()
         self._cheating: set[str] = set()
+        self._struck_at = defaultdict[float, set[str]](set)
         self.parts: list[Part] = []
         places = [
             (role, address)
@@ -178,7 +179,7 @@ class _Casting:
             for _ in range(self._fleet.spares):
                 self._join("volunteer", machine)
 
-    def victims(self, fault: Fault) -> list[str]:
+    def victims(self, at: float, fault: Fault) -> list[str]:
         """None are named for the ledger's leader: each replica's machine looks, at the time."""
         self._require_scriptable(fault)
         if fault.role == "ledger-leader":
@@ -191,11 +192,15 @@ class _Casting:
             return [self._join(fault.role, self._random.choice(well).machine) for _ in range(count)]
         spared = self._cheating if fault.do == "cheat" else set()
         names = [part.name for part in well if part.name not in spared]
-        victims = self._random.sample(names, min(count, len(names)))
+        self._random.shuffle(names)
+        victims = sorted(names, key=self._struck_at[at].__contains__)[:count]
+        self._struck_at[at].update(victims)
         (self._gone if fault.do in ("kill", "leave") else spared).update(victims)
         return victims
 
     def _require_scriptable(self, fault: Fault) -> None:
+        if fault.do == "collude":
+            raise BadInput("a fleet cannot script `collude`, whose ring shares one folder")
         if fault.do == "cut" or fault.role in ("host", "operator"):
             raise BadInput(f"a fleet cannot script `{fault.do}` on `{fault.role}`: do it by hand")
         if self._fleet.stand_ins and fault.role == "volunteer" and fault.do not in ("kill", "join"):

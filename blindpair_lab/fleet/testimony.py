@@ -12,7 +12,17 @@ from msgspec.structs import replace
 from blindpair.net.folder import write_atomically
 from blindpair_lab.fleet.meter import Look
 from blindpair_lab.linking.passages import Passage
-from blindpair_lab.trial.history import Attempt, Blow, Books, Conduct, Meter, Piece, Record, Removal
+from blindpair_lab.trial.history import (
+    Attempt,
+    Blow,
+    Books,
+    Charge,
+    Conduct,
+    Piece,
+    Record,
+    Removal,
+    Wait,
+)
 from blindpair_lab.trial.violations import Violation
 
 T = TypeVar("T")
@@ -28,8 +38,9 @@ class OfNodes(msgspec.Struct):
     removals: list[Removal]
     blows: list[Blow]
     node_violations: list[Violation]
-    batch_wait_max_s: float
+    waits: list[Wait]
     tamperings: int
+    misreported: frozenset[str]
     cover_tokens: frozenset[str]
     cover_attempts: list[Attempt]
     reference_digests: dict[int, bytes]
@@ -65,28 +76,28 @@ class Packed(msgspec.Struct, array_like=True):
 
 
 class Revision(msgspec.Struct):
-    """Books that hold only the meters that differ from the last reading's."""
+    """Books that hold only the charges that differ from the last reading's."""
 
     books: Books
     vanished: list[str]
 
 
 def revisions(readings: Iterable[Books]) -> Iterator[Revision]:
-    last: dict[str, Meter] = {}
+    last: dict[str, Charge] = {}
     for books in readings:
-        news = {token: meter for token, meter in books.meters.items() if last.get(token) != meter}
-        vanished = list(last.keys() - books.meters.keys())
-        yield Revision(dataclasses.replace(books, meters=news), vanished)
-        last = books.meters
+        news = {token: it for token, it in books.charges.items() if last.get(token) != it}
+        vanished = list(last.keys() - books.charges.keys())
+        yield Revision(dataclasses.replace(books, charges=news), vanished)
+        last = books.charges
 
 
 def readings(revised: Iterable[Revision]) -> Iterator[Books]:
-    meters: dict[str, Meter] = {}
+    charges: dict[str, Charge] = {}
     for revision in revised:
-        meters = meters | revision.books.meters
+        charges = charges | revision.books.charges
         for token in revision.vanished:
-            del meters[token]
-        yield dataclasses.replace(revision.books, meters=meters)
+            del charges[token]
+        yield dataclasses.replace(revision.books, charges=charges)
 
 
 class OfAskers(msgspec.Struct):

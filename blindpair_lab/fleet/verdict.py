@@ -79,9 +79,8 @@ def _summarise(
         round(sum(look.sent_bytes * weight for look, weight in looks)),
         sum(core_s for role, core_s in used if role == "judge"),
     )
-    wait_s = max(of.batch_wait_max_s for of in nodes)
     return msgspec.structs.replace(
-        report.summarise(history, violations, Plan(4, seats=script.seats), cost, wait_s),
+        report.summarise(history, violations, Plan(4, seats=script.seats), cost),
         cores=sum(of.cores for of in nodes),
         volunteers=sum(part.role == "volunteer" and not part.is_spare for part in script.parts),
         cover_floor=script.cover_floor,
@@ -112,6 +111,8 @@ def _history(
         blows=_blows(script, [blow for of in nodes for blow in of.blows]),
         removals=[removal for of in nodes for removal in of.removals],
         tamperings=sum(of.tamperings for of in nodes),
+        misreported=frozenset(each for of in nodes for each in of.misreported),
+        waits=[wait for of in nodes for wait in of.waits],
         cover_tokens=frozenset(token for of in nodes for token in of.cover_tokens),
         cover_attempts=[attempt for of in nodes for attempt in of.cover_attempts],
     )

@@ -84,6 +84,28 @@ class Notes:
         """As `corruptions`, for what it did with a colluder's help, and so past the check."""
         return self._timed("forgeries")
 
+    def note_dealing(self, manifest: bytes) -> None:
+        self.append("dealings", f"{clock.unix_s()} {manifest.hex()}")
+
+    def dealings(self) -> list[tuple[float, str]]:
+        """Likewise, for each attempt on which it was set to work as a dealer."""
+        return self._timed("dealings")
+
+    def note_swindle(self, _: object, manifest: bytes) -> None:
+        self.append("swindles", manifest.hex(), durable=True)
+        self.note_corruption(manifest)
+
+    def swindles(self) -> list[str]:
+        """The manifests of the submissions that it has lied about, as a gateway."""
+        return self.lines("swindles")
+
+    def note_wait(self, queued_at_s: float, batch_s: float, ledger_s: float) -> None:
+        """The time is given by the steady clock, and noted in Unix time."""
+        self.append("waits", f"{clock.BOOTED_AT_UNIX_S + queued_at_s} {batch_s} {ledger_s}")
+
+    def waits(self) -> list[tuple[float, ...]]:
+        return [tuple(map(float, line.split())) for line in self.lines("waits")]
+
     def _timed(self, name: str) -> list[tuple[float, str]]:
         parts = (line.partition(" ") for line in self.lines(name))
         return [(float(at), manifest) for at, _, manifest in parts]

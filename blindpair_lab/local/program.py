@@ -30,13 +30,15 @@ from blindpair_lab.cheating.cheaters import Cheater
 from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.liars import Liar
 from blindpair_lab.cheating.meddlers import Meddler
+from blindpair_lab.cheating.swindler import Swindler
 from blindpair_lab.linking import curious, onlookers
 from blindpair_lab.linking.hosts import watch_host
 from blindpair_lab.linking.passages import watch_gateway
 from blindpair_lab.local.layout import Layout
 from blindpair_lab.local.notes import CoverManifests, Notes
 from blindpair_lab.local.plan import Plan
-from blindpair_lab.local.taps import Taps
+from blindpair_lab.local.taps import Taps, noting_deals
+from blindpair_lab.local.waits import watch_waits
 
 _LOOK_EVERY_S = 0.1
 
@@ -59,6 +61,7 @@ class Program:
             tap_workers(self.root, self.name, is_leaky=self.plan.leaky)
         if self.role == "gateway":
             watch_gateway(self._notes)
+            watch_waits(self._notes.note_wait)
         if self.plan.leaky:
             plant_leaks(self.role)
         runs: dict[str, Run] = {
@@ -107,7 +110,7 @@ class Program:
             return node._switchboard.core._requests[manifest].manifest.terms.committee
 
         colluder = Colluder(Ring(Layout(self.root).ring), committee_of, notes.note_forgery, cheater)
-        node = volunteer.Node(settings, colluder.engine)
+        node = volunteer.Node(settings, noting_deals(colluder.engine, notes.note_dealing))
         notes.note_key(node.member.signer.public)
         async with background(_watch(node, notes, CoverManifests(Layout(self.root)))):
             await node.run()
@@ -139,9 +142,12 @@ class Program:
         if self.role == "registry":
             on_lie = partial(self._notes.append, "falsehoods")
             Liar(lambda: random.randrange(one_in) == 0, on_lie, random).registry()
+        elif self.role == "relay":
+            Meddler(one_in, self._notes.note_corruption, random).corrupt_relay()
         else:
             meddler = Meddler(one_in, self._notes.note_corruption, random)
-            (meddler.corrupt_relay if self.role == "relay" else meddler.corrupt_gateway)()
+            meddler.corrupt_gateway()
+            Swindler(meddler.strikes, self._notes.note_swindle, random).corrupt()
 
 
 async def _watch(node: volunteer.Node, notes: Notes, covers: CoverManifests) -> None:

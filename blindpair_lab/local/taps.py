@@ -10,8 +10,10 @@ from typing import Any
 
 import msgspec
 
+from blindpair.base.signing import Signer
 from blindpair.gateway.core import Core
 from blindpair.issuer.service import Issuer
+from blindpair.model.model import Model
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Dealer
 from blindpair.mpc.host import Host, Released
@@ -19,6 +21,7 @@ from blindpair.mpc.job import Job
 from blindpair.net import http
 from blindpair.protocol.polls import Poll, Submit
 from blindpair.relay.service import Relay
+from blindpair.volunteer.channels import Engine
 from blindpair_lab.local.notes import Notes
 
 _NOTE = "sightings"
@@ -82,6 +85,16 @@ class Taps:
     def _saw(self, kind: str, data: bytes | str) -> None:
         sighting = Sighting(kind, data.encode() if isinstance(data, str) else data)
         self._notes.append(_NOTE, msgspec.json.encode(sighting).decode())
+
+
+def noting_deals(engine: Engine, note: Callable[[bytes], None]) -> Engine:
+    """`note` gets the manifest of each attempt that it deals for."""
+
+    def make_dealer(model: Model, job: Job, master: bytes, manifest: bytes, own: Signer) -> Dealer:
+        note(manifest)
+        return engine.make_dealer(model, job, master, manifest, own)
+
+    return Engine(engine.make_host, make_dealer)
 
 
 def after(owner: object, method: str, observe: Callable[..., None]) -> None:

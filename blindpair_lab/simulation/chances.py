@@ -18,6 +18,7 @@ from blindpair_lab.simulation.schedule import Harm, ScheduledFault
 from blindpair_lab.trial.checker import DEADLINE_S
 from blindpair_lab.trial.history import History, Record
 from blindpair_lab.trial.violations import Kind, Violation
+from blindpair_lab.workloads.workload import Ask
 
 RECOVERY_S = 15.0
 """To notice a loss, find another way, and read the prompt again. A silence alone takes 8 s."""
@@ -25,7 +26,7 @@ RECOVERY_S = 15.0
 _START_S = 6.0  # a batch, the prompt, and the polls at either end
 _STEP_S = 0.25
 _FOR_GOOD = (Harm.KILL, Harm.LEAVE, Harm.MEDDLE, Harm.FRAME, Harm.CHEAT)
-_OF_THE_WHOLE_ROLE = (Harm.MEDDLE, Harm.ABORT, Harm.FRAME)
+_OF_THE_WHOLE_ROLE = (Harm.MEDDLE, Harm.SWINDLE, Harm.ABORT, Harm.FRAME)
 _RESTARTS = (Harm.RESTART, Harm.POWER_CUT, Harm.WIPE)
 
 Played = tuple[float, ScheduledFault, str]  # when, and on which machine
@@ -54,51 +55,31 @@ class Chances:
     ) -> None:
         self._history, self._machines, self._named = history, list(machines), named
         self.stranded: list[Record] = []  # by the known bug N-pace-4
-        self.in_doubt: list[Record] = []  # by what remains of O7
         self._names = {key: each.name for each in history.volunteers for key in each.keys}
         self._outages = [*_outages(played), *self._exclusions()]
         self._restarts = [(at_s, name) for at_s, each, name in played if each.harm in _RESTARTS]
 
     def needless_failures(self) -> Iterator[Violation]:
         """Whoever spends a token twice at once has only themselves to blame."""
-        for record, ask in zip(self._history.records, self._history.asks, strict=True):
-            if record.outcome != "failed" or ask.replay_early:
-                continue
-            if record.retry_after_s and self._could_hear_no_decision(record):
-                self.in_doubt.append(record)
-                continue
-            needed_s = _START_S + lengths.round_up(ask.max_tokens) * self._pace_s()
-            had_s = self._served_s(record)
-            # Admission must not take what would not finish even if nothing were to go wrong.
-            if had_s < min(needed_s, DEADLINE_S):
-                continue
-            if self._served_s(record, self._in_all_its_committees(record)) < min(needed_s, had_s):
-                self.stranded.append(record)
-            else:
-                said = f"{record.error}; it needed {needed_s:.0f} s, and had a way for {had_s:.0f}"
-                yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", said)
+        for first, ask in zip(self._history.records, self._history.asks, strict=True):
+            for record in first.tries:
+                if record.outcome == "failed" and not ask.replay_early:
+                    yield from self._needless_failure(first, record, ask)
 
-    def _lost_its_gateway(self, record: Record) -> bool:
-        """Before it heard a decision on its question, so that it cannot be called unpaid."""
-        on_the_way = ("gateway", "relay", "ledger", "client")
-        return record.accepted_at is None and any(
-            each.machine.startswith(on_the_way)
-            and each.from_s < (record.ended_at or math.inf)
-            and each.until_s > min((it.at for it in record.attempts), default=math.inf)
-            for each in self._outages
-        )
-
-    def _could_hear_no_decision(self, record: Record) -> bool:
-        """It lost its way as its question was on it, and had none for long enough to ask again."""
-        until_s = record.ended_at or math.inf
-        if not self._lost_its_gateway(record):
-            return False
-        served = [at_s for at_s in self._served_at(record) if at_s < until_s]
-        for attempt in record.attempts:
-            since_s = _STEP_S * sum(at_s >= attempt.at for at_s in served)
-            if since_s < min(_START_S, until_s - attempt.at - _STEP_S):
-                return True
-        return False
+    def _needless_failure(self, first: Record, record: Record, ask: Ask) -> Iterator[Violation]:
+        forgers = {tuple(stop.committee) for each in first.tries for stop in each.stops}
+        if len(forgers) >= MAX_COMMITTEES:
+            return
+        needed_s = _START_S + lengths.round_up(ask.max_tokens) * self._pace_s()
+        had_s = self._served_s(record)
+        # Admission must not take what would not finish even if nothing were to go wrong.
+        if had_s < min(needed_s, DEADLINE_S):
+            return
+        if self._served_s(record, self._in_all_its_committees(record)) < min(needed_s, had_s):
+            self.stranded.append(record)
+        else:
+            said = f"{record.error}; it needed {needed_s:.0f} s, and had a way for {had_s:.0f}"
+            yield Violation(Kind.NEEDLESS_FAILURE, f"ask {record.ask}", said)
 
     def _pace_s(self) -> float:
         steps = (step for record in self._history.records for step in pairwise(record.pieces))
@@ -119,7 +100,7 @@ class Chances:
 
     def _served_at(self, record: Record, needed: Set[str] = frozenset()) -> Iterator[float]:
         """The steps of its time in which it had a way, less `RECOVERY_S` after each loss of one."""
-        resumes_at_s = since_s = record.accepted_at or record.sent_at
+        resumes_at_s = since_s = record.spans[-1][0] if record.spans else record.sent_at
         for step in range(round(DEADLINE_S / _STEP_S)):
             at_s = since_s + step * _STEP_S
             if self._is_struck(record, at_s) or not self._has_way(record, at_s, needed):
@@ -176,7 +157,7 @@ class Chances:
 def _outages(played: list[Played]) -> Iterator[_Outage]:
     """A machine that is slow, or lies, is no way either. One that only repeats itself is."""
     for at_s, fault, name in played:
-        if fault.harm is not Harm.REPLAY:
+        if fault.harm not in (Harm.REPLAY, Harm.COLLUDE):
             machine = fault.role if fault.harm in _OF_THE_WHOLE_ROLE else name
             until_s = math.inf if fault.harm in _FOR_GOOD else at_s + fault.for_s
             yield _Outage(machine, fault.others, at_s, until_s)

@@ -5,6 +5,7 @@ and disks are not here: tests/ledger plays those on real replicas.
 """
 
 import asyncio
+import time
 from collections.abc import Callable
 from functools import partial
 from random import Random
@@ -15,11 +16,13 @@ from aetcd import rpc
 from blindpair.base.codec import encode
 from blindpair.base.errors import PeerFault
 from blindpair.base.hashing import digest
-from blindpair.ledger import records, rights
+from blindpair.ledger import records, rights, vetting
 from blindpair.ledger.audit import Audit, read_audit
 from blindpair.ledger.credentials import Holder
 from blindpair.ledger.membership import Versions
 from blindpair.ledger.rights import Caller
+from blindpair.protocol.config import Config
+from blindpair.protocol.roster import Publication
 from blindpair_lab.simulation.loops import Process
 from blindpair_lab.simulation.wires import Wires
 
@@ -50,11 +53,23 @@ class Etcd:
         self._revision = 1
         self.down_until_s = 0.0  # without a majority; what it is sent may still commit afterwards
         self.mute_until_s = 0.0  # it commits, and loses half of its replies
-        self.around_metering: Callable[[], object] = lambda: None  # before and after each write
+        self.around_tickets: Callable[[], object] = lambda: None  # before and after each write
+        self.token_writes = 0
         self.keys = self
 
+    def learn(self, config: Config, publication: Publication) -> None:
+        """A real gate finds the token keys in the rosters that the registries leave with it."""
+
+        async def look(request: Any) -> Any:
+            return self._range(request, rpc.RangeResponse()).kvs
+
+        self._token_keys = vetting.TokenKeys(look, lambda: config)
+        self._token_keys.add(publication)
+
     async def Txn(self, request: Any, timeout: float, metadata: object) -> Any:  # noqa: N802
-        self._check(rights.check_batch, request)
+        if parts := self._check(rights.check_batch, request):
+            for complaint in await vetting.vet(request, parts, self._token_keys, time.time()):
+                self._wires.scheduler.errors.append((_process_name(), PeerFault(complaint)))
         return await self._call(partial(self._apply, request), timeout)
 
     async def Range(self, request: Any, timeout: float, metadata: object) -> Any:  # noqa: N802
@@ -73,14 +88,15 @@ class Etcd:
         payloads = {key: value[_ATTEMPT_ID_BYTES:] for key, value in values.items() if value}
         return read_audit(self._revision, payloads)
 
-    def _check(self, check: Callable[[Caller, Any], object], request: Any) -> None:
+    def _check(self, check: Callable[[Caller, Any], object], request: Any) -> Any:
         """Every node here writes honestly, so the gate's refusal of one is an error of the run."""
         name = _process_name()
         holder = Holder(name.partition("-")[0], name)
         try:
-            check(Caller(holder, Credentials().name()), request)
+            return check(Caller(holder, Credentials().name()), request)
         except PeerFault as fault:
             self._wires.scheduler.errors.append((name, fault))
+            return None
 
     async def _call(self, work: Callable[[], Any], timeout_s: float) -> Any:
         return await self._wires.round_trip(NAME, partial(self._serve, work), timeout_s)
@@ -127,7 +143,9 @@ class Etcd:
                 self._write(operation.request_delete_range.key, None)
 
     def _write(self, key: bytes, value: bytes | None) -> None:
-        observe = self.around_metering if key.startswith(records.TOKENS.encode()) else lambda: None
+        is_token = key.startswith(records.TOKENS.encode())
+        observe = self.around_tickets if is_token else lambda: None
+        self.token_writes += is_token
         observe()
         self._history.setdefault(key, []).append((self._revision, value))
         observe()

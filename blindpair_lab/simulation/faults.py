@@ -7,9 +7,11 @@ from collections.abc import Iterator
 from itertools import combinations
 from typing import Any, cast
 
+from blindpair.protocol.polls import Reason
 from blindpair_lab.cheating.cheaters import framing_client
 from blindpair_lab.cheating.meddlers import Meddler
 from blindpair_lab.cheating.orders import SIGNED_TRICKS, UNSIGNED_TRICKS, Orders, Trick
+from blindpair_lab.cheating.swindler import Swindle, Swindler
 from blindpair_lab.simulation.schedule import Harm, ScheduledFault
 from blindpair_lab.simulation.wires import Condition
 from blindpair_lab.simulation.world import Machine, World
@@ -18,6 +20,7 @@ from blindpair_lab.workloads.workload import Action, Fault, Target
 
 _MEDDLES_ONE_IN = 4
 _ABORTS_ONE_IN = 2
+_SWINDLES_IN = 4  # submissions, all but one are lied about
 # How the history checker is told of those that can cut an attempt or a hearing short.
 _AS_FAULT: dict[Harm, Action] = {
     Harm.KILL: "kill",
@@ -38,6 +41,7 @@ class FaultPlayer:
         self._ailing: set[str] = set()
         self._lasting = contextlib.ExitStack()
         self.blows: list[Blow] = []
+        self.misreported: list[bytes] = []
         self.played: list[tuple[float, ScheduledFault, str]] = []  # when, and on which machine
 
     async def play(self, fault: ScheduledFault) -> None:
@@ -66,6 +70,8 @@ class FaultPlayer:
     def _candidates(self, fault: ScheduledFault) -> list[Machine]:
         living = self._world.living("volunteer" if fault.role == "committee" else fault.role)
         well = [m for m in living if m.name not in self._ailing and m.stopped_at_s is None]
+        if fault.harm is Harm.COLLUDE:
+            return [machine for machine in well if not machine.keys & self._world.ring.members()]
         if fault.harm is Harm.CHEAT:
             return [machine for machine in well if not machine.orders.one_in]
         return [machine for machine in well if _has_work(machine)] or well
@@ -133,6 +139,21 @@ class FaultPlayer:
         else:
             Meddler(_MEDDLES_ONE_IN, self._note_mismatch, self._world.random).corrupt_gateway()
 
+    async def _swindle(self, _: Machine, fault: ScheduledFault) -> None:
+        """Every gateway lies about tickets, for so long. It may spend its hoard later."""
+        random, until_s = self._world.random, self._world.now_s + fault.for_s
+
+        def strikes() -> bool:
+            return self._world.now_s < until_s and random.randrange(_SWINDLES_IN) > 0
+
+        def note(_: Swindle, manifest: bytes) -> None:
+            self.misreported.append(manifest)
+            self._note_mismatch()
+
+        swindles = (fault.swindle,) if fault.swindle else tuple(Swindle)
+        Swindler(strikes, note, random, swindles, tuple(Reason)).corrupt()
+        await asyncio.sleep(fault.for_s)
+
     async def _abort(self, _: Machine, fault: ScheduledFault) -> None:
         """Every gateway ends attempts as soon as it likes, to be shown more committees."""
         meddler, is_on = Meddler(_ABORTS_ONE_IN, self._note_mismatch, self._world.random), True
@@ -151,6 +172,9 @@ class FaultPlayer:
         as_dealer = [Trick.PREPROCESSING] if fault.trick in SIGNED_TRICKS else []
         as_dealer += [Trick.UNSIGNED_PREPROCESSING] if fault.trick in UNSIGNED_TRICKS else []
         victim.orders = Orders(1, (fault.trick, *as_dealer))
+
+    async def _collude(self, victim: Machine, _: ScheduledFault) -> None:
+        self._world.ring.recruit(None, self._world.ring.members() | victim.keys)
 
     def _condition(self, victim: Machine, fault: ScheduledFault) -> Any:
         until_s, delay_s = self._world.now_s + fault.for_s, fault.delay_s or float("inf")

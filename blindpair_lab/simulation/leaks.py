@@ -22,7 +22,7 @@ def leaks(world: World) -> Iterator[tuple[str, str]]:
 def memories(world: World) -> Iterator[tuple[str, str]]:
     """Gateways keep ended attempts for two minutes, and must then forget them."""
     for machine in world.living("gateway"):
-        if (core := machine.gateway) and (core.attempts or core._newest or core._queued):
+        if (core := machine.gateway) and (core.attempts or core._latest or core._pending):
             yield machine.name, "attempts that it should have forgotten"
 
 
@@ -30,7 +30,7 @@ def _at_gateway(core: Core) -> dict[str, int]:
     volunteers = core.health.volunteers.values()
     return {
         "attempts in flight": len(core.in_flight),
-        "meters to write": len(core.accounts.open),
+        "tickets to write": len(core._pending),
         "seats booked": sum(len(each.seats) for each in volunteers),
     }
 

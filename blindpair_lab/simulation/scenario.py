@@ -13,22 +13,25 @@ from pathlib import Path
 from typing import Any
 
 from blindpair.base.errors import Unavailable
+from blindpair.client import replays
 from blindpair.client.mirror import follow
 from blindpair.model import catalogue, reference, tokenizer
 from blindpair.net.calls import Caller
 from blindpair.net.member import background
+from blindpair_lab.simulation import sketch
 from blindpair_lab.simulation.chances import Chances
 from blindpair_lab.simulation.faults import FaultPlayer
 from blindpair_lab.simulation.leaks import leaks, memories
 from blindpair_lab.simulation.result import Result
 from blindpair_lab.simulation.schedule import Schedule, ScheduledFault
-from blindpair_lab.simulation.sketch import continuation
+from blindpair_lab.simulation.seams import ORIGIN_UNIX_S
 from blindpair_lab.simulation.world import MEMBER_CODE, MODEL, Machine, World
 from blindpair_lab.trial import checker
 from blindpair_lab.trial.asker import Asker
 from blindpair_lab.trial.exclusion import EXCLUSION_S
 from blindpair_lab.trial.history import Books, Conduct, History, Record
 from blindpair_lab.trial.people import Person, address_of
+from blindpair_lab.trial.report import retries_of
 from blindpair_lab.trial.violations import Kind, Violation
 from blindpair_lab.trial.witness import (
     add_reading,
@@ -45,6 +48,7 @@ _LOOK_EVERY_S = 0.5
 _LAST_POLLS_S = 2.0
 _SETTLE_S = checker.DEADLINE_S + 20
 _FORGOTTEN_S = checker.DEADLINE_S + 35
+_ASKING_S = 1500.0  # for two tries at an answer in parts
 _LAST_WRITES_S = 10.0
 _ALL_RUN_ON_ONE_IN = 10
 
@@ -86,10 +90,7 @@ class Scenario:
             *chances.needless_failures(),
             *self._node_violations(),
         ]
-        known = {
-            "stranded by one machine": len(chances.stranded),
-            "in doubt": len(chances.in_doubt),
-        }
+        known = {"stranded by one machine": len(chances.stranded)}
         return Result(
             seed=self._schedule.seed,
             violations=list(map(str, found)),
@@ -105,13 +106,13 @@ class Scenario:
         world.boot()
         if not await _until(self._is_ready, _BOOT_S):
             raise Unavailable("the federation did not start")
-        world.etcd.around_metering = self._read_books
+        world.etcd.around_tickets = self._read_books
         await self._play(world.now_s + _LEAD_S)
         await _until(lambda: not any(map(self._is_awaited, world.living("volunteer"))), _SETTLE_S)
         await _until(lambda: not any(leaks(world)), _SETTLE_S)
         self._leaks = list(leaks(world))
         if self._schedule.seed % _ALL_RUN_ON_ONE_IN:
-            # A gateway needs only the ledger to close its meters. The others' idling is dear.
+            # A gateway needs only the ledger to finish its writes. The others' idling is dear.
             for machine in world.machines.values():
                 if machine.role != "gateway":
                     machine.process.pause()
@@ -122,9 +123,9 @@ class Scenario:
         self._read_books()
 
     def _read_books(self) -> None:
-        """Around every write to a meter, so the checker sees every state and its exact span."""
+        """Around every ticket's write, so the checker sees every state and its exact span."""
         now_s = self._world.now_s
-        add_reading(self._books, books_of(self._world.etcd.audit(), now_s, now_s))
+        add_reading(self._books, books_of(self._world.etcd.audit(), now_s, now_s, ORIGIN_UNIX_S))
 
     def _is_ready(self) -> bool:
         cores = [machine.gateway for machine in self._world.living("gateway")]
@@ -142,14 +143,14 @@ class Scenario:
             self._askers.append(asker := Asker(number, origin_s + at_s, ask, person, 0.0))
             self._world.launch(f"client-{number}", "client", self._ask(asker))
         await asyncio.gather(*(self._strike(origin_s, each) for each in self._schedule.faults))
-        await _until(lambda: not self._world.living("client"), 5 * checker.DEADLINE_S)
+        await _until(lambda: not self._world.living("client"), _ASKING_S)
 
     async def _ask(self, asker: Asker) -> None:
-        world = self._world
+        world, is_real = self._world, self._schedule.is_engine_real
         async with (
             Caller() as caller,
             follow(world.config, caller) as mirror,
-            background(asker.play(mirror)),
+            background(asker.play(mirror, replays.here if is_real else sketch.replay)),
         ):
             await asker.done.wait()
             await asyncio.sleep(_LAST_POLLS_S)
@@ -190,11 +191,14 @@ class Scenario:
                 if each.role == "ledger"
             ],
             roster_outages=list(self._faults.roster_outages()),
+            misreported=frozenset(each.hex() for each in self._faults.misreported),
+            waits=self._world.waits,
         )
 
     def _reference(self, ask: Ask, record: Record) -> str:
         if not self._schedule.is_engine_real:
-            return continuation(tokenizer.encode(ask.prompt, ask.max_tokens), record.reach).decode()
+            prompt = tokenizer.encode(ask.prompt, ask.max_tokens)
+            return sketch.continuation(prompt, record.reach).decode()
         answer = reference.generate(catalogue.load(MODEL), ask.prompt, ask.seed, ask.max_tokens)
         return "".join(islice(answer, record.reach))
 
@@ -215,6 +219,9 @@ class Scenario:
             signs_its_lies=volunteer.orders.signs_its_lies,
             only_drops=volunteer.orders.only_drops,
             convicted_again_at=max(self._logged_at_s("ConvictedAgain", volunteer), default=None),
+            forgeries=volunteer.forgeries,
+            colludes=bool(volunteer.keys & self._world.ring.members()),
+            dealings=volunteer.dealings,
         )
 
     def _evicted_at_s(self, volunteer: Machine) -> float | None:
@@ -235,13 +242,24 @@ class Scenario:
             yield Violation(Kind.CRASH, name, f"logged {line['kind']} at {line['frames'][-1:]}")
         for name, what in self._leaks:
             yield Violation(Kind.LEAK, name, f"still has {what}")
+        tickets = sum(len(charge.tickets) for charge in self._books[-1].charges.values())
+        if (writes := self._world.etcd.token_writes) != tickets:
+            yield Violation(Kind.DOUBLE_CHARGE, "the ledger", f"took {writes} writes for {tickets}")
 
     # Reporting
 
     def _tally(self, history: History) -> Counter[str]:
         tally = Counter[str](record.outcome for record in history.records)
         tally.update(f"fault: {each.harm.value}" for _, each, _ in self._faults.played)
-        tally["retries"] = sum(max(0, len(record.attempts) - 1) for record in history.records)
+        tally["retries"] = sum(map(retries_of, history.records))
+        tally.update(f"asked again: {it.sequel.outcome}" for it in history.records if it.sequel)
+        tries = [each for record in history.records for each in record.tries]
+        tally["in parts"] = sum(bool(each.parts) for each in tries)
+        tally["stopped by the device"] = sum(len(each.stops) for each in tries)
+        tally["ledger writes"] = self._world.etcd.token_writes
+        tally["attempts started"] = sum(map(len, history.starts.values()))
+        tickets = (len(charge.tickets) for charge in history.books[-1].charges.values())
+        tally["tokens with 7 tickets used"] = sum(count >= 7 for count in tickets)
         tally["replayed tokens"] = sum(record.replay_tokens for record in history.records)
         for each in history.volunteers:
             tally["corruptions" if each.signs_its_lies else "unsigned lies"] += len(
@@ -257,24 +275,26 @@ class Scenario:
         names = {key: each.name for each in history.volunteers for key in each.keys}
         yield from ((at_s, f"{name} logs {line}") for at_s, name, line in self._log.lines)
         yield from ((at_s, f"{name} suffers {each}") for at_s, each, name in self._faults.played)
-        for each in history.volunteers:
-            yield from ((lie.at, f"{each.name} lies") for lie in each.corruptions)
+        for liar in history.volunteers:
+            yield from ((lie.at, f"{liar.name} lies") for lie in liar.corruptions)
+            yield from ((lie.at, f"{liar.name} forges") for lie in liar.forgeries)
         for record, ask in zip(history.records, history.asks, strict=True):
             name = f"client-{record.ask}"
-            yield record.sent_at, f"{name} asks {ask}"
             for attempt in record.every_attempt:
-                yield (
-                    attempt.at,
-                    f"{name} seals for {' '.join(map(names.__getitem__, attempt.committee))}",
-                )
-            yield from ((p.at, f"{name} has {p.index + len(p.text)} tokens") for p in record.pieces)
+                committee = " ".join(map(names.__getitem__, attempt.committee))
+                yield attempt.at, f"{name} seals ticket {attempt.number} for {committee}"
+            for count in history.counts[record.ask]:
+                yield count.until_at, f"{name} has a ticket saved"
             yield from ((each.sent_at, f"{name} replays") for each in record.replays)
-            meter = self._books[-1].meters.get(record.token or "")
-            charge = (
-                f"{meter.debited} debited, closed: {meter.is_closed}" if meter else "not charged"
-            )
-            ending = f"{record.outcome} ({record.error}); in the end, {charge}"
-            yield record.ended_at or self._ended_at_s, f"{name} ends: {ending}"
+            for each in record.tries:
+                yield each.sent_at, f"{name} asks {ask}"
+                yield from ((at_s, f"{name} is accepted") for at_s, _ in each.spans)
+                yield from (
+                    (p.at, f"{name} has {p.index + len(p.text)} tokens") for p in each.pieces
+                )
+                yield from ((it.at, f"{name} rejects token {it.index}") for it in each.stops)
+                ending = f"{each.outcome} ({each.error})"
+                yield each.ended_at or self._ended_at_s, f"{name} ends: {ending}"
 
 
 async def _until(holds: Callable[[], object], limit_s: float) -> bool:

@@ -5,11 +5,13 @@ from dataclasses import dataclass
 from random import Random
 
 from blindpair_lab.cheating.orders import Trick
+from blindpair_lab.cheating.swindler import Swindle
 from blindpair_lab.workloads.workload import Ask
 
 REAL_ENGINE_ONE_IN = 3
 USUAL_TOKENS = 300  # at most, and these always have time to finish
-_MARATHON_SHARE = 0.08  # answers that take about as long as the deadline allows
+_MARATHON_SHARE = 0.08  # answers that take about as long as the deadline allows, or come in parts
+_COLLUSION_SHARE = 0.15
 
 
 class Harm(enum.Enum):
@@ -25,9 +27,11 @@ class Harm(enum.Enum):
     LOST_REPLIES = "lost replies"
     REPLAY = "replay"
     MEDDLE = "meddle"
+    SWINDLE = "swindle"
     ABORT = "abort"
     FRAME = "frame"
     CHEAT = "cheat"
+    COLLUDE = "collude"
 
 
 @dataclass(frozen=True)
@@ -41,6 +45,7 @@ class ScheduledFault:
     others: str = ""
     delay_s: float = 0.0
     trick: Trick | None = None
+    swindle: Swindle | None = None  # otherwise every kind
 
     def __str__(self) -> str:
         details = (
@@ -69,7 +74,7 @@ class Schedule:
 _OUTAGES = (Harm.RESTART, Harm.POWER_CUT, Harm.PAUSE, Harm.CUT, Harm.CUT, Harm.SLOW)
 _HARMS: dict[str, tuple[Harm, ...]] = {
     "committee": (*_OUTAGES, Harm.KILL, Harm.WIPE, Harm.LEAVE),
-    "gateway": (*_OUTAGES, Harm.KILL, Harm.MEDDLE, Harm.ABORT),
+    "gateway": (*_OUTAGES, Harm.KILL, Harm.MEDDLE, Harm.SWINDLE, Harm.ABORT),
     "relay": (*_OUTAGES, Harm.KILL, Harm.MEDDLE, Harm.REPLAY, Harm.REPLAY),
     "ledger": (Harm.NO_MAJORITY, Harm.LOST_REPLIES),
     "registry": (*_OUTAGES, Harm.KILL),
@@ -92,7 +97,7 @@ def draw_schedule(seed: int) -> Schedule:
     stride = random.choice((2, 4, 16))
     lengths = (10, 16) if is_real else (1, random.choice((16 * stride, 16 * stride, USUAL_TOKENS)))
     if not is_real and not is_overloaded and random.random() < _MARATHON_SHARE:
-        stride, lengths = 2, (USUAL_TOKENS + 1, 500)
+        stride, lengths = 2, (USUAL_TOKENS + 1, random.choice((500, 1000)))
     count = random.randint(8, 14) if is_overloaded else random.randint(1, 2 if is_real else 4)
     schedule = Schedule(
         seed=seed,
@@ -123,6 +128,7 @@ def _ask(random: Random, lengths: tuple[int, int]) -> Ask:
         seed=random.getrandbits(32),
         group=0,
         hang_up_after=random.randint(1, tokens) if random.random() < 0.12 else None,
+        asks_again=True,
         replay=replays,
         replay_early=replays and random.random() < 0.5,
     )
@@ -136,6 +142,8 @@ def _faults(random: Random, is_real: bool) -> list[ScheduledFault]:
         faults.append(
             ScheduledFault(0, Harm.CHEAT, "committee", 0, trick=random.choice(list(Trick)))
         )
+    if random.random() < _COLLUSION_SHARE:
+        faults += [ScheduledFault(0, Harm.COLLUDE, "committee", 0)] * random.choice((1, 2, 3, 8))
     return sorted(faults, key=lambda fault: fault.at_s)
 
 

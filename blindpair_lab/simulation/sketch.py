@@ -13,7 +13,10 @@ from typing import NamedTuple
 
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.signing import SIGNATURE_BYTES
+from blindpair.client.query import Query
+from blindpair.client.replay import Replay
 from blindpair.model.tokenizer import ASCII, PRINTABLE
+from blindpair.model.tokenizer import encode as encode_prompt
 from blindpair.mpc import seeds
 from blindpair.mpc.attempt import Assignment
 from blindpair.mpc.dealer import Chunk, Dealer
@@ -38,9 +41,19 @@ def continuation(tokens: bytes, count: int) -> bytes:
     return bytes(answer)
 
 
-def _masked_answer(job: Job, masked_input: bytes, master: bytes) -> bytes:
+async def replay(_model_file: bytes, query: Query) -> Replay:
+    """For a client's `replay_by`."""
+    prompt = encode_prompt(query.prompt, query.max_tokens)
+    return Replay(continuation(prompt, query.length).decode())
+
+
+def _masked_answer(job: Job, masked_input: bytes, master: bytes, forged_at: int | None) -> bytes:
     tokens, _ = seeds.unmask_input(masked_input, master, job)
-    return seeds.mask_output(ASCII, continuation(tokens, job.answer_length), master, job)
+    answer = bytearray(continuation(tokens, job.answer_length))
+    if forged_at is not None:
+        at = forged_at % len(answer)
+        answer[at] = PRINTABLE[PRINTABLE.index(answer[at]) - 1]
+    return seeds.mask_output(ASCII, answer, master, job)
 
 
 class Likeness(NamedTuple):
@@ -51,8 +64,13 @@ class Likeness(NamedTuple):
     transcript_of: Callable[[bytes, int], Transcript] = lambda _manifest, _index: Transcript()
 
 
-def sketch_engine(tokens_per_exchange: int, likeness: Likeness | None = None) -> Engine:
-    return Engine(partial(_Host, tokens_per_exchange, likeness or Likeness()), _Dealer)
+def sketch_engine(
+    tokens_per_exchange: int,
+    likeness: Likeness | None = None,
+    is_forged: Callable[[bytes], bool] = lambda _manifest: False,
+) -> Engine:
+    """If both hosts find that an attempt `is_forged`, they agree on one wrong token."""
+    return Engine(partial(_Host, tokens_per_exchange, likeness or Likeness(), is_forged), _Dealer)
 
 
 class _Frame(Message):
@@ -84,8 +102,10 @@ class _Dealer(Dealer):
 
 
 class _Host(Host):
-    def __init__(self, stride: int, likeness: Likeness, *_: object) -> None:
-        self._stride, self._likeness = stride, likeness
+    def __init__(
+        self, stride: int, likeness: Likeness, is_forged: Callable[[bytes], bool], *_: object
+    ) -> None:
+        self._stride, self._likeness, self._is_forged = stride, likeness, is_forged
         self._runs: dict[bytes, _Run] = {}
         self._drops = []
         self._mine: _Frame | None = None
@@ -107,7 +127,9 @@ class _Host(Host):
     def feed(self, manifest: bytes, chunk: Chunk) -> None:
         if run := self._runs.get(manifest):
             job, masked_input = run.assignment.job, run.assignment.masked_input
-            run.answer = run.answer or _masked_answer(job, masked_input, chunk.preprocessing)
+            if not run.answer:
+                forged_at = int.from_bytes(manifest[-2:]) if self._is_forged(manifest) else None
+                run.answer = _masked_answer(job, masked_input, chunk.preprocessing, forged_at)
             run.chunks_fed += 1
 
     def drop(self, manifest: bytes) -> None:

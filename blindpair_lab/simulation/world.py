@@ -24,6 +24,7 @@ from blindpair.model import catalogue
 from blindpair.net.folder import Folder
 from blindpair.ops import sites
 from blindpair.ops.sites import PORTS, Port, Site, module_of
+from blindpair.protocol.assignment import Committee
 from blindpair.protocol.blind_rsa import EXPONENT, MODULUS_BYTES
 from blindpair.protocol.config import Config, Group, Registry, Role, Rules
 from blindpair.protocol.enrolment import invite
@@ -31,13 +32,16 @@ from blindpair.protocol.privacy_pass import IssuerKey
 from blindpair.protocol.roster import Publication
 from blindpair.volunteer import node as volunteer
 from blindpair_lab.cheating.cheaters import Cheater
+from blindpair_lab.cheating.colluders import Colluder, Ring
 from blindpair_lab.cheating.orders import Orders
+from blindpair_lab.local.taps import noting_deals
+from blindpair_lab.local.waits import watch_waits
 from blindpair_lab.simulation import etcd, seams
 from blindpair_lab.simulation.loops import Process, Scheduler
 from blindpair_lab.simulation.schedule import Schedule
 from blindpair_lab.simulation.sketch import sketch_engine
 from blindpair_lab.simulation.wires import Wires
-from blindpair_lab.trial.history import Corruption
+from blindpair_lab.trial.history import Corruption, Wait
 
 MODEL = "tiny"
 MEMBER_CODE = "simulated"
@@ -68,6 +72,8 @@ class Machine:
     orders: Orders = field(default_factory=Orders)
     keys: set[bytes] = field(default_factory=set)
     corruptions: list[Corruption] = field(default_factory=list)
+    forgeries: list[Corruption] = field(default_factory=list)
+    dealings: list[tuple[float, str]] = field(default_factory=list)
     stopped_at_s: float | None = None  # for good
 
 
@@ -81,6 +87,8 @@ class World:
         self.etcd = etcd.Etcd(self.wires, self.random)
         self.machines: dict[str, Machine] = {}
         self.named: list[tuple[float, str, Choice]] = []  # when, and by which client
+        self.waits: list[Wait] = []
+        self.ring = Ring(folder / "ring")
         self._take_over()
         counts = {"registry": schedule.registries, **_SERVICES, "volunteer": schedule.volunteers}
         self._sites = {
@@ -89,6 +97,7 @@ class World:
             for site in (self._site(role, f"{role}-{number}") for number in range(count))
         }
         self.config = self._found()
+        self.etcd.learn(self.config, _publication())
 
     @property
     def now_s(self) -> float:
@@ -139,10 +148,26 @@ class World:
         def note_lie(manifest: bytes, is_output: bool = False) -> None:
             machine.corruptions.append(Corruption(self.now_s, manifest.hex(), is_output))
 
-        note_output = functools.partial(note_lie, is_output=True)
-        real = Cheater(lambda: machine.orders, note_lie, self.random, note_output).engine
-        sketch = sketch_engine(self.schedule.tokens_per_exchange)
-        machine.node = volunteer.Node(settings, real if self.schedule.is_engine_real else sketch)
+        def note_forgery(manifest: bytes) -> None:
+            machine.forgeries.append(Corruption(self.now_s, manifest.hex()))
+
+        def note_dealing(manifest: bytes) -> None:
+            machine.dealings.append((self.now_s, manifest.hex()))
+
+        def committee_of(manifest: bytes) -> Committee:
+            assert machine.node
+            return machine.node.core._requests[manifest].manifest.terms.committee
+
+        def is_forged(manifest: bytes) -> bool:
+            return bool(self.ring.coalition_in(committee_of(manifest), manifest))
+
+        if self.schedule.is_engine_real:
+            note_output = functools.partial(note_lie, is_output=True)
+            cheater = Cheater(lambda: machine.orders, note_lie, self.random, note_output)
+            engine = Colluder(self.ring, committee_of, note_forgery, cheater).engine
+        else:
+            engine = sketch_engine(self.schedule.tokens_per_exchange, is_forged=is_forged)
+        machine.node = volunteer.Node(settings, noting_deals(engine, note_dealing))
         machine.keys.add(machine.node.member.signer.public)
         await machine.node.run()
 
@@ -156,6 +181,10 @@ class World:
                 self.named.append((self.now_s, self.scheduler.current.name, choice))
             return choice
 
+        def note_wait(*times_s: float) -> None:
+            self.waits.append(Wait(self.scheduler.current.name, *times_s))
+
+        watch_waits(note_wait)
         choose = Shortlist.choose
         seams.substitute(Shortlist, choose=note_choice)
         seams.replace_chance(self.schedule.seed)
@@ -192,8 +221,7 @@ class World:
         return config
 
     def _found_registry(self, site: Site) -> Registry:
-        publication = Publication((token_key().public.encoded,), token_key_since_s=2**32 - 1)
-        Path(site.options[sites.PUBLICATION_FILE]).write_bytes(encode(publication))
+        Path(site.options[sites.PUBLICATION_FILE]).write_bytes(encode(_publication()))
         key = Folder(site.folder).signer().public
         return Registry(key, site.ports["links"].address, site.operator)
 
@@ -207,6 +235,10 @@ class World:
         roles = () if site.role == "volunteer" else (Role(site.role),)
         relay_url = sites.url_of(site) if site.role == "relay" else ""
         return Group(name, signer.public, roles, relay_url=relay_url)
+
+
+def _publication() -> Publication:
+    return Publication((token_key().public.encoded,), token_key_since_s=2**32 - 1)
 
 
 async def _grant_credit() -> None:

@@ -7,312 +7,146 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from msgspec.structs import replace
-
-from blindpair_lab.trial.history import (
-    Attempt,
-    Books,
-    Count,
-    Entry,
-    History,
-    Meter,
-    Record,
-    attempt_of,
-)
+from blindpair_lab.trial.history import Books, Charge, History, Record, Ticket
 from blindpair_lab.trial.violations import Findings, Kind
-from blindpair_lab.workloads.workload import Ask
 
-SPARE_TOKENS = 128
-MAX_ATTEMPTS = 8
-MAX_DECLINED = 16
+OPENS_AFTER_S = (
+    *(0, 0, 0, 0, 16, 32, 64),  # 7 in 90 s
+    *(128, 256, 512, 2048),  # 11 in an hour
+    *(8192, 32_768, 131_072, 524_288, 2_097_152),  # 16 in all
+)
 COMMITTEE_SIZE = 4
-CLOSED_WITHIN_S = 125.0  # of when its gateway learns that its last attempt is counted
-_RECOVERS_WITHIN_S = 10.0
-_BUYS_NO_MORE = "the credit token buys no more"
-_LOSES_MEMORY = ("kill", "leave", "restart", "wipe", "rewind")
+_CONTEXT_TOKENS = 1024
+_ROUNDING_S = 1.0  # A record's time is in whole seconds.
+
+
+def open_at(age_s: float) -> int:
+    """The most attempts that a token can have started, so long after its charge."""
+    return sum(after_s <= max(0.0, age_s) for after_s in OPENS_AFTER_S)
 
 
 def check_token(history: History, record: Record) -> Findings:
-    yield from _check_yield(record, history.asks[record.ask], history.books)
+    yield from _check_bound(history, record)
     yield from _check_changes(record, history.books)
-    yield from _check_payees(record, history.books)
-    yield from _check_write_offs(history, record)
+    yield from _check_tickets(history, record)
+    yield from _check_signing(record)
+    yield from _check_wallet(record)
     if history.is_settled:
         yield from _check_settlement(history, record)
-        yield from _check_continuation(history, record)
 
 
-def _check_yield(record: Record, ask: Ask, readings: list[Books]) -> Findings:
-    """A token yields only what is debited and not given back, and nothing once it is closed.
+def _check_bound(history: History, record: Record) -> Findings:
+    """The bound on a liar: every attempt that started has a ticket to itself, which was open.
 
-    That is at most its allowance and what has been written off, and at most its length plus 128.
-    Two known bugs are let pass: a change of model yields more (H2), and a receipt undoes a closing
-    (N-check-8). All that the token had yielded by then must fit that receipt.
+    The ticket is saved first, so no reading that begins after the start may lack it.
     """
-    got = len(record.text) + record.replay_tokens
-    last = readings[-1].meters.get(record.token or "") if readings else None
-    entries = last.entries if last else ()
-    written_off = sum(entry.sent for entry in entries if entry.status == "written off")
-    forfeited = sum(entry.debited for entry in entries if entry.status == "forfeited")
-    length = _padded(ask.max_tokens)
-    if got > min(_allowance(length) + written_off, length + SPARE_TOKENS) + forfeited:
-        yield Kind.OVERSPEND, f"got {got} output tokens for a length of {ask.max_tokens}"
-    pieces = [*record.pieces, *(piece for replay in record.replays for piece in replay.pieces)]
-    for books in readings:
-        meter = books.meters.get(record.token or "")
-        if meter and meter.length > _padded(ask.max_tokens):
-            yield Kind.OVERSPEND, f"was sold a length of {meter.length} for {ask.max_tokens}"
-            return
-        if meter and (excess := _excess(meter)):
-            yield Kind.OVERSPEND, f"{excess}, for a length of {meter.length}"
-            return
-        debited = sum(entry.yielded for entry in meter.entries) if meter else 0
-        had = sum(len(p.text) for p in pieces if p.at < books.from_at)
-        if min(got, had) > debited:
-            yield Kind.OVERSPEND if meter else Kind.LOST_CHARGE, "got output that was not debited"
-            return
-        is_closed = meter is not None and meter.is_closed and not _is_reopened(meter, last, had)
-        if is_closed and any(r.pieces and r.sent_at > books.until_at for r in record.replays):
-            yield Kind.OVERSPEND, "asked again once its token was closed, and got output"
-            return
-
-
-def _is_reopened(closed: Meter, later: Meter | None, had: int = 0) -> bool:
-    if later is None or len(later.entries) <= len(closed.entries):
-        return False
-    opened = later.entries[: len(closed.entries)]
-    return opened[-1].sent < closed.entries[-1].sent and had <= sum(it.yielded for it in opened)
-
-
-def _allowance(length: int) -> int:
-    return length + min(SPARE_TOKENS, length)
-
-
-def _attempts(meter: Meter) -> int:
-    declined = sum(entry.status == "declined" for entry in meter.entries)
-    return len(meter.entries) - min(declined, MAX_DECLINED)
-
-
-def _excess(meter: Meter) -> str | None:
-    if (spent := sum(entry.spent for entry in meter.entries)) > _allowance(meter.length):
-        return f"has spent {spent}"
-    kept = [entry for entry in meter.entries if entry.status != "forfeited"]
-    if (yielded := sum(entry.yielded for entry in kept)) > meter.length + SPARE_TOKENS:
-        return f"may have yielded {yielded}"
-    paid = sum(entry.debited for entry in meter.entries if not _is_written_off(entry))
-    if paid > 2 * _allowance(meter.length):
-        return f"has paid for {paid}"
-    if _attempts(meter) > MAX_ATTEMPTS:
-        return f"has had {_attempts(meter)} attempts"
-    if any(
-        each.debited > (_allowance(meter.length) if _is_written_off(each) else _made(each))
-        for each in meter.entries
-    ):
-        return "has paid for output that is neither spent nor waste"
-    if any(each.waste or each.sent for each in meter.entries if each.status == "declined"):
-        return "has output from an attempt that never ran"
-    return None
-
-
-def _made(entry: Entry) -> int:
-    return entry.spent + entry.waste
-
-
-def _is_written_off(entry: Entry) -> bool:
-    """Even if it has been forfeited since, which then adds no waste."""
-    return entry.status == "written off" or (entry.status == "forfeited" and not entry.waste)
-
-
-def _check_write_offs(history: History, record: Record) -> Findings:
-    """Only a gateway that could not answer a recall excuses one."""
-    meters = [each for books in history.books if (each := books.meters.get(record.token or ""))]
-    if not meters or _ledger_outages(history):
-        return
-    hurt = {key for blow in history.blows for key in blow.keys}
-    for entry in meters[-1].entries:
-        attempts = (attempt_of(entry, asking) for asking in record.askings)
-        if entry.status == "written off" and not any(it and it.gateway in hurt for it in attempts):
-            yield Kind.OVERSPEND, "had a debit written off, although its gateway was well"
-
-
-def _check_continuation(history: History, record: Record) -> Findings:
-    """A question that is told to pay again must have run into one of its token's limits."""
-    if _BUYS_NO_MORE not in (record.error or "") or record.replays or history.tamperings:
-        return
-    rest = _padded(history.asks[record.ask].max_tokens) - len(record.text)
-    meters = []
+    attempts = record.every_attempt
+    started = [(at, each) for each in attempts for at in history.starts.get(each.manifest, ())]
+    pieces = [piece for asking in record.askings for piece in asking.pieces]
+    if any(count > 1 for count in Counter(each.number for _, each in started).values()):
+        yield Kind.OVERSPEND, "started two attempts on one ticket"
     for books in history.books:
-        if meter := books.meters.get(record.token or ""):
-            meters.append(meter)
-        if books.from_at > (record.ended_at or math.inf):
-            break  # What became of the record afterwards is no excuse.
-    if meters and all(_covers(meter, rest) for meter in meters):
-        yield Kind.DOUBLE_CHARGE, f"was told that its token buys no more, with {rest} to go"
-
-
-def _covers(meter: Meter, rest: int) -> bool:
-    """An open entry is no obstacle: it is either settled when recalled, or written off."""
-    ended = [entry for entry in meter.entries if entry.status != "open"]
-    allowance = _allowance(meter.length)
-    has_room = (
-        sum(entry.spent for entry in ended) + rest <= allowance
-        and sum(map(_made, ended)) + rest <= 2 * allowance
-        and sum(entry.sent for entry in ended) + rest <= meter.length + SPARE_TOKENS
-    )
-    return has_room and _attempts(meter) < MAX_ATTEMPTS and not meter.is_closed
-
-
-def _padded(max_tokens: int) -> int:
-    """A token's length is the one that its client showed the gateway, and could have read."""
-    return 16 if max_tokens <= 16 else 32 if max_tokens <= 32 else math.ceil(max_tokens / 50) * 50
+        charge = books.charges.get(record.token or "")
+        tickets = charge.tickets if charge else ()
+        kind = Kind.OVERSPEND if charge else Kind.LOST_CHARGE
+        begun = (each for at, each in started if at < books.from_at)
+        if not all(any(map(each.has, tickets)) for each in begun):
+            yield kind, "started an attempt whose ticket was not saved"
+            return
+        had = sum(len(piece.text) for piece in pieces if piece.at < books.from_at)
+        if had > sum(ticket.length for ticket in tickets):
+            yield kind, f"got {had} output tokens, which is more than its tickets are for"
+            return
+        if charge and len(tickets) > open_at(age_s := books.until_at - charge.at):
+            yield Kind.OVERSPEND, f"had used {len(tickets)} tickets after {age_s:.1f} s"
+            return
+        if charge and charge.at < record.sent_at - _ROUNDING_S:
+            yield Kind.OVERSPEND, "has a charge that is dated before it was asked"
+            return
 
 
 def _check_changes(record: Record, readings: list[Books]) -> Findings:
-    """A token has one record, so a ledger that charges or pays twice must forget or rewrite it."""
-    for before, after in pairwise(books.meters.get(record.token or "") for books in readings):
+    """A record only grows, so a ledger that charges or pays twice must forget or rewrite it."""
+    for before, after in pairwise(books.charges.get(record.token or "") for books in readings):
         if before is None or before == after:
             continue
         if after is None:
             yield Kind.LOST_CHARGE, "had a charge, which then vanished"
-        elif before.is_closed and not _is_reopened(before, after):
-            yield Kind.WRONG_PAYOUT, "was closed, and then its record changed"
-        elif _is_refilled(before, after):
+        elif before != Charge(after.at, after.tickets[: len(before.tickets)]):
             yield Kind.DOUBLE_CHARGE, "was charged, and later charged again"
-        elif _has_paid_in_vain(before, after):
-            yield Kind.WRONG_PAYOUT, "changed the pay of an attempt that was settled or replaced"
 
 
-def _is_refilled(before: Meter, after: Meter) -> bool:
-    """Entries are only added, and one gives back only by being settled, or for a retry."""
-    if after.length != before.length or len(after.entries) < len(before.entries):
-        return True
-    has_retry = len(after.entries) > len(before.entries)
-    return any(
-        (old.number, old.committee) != (new.number, new.committee)
-        or (new.debited < old.debited and new.status == "open")
-        or (new.status == "settled" and new.sent < old.sent and not has_retry)
-        or (old.status, new.status) == ("settled", "written off")
-        or (old.status != new.status == "forfeited" and after.model == before.model)
-        for old, new in zip(before.entries, after.entries, strict=False)
-    )
-
-
-def _has_paid_in_vain(before: Meter, after: Meter) -> bool:
-    return any(
-        new.debited > old.debited and old != before.entries[-1]
-        if old.status == "open"
-        else new not in (old, _opened(old, new.sent), _forfeited(old))
-        for old, new in zip(before.entries, after.entries, strict=False)
-    )
-
-
-def _opened(entry: Entry, sent: int) -> Entry:
-    is_lower = entry.status == "settled" and sent < entry.sent
-    return replace(entry, sent=sent, waste=_made(entry) - sent) if is_lower else entry
-
-
-def _forfeited(entry: Entry) -> Entry:
-    return replace(entry, status="forfeited", sent=0, waste=_made(entry))
-
-
-def _check_payees(record: Record, readings: list[Books]) -> Findings:
-    meters = {books.meters.get(record.token or "") for books in readings}
-    shown = {frozenset(attempt.committee) for attempt in record.every_attempt}
-    entries = (entry for meter in meters if meter for entry in meter.entries)
-    for committee in {frozenset(entry.committee) for entry in entries}:
-        if len(committee) != COMMITTEE_SIZE:
-            yield Kind.WRONG_PAYOUT, "names other than four machines to be paid"
-        elif committee not in shown:
+def _check_tickets(history: History, record: Record) -> Findings:
+    """Pay follows from the tickets, so each must be for just what its committee was asked."""
+    length = padded(history.asks[record.ask].max_tokens)
+    charges = {books.charges.get(record.token or "") for books in history.books}
+    saved = {each for charge in charges if charge for each in enumerate(charge.tickets)}
+    for place, ticket in sorted(saved, key=lambda each: each[0]):
+        sealed = [attempt for attempt in record.every_attempt if attempt.has(ticket)]
+        if ticket.number != place:
+            yield Kind.OVERSPEND, f"has ticket {ticket.number} in the place of ticket {place}"
+        elif not sealed or len(set(ticket.committee)) != COMMITTEE_SIZE:
             yield Kind.WRONG_PAYOUT, "names a committee to be paid that never had its question"
+        elif all(ticket.length != length - attempt.start for attempt in sealed):
+            yield Kind.WRONG_PAYOUT, f"has a ticket for {ticket.length}, which is not what was left"
+
+
+def padded(max_tokens: int) -> int:
+    """The length that a client shows in place of its own."""
+    if max_tokens <= 32:
+        return 16 if max_tokens <= 16 else 32
+    return min(math.ceil(max_tokens / 50) * 50, _CONTEXT_TOKENS - 1)
+
+
+def _check_signing(record: Record) -> Findings:
+    """An honest client signs no ticket early, or a lying gateway could collect the whole book."""
+    attempts = [attempt for each in record.tries for attempt in each.attempts]
+    for attempt in attempts:
+        if attempt.number >= open_at(age_s := attempt.at - attempts[0].at + _ROUNDING_S):
+            yield Kind.EARLY_TICKET, f"signed ticket {attempt.number} within {age_s:.0f} s"
+            return
+
+
+def _check_wallet(record: Record) -> Findings:
+    if record.tokens_taken > 1:
+        yield Kind.DOUBLE_CHARGE, f"took {record.tokens_taken} tokens out of its wallet"
+    if _is_free(record.tries[-1]) and record.tokens_taken:
+        yield Kind.UNFAIR_CHARGE, "was turned away, yet its token left the wallet"
 
 
 def _check_settlement(history: History, record: Record) -> Findings:
-    meter = history.books[-1].meters.get(record.token or "")
-    if record.outcome in ("refused", "invalid"):
-        if meter:
-            yield Kind.UNFAIR_CHARGE, f"was {record.outcome}, yet charged"
-    elif meter is None and (record.accepted_at is not None or record.pieces):
-        yield Kind.LOST_CHARGE, "was accepted, but not charged"
-    elif is_unpaid(history, record):
-        yield Kind.WRONG_PAYOUT, "got output for which the committee that made it is not paid"
-    elif _is_left_open(history, record):
-        yield Kind.LEAK, "was answered, but its record was never closed"
+    tries = record.tries
+    if (record.token or "") not in history.books[-1].charges:
+        if any(each.pieces or _was_truly_accepted(history, each) for each in tries):
+            yield Kind.LOST_CHARGE, "was accepted, but not charged"
+    elif _is_free(tries[-1]) or (_is_free(record) and _was_charged_first(history, record)):
+        yield Kind.UNFAIR_CHARGE, "was turned away, yet charged"
+    elif not record.tokens_taken:
+        yield Kind.UNFAIR_CHARGE, "was charged, yet its token is back in the wallet"
+    for each in tries:
+        if each.outcome == "failed" and each.attempts and not each.retry_after_s:
+            yield Kind.DOUBLE_CHARGE, f"can go on only by paying again: {each.error}"
 
 
-def is_unpaid(history: History, record: Record) -> bool:
-    """Whether any output that it got lies outside what is debited for its attempts.
+def _was_truly_accepted(history: History, record: Record) -> bool:
+    """A gateway can say so and do nothing, which costs nobody anything."""
+    manifests = (attempt.manifest for attempt in record.attempts)
+    return record.accepted_at is not None and history.misreported.isdisjoint(manifests)
 
-    Nothing excuses that: not a lost gateway, a later attempt, or another question on the token.
+
+def _is_free(record: Record) -> bool:
+    """By what its asker was told."""
+    return record.outcome in ("refused", "invalid")
+
+
+def _was_charged_first(history: History, record: Record) -> bool:
+    """Before it was asked again.
+
+    A gateway that holds ticket 0 can write it whatever it says. Nothing can stop that, so then the
+    promise is that the same words go on with the same token.
     """
-    meter = history.books[-1].meters.get(record.token or "") if history.books else None
-    if meter is None:
-        return False
-    for asking in record.askings:
-        paid = {
-            index
-            for entry in meter.entries
-            if (attempt := attempt_of(entry, asking))
-            for index in range(attempt.start, attempt.start + entry.debited)
-        }
-        if not paid.issuperset(range(sum(len(piece.text) for piece in asking.pieces))):
-            return True
-    return False
-
-
-def _is_left_open(history: History, record: Record) -> bool:
-    """Whether a reading found it open when it was overdue, before another question took it.
-
-    An answer can be whole although its committee failed in the padding. Its record stays open.
-    """
-    if record.outcome != "finished":
-        return False
-    for books in history.books:
-        meter = books.meters.get(record.token or "")
-        counts = [each for each in history.counts[record.ask] if each.until_at <= books.until_at]
-        if not meter or meter.is_closed or not counts or counts[-1].asking is not record:
-            continue
-        newest = meter.entries[-1]
-        attempt = attempt_of(newest, record)
-        if attempt and (newest.status == "open" or attempt.start + newest.sent >= meter.length):
-            due_at = _closing_due_at(
-                history, attempt, _known_at(history, record, attempt, counts[-1])
-            )
-            if books.from_at > due_at:
-                return True
-    return False
-
-
-def _known_at(history: History, record: Record, attempt: Attempt, count: Count) -> float:
-    """A saved charge's reply can be lost at either end. The deadline begins at acceptance."""
-    outages = _outages_for(history, attempt)
-    ends = [until for since, until in outages if since <= count.until_at and count.from_at <= until]
-    latest_at = max(ends, default=-math.inf) + _RECOVERS_WITHIN_S
-    return max(count.until_at, min(record.accepted_at or 0, latest_at))
-
-
-def _closing_due_at(history: History, attempt: Attempt, counted_at: float) -> float:
-    """An outage at that time puts it off. Only a gateway that stopped before then never closes."""
-    its_own = [blow for blow in history.blows if attempt.gateway in blow.keys]
-    due_at = counted_at + CLOSED_WITHIN_S
-    for from_at, until_at in sorted(_outages_for(history, attempt)):
-        if from_at <= due_at:
-            due_at = max(due_at, until_at + _RECOVERS_WITHIN_S)
-    has_stopped = any(
-        blow.fault.do in _LOSES_MEMORY and attempt.at <= blow.at <= due_at for blow in its_own
-    )
-    return math.inf if has_stopped else due_at
-
-
-def _outages_for(history: History, attempt: Attempt) -> list[tuple[float, float]]:
-    """Of its gateway, or of the ledger."""
-    its_own = (blow for blow in history.blows if attempt.gateway in blow.keys)
-    outages = [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in its_own]
-    return outages + _ledger_outages(history)
-
-
-def _ledger_outages(history: History) -> list[tuple[float, float]]:
-    blows = [blow for blow in history.blows if blow.fault.role in ("ledger", "ledger-leader")]
-    return [(blow.at, blow.at + (blow.fault.for_s or 0)) for blow in blows] + history.ledger_outages
+    charge = history.counts[record.ask][:1]
+    return any(it.asking is record and it.manifest not in history.misreported for it in charge)
 
 
 def check_ledger(history: History) -> Findings:
@@ -334,8 +168,19 @@ def _check_totals(books: Books, cover: frozenset[str], tokens: set[str], askers:
         yield Kind.CREDIT_NOT_CONSERVED, f"sold {books.drawn} tokens; clients got {got}"
     if len(cover) > books.drawn_for_cover:
         yield Kind.CREDIT_NOT_CONSERVED, f"sold {books.drawn_for_cover} for {len(cover)} of cover"
-    if strangers := books.meters.keys() - tokens:
+    if strangers := books.charges.keys() - tokens:
         yield Kind.DOUBLE_CHARGE, f"has {len(strangers)} more charges than its askers account for"
-    debited = sum(meter.debited for meter in books.meters.values())
-    if books.payouts != COMMITTEE_SIZE * debited:
-        yield Kind.WRONG_PAYOUT, f"paid {books.payouts} shares for {debited} output tokens"
+    due = Counter[str]()
+    for charge in books.charges.values():
+        due.update(shares_for(charge.tickets))
+    if Counter(books.payouts) != due:
+        yield Kind.WRONG_PAYOUT, f"paid {sum(books.payouts.values())} shares, and not those due"
+
+
+def shares_for(tickets: tuple[Ticket, ...]) -> Counter[str]:
+    """A committee is paid for the output that it was asked for, and no later one was."""
+    shares = Counter[str]()
+    for place, ticket in enumerate(tickets):
+        asked_again = max((later.length for later in tickets[place + 1 :]), default=0)
+        shares.update(dict.fromkeys(ticket.committee, max(0, ticket.length - asked_again)))
+    return +shares

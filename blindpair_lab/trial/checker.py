@@ -1,15 +1,24 @@
 """Judges the promises from a history. It shares no logic with the nodes, and does no I/O."""
 
+import math
 from collections.abc import Iterator
 
 from blindpair_lab.trial.accounts import check_ledger, check_token
 from blindpair_lab.trial.exclusion import check_conduct
-from blindpair_lab.trial.history import History, Record, Removal
+from blindpair_lab.trial.history import Blow, History, Record, Removal, Wait
 from blindpair_lab.trial.violations import Findings, Kind, Violation
 from blindpair_lab.workloads.workload import Ask
 
 DEADLINE_S = 90.0
 COMMITTEES_SHOWN = 3
+LONGEST_WAIT_S = 2.0  # for the batch and the ledger together
+_RECOVERS_WITHIN_S = 15.0  # of its return, a machine has caught up, and its callers have found it
+_LEAVE_IT_WHOLE = ("cheat", "collude")
+
+
+def always_whole(model: str) -> int:
+    """No answer of up to so many tokens may come in parts. Only `tiny` has that promise."""
+    return 300 if model == "tiny" else 0
 
 
 def check(history: History) -> list[Violation]:
@@ -22,6 +31,7 @@ def _violations(history: History) -> Iterator[Violation]:
     for record in history.records:
         yield from _about(f"ask {record.ask}", _check_ask(history, record))
     yield from _about("the ledger", check_ledger(history))
+    yield from _check_waits(history)
     for volunteer in history.volunteers:
         yield from _about(volunteer.name, check_conduct(history, volunteer))
 
@@ -32,9 +42,12 @@ def _about(subject: str, findings: Findings) -> Iterator[Violation]:
 
 def _check_ask(history: History, record: Record) -> Findings:
     ask, reference = history.asks[record.ask], history.references[record.ask]
-    yield from _check_stream(record, reference or "", ask.max_tokens)
-    yield from _check_ending(record, ask)
-    yield from _check_admission(record, is_valid=reference is not None)
+    for each in record.tries:
+        yield from _check_stream(each, reference or "", ask.max_tokens)
+        yield from _check_ending(each, ask)
+        yield from _check_parts(each, ask, history.always_whole)
+        yield from _check_admission(each, is_valid=reference is not None)
+    yield from _check_stops(record, history)
     yield from _check_committees(record, history.removals)
     yield from check_token(history, record)
 
@@ -55,11 +68,29 @@ def _check_stream(record: Record, reference: str, length: int) -> Findings:
 def _check_ending(record: Record, ask: Ask) -> Findings:
     if record.outcome == "dropped" or record.ended_at is None:
         yield Kind.SILENT_DROP, f"got neither an answer nor a failure ({record.error})"
-    elif record.accepted_at is not None:
+    for accepted_at, ended_at in record.spans:
         # A slow reader's own delays are not the network's.
-        took_s = record.ended_at - record.accepted_at - ask.read_delay_s * len(record.text)
+        took_s = ended_at - accepted_at - ask.read_delay_s * len(record.text)
         if took_s > DEADLINE_S:
             yield Kind.LATE_END, f"ended {took_s:.1f} s after it was accepted"
+
+
+def _check_parts(record: Record, ask: Ask, always_whole: int) -> Findings:
+    if record.parts and ask.max_tokens <= always_whole:
+        yield Kind.NEEDLESS_PARTS, f"came in parts, although it has only {ask.max_tokens} tokens"
+    if record.parts and not record.was_told_of_parts:
+        yield Kind.NEEDLESS_PARTS, "came in parts, and its asker was not told"
+
+
+def _check_stops(record: Record, history: History) -> Findings:
+    """The device must hide no fault of the MACs, which alone stop any one cheater."""
+    attempts = [attempt for each in record.tries for attempt in each.attempts]
+    for stop in (stop for each in record.tries for stop in each.stops):
+        members = (each for each in history.volunteers if each.keys.intersection(stop.committee))
+        if sum(each.colludes or bool(each.corruptions) for each in members) < 2:
+            yield Kind.PASSED_THE_MACS, f"had a wrong token {stop.index}, without two colluders"
+        if any(it.at > stop.at and it.committee == stop.committee for it in attempts):
+            yield Kind.TOO_MANY_COMMITTEES, "went back to a committee that had forged its output"
 
 
 def _check_admission(record: Record, is_valid: bool) -> Findings:
@@ -77,14 +108,43 @@ def _check_committees(record: Record, removals: list[Removal]) -> Findings:
     """A committee counts from when anything is sealed for it, until the roster breaks it up.
 
     A removal from before the ask counts too, since the client's roster may have been older.
+    One that has forged output counts for good.
     """
+    forgers = {tuple(stop.committee) for each in record.tries for stop in each.stops}
     shown: set[tuple[str, ...]] = set()  # by seat, since who can read it depends on the seats
-    for attempt in record.attempts:
+    for attempt in (attempt for each in record.tries for attempt in each.attempts):
         shown.add(tuple(attempt.committee))
         if len(shown) <= COMMITTEES_SHOWN:
             continue
         recent = [each for each in removals if record.sent_at - DEADLINE_S <= each.at <= attempt.at]
-        intact = [each for each in shown if not any(removal.breaks(each) for removal in recent)]
+        intact = [it for it in shown if it in forgers or not any(r.breaks(it) for r in recent)]
         if len(intact) > COMMITTEES_SHOWN:
             yield Kind.TOO_MANY_COMMITTEES, f"was shown to {len(intact)} that the roster allowed"
             return
+
+
+def _check_waits(history: History) -> Iterator[Violation]:
+    """One for each gateway, since a slow batch delays every attempt in it."""
+    blows = [blow for blow in history.blows if blow.fault.do not in _LEAVE_IT_WHOLE]
+    late = (each for each in history.waits if each.batch_s + each.ledger_s > LONGEST_WAIT_S)
+    longest: dict[str, Wait] = {}
+    for wait in sorted(late, key=lambda each: each.batch_s + each.ledger_s):
+        if not any(_overlaps(wait, *span) for span in _troubles(history, blows, wait.gateway)):
+            longest[wait.gateway] = wait
+    for gateway, wait in longest.items():
+        waited = f"{wait.batch_s:.2f} s for the batch and {wait.ledger_s:.2f} s for the ledger"
+        yield Violation(Kind.LONG_WAIT, gateway, f"waited {waited}, at {wait.queued_at:.1f} s")
+
+
+def _troubles(history: History, blows: list[Blow], gateway: str) -> Iterator[tuple[float, float]]:
+    """When the ledger was not whole, or that gateway was itself struck."""
+    yield from history.ledger_outages
+    for blow in blows:
+        if blow.fault.machine_role in ("ledger", "node") or gateway in blow.victims:
+            is_for_good = blow.fault.do in ("kill", "leave")
+            yield blow.at, math.inf if is_for_good else blow.at + (blow.fault.for_s or 0)
+
+
+def _overlaps(wait: Wait, from_at: float, until_at: float) -> bool:
+    saved_at = wait.queued_at + wait.batch_s + wait.ledger_s
+    return from_at <= saved_at and wait.queued_at <= until_at + _RECOVERS_WITHIN_S

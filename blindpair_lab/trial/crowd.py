@@ -8,6 +8,7 @@ from pathlib import Path
 import uvloop
 
 from blindpair.base.errors import Unavailable
+from blindpair.client import replays
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror, follow
 from blindpair.net.calls import Caller
@@ -19,7 +20,7 @@ from blindpair_lab.audit.plants import plant_leaks
 from blindpair_lab.audit.wiretaps import ASK, CLIENTS, ClientTaps
 from blindpair_lab.local import helper
 from blindpair_lab.local.layout import Layout
-from blindpair_lab.trial.asker import Asker
+from blindpair_lab.trial.asker import Asker, ReplayBy
 from blindpair_lab.trial.history import Record
 from blindpair_lab.trial.people import Person
 from blindpair_lab.trial.references import reference_answer
@@ -35,6 +36,7 @@ class Gather:
     client_file: Path
     audited: Layout | None = None
     leaky: bool = False
+    replay_by: ReplayBy | None = None  # if the volunteers run something other than the model
 
 
 @dataclass(frozen=True)
@@ -58,6 +60,7 @@ class _Crowd:
     def __init__(self, stack: contextlib.AsyncExitStack) -> None:
         self._stack = stack
         self._mirror: Mirror
+        self._replay_by: ReplayBy
         self._is_audited = False
         self._playing: list[asyncio.Task[None]] = []
 
@@ -76,6 +79,7 @@ class _Crowd:
             ClientTaps(request.audited, CLIENTS).put_on()
         if request.leaky:
             plant_leaks(CLIENTS)
+        self._replay_by = request.replay_by or self._stack.enter_context(replays.Worker())
         settings = client_settings.load(request.client_file)
         config = decode_config(read_file(settings.config))
         caller = await self._stack.enter_async_context(Caller())
@@ -93,7 +97,7 @@ class _Crowd:
         for number, (at, ask) in play.asks.items():
             ASK.set(number)
             askers.append(asker := Asker(number, at, ask, play.people[number], play.origin_s))
-            playing = asker.play(self._mirror, loads_page=self._is_audited)
+            playing = asker.play(self._mirror, self._replay_by, loads_page=self._is_audited)
             self._playing.append(task := asyncio.create_task(playing))
             # One that dies before it has begun is a dropped ask, and must not hang the trial.
             task.add_done_callback(lambda _, done=asker.done: done.set())  # type: ignore[misc]

@@ -1,10 +1,11 @@
 """What a trial records. Times are seconds from its start; keys and tokens are hexadecimal."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 from typing import Literal
 
 import msgspec
@@ -13,7 +14,6 @@ from blindpair_lab.workloads.workload import Ask, Fault
 
 # "dropped" is for an ask that never ended, or ended in a bug. It is always a broken promise.
 Outcome = Literal["finished", "failed", "refused", "invalid", "hung_up", "dropped"]
-Status = Literal["open", "settled", "declined", "written off", "forfeited"]
 
 
 class Piece(msgspec.Struct, gc=False):
@@ -23,19 +23,33 @@ class Piece(msgspec.Struct, gc=False):
 
 
 class Attempt(msgspec.Struct):
+    """What a client has sealed for a committee, and signed a ticket for."""
+
     at: float
     manifest: str
     committee: list[str]
     gateway: str = ""  # if it is known
     start: int = 0  # the index of its first output token
+    number: int = 0  # of its ticket
 
     @property
     def hosts(self) -> list[str]:
         return self.committee[:2]
 
+    def has(self, ticket: "Ticket") -> bool:
+        return (self.number, tuple(self.committee)) == (ticket.number, ticket.committee)
+
+
+class Stop(msgspec.Struct):
+    """The device rejected an output token that had passed the MACs."""
+
+    at: float
+    committee: list[str]
+    index: int
+
 
 class Replay(msgspec.Struct):
-    """A further question on an ask's token."""
+    """A further question on an ask's token, by a client that has been changed to steal."""
 
     sent_at: float
     attempts: list[Attempt] = []
@@ -53,14 +67,31 @@ class Record(msgspec.Struct):
     retry_after_s: float | None = None
     pieces: list[Piece] = []
     error: str | None = None
+    # When each was accepted and ended, if the answer came in parts.
+    parts: list[tuple[float, float]] | msgspec.UnsetType = msgspec.UNSET
+    was_told_of_parts: bool = False
     token: str | None = None
+    tokens_taken: int = 0  # out of the wallet, less those that were put back
+    stops: list[Stop] = []
     attempts: list[Attempt] = []
     replays: list[Replay] = []
     replay_tokens: int = 0  # the output that those got, all told
+    sequel: "Record | None" = None  # of the same words, asked again once the hint had passed
+
+    @property
+    def tries(self) -> "list[Record]":
+        return [self, self.sequel] if self.sequel else [self]
+
+    @property
+    def spans(self) -> list[tuple[float, float]]:
+        """From each acceptance to its end."""
+        if self.accepted_at is None or self.ended_at is None:
+            return []
+        return self.parts or [(self.accepted_at, self.ended_at)]
 
     @property
     def askings(self) -> "list[Record | Replay]":
-        return [self, *self.replays]
+        return [*self.tries, *self.replays]
 
     @property
     def every_attempt(self) -> list[Attempt]:
@@ -73,40 +104,24 @@ class Record(msgspec.Struct):
     @property
     def reach(self) -> int:
         """How much of the reference it takes to check every piece."""
-        return max((piece.index + len(piece.text) for piece in self.pieces), default=0)
+        pieces = (piece for each in self.tries for piece in each.pieces)
+        return max((piece.index + len(piece.text) for piece in pieces), default=0)
 
 
-class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """An attempt that the ledger has counted. Its committee is paid for what is debited."""
+class Ticket(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One that the ledger has saved."""
 
     number: int
+    length: int  # of the output that was still to come
     committee: tuple[str, ...]
-    debited: int
-    status: Status = "open"
-    sent: int = 0  # once it is settled or written off
-    waste: int = 0
-
-    @property
-    def spent(self) -> int:
-        return {"open": self.debited, "written off": 0}.get(self.status, self.sent)
-
-    @property
-    def yielded(self) -> int:
-        """The most that its client can have been sent."""
-        return self.debited if self.status in ("open", "forfeited") else self.sent
+    nonce: str = ""  # of the gateway that wrote it
 
 
-class Meter(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A credit token's record in the ledger. Its amounts are of output tokens."""
+class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A credit token's record in the ledger."""
 
-    length: int
-    entries: tuple[Entry, ...]  # oldest first
-    is_closed: bool = False
-    model: str = ""
-
-    @property
-    def debited(self) -> int:
-        return sum(entry.debited for entry in self.entries)
+    at: float  # as the record has it, so in whole seconds of Unix time
+    tickets: tuple[Ticket, ...]  # oldest first
 
 
 @dataclass(frozen=True)
@@ -120,15 +135,15 @@ class Books:
     from_at: float = field(compare=False)
     until_at: float = field(compare=False)
     drawn: int  # by the groups
-    meters: dict[str, Meter]  # by token
-    payouts: int
+    charges: dict[str, Charge]  # by token
+    payouts: dict[str, int]  # by key
     complaints: list[str] = field(default_factory=list)  # from the ledger's own audit
     drawn_for_cover: int = 0
 
 
 @dataclass(frozen=True)
 class Count:
-    """The ledger counted an attempt, at some moment between these two."""
+    """The ledger saved an attempt's ticket, at some moment between these two."""
 
     manifest: str
     asking: Record | Replay
@@ -160,6 +175,8 @@ class Conduct:
     convicted_again_at: float | None = None  # the last time, if it was convicted of several lies
     # With a colluder's help. No check fails, so only a canary convicts it, and no time is promised.
     forgeries: list[Corruption] = field(default_factory=list)
+    colludes: bool = False  # even if it forged nothing itself, and only gave a seed away
+    dealings: list[tuple[float, str]] = field(default_factory=list)  # when, and for which manifest
 
     @property
     def group(self) -> str:
@@ -175,6 +192,16 @@ class Removal:
 
     def breaks(self, committee: tuple[str, ...]) -> bool:
         return all(any(key.startswith(each) for key in committee) for each in self.key_prefixes)
+
+
+@dataclass(frozen=True)
+class Wait:
+    """What an attempt waited for at its gateway: the batch boundary, and then the ledger."""
+
+    gateway: str  # its name
+    queued_at: float
+    batch_s: float
+    ledger_s: float
 
 
 @dataclass(frozen=True)
@@ -203,8 +230,24 @@ class History:
     # From when until when too few registries were up to sign a roster. No trial plays that.
     roster_outages: list[tuple[float, float]] = field(default_factory=list)
     tamperings: int = 0  # by relays and gateways, whom no judge can convict
+    misreported: frozenset[str] = frozenset()  # manifests of which a gateway told a false fate
     cover_tokens: frozenset[str] = frozenset()  # those that the cover nodes took out to spend
     cover_attempts: list[Attempt] = field(default_factory=list)
+    waits: list[Wait] = field(default_factory=list)
+    always_whole: int = 300
+
+    @cached_property
+    def starts(self) -> dict[str, list[float]]:
+        """By manifest: each time that a committee was set to work, as its dealers saw it."""
+        starts: dict[str, list[float]] = {}
+        for dealer in self.volunteers:
+            its_own = defaultdict[str, list[float]](list)
+            for at, manifest in dealer.dealings:
+                its_own[manifest].append(at)
+            for manifest, times in its_own.items():
+                both = zip_longest(starts.get(manifest, ()), times, fillvalue=math.inf)
+                starts[manifest] = list(map(min, both))
+        return starts
 
     @cached_property
     def counts(self) -> dict[int, list[Count]]:
@@ -221,6 +264,7 @@ class History:
     def _attempts_by_key(self) -> dict[str, list[Attempt]]:
         index: dict[str, list[Attempt]] = {}
         taken_up = {lie.manifest for each in self.volunteers for lie in each.corruptions}
+        taken_up |= self.starts.keys()
         taken_up |= {count.manifest for counts in self.counts.values() for count in counts}
         askings = (asking for record in self.records for asking in record.askings)
         given = [attempt for each in askings for attempt in _given_work(each, taken_up)]
@@ -234,23 +278,18 @@ class History:
         return [each for key in volunteer.keys for each in self._attempts_by_key.get(key, ())]
 
 
-def attempt_of(entry: Entry, asking: Record | Replay) -> Attempt | None:
-    """A client numbers its attempts from 1, refused ones too."""
-    numbered = asking.attempts[entry.number - 1 : entry.number]
-    return next((each for each in numbered if tuple(each.committee) == entry.committee), None)
-
-
 def _counts_of(record: Record, readings: list[Books]) -> Iterator[Count]:
-    """Each question numbers its own attempts. If two fit, the later sealed is meant."""
+    """If several attempts fit a ticket, the last that was sealed is meant."""
     known, from_at = 0, -math.inf
     for books in readings:
-        meter = books.meters.get(record.token or "")
-        for entry in meter.entries[known:] if meter else ():
+        charge = books.charges.get(record.token or "")
+        for ticket in charge.tickets[known:] if charge else ():
             known += 1
             fitting = [
                 (attempt, asking)
                 for asking in record.askings
-                if (attempt := attempt_of(entry, asking)) and attempt.at <= books.until_at
+                for attempt in asking.attempts
+                if attempt.has(ticket) and attempt.at <= books.until_at
             ]
             if fitting:
                 attempt, asking = max(fitting, key=lambda each: each[0].at)

@@ -84,10 +84,13 @@ def _figures(report: Report) -> str:
         "Finish, p99": _amount(report.finish_p99_s, "s"),
         "First token, p99": _amount(report.first_token_p99_s, "s"),
         "Longest batch wait": _amount(report.batch_wait_max_s, "s"),
+        "Longest ledger wait": _amount(report.ledger_wait_max_s, "s"),
+        "Ledger writes, an answer": _amount(report.ledger_writes_per_answer),
         "Processor, an answer": _amount(report.core_s_per_answer, "core-s"),
         "Traffic, an answer": _amount(report.mb_per_answer, "MB"),
         "Retries": report.retries,
         "Corruptions / evicted": f"{report.corruptions} / {report.cheaters_evicted}",
+        "Forged / stopped by the device": f"{report.forgeries} / {report.stopped_by_device}",
         "Charges doubled / lost": f"{report.double_charges} / {report.lost_charges}",
     }
     if report.link_rate is not None:

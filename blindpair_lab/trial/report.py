@@ -8,7 +8,6 @@ import msgspec
 from blindpair_lab.linking.attacker import Linking
 from blindpair_lab.local.plan import Plan, cores
 from blindpair_lab.trial import service
-from blindpair_lab.trial.accounts import is_unpaid
 from blindpair_lab.trial.exclusion import exclusion_s
 from blindpair_lab.trial.history import Blow, Conduct, History, Record
 from blindpair_lab.trial.service import Condition, Losses, percentile
@@ -65,7 +64,11 @@ class Report(msgspec.Struct, kw_only=True):
     hung_up: int
     dropped: int
     wrong: int
+    in_parts: int
+    stopped_by_device: int
     retries: int
+    retries_per_answer: float | None
+    ledger_writes_per_answer: float | None
     committees_max: int
     answers_per_s: float
     goodput_per_s: float | None
@@ -75,9 +78,12 @@ class Report(msgspec.Struct, kw_only=True):
     ending_max_s: float | None
     once_adapted: Losses | None
     batch_wait_max_s: float
+    ledger_wait_p50_s: float | None
+    ledger_wait_max_s: float
     core_s_per_answer: float | None
     mb_per_answer: float | None
     corruptions: int
+    forgeries: int
     tamperings: int
     cheaters_evicted: int
     honest_evicted: int
@@ -90,7 +96,7 @@ class Report(msgspec.Struct, kw_only=True):
     setbacks: dict[str, Setback]
     double_charges: int
     lost_charges: int
-    unpaid: int
+    replay_answers_max: int  # that one token gave a changed client, beside its first
     ledger_checked: bool
     violations: list[str]
     conditions: dict[str, Condition]
@@ -116,18 +122,21 @@ class Report(msgspec.Struct, kw_only=True):
         return [name for name, condition in self.conditions.items() if not condition.held]
 
 
-def summarise(
-    history: History, violations: list[Violation], plan: Plan, cost: Cost, batch_wait_max_s: float
-) -> Report:
+def summarise(history: History, violations: list[Violation], plan: Plan, cost: Cost) -> Report:
     records, volunteers = history.records, history.volunteers
     outcomes = Counter(record.outcome for record in records)
     subjects = Counter(kind for kind, _ in {(each.kind, each.subject) for each in violations})
-    charged = history.books[-1].meters if history.books else {}
+    charged = history.books[-1].charges if history.books else {}
     suspended = [each for each in volunteers if each.suspended_at is not None]
     exclusions_s = [s for each in volunteers if (s := exclusion_s(history, each)) is not None]
     answers = outcomes["finished"]
     finish_s = service.finish_s(records)
-    endings_s = (r.ended_at - r.accepted_at for r in records if r.ended_at and r.accepted_at)
+    endings_s = (until_at - from_at for record in records for from_at, until_at in record.spans)
+    retries = sum(map(retries_of, records))
+    writes = sum(
+        len(it.tickets) for name, it in charged.items() if name not in history.cover_tokens
+    )
+    ledger_waits_s = [wait.ledger_s for wait in history.waits]
     wrong, honest_evicted = subjects[Kind.WRONG_TOKEN], subjects[Kind.HONEST_EVICTED]
     return Report(
         asks=len(history.asks),
@@ -139,7 +148,11 @@ def summarise(
         hung_up=outcomes["hung_up"],
         dropped=outcomes["dropped"],
         wrong=wrong,
-        retries=sum(len(record.attempts[1:]) for record in records),
+        in_parts=sum(bool(record.parts) for record in records),
+        stopped_by_device=sum(len(each.stops) for record in records for each in record.tries),
+        retries=retries,
+        retries_per_answer=_ratio(retries, answers),
+        ledger_writes_per_answer=_ratio(writes, answers),
         committees_max=max(map(_committees, records), default=0),
         answers_per_s=_ratio(answers, _busy_s(records)) or 0.0,
         goodput_per_s=service.goodput_per_s(records),
@@ -148,17 +161,20 @@ def summarise(
         first_token_p99_s=percentile(service.first_token_s(records), 99),
         ending_max_s=percentile(endings_s, 100),
         once_adapted=service.losses_once_adapted(records, history.blows),
-        batch_wait_max_s=round(batch_wait_max_s, 3),
+        batch_wait_max_s=percentile((wait.batch_s for wait in history.waits), 100) or 0.0,
+        ledger_wait_p50_s=percentile(ledger_waits_s, 50),
+        ledger_wait_max_s=percentile(ledger_waits_s, 100) or 0.0,
         core_s_per_answer=_ratio(cost.core_s, answers),
         mb_per_answer=_ratio(cost.sent_bytes / 1e6, answers),
         corruptions=sum(len(each.corruptions) for each in volunteers),
+        forgeries=len({lie.manifest for each in volunteers for lie in each.forgeries}),
         tamperings=history.tamperings,
         cheaters_evicted=sum(each.evicted_at is not None for each in volunteers) - honest_evicted,
         honest_evicted=honest_evicted,
         exclusion_max_s=round(max(exclusions_s, default=0.0), 3),
         exclusion_p50_s=percentile(exclusions_s, 50),
         cheaters_suspended=sum(bool(each.corruptions) for each in suspended),
-        honest_suspended=sum(not each.corruptions for each in suspended),
+        honest_suspended=sum(not (each.corruptions or each.colludes) for each in suspended),
         never_signed=[
             _career(history, each)
             for each in volunteers
@@ -171,7 +187,9 @@ def summarise(
         },
         double_charges=subjects[Kind.DOUBLE_CHARGE] + subjects[Kind.OVERSPEND],
         lost_charges=subjects[Kind.LOST_CHARGE],
-        unpaid=sum(is_unpaid(history, record) for record in records),
+        replay_answers_max=max(
+            (sum(bool(it.pieces) for it in r.replays) for r in records), default=0
+        ),
         ledger_checked=history.is_settled,
         violations=[str(violation) for violation in violations],
         conditions=service.conditions(records, wrong, honest_evicted),
@@ -202,6 +220,11 @@ def _career(history: History, cheater: Conduct) -> Career:
     last_at = max([first_at, *(attempt.at for attempt in history.attempts_with(cheater))])
     is_out = cheater.suspended_at is not None
     return Career(len(cheater.corruptions), round(last_at - first_at, 3), is_out)
+
+
+def retries_of(record: Record) -> int:
+    """The first attempt at each part is no retry."""
+    return max(0, len(record.attempts) - max(1, len(record.spans)))
 
 
 def _committees(record: Record) -> int:

@@ -44,6 +44,7 @@ _LINE_S = 100
 _LENGTHS_SAMPLED = 1000
 SETTLE_WITHIN_S = checker.DEADLINE_S + 30
 _OVERDUE_S = 400.0  # after the last ask or fault
+_S_PER_TOKEN = 0.6  # more for an ask, which may come in parts
 _CHECKING_S = 1.0  # more for each ask, whose reference must be worked out
 _LOOK_EVERY_S = 0.5
 
@@ -120,7 +121,9 @@ def node_violations(network: Network, faults: Faults, witness: Witness) -> list[
 
 
 def _due_s(workload: Workload) -> float:
-    ends_s = [at_s for at_s, _ in workload.asks]
+    ends_s = [
+        at_s + _S_PER_TOKEN * min(ask.max_tokens, CONTEXT_TOKENS) for at_s, ask in workload.asks
+    ]
     ends_s += [at_s + (fault.for_s or 0) for at_s, fault in workload.faults]
     return max(ends_s, default=0) + _OVERDUE_S + _CHECKING_S * len(workload.asks)
 
@@ -159,14 +162,14 @@ class _Trial:
     async def _play_and_judge(self, say: Say) -> tuple[report.Report, list[Record]]:
         before = await self._cost()
         witness = self._witness
-        watching = [witness.keep_reading_books(), witness.keep_reading_gateways()]
+        watching = [witness.keep_reading_books()]
         watching += [self._seizures.seize_in_midstream()] if self._seizures else []
         async with background(*watching, self._faults.keep_replacing_cheaters()):
             records, _ = await asyncio.gather(self._play_asks(), self._play_faults())
         await self._faults.dismiss(self._network.of_role("cover"))
         say("Waiting for the ledger to settle.")
         is_settled = await witness.settle(0 if self._ledger_is_lost() else SETTLE_WITHIN_S)
-        await asyncio.gather(self._await_evictions(), witness.read_gateways())
+        await self._await_evictions()
         cost = await self._cost() - before
         await self._network.wiring.capture(None)
         say("Checking every answer against the reference.")
@@ -220,11 +223,13 @@ class _Trial:
             tamperings=self._witness.tamperings(),
             cover_tokens=self._witness.cover_tokens(),
             cover_attempts=self._witness.cover_attempts(),
+            waits=self._witness.waits(),
+            misreported=self._witness.misreported(),
+            always_whole=checker.always_whole(self._network.plan.model),
             references=await self._references(records),
         )
         violations = checker.check(history) + self._node_violations(is_settled)
-        wait_s = self._witness.batch_wait_max_s
-        return report.summarise(history, violations, self._network.plan, cost, wait_s)
+        return report.summarise(history, violations, self._network.plan, cost)
 
     async def _references(self, records: list[Record]) -> list[str | None]:
         wanted = [(self._asks[record.ask][1], record.reach) for record in records]
@@ -240,10 +245,8 @@ class _Trial:
         return found
 
     def _ledger_is_lost(self) -> bool:
-        return (
-            sum(node.name in self._faults.stopped_at for node in self._network.of_role("ledger"))
-            > 1
-        )
+        seats = self._network.of_role("ledger")
+        return 2 * sum(node.name not in self._faults.stopped_at for node in seats) <= len(seats)
 
     async def _cost(self) -> report.Cost:
         network = self._network

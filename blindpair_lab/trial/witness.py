@@ -9,30 +9,30 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from blindpair.base.errors import Unavailable
-from blindpair.ledger import meter
 from blindpair.ledger.accounts import COVER_ACCOUNT
 from blindpair.ledger.audit import Audit, take_audit
 from blindpair.ledger.store import Store
+from blindpair.protocol import tickets
 from blindpair_lab import clock
+from blindpair_lab.cheating.colluders import Ring
 from blindpair_lab.linking.passages import Passage, read_passages
 from blindpair_lab.local.network import Network, Node
 from blindpair_lab.local.notes import Notes
 from blindpair_lab.trial.history import (
     Attempt,
     Books,
+    Charge,
     Conduct,
     Corruption,
-    Entry,
-    Meter,
     Removal,
-    Status,
+    Ticket,
+    Wait,
 )
 
 _LOOK_EVERY_S = 2.0
 _TOKENS_READ_PER_S = 500  # We read the books less often as they grow, since that costs the ledger.
 _SETTLE_EVERY_S = 0.5
-_STATUSES: tuple[Status, ...] = ("open", "settled", "declined", "written off", "forfeited")
-_LAST_DEBIT_S = 10.0  # several batches, in which a gateway might charge an asker that has gone
+_LAST_WRITE_S = 10.0  # several batches, in which a gateway might charge an asker that has gone
 
 Suspension = tuple[float, str, str]  # its time, the start of the machine's key, and the cause
 
@@ -42,24 +42,12 @@ class Witness:
         self._network, self._store, self._origin_unix_s = network, store, origin_unix_s
         self._reading = asyncio.Lock()
         self.books: list[Books] = []
-        self.batch_wait_max_s = 0.0
 
     async def keep_reading_books(self) -> None:
         """A charge that is later lost or made again shows only if somebody saw it before."""
         while True:
             books = await self._read_books()
             await asyncio.sleep(max(_LOOK_EVERY_S, _reading_s(books)))
-
-    async def keep_reading_gateways(self) -> None:
-        while True:
-            await self.read_gateways()
-            await asyncio.sleep(_LOOK_EVERY_S)
-
-    async def read_gateways(self) -> None:
-        gateways = self._network.of_role("gateway")
-        metric = "gateway_batch_wait_max_seconds"
-        waits_s = await asyncio.gather(*(self._network.gauge(node, metric) for node in gateways))
-        self.batch_wait_max_s = max([self.batch_wait_max_s, *(wait_s or 0 for wait_s in waits_s)])
 
     async def settle(self, within_s: float) -> bool:
         """Wait for late charges, which an outage puts off. False without a ledger."""
@@ -68,10 +56,10 @@ class Witness:
             began_at = self._now()
             if (books := await self._read_books()) is None:
                 missed_at = self._now()
-            elif began_at - missed_at >= _LAST_DEBIT_S:
+            elif began_at - missed_at >= _LAST_WRITE_S:
                 return True
             # At the target's size, the usual wait between readings would be over four minutes.
-            await asyncio.sleep(max(_SETTLE_EVERY_S, min(_reading_s(books), _LAST_DEBIT_S)))
+            await asyncio.sleep(max(_SETTLE_EVERY_S, min(_reading_s(books), _LAST_WRITE_S)))
         return await self._read_books() is not None
 
     async def _read_books(self) -> Books | None:
@@ -79,7 +67,8 @@ class Witness:
             with contextlib.suppress(Unavailable):
                 from_at = self._now()
                 audit = await take_audit(self._store)
-                return add_reading(self.books, books_of(audit, from_at, self._now()))
+                books = books_of(audit, from_at, self._now(), self._origin_unix_s)
+                return add_reading(self.books, books)
         return None
 
     def _now(self) -> float:
@@ -138,6 +127,8 @@ class Witness:
             operator=node.site.operator,
             convicted_again_at=max(self._convicted_again_at(keys), default=None),
             forgeries=[Corruption(at - origin_s, lie) for at, lie in notes.forgeries()],
+            colludes=any(key.hex() in keys for key in Ring(self._network.layout.ring).members()),
+            dealings=[(at - origin_s, manifest) for at, manifest in notes.dealings()],
         )
 
     def _convicted_again_at(self, keys: frozenset[str]) -> Iterator[float]:
@@ -162,6 +153,17 @@ class Witness:
     def passages(self) -> dict[str, list[Passage]]:
         names = (node.name for node in self._network.of_role("gateway"))
         return {name: read_passages(Notes(self._network.layout, name)) for name in names}
+
+    def waits(self) -> list[Wait]:
+        return [
+            Wait(node.name, queued_at - self._origin_unix_s, batch_s, ledger_s)
+            for node in self._network.of_role("gateway")
+            for queued_at, batch_s, ledger_s in Notes(self._network.layout, node.name).waits()
+        ]
+
+    def misreported(self) -> frozenset[str]:
+        gateways = (Notes(self._network.layout, it.name) for it in self._network.of_role("gateway"))
+        return frozenset(manifest for notes in gateways for manifest in notes.swindles())
 
     def tamperings(self) -> int:
         nodes = self._network.of_role("relay") + self._network.of_role("gateway")
@@ -210,7 +212,7 @@ def removal_in(at: float, line: dict[str, Any]) -> Removal | None:
 
 
 def _reading_s(books: Books | None) -> float:
-    return len(books.meters) / _TOKENS_READ_PER_S if books else 0
+    return len(books.charges) / _TOKENS_READ_PER_S if books else 0
 
 
 def add_reading(readings: list[Books], books: Books) -> Books:
@@ -220,19 +222,17 @@ def add_reading(readings: list[Books], books: Books) -> Books:
     return books
 
 
-def _entry(entry: meter.Entry) -> Entry:
-    committee = tuple(key.hex() for key in entry.attempt.committee)
-    status = _STATUSES[entry.status]
-    return Entry(entry.attempt.number, committee, entry.debited, status, entry.sent, entry.waste)
+def _charge(record: tickets.Record, origin_unix_s: float) -> Charge:
+    def ticket(entry: tickets.Entry) -> Ticket:
+        committee = tuple(key.hex() for key in entry.ticket.members)
+        return Ticket(entry.ticket.number, entry.ticket.length, committee, entry.nonce.hex())
+
+    return Charge(record.charged_at_s - origin_unix_s, tuple(map(ticket, record.entries)))
 
 
-def _meter(record: meter.Meter) -> Meter:
-    entries = tuple(map(_entry, record.entries))
-    return Meter(record.length, entries, record.is_closed, record.model.hex()[:16])
-
-
-def books_of(audit: Audit, from_at: float, until_at: float) -> Books:
-    meters = {token.digest.hex(): _meter(each) for token, each in audit.meters.items()}
+def books_of(audit: Audit, from_at: float, until_at: float, origin_unix_s: float) -> Books:
+    charges = {name.digest.hex(): _charge(it, origin_unix_s) for name, it in audit.tokens.items()}
+    payouts = {key.hex(): shares for key, shares in audit.payouts.items()}
     for_cover = audit.groups[COVER_ACCOUNT].drawn
-    drawn, payouts = audit.drawn - for_cover, audit.payouts.total()
-    return Books(from_at, until_at, drawn, meters, payouts, audit.violations(), for_cover)
+    drawn = audit.drawn - for_cover
+    return Books(from_at, until_at, drawn, charges, payouts, audit.violations(), for_cover)

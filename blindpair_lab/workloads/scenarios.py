@@ -102,7 +102,7 @@ SCENARIOS: dict[str, Scenario] = {
         ]
     ),
     "gateway": _once(Fault("kill", "gateway")),
-    "no-majority": _once(Fault("cut", "ledger", count=2, for_s=_NO_MAJORITY_S)),
+    "no-majority": _once(Fault("cut", "ledger", fraction=0.5, for_s=_NO_MAJORITY_S)),
     "ledger": _spread(
         [
             (Fault("kill", "ledger-leader"), Fault("join", "ledger")),
@@ -111,8 +111,8 @@ SCENARIOS: dict[str, Scenario] = {
                 Fault("cut", "ledger-leader", for_s=_OUTAGE_S),
                 Fault("wipe", "ledger-leader", for_s=_OUTAGE_S),
                 Fault("rewind", "ledger-leader", for_s=_OUTAGE_S),
-                Fault("restart", "ledger", count=3, for_s=_OUTAGE_S),
-                Fault("cut", "ledger", count=2, for_s=_LONG_OUTAGE_S),
+                Fault("restart", "ledger", fraction=1, for_s=_OUTAGE_S),
+                Fault("cut", "ledger", fraction=0.5, for_s=_LONG_OUTAGE_S),
             ),
         ]
     ),

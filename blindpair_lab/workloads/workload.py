@@ -62,13 +62,11 @@ class Ask(_Line, frozen=True):
     max_tokens: int
     seed: int
     group: int
-    # These four make a client hang up, read slowly or reuse its token; there is no gain to measure.
-    # Off, the client is well behaved. Set them to test the charges. No journal entry treats them;
-    # see docs/TESTING.md.
     hang_up_after: Annotated[int, msgspec.Meta(ge=0)] | None = None
     read_delay_s: Seconds = 0.0
-    replay: bool = False
-    replay_early: bool = False  # also during its answer, which may then fail by its own doing
+    asks_again: bool = False  # once, after the hint, if its question had left and was not answered
+    replay: bool = False  # whether it then takes all that its token will give, for 90 s in all
+    replay_early: bool = False  # already during its answer, which may then fail by its own doing
 
 
 class Fault(_Line, frozen=True):
