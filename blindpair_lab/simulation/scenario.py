@@ -256,6 +256,7 @@ class Scenario:
         tries = [each for record in history.records for each in record.tries]
         tally["in parts"] = sum(bool(each.parts) for each in tries)
         tally["stopped by the device"] = sum(len(each.stops) for each in tries)
+        tally["swindles"] = len(history.misreported)
         tally["ledger writes"] = self._world.etcd.token_writes
         tally["attempts started"] = sum(map(len, history.starts.values()))
         tickets = (len(charge.tickets) for charge in history.books[-1].charges.values())

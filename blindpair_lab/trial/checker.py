@@ -141,8 +141,14 @@ def _troubles(history: History, blows: list[Blow], gateway: str) -> Iterator[tup
     yield from history.ledger_outages
     for blow in blows:
         if blow.fault.machine_role in ("ledger", "node") or gateway in blow.victims:
-            is_for_good = blow.fault.do in ("kill", "leave")
-            yield blow.at, math.inf if is_for_good else blow.at + (blow.fault.for_s or 0)
+            yield from ((blow.at, _back_at(blows, blow, victim)) for victim in blow.victims)
+
+
+def _back_at(blows: list[Blow], blow: Blow, victim: str) -> float:
+    if blow.fault.do not in ("kill", "leave"):
+        return blow.at + (blow.fault.for_s or 0)
+    joins = (each for each in blows if each.fault.do == "join" and victim in each.victims)
+    return min((each.at for each in joins if each.at >= blow.at), default=math.inf)
 
 
 def _overlaps(wait: Wait, from_at: float, until_at: float) -> bool:

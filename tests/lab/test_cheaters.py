@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.client.events import Attempting, Event
+from blindpair.client.events import Attempting, Event, Stopped
 from blindpair.model import catalogue, reference
 from blindpair.net.member import State, read_status
 from blindpair.ops.evidence import describe_evidence
@@ -61,8 +61,11 @@ class Trial:
     async def ask(self, seat: Seat | None = None, *tricks: Trick) -> list[Committee]:
         """The committees that it took. The member in that seat of the first one cheats."""
         committees: list[Committee] = []
+        stops: list[Stopped] = []
 
         def follow(event: Event) -> None:
+            if isinstance(event, Stopped):
+                stops.append(event)
             if isinstance(event, Attempting):
                 committees.append(event.committee)
                 if seat is not None:
@@ -73,6 +76,7 @@ class Trial:
             pieces = client.ask(PROMPT, seed=SEED, max_tokens=LENGTH, on_progress=follow)
             answer = "".join([piece.text async for piece in pieces])
         assert answer == reference.answer(catalogue.load("tiny"), PROMPT, SEED, LENGTH)
+        assert stops == []  # The MACs must have stopped it first.
         return committees
 
 

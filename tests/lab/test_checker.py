@@ -1,25 +1,33 @@
 """The checker is proved by planting each broken promise in a history that is otherwise clean."""
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
+from functools import reduce
+from typing import Any
 
 import msgspec
 import pytest
 
+from blindpair.protocol.tickets import OPENS_AFTER_S, TICKETS
+from blindpair_lab.trial.accounts import open_at, shares_for
 from blindpair_lab.trial.checker import check
 from blindpair_lab.trial.history import (
     Attempt,
     Blow,
     Books,
+    Charge,
     Conduct,
     Corruption,
-    Entry,
     History,
-    Meter,
+    Outcome,
     Piece,
     Record,
     Removal,
     Replay,
+    Stop,
+    Ticket,
+    Wait,
 )
 from blindpair_lab.trial.setbacks import added_s_by_fault
 from blindpair_lab.trial.violations import Kind
@@ -28,29 +36,29 @@ from blindpair_lab.workloads.workload import Action, Ask, Fault, Target
 COMMITTEE = ["a", "b", "c", "d"]
 CHEATER = Conduct("cheater", frozenset({"x"}), [Corruption(5.0, "m0")], evicted_at=9.0)
 HONEST = Conduct("honest", frozenset({"a"}), [], evicted_at=None)
-FIRST = Entry(1, (*"xbcd",), debited=2, status="settled", sent=2)
-SECOND = Entry(2, (*COMMITTEE,), debited=14)
-IDLE = Entry(3, (*COMMITTEE,), 0)
-DECLINED = Entry(3, (*COMMITTEE,), 0, "declined")
-PAID = Meter(16, (FIRST, SECOND), is_closed=True)
-HUNG_UP = Meter(16, (Entry(1, (*COMMITTEE,), debited=16),), is_closed=True)
-BOOKS = Books(from_at=30.0, until_at=31.0, drawn=4, meters={"t0": PAID, "t3": HUNG_UP}, payouts=128)
+FIRST = Ticket(0, 16, (*"xbcd",))
+SECOND = Ticket(1, 14, (*COMMITTEE,))
+PAID = Charge(1.0, (FIRST, SECOND))
+HUNG_UP = Charge(4.0, (Ticket(0, 16, (*COMMITTEE,)),))
+PAYOUTS = {"x": 2, "a": 30, "b": 32, "c": 32, "d": 32}
+BOOKS = Books(30.0, 31.0, drawn=4, charges={"t0": PAID, "t3": HUNG_UP}, payouts=PAYOUTS)
 
 
 def clean() -> History:
     """An answer that outlived a cheater, a refusal, an invalid ask, and a hang-up."""
     attempts = [
         Attempt(1.0, "m0", ["x", "b", "c", "d"]),
-        Attempt(6.0, "m1", COMMITTEE, "g1", start=2),
+        Attempt(6.0, "m1", COMMITTEE, "g1", start=2, number=1),
     ]
-    alone = Attempt(6.0, "m1", COMMITTEE, "g1")
+    alone = Attempt(6.0, "m5", COMMITTEE, "g1")
     pieces = [Piece(3.0, 0, "ab"), Piece(7.0, 2, "cd"), Piece(8.0, 4, "ef")]
     records = [
         Record(0, 0.0, 1.0, 8.0, "finished", None, pieces, token="t0", attempts=attempts),
         Record(1, 1.0, None, 1.1, "refused", 5.0, token="t1"),
         Record(2, 2.0, None, 2.0, "invalid", token="t2"),
-        Record(3, 3.0, 4.0, 7.0, "hung_up", None, pieces[:1], token="t3", attempts=[alone]),
+        Record(3, 3.0, 4.0, 7.0, "hung_up", None, [Piece(7.0, 0, "ab")], attempts=[alone]),
     ]
+    records[3].token, records[0].tokens_taken, records[3].tokens_taken = "t3", 1, 1
     asks, references = [Ask("?", 6, 0, 0)] * 4, ["abcdef", "abcdef", None, "abcdef"]
     return History(asks, references, records, [BOOKS], True, [CHEATER, HONEST], ended_at=60.0)
 
@@ -75,60 +83,70 @@ def books(*all_books: Books) -> Plant:
     return lambda history: replace(history, books=list(all_books))
 
 
-def reading(at: float = 30.0, **meters: Meter) -> Books:
-    payouts = 4 * sum(meter.debited for meter in meters.values())
-    return replace(BOOKS, from_at=at, until_at=at + 1, meters=meters, payouts=payouts)
+def both(*plants: Plant) -> Plant:
+    return lambda history: reduce(lambda so_far, plant: plant(so_far), plants, history)
 
 
-def first_token(at: float = 30.0, **fields: object) -> Books:
-    """The books, with these changes to the record of the first ask's token."""
-    return reading(at, t0=msgspec.structs.replace(PAID, **fields), t3=HUNG_UP)
+def changed(**fields: Any) -> Plant:
+    return lambda history: replace(history, **fields)
 
 
-def second_entry(at: float = 30.0, is_closed: bool = True, **fields: object) -> Books:
-    entries = (FIRST, msgspec.structs.replace(SECOND, **fields))
-    return first_token(at, entries=entries, is_closed=is_closed)
+def reading(at: float = 30.0, **charges: Charge) -> Books:
+    payouts = sum((shares_for(charge.tickets) for charge in charges.values()), Counter[str]())
+    return replace(BOOKS, from_at=at, until_at=at + 1, charges=charges, payouts=payouts)
 
 
-def replayed(tokens: int, at: float = 10.0) -> Plant:
-    """The first ask got 6 of its padded 16. Its token buys more, all of it debited."""
-    replay = Replay(at, [Attempt(at, "m9", COMMITTEE)], [Piece(at + 1, 0, "?" * tokens)])
-    spend = record(0, replays=[replay], replay_tokens=tokens)
-    entries = (FIRST, msgspec.structs.replace(SECOND, debited=4), Entry(1, (*COMMITTEE,), tokens))
-    return lambda history: books(first_token(entries=entries))(spend(history))
+def first_token(*tickets: Ticket, at: float = 30.0, charged_at: float = PAID.at) -> Books:
+    """The books, with these in the record of the first ask's token."""
+    return reading(at, t0=Charge(charged_at, tickets), t3=HUNG_UP)
 
 
-def lost(entry: Entry, sent: int | None = None) -> Entry:
-    most = entry.debited if sent is None else sent
-    return Entry(entry.number, entry.committee, entry.debited, "written off", most)
+def dealt(*dealings: tuple[float, str], dealer: str = "c") -> Plant:
+    conduct = Conduct(dealer, frozenset(dealer), [], None, dealings=list(dealings))
+    return lambda history: replace(history, volunteers=[*history.volunteers, conduct])
 
 
-def forfeited(entry: Entry) -> Entry:
-    return Entry(entry.number, entry.committee, entry.debited, "forfeited", waste=entry.debited)
+def stolen(tickets: int, age_s: float) -> Plant:
+    """A thief has brought the first ask's token to so many tickets, so long after its charge."""
+    numbers = range(2, tickets)
+    replays = [
+        Replay(9, [Attempt(9, f"r{n}", COMMITTEE, number=n)], [Piece(10, 0, "?" * 16)])
+        for n in numbers
+    ]
+    saved = (Ticket(number, 16, (*COMMITTEE,)) for number in numbers)
+    return both(
+        record(0, replays=replays),
+        books(first_token(FIRST, SECOND, *saved, at=PAID.at + age_s - 1)),
+        dealt(*((9.5, f"r{number}") for number in numbers)),
+    )
 
 
-def reopened(sent: int) -> Plant:
-    """The first ask had 4 of its second attempt, which was closed as if all 14 had left."""
-    closed = Entry(2, SECOND.committee, 14, "settled", 14)
-    opened = Entry(2, SECOND.committee, 14, "settled", sent, 14 - sent)
-    later = first_token(entries=(FIRST, opened, IDLE), is_closed=False)
-    return books(first_token(20, entries=(FIRST, closed)), later)
+def in_parts(*parts: tuple[float, float], was_told: bool = True) -> Plant:
+    """The first ask's 6 tokens are too many to be promised whole."""
+    ending = record(0, parts=list(parts), ended_at=parts[-1][1], was_told_of_parts=was_told)
+    return both(ending, changed(always_whole=5))
 
 
-def after_an_outage(*entries: Entry) -> Plant:
-    plant = books(first_token(entries=entries))
-    return lambda history: plant(replace(history, ledger_outages=[(1, 2)]))
+def stopped(*colluders: str, committee: str = "xbcd") -> Plant:
+    ring = [Conduct(key, frozenset(key), [], None, colludes=True) for key in colluders]
+    stop = record(0, stops=[Stop(5.5, [*committee], 2)])
+    return lambda history: stop(replace(history, volunteers=[*history.volunteers, *ring]))
 
 
-def written_off(history: History) -> History:
-    return books(first_token(entries=(FIRST, lost(SECOND), IDLE)))(history)
+def refused_and_charged(sequel: Outcome | None = None) -> Plant:
+    """The second ask. It may ask again at 40 s."""
+    again = Record(1, 40, None, 45, sequel or "dropped", 5.0)
+    if sequel == "finished":
+        again.accepted_at, again.pieces = 41, [Piece(44, 0, "abcdef")]
+    fields = {"sequel": again, "tokens_taken": int(sequel != "refused")} if sequel else {}
+    return both(
+        record(1, attempts=[Attempt(1.0, "m8", COMMITTEE)], **fields),
+        books(reading(t0=PAID, t1=Charge(2, HUNG_UP.tickets), t3=HUNG_UP)),
+    )
 
 
-def told_spent(*later: Entry) -> Plant:
-    """It has 6 of its padded 16, and 2 have been settled as sent."""
-    fail = record(0, outcome="failed", error="the credit token buys no more")
-    entries = (FIRST, SECOND, *later)
-    return lambda history: books(first_token(entries=entries, is_closed=False))(fail(history))
+def waited(batch_s: float, ledger_s: float, at: float = 20.0) -> Plant:
+    return changed(waits=[Wait("g0", at, batch_s, ledger_s)])
 
 
 def shown_to(*committees: str) -> Plant:
@@ -141,7 +159,9 @@ def volunteer(conduct: Conduct) -> Plant:
     return lambda history: replace(history, volunteers=[conduct])
 
 
-LATE_WORK = [Attempt(6.0, "m1", COMMITTEE), Attempt(35.5, "m2", ["x", "b", "c", "d"])]
+LATE_WORK = [Attempt(6.0, "m5", COMMITTEE), Attempt(35.5, "m2", ["x", "b", "c", "d"])]
+PAUSED = record(0, outcome="failed", retry_after_s=10.0)
+LIED_TO = changed(misreported=frozenset({"m8"}))
 PLANTS: dict[str, tuple[Plant, Kind]] = {
     "a wrong token": (stream((0, "abc"), (3, "dXf")), Kind.WRONG_TOKEN),
     "a token too many": (stream((0, "abcdefg")), Kind.WRONG_TOKEN),
@@ -153,120 +173,135 @@ PLANTS: dict[str, tuple[Plant, Kind]] = {
     "a silent drop": (record(0, outcome="dropped"), Kind.SILENT_DROP),
     "no end": (record(0, ended_at=None), Kind.SILENT_DROP),
     "a late answer": (record(0, ended_at=91.1), Kind.LATE_END),
-    "a late failure": (record(0, ended_at=91.1, outcome="failed"), Kind.LATE_END),
-    "a refusal after acceptance": (record(1, accepted_at=1.05), Kind.BAD_REFUSAL),
+    "a late failure": (both(PAUSED, record(0, ended_at=91.1)), Kind.LATE_END),
+    "a late first part": (in_parts((1, 91.1), (92, 100)), Kind.LATE_END),
+    "a late last part": (in_parts((1, 80), (82, 172.1)), Kind.LATE_END),
+    "parts without a warning": (in_parts((1, 4), (6, 8), was_told=False), Kind.NEEDLESS_PARTS),
+    "parts of an answer that is always whole": (
+        both(in_parts((1, 4), (6, 8)), changed(always_whole=6)),
+        Kind.NEEDLESS_PARTS,
+    ),
+    "a wrong token when asked again": (
+        both(
+            PAUSED,
+            record(0, sequel=Record(0, 20, 21, 22, "finished", None, [Piece(22, 0, "abcdeX")])),
+        ),
+        Kind.WRONG_TOKEN,
+    ),
+    "a wrong token that one cheater got past the MACs": (stopped(), Kind.PASSED_THE_MACS),
+    "the same, beside colluders elsewhere": (stopped("p", "q"), Kind.PASSED_THE_MACS),
+    "the same, by one colluder": (stopped("e", committee="efgh"), Kind.PASSED_THE_MACS),
+    "a return to forgers": (stopped("a", "b", committee="abcd"), Kind.TOO_MANY_COMMITTEES),
+    "a fourth, once forgers have been removed": (
+        both(stopped("b"), shown_to("efgh", "ijkl"), changed(removals=[Removal(6.9, ("x",))])),
+        Kind.TOO_MANY_COMMITTEES,
+    ),
+    "a long wait for the batch": (waited(2.01, 0), Kind.LONG_WAIT),
+    "a long wait for the batch and the ledger together": (waited(1, 1.01), Kind.LONG_WAIT),
+    "a refusal after acceptance": (
+        both(record(1, accepted_at=1.05, attempts=[Attempt(1, "m8", COMMITTEE)]), LIED_TO),
+        Kind.BAD_REFUSAL,
+    ),
     "a refusal without a hint": (record(1, retry_after_s=None), Kind.BAD_REFUSAL),
     "a valid ask called invalid": (record(1, outcome="invalid"), Kind.MISJUDGED_INPUT),
-    "an invalid ask accepted": (record(2, accepted_at=2.0), Kind.MISJUDGED_INPUT),
+    "an invalid ask accepted": (
+        both(record(2, accepted_at=2.0, attempts=[Attempt(2, "m8", COMMITTEE)]), LIED_TO),
+        Kind.MISJUDGED_INPUT,
+    ),
     "a fourth committee": (shown_to("efgh", "ijkl"), Kind.TOO_MANY_COMMITTEES),
     "a fourth that differs in its seats": (shown_to("efgh", "acbd"), Kind.TOO_MANY_COMMITTEES),
     "a fourth that differs in a dealer": (shown_to("abce", "abcf"), Kind.TOO_MANY_COMMITTEES),
-    "more than the length and the spare": (replayed(27), Kind.OVERSPEND),
-    "output from a closed token": (replayed(1, at=31.1), Kind.OVERSPEND),
-    "output before its debit": (
-        books(second_entry(7.5, debited=1, is_closed=False), BOOKS),
+    "a fifth ticket within 16 s": (stolen(5, 15.9), Kind.OVERSPEND),
+    "an eighth within 128 s": (stolen(8, 127.9), Kind.OVERSPEND),
+    "a seventeenth ever": (stolen(17, 10**9), Kind.OVERSPEND),
+    "a charge dated back, to open tickets early": (
+        books(first_token(FIRST, SECOND, charged_at=-1.1)),
         Kind.OVERSPEND,
+    ),
+    "a start before its ticket is saved": (
+        both(dealt((6.1, "m1")), books(first_token(FIRST, at=6.2), BOOKS)),
+        Kind.OVERSPEND,
+    ),
+    "a start before any charge": (
+        both(dealt((1.1, "m0")), books(reading(1.2), BOOKS)),
+        Kind.LOST_CHARGE,
+    ),
+    "one attempt run twice": (dealt((6.1, "m1"), (9, "m1")), Kind.OVERSPEND),
+    "two attempts on one ticket": (
+        both(
+            record(0, replays=[Replay(9, [Attempt(9, "m9", COMMITTEE, start=2, number=1)])]),
+            dealt((6.1, "m1"), (9.1, "m9")),
+        ),
+        Kind.OVERSPEND,
+    ),
+    "more output than the tickets are for": (
+        record(0, replays=[Replay(9, [], [Piece(10, 0, "?" * 25)])]),
+        Kind.OVERSPEND,
+    ),
+    "a ticket entered twice": (books(first_token(FIRST, SECOND, SECOND)), Kind.OVERSPEND),
+    "a ticket signed before it opens": (
+        record(1, attempts=[Attempt(1, "m8", COMMITTEE), Attempt(15.9, "m9", COMMITTEE, number=4)]),
+        Kind.EARLY_TICKET,
     ),
     "output before any charge": (books(reading(3.1), BOOKS), Kind.LOST_CHARGE),
-    "a longer answer sold than was asked for": (
-        books(first_token(length=32)),
-        Kind.OVERSPEND,
-    ),
-    "a balance refilled": (
-        books(second_entry(9, debited=15, is_closed=False), BOOKS),
-        Kind.DOUBLE_CHARGE,
-    ),
     "a record made again": (
-        books(first_token(9, entries=(FIRST, SECOND, FIRST), is_closed=False), BOOKS),
+        books(first_token(FIRST, SECOND, at=9), first_token(FIRST)),
         Kind.DOUBLE_CHARGE,
     ),
-    "more debited than was bought": (books(second_entry(debited=31)), Kind.OVERSPEND),
-    "more paid for than twice the allowance": (
-        books(second_entry(debited=63, status="settled", sent=14, waste=49)),
-        Kind.OVERSPEND,
-    ),
-    "pay that counts towards neither limit": (
-        books(second_entry(debited=14, status="settled", sent=13)),
-        Kind.OVERSPEND,
-    ),
-    "output that was given back": (
-        books(second_entry(debited=14, status="settled", sent=3, waste=11)),
-        Kind.OVERSPEND,
-    ),
-    "a ninth attempt": (books(first_token(entries=(FIRST, SECOND, *[IDLE] * 7))), Kind.OVERSPEND),
-    "a seventeenth that is declined": (
-        books(first_token(entries=(FIRST, SECOND, *[IDLE] * 6, *[DECLINED] * 17))),
-        Kind.OVERSPEND,
-    ),
-    "a write-off at a gateway that was well": (written_off, Kind.OVERSPEND),
-    "a settled debit written off under the same model": (
-        lambda history: books(
-            first_token(9, is_closed=False), first_token(entries=(lost(FIRST), SECOND))
-        )(replace(history, ledger_outages=[(1, 2)])),
+    "a record dated again": (
+        books(first_token(FIRST, at=4, charged_at=0), BOOKS),
         Kind.DOUBLE_CHARGE,
     ),
-    "a debit forfeited under the same model": (
-        books(
-            first_token(9, is_closed=False), first_token(entries=(forfeited(FIRST), SECOND, IDLE))
-        ),
+    "a ticket written again by another gateway": (
+        books(first_token(msgspec.structs.replace(FIRST, nonce="other"), at=4), BOOKS),
         Kind.DOUBLE_CHARGE,
     ),
-    "more sent than a receipt allowed": (after_an_outage(FIRST, lost(SECOND, 3)), Kind.OVERSPEND),
-    "receipts for more than the length and 128": (
-        after_an_outage(FIRST, *[lost(Entry(2, SECOND.committee, 29))] * 5),
-        Kind.OVERSPEND,
-    ),
-    "a record reopened for output that had left": (reopened(3), Kind.OVERSPEND),
-    "a record reopened without a receipt": (reopened(14), Kind.WRONG_PAYOUT),
-    "a token that covers the rest called spent": (told_spent(), Kind.DOUBLE_CHARGE),
-    "the same, though it is closed later": (
-        lambda history: books(first_token(9, is_closed=False), BOOKS)(told_spent()(history)),
-        Kind.DOUBLE_CHARGE,
-    ),
-    "a change once closed": (books(second_entry(20, debited=13), BOOKS), Kind.WRONG_PAYOUT),
-    "more pay once settled": (
-        books(second_entry(20, debited=13, status="settled", sent=13, is_closed=False), BOOKS),
-        Kind.WRONG_PAYOUT,
-    ),
-    "more pay once replaced": (
-        books(
-            first_token(20, entries=(Entry(1, FIRST.committee, 1), SECOND), is_closed=False), BOOKS
-        ),
-        Kind.WRONG_PAYOUT,
-    ),
-    "a charge lost and made again": (books(BOOKS, reading(t3=HUNG_UP), BOOKS), Kind.LOST_CHARGE),
+    "a second token for one question": (record(0, tokens_taken=2), Kind.DOUBLE_CHARGE),
+    "a failure after which it must pay again": (record(0, outcome="failed"), Kind.DOUBLE_CHARGE),
+    "a charge lost and made again": (books(BOOKS, reading(6, t3=HUNG_UP), BOOKS), Kind.LOST_CHARGE),
     "an extra charge": (books(reading(t0=PAID, t3=HUNG_UP, t9=PAID)), Kind.DOUBLE_CHARGE),
     "a charge that vanished": (books(BOOKS, reading(t3=HUNG_UP)), Kind.LOST_CHARGE),
     "a free answer": (books(reading(t3=HUNG_UP)), Kind.LOST_CHARGE),
     "a free hang-up": (books(reading(t0=PAID)), Kind.LOST_CHARGE),
     "a free acceptance": (record(1, outcome="failed", accepted_at=1.05), Kind.LOST_CHARGE),
-    "a charged refusal": (
-        lambda history: books(reading(t0=PAID, t1=HUNG_UP, t3=HUNG_UP))(
-            record(1, attempts=[Attempt(1.0, "m8", COMMITTEE)])(history)
-        ),
-        Kind.UNFAIR_CHARGE,
+    "free output from a gateway that lied": (
+        both(books(reading(t0=PAID)), changed(misreported=frozenset({"m5"}))),
+        Kind.LOST_CHARGE,
     ),
+    "a charged refusal": (refused_and_charged(), Kind.UNFAIR_CHARGE),
+    "the same, though asking again went on": (refused_and_charged("finished"), Kind.UNFAIR_CHARGE),
+    "the same, by a liar": (both(refused_and_charged(), LIED_TO), Kind.UNFAIR_CHARGE),
+    "the same, refused again": (both(refused_and_charged("refused"), LIED_TO), Kind.UNFAIR_CHARGE),
+    "a refusal that keeps the token": (record(1, tokens_taken=1), Kind.UNFAIR_CHARGE),
+    "a charged token back in the wallet": (record(3, tokens_taken=0), Kind.UNFAIR_CHARGE),
     "strangers paid": (
-        books(first_token(entries=(FIRST, SECOND, Entry(3, (*"pqrs",), 1)))),
+        books(first_token(FIRST, SECOND, Ticket(2, 14, (*"pqrs",)))),
         Kind.WRONG_PAYOUT,
     ),
     "a machine paid twice": (
-        books(first_token(entries=(FIRST, SECOND, Entry(3, (*"aabc",), 1)))),
+        both(
+            record(0, replays=[Replay(9, [Attempt(9, "m9", [*"aabc"], number=2)])]),
+            books(first_token(FIRST, SECOND, Ticket(2, 16, (*"aabc",)))),
+        ),
         Kind.WRONG_PAYOUT,
     ),
     "a replaced committee not paid": (
-        books(first_token(entries=(Entry(1, FIRST.committee, 0), SECOND))),
+        books(first_token(FIRST, Ticket(1, 16, SECOND.committee))),
         Kind.WRONG_PAYOUT,
     ),
     "a finished committee's pay given to another": (
-        books(first_token(entries=(Entry(1, FIRST.committee, 3), Entry(2, SECOND.committee, 3)))),
+        books(first_token(FIRST, Ticket(1, 13, SECOND.committee))),
         Kind.WRONG_PAYOUT,
     ),
-    "a record never closed": (
-        books(first_token(9, is_closed=False), first_token(136, is_closed=False)),
-        Kind.LEAK,
+    "a longer answer sold than was asked for": (
+        books(first_token(Ticket(0, 32, FIRST.committee), SECOND)),
+        Kind.WRONG_PAYOUT,
     ),
-    "a payout too many": (books(replace(BOOKS, payouts=129)), Kind.WRONG_PAYOUT),
+    "a payout too many": (books(replace(BOOKS, payouts=PAYOUTS | {"x": 3})), Kind.WRONG_PAYOUT),
+    "a payout to the wrong machine": (
+        books(replace(BOOKS, payouts=PAYOUTS | {"x": 30, "a": 2})),
+        Kind.WRONG_PAYOUT,
+    ),
     "a draw lost": (books(replace(BOOKS, drawn=3)), Kind.CREDIT_NOT_CONSERVED),
     "a draw doubled": (books(replace(BOOKS, drawn=5)), Kind.CREDIT_NOT_CONSERVED),
     "books that disagree": (books(replace(BOOKS, complaints=["?"])), Kind.CREDIT_NOT_CONSERVED),
@@ -298,42 +333,65 @@ def test_what_is_planted_is_found_and_nothing_else(name: str) -> None:
     assert {violation.kind for violation in check(plant(clean()))} == {kind}
 
 
-def test_a_debit_may_be_written_off_after_a_fault_of_its_own_gateway_or_a_change_of_model() -> None:
-    for gateway, is_excused in (("g1", True), ("g0", False)):
-        history = replace(clean(), blows=[blow(9, "kill", "gateway", gateway)])
-        assert (check(written_off(history)) == []) == is_excused
-    changed = first_token(entries=(forfeited(FIRST), forfeited(SECOND), IDLE), model="new")
-    assert check(books(first_token(9, is_closed=False), changed)(clean())) == []
+def test_the_checkers_own_table_gives_7_attempts_in_90_s_11_in_an_hour_and_16_in_all() -> None:
+    assert [open_at(age_s) for age_s in (-1, 0, 90, 3600, 10**9)] == [4, 4, 7, 11, 16]
 
 
-def test_a_closing_may_be_undone_for_output_that_never_left() -> None:
-    assert check(reopened(4)(clean())) == []
+@pytest.mark.parametrize("number", range(4, TICKETS))
+def test_a_thief_may_have_each_ticket_from_when_it_opens_and_no_sooner(number: int) -> None:
+    """By the protocol's table, so this also holds the checker's copy to it."""
+    assert check(stolen(number + 1, OPENS_AFTER_S[number])(clean())) == []
+    early = check(stolen(number + 1, OPENS_AFTER_S[number] - 0.5)(clean()))
+    assert [each.kind for each in early] == [Kind.OVERSPEND]
 
 
-@pytest.mark.parametrize(("sent", "is_excused"), [(4, True), (3, False)])
-def test_a_closed_token_yields_only_if_its_receipt_covers_all_that_it_gave_before(
-    sent: int, is_excused: bool
+ALLOWED: dict[str, Plant] = {
+    "parts that each end in time": in_parts((1, 91), (95, 185)),
+    "a pause with a hint": PAUSED,
+    "a start that both dealers saw": both(dealt((6.1, "m1")), dealt((6.2, "m1"), dealer="d")),
+    "a forgery by a cheater and a colluder, stopped": stopped("b"),
+    "a liar's charge on which the question goes on": both(refused_and_charged("finished"), LIED_TO),
+    "a liar's acceptance that gives nothing": both(
+        record(1, outcome="failed", accepted_at=1.05, attempts=[Attempt(1, "m8", COMMITTEE)]),
+        LIED_TO,
+    ),
+    "a wait of 2 s": waited(1, 1),
+    "a forger evicted": volunteer(replace(HONEST, evicted_at=9, forgeries=[Corruption(5, "m5")])),
+}
+
+
+@pytest.mark.parametrize("name", ALLOWED)
+def test_what_the_promises_allow_passes(name: str) -> None:
+    assert check(ALLOWED[name](clean())) == []
+
+
+@pytest.mark.parametrize(
+    ("at", "do", "role", "victim", "is_excused"),
+    [
+        (19, "pause", "ledger-leader", "l0", True),
+        (22.9, "cut", "ledger", "l0", True),
+        (23.1, "cut", "ledger", "l0", False),
+        (1.1, "restart", "ledger", "l0", True),
+        (0.9, "restart", "ledger", "l0", False),
+        (0.9, "kill", "ledger", "l0", True),
+        (19, "cut", "gateway", "g0", True),
+        (19, "cut", "gateway", "g1", False),
+        (19, "kill", "relay", "r0", False),
+    ],
+)
+def test_a_long_wait_is_excused_only_while_the_ledger_or_its_own_gateway_is_struck(
+    at: float, do: Action, role: Target, victim: str, is_excused: bool
 ) -> None:
-    """The new attempt's debit must not make up for a receipt that is too low."""
-    again = Replay(25, [Attempt(25, "m9", COMMITTEE)], [Piece(26, 0, "z")])
-    closed = Entry(2, SECOND.committee, 14, "settled", 14)
-    opened = Entry(2, SECOND.committee, 14, "settled", sent, 14 - sent)
-    later = first_token(entries=(FIRST, opened, Entry(3, (*COMMITTEE,), 16)), is_closed=False)
-    history = books(first_token(20, entries=(FIRST, closed)), later)(clean())
-    kinds = {each.kind for each in check(record(0, replays=[again])(history))}
-    assert (Kind.OVERSPEND not in kinds) == is_excused
+    """It waits from 20 s to 23 s. A fault lasts 4 s, and 15 s more are allowed for recovery."""
+    history = waited(1, 2)(replace(clean(), blows=[blow(at, do, role, victim)]))
+    assert (check(history) == []) == is_excused
 
 
-def test_a_token_is_spent_once_either_limit_is_reached() -> None:
-    for waste, is_spent in ((52, False), (53, True)):
-        junk = Entry(3, (*COMMITTEE,), 0, "settled", waste=waste)
-        assert (check(told_spent(junk)(clean())) == []) == is_spent
-    assert check(told_spent(*[IDLE] * 6)(clean())) == []
-    assert check(told_spent(*[DECLINED] * 16)(clean()))
-
-
-def test_a_token_may_yield_its_spare_to_the_last() -> None:
-    assert check(replayed(26)(clean())) == []
+def test_a_replica_that_is_replaced_makes_the_ledger_whole_again() -> None:
+    blows = [blow(0.5, "kill", "ledger", "l0"), Blow(2, Fault("join", "ledger"), ["l0"])]
+    assert [it.kind for it in check(waited(1, 2)(replace(clean(), blows=blows)))] == [
+        Kind.LONG_WAIT
+    ]
 
 
 @pytest.mark.parametrize(
@@ -352,92 +410,6 @@ def test_only_the_roster_earns_a_question_a_fourth_committee(
 ) -> None:
     history = shown_to("efgh", "abcd", "ijkl")(replace(clean(), removals=[removal]))
     assert (check(history) == []) == is_confirmed
-
-
-@pytest.mark.parametrize(
-    ("at", "do", "gateway", "is_excused"),
-    [
-        (9, "kill", "g1", True),
-        (134.9, "kill", "g1", True),  # It was seen to be counted at 10 s.
-        (135.1, "kill", "g1", False),
-        (5, "restart", "g1", False),
-        (9, "kill", "g0", False),
-        (9, "cut", "g1", False),
-    ],
-)
-def test_a_stop_of_its_own_gateway_may_keep_a_record_open_but_no_committee_from_its_pay(
-    at: float, do: Action, gateway: str, is_excused: bool
-) -> None:
-    history = replace(clean(), blows=[blow(at, do, "gateway", gateway)])
-    never_closed, _ = PLANTS["a record never closed"]
-    never_paid, _ = PLANTS["a replaced committee not paid"]
-    assert (check(never_closed(history)) == []) == is_excused
-    assert check(never_paid(history))
-
-
-@pytest.mark.parametrize(("from_at", "is_excused"), [(134, True), (135.1, False), (20, False)])
-def test_closing_is_put_off_only_by_an_outage_when_it_was_due(
-    from_at: float, is_excused: bool
-) -> None:
-    never_closed, _ = PLANTS["a record never closed"]
-    history, cut = never_closed(clean()), blow(from_at, "cut", "gateway", "g1")
-    assert (check(replace(history, ledger_outages=[(from_at, from_at + 4)])) == []) == is_excused
-    assert (check(replace(history, blows=[cut])) == []) == is_excused
-
-
-@pytest.mark.parametrize(
-    ("accepted_at", "outage", "is_excused"),
-    [(12, (5, 12), True), (12, (1, 5), False), (12, (11, 20), False), (10, (5, 20), False)],
-)
-def test_or_by_one_that_kept_its_gateway_from_learning_of_the_charge(
-    accepted_at: float, outage: tuple[float, float], is_excused: bool
-) -> None:
-    never_closed, _ = PLANTS["a record never closed"]
-    history = record(0, accepted_at=accepted_at)(never_closed(clean()))
-    kinds = {each.kind for each in check(replace(history, ledger_outages=[outage]))}
-    assert (Kind.LEAK not in kinds) == is_excused
-    for gateway in ("g1", "another"):
-        cut = blow(outage[0], "cut", "gateway", gateway)
-        cut = replace(cut, fault=msgspec.structs.replace(cut.fault, for_s=outage[1] - outage[0]))
-        kinds = {each.kind for each in check(replace(history, blows=[cut]))}
-        assert (Kind.LEAK not in kinds) == (is_excused and gateway == "g1")
-
-
-@pytest.mark.parametrize(("read_at", "is_excused"), [(146, True), (148, False)])
-def test_but_for_at_most_ten_seconds_after_it_however_late_the_client_hears(
-    read_at: float, is_excused: bool
-) -> None:
-    still_open = books(first_token(9, is_closed=False), first_token(read_at, is_closed=False))
-    history = record(0, accepted_at=40)(still_open(clean()))
-    kinds = {each.kind for each in check(replace(history, ledger_outages=[(5, 12)]))}
-    assert (Kind.LEAK not in kinds) == is_excused
-
-
-@pytest.mark.parametrize(("counted_at", "is_excused"), [(20, True), (140, False), (None, False)])
-def test_or_by_another_question_that_the_ledger_counted_before_then(
-    counted_at: float | None, is_excused: bool
-) -> None:
-    at = counted_at or 20
-    history = record(0, replays=[Replay(at, [Attempt(at, "m9", COMMITTEE)])])(clean())
-    taken = (FIRST, SECOND, Entry(1, (*COMMITTEE,), 0))
-    readings = [
-        first_token(
-            read_at, entries=taken if counted_at and read_at > at else taken[:2], is_closed=False
-        )
-        for read_at in (9, 21, 136, 141)
-    ]
-    assert (check(books(*readings)(history)) == []) == is_excused
-
-
-@pytest.mark.parametrize(("debited", "is_whole"), [(13, False), (14, True)])
-def test_a_record_stays_open_if_its_committee_failed_in_the_padding(
-    debited: int, is_whole: bool
-) -> None:
-    """It took over after 2 of 16 tokens."""
-    readings = [
-        second_entry(at, False, debited=debited, status="settled", sent=debited) for at in (9, 136)
-    ]
-    assert bool(check(books(*readings)(clean()))) == is_whole
 
 
 def test_an_ask_without_a_record_was_dropped() -> None:
@@ -711,11 +683,13 @@ def test_or_behind_another_question_that_took_its_token_within_3_s(
     """The lie is told at 5 s."""
     history, rival = volunteer(replace(CHEATER, evicted_at=None))(clean()), [*"efgh"]
     if is_another_question:
-        history.records[0].replays = [Replay(sealed_at, [Attempt(sealed_at, "m9", rival)])]
+        history.records[0].replays = [
+            Replay(sealed_at, [Attempt(sealed_at, "m9", rival, number=1)])
+        ]
     else:
-        history.records[0].attempts[1] = Attempt(sealed_at, "m9", rival)
-    first = first_token(counted_at or 9, entries=(FIRST,))
-    second = second_entry(number=1 if is_another_question else 2, committee=(*rival,))
+        history.records[0].attempts[1] = Attempt(sealed_at, "m9", rival, number=1)
+    first = first_token(FIRST, at=counted_at or 9)
+    second = first_token(FIRST, Ticket(1, 16, (*rival,)))
     readings = [replace(first, until_at=1.2), replace(second, until_at=counted_at or 0)]
     kinds = {each.kind for each in check(books(*readings[: 2 if counted_at else 1])(history))}
     assert (Kind.LATE_EXCLUSION not in kinds) == is_undetected
@@ -755,9 +729,9 @@ def test_or_if_the_ledger_counted_it_though_it_yielded_nothing() -> None:
     history, committee = record(3, pieces=[])(clean()), [*"xbcd"]
     history.records[3].attempts += [
         Attempt(7, "m2", committee, "g0"),
-        Attempt(40, "m3", committee, "g1"),
+        Attempt(40, "m3", committee, "g1", number=1),
     ]
-    counted = Meter(16, (*HUNG_UP.entries, Entry(3, (*committee,), 0)))
+    counted = Charge(4, (*HUNG_UP.tickets, Ticket(1, 16, (*committee,))))
     history = books(reading(41, t0=PAID, t3=counted))(history)
     assert [each.kind for each in check(history)] == [Kind.LATE_EXCLUSION]
 

@@ -6,7 +6,7 @@ import pytest
 
 from blindpair_lab.bench.collusion import stage
 from blindpair_lab.cheating.colluders import Coalition
-from tests.support.known_bugs import known_bug
+from tests.support.trials import asks, assert_promises_held, fault, play
 
 EXCLUSION_S = 30
 
@@ -30,10 +30,19 @@ async def test_a_forged_answer_never_passes_a_second_opinion(tmp_path: Path) -> 
     assert scene.outcome.spoilt == 0
 
 
-@known_bug("X1", r"[1-9]\d* of \d+ answers were wrong")
 async def test_two_colluders_cannot_alter_an_answer(tmp_path: Path) -> None:
     async with stage(tmp_path, Coalition.HOSTS, volunteers=4, cover_floor=0) as scene:
         await scene.until_forged(count=3, at_once=4, second_opinion=False)
     outcome = scene.outcome
     assert outcome.forged >= 3
     assert outcome.spoilt == 0, f"{outcome.spoilt} of {outcome.asked} answers were wrong"
+
+
+def test_with_every_volunteer_colluding_each_ask_fails_and_shows_nothing_wrong(
+    tmp_path: Path,
+) -> None:
+    lines = [fault(0, "collude", "volunteer", fraction=1), *asks(6, gap_s=0.5, max_tokens=50)]
+    trial = play(tmp_path, lines, "--volunteers=12", "--cover-floor=0")
+    assert_promises_held(trial)
+    assert (trial.report["failed"], trial.report["wrong"]) == (6, 0)
+    assert (trial.report["stopped_by_device"], trial.report["committees_max"]) == (3 * 6, 3)

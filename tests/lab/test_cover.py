@@ -28,9 +28,9 @@ async def test_the_federation_pays_for_cover_and_status_does_not_count_it(
         return len(Notes(covered.layout, "cover-0").cover_attempts()) >= 3
 
     wait_until(has_asked_thrice)
-    audit = await covered.audit(until=lambda audit: audit.debited > 0)
+    audit = await covered.audit(until=lambda audit: audit.paid > 0)
     assert audit.groups[COVER_ACCOUNT].balance == OPENING_CREDIT - (audit.drawn - OPENING_TOKENS)
-    assert audit.payouts.total() == 4 * audit.debited > 0
+    assert audit.payouts.total() == 4 * audit.paid > 0
     refused = blindpair("ask", "--dir", covered.root, "--min-crowd=8", "--patience-s=3", "Hello?")
     assert (refused.returncode, refused.stdout) == (75, "")
 

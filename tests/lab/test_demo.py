@@ -12,6 +12,7 @@ def test_the_demo_streams_the_answer_and_shows_every_party() -> None:
     assert reference.answer(catalogue.load("tiny"), PROMPT, SEED, MAX_TOKENS) in result.stdout
     for seen in ("member's code", "sealed polls", "committee:", "(host)", "(dealer)", "is charged"):
         assert seen in result.stdout
+    assert "tickets used: 1 of 16" in result.stdout
 
 
 def test_a_planted_piece_of_the_question_is_found(tmp_path: Path) -> None:

@@ -12,14 +12,14 @@ from blindpair_lab.fleet.phases import phases
 from blindpair_lab.fleet.references import digest_answers, references
 from blindpair_lab.fleet.script import Machines, Map, write_script
 from blindpair_lab.local.layout import Layout
-from blindpair_lab.trial.history import Blow, Books, Meter, Piece, Record
+from blindpair_lab.trial.history import Blow, Books, Charge, Piece, Record
 from blindpair_lab.trial.references import reference_answer
 from blindpair_lab.workloads.traffic import Traffic, generate
 from blindpair_lab.workloads.workload import Ask, Fault
 
 _TIMES = st.integers(0, 10**6).map(lambda ms: ms / 1000)
 _PIECES = st.lists(st.builds(Piece, _TIMES, st.integers(0, 999), st.text(max_size=5)))
-_METERS = st.dictionaries(st.sampled_from("abc"), st.builds(Meter))
+_CHARGES = st.dictionaries(st.sampled_from("abc"), st.builds(Charge, _TIMES, st.just(())))
 
 
 @given(_PIECES)
@@ -28,11 +28,11 @@ def test_packing_keeps_every_piece_with_its_gaps_and_repeats(pieces: list[Piece]
     assert testimony.Packed.of(record).unpack() == record
 
 
-@given(st.lists(_METERS))
+@given(st.lists(_CHARGES))
 def test_revisions_keep_the_charges_that_changed_or_vanished(
-    charges: list[dict[str, Meter]],
+    charges: list[dict[str, Charge]],
 ) -> None:
-    readings = [Books(at, at, at, each, at) for at, each in enumerate(charges)]
+    readings = [Books(at, at, at, each, {}) for at, each in enumerate(charges)]
     assert list(testimony.readings(testimony.revisions(readings))) == readings
 
 

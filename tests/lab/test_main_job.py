@@ -22,7 +22,7 @@ async def test_the_answer_equals_the_reference_and_is_paid_for(network: LocalNet
     assert asking.result().stdout == reference.answer(catalogue.load("tiny"), PROMPT, 7, 300)
     assert most_hosts >= 2
     after = await network.audit()
-    assert after.charged == before.charged + 1
+    assert (after.charged, after.writes) == (before.charged + 1, before.writes + 1)
     assert list((after.payouts - before.payouts).values()) == [300] * 4
     assert not after.violations()
 

@@ -23,6 +23,10 @@ from tests.support.network import blindpair
 WORKERS = 2
 SKETCHED = [seed for seed in range(1, 300) if seed % REAL_ENGINE_ONE_IN]
 REAL = range(0, 900, REAL_ENGINE_ONE_IN)
+SEEN_SOMEWHERE = (
+    *("refused", "hung_up", "retries", "evictions", "replayed tokens", "in parts"),
+    *("stopped by the device", "tokens with 7 tickets used", "asked again: finished"),
+)
 
 
 @pytest.mark.timeout(3600)
@@ -34,9 +38,7 @@ def test_every_promise_holds_in_every_schedule(at_scale: Callable[[int, int], in
         tally.update(result.tally)
     assert len(results) == count
     assert all(tally[f"fault: {harm.value}"] for harm in Harm)
-    assert all(
-        tally[each] for each in ("refused", "hung_up", "retries", "evictions", "replayed tokens")
-    )
+    assert all(tally[each] for each in SEEN_SOMEWHERE)
     assert tally["finished"] > count > 5 * tally["failed"]
 
 
@@ -51,15 +53,22 @@ def test_a_seed_replays_exactly_whatever_ran_beside_it() -> None:
     ("bug", "kind", "seeds"),
     [
         (bugs.a_retry_starts_a_token_late, Kind.WRONG_TOKEN, SKETCHED),
-        (bugs.a_closed_token_can_be_used_again, Kind.OVERSPEND, SKETCHED),
-        (bugs.a_retry_refills_the_balance, Kind.OVERSPEND, SKETCHED),
+        (bugs.the_device_accepts_any_token, Kind.WRONG_TOKEN, SKETCHED),
+        (bugs.the_device_accepts_any_token, Kind.WRONG_TOKEN, REAL),
+        (bugs.one_cheater_gets_past_the_macs, Kind.PASSED_THE_MACS, SKETCHED),
+        (bugs.a_client_goes_back_to_forgers, Kind.TOO_MANY_COMMITTEES, SKETCHED),
+        (bugs.a_ticket_opens_3_s_early, Kind.OVERSPEND, SKETCHED),
+        (bugs.a_used_ticket_runs_again, Kind.OVERSPEND, SKETCHED),
         (bugs.a_retry_is_charged_afresh, Kind.DOUBLE_CHARGE, SKETCHED),
-        (bugs.a_gateway_gives_back_what_it_has_sent, Kind.OVERSPEND, SKETCHED),
-        (bugs.output_leaves_before_its_debit, Kind.OVERSPEND, SKETCHED),
-        (bugs.an_unanswered_debit_is_taken_as_saved, Kind.LOST_CHARGE, SKETCHED),
+        (bugs.a_committee_starts_before_its_ticket_is_saved, Kind.LOST_CHARGE, SKETCHED),
+        (bugs.a_client_signs_whichever_ticket_it_is_told, Kind.EARLY_TICKET, SKETCHED),
+        (bugs.a_client_believes_that_its_token_is_used_up, Kind.DOUBLE_CHARGE, SKETCHED),
+        (bugs.a_token_in_doubt_goes_back_to_the_wallet, Kind.UNFAIR_CHARGE, SKETCHED),
         (bugs.a_committee_that_was_replaced_is_not_paid, Kind.WRONG_PAYOUT, SKETCHED),
-        (bugs.a_meter_is_never_closed, Kind.LEAK, SKETCHED),
-        (bugs.an_attempt_is_refused_after_its_debit_has_left, Kind.UNFAIR_CHARGE, SKETCHED),
+        (bugs.the_ledger_pays_the_first_committee_for_all, Kind.WRONG_PAYOUT, SKETCHED),
+        (bugs.an_attempt_is_refused_after_its_ticket_has_left, Kind.UNFAIR_CHARGE, SKETCHED),
+        (bugs.a_usual_answer_comes_in_parts, Kind.NEEDLESS_PARTS, SKETCHED),
+        (bugs.a_ticket_waits_for_a_slow_ledger, Kind.LONG_WAIT, SKETCHED),
         (
             bugs.a_client_shows_its_question_to_a_fourth_committee,
             Kind.TOO_MANY_COMMITTEES,
@@ -131,11 +140,12 @@ def test_an_ask_may_fail_only_if_it_had_no_way_for_long_enough(
         ([], False),
         ([fault(Harm.KILL, "gateway-0")], False),
         ([fault(Harm.NO_MAJORITY, "ledger", 10)], False),
-        ([fault(Harm.NO_MAJORITY, "ledger", 30)], True),
+        ([fault(Harm.NO_MAJORITY, "ledger", 30)], False),
+        ([fault(Harm.NO_MAJORITY, "ledger", 80)], True),
         ([(40, ScheduledFault(40, Harm.PAUSE, "volunteer", 3), "volunteer-0")], False),
     ],
 )
-def test_an_ask_may_end_undecided_only_if_no_way_was_left_to_hear_the_decision(
+def test_the_same_holds_of_an_ask_that_never_heard_a_decision(
     played: list[Played], may_fail: bool
 ) -> None:
     machines = ["gateway-0", "gateway-1", "relay-0", *(f"volunteer-{it}" for it in range(4))]

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from tests.support.trials import asks, assert_promises_held, fault, play
+from tests.support.trials import ask, asks, assert_promises_held, fault, play
 
 # The delay makes a short answer last long enough to be interrupted, at no cost in processor time.
 OPTIONS = ("--round-trip-ms=10", "--seats=16")
@@ -43,4 +43,19 @@ def test_the_federations_machines_fail_while_others_cheat(tmp_path: Path) -> Non
     assert_promises_held(trial)
     assert trial.report["cheaters_evicted"] == 1
     assert trial.report["tamperings"] > 0
+    assert trial.report["stopped_by_device"] == 0
     assert trial.report["finished"] >= 12
+
+
+def test_faults_at_one_moment_strike_different_machines_while_any_are_left(tmp_path: Path) -> None:
+    faults = [
+        fault(1, "wipe", "ledger", for_s=1),
+        fault(1, "rewind", "ledger-leader", for_s=1),
+        fault(1, "cheat", "volunteer", count=5, one_in=10**6),
+        fault(1, "collude", "volunteer", fraction=0.5),
+    ]
+    trial = play(tmp_path, [*faults, ask(12, max_tokens=16)], "--volunteers=8", "--cover-floor=0")
+    assert_promises_held(trial)
+    struck = {blow["fault"]["do"]: set(blow["victims"]) for blow in trial.report["faults"]}
+    assert len(struck["wipe"] | struck["rewind"]) == 2
+    assert (len(struck["collude"]), len(struck["cheat"] | struck["collude"])) == (4, 8)

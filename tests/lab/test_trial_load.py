@@ -30,10 +30,13 @@ def test_fifty_askers_at_once_are_answered_whatever_others_do(tmp_path: Path) ->
     assert outcomes == expected
     assert of_racer in ("finished", "failed")
     assert all(record["replays"] for record in trial.history[6:8] + trial.history[-1:])
-    assert not any(replay["pieces"] for replay in trial.history[7]["replays"])  # once it is closed
+    assert trial.history[7]["replay_tokens"] == 6 * 16  # the other tickets that open in 90 s
+    assert trial.report["replay_answers_max"] == 6
+    assert trial.report["stopped_by_device"] == 0
     assert trial.report["core_s_per_answer"] > 0
     assert trial.report["mb_per_answer"] > 1
     assert trial.report["batch_wait_max_s"] > 0
+    assert trial.report["ledger_wait_max_s"] > 0
     assert "<svg" in (tmp_path / "out" / "report.html").read_text()
     assert (tmp_path / "out" / "nodes" / "gateway-0" / "settings.toml").exists()
 

@@ -97,7 +97,7 @@ def test_without_a_majority_newcomers_are_refused_and_answers_finish(tmp_path: P
     """The judge and the relay stay away for good."""
     faults = [
         fault(0, "kill", "judge"),
-        fault(4, "cut", "ledger", count=2, for_s=30),  # longer than a newcomer waits for a gateway
+        fault(4, "cut", "ledger", count=3, for_s=30),  # longer than a newcomer waits for a gateway
         fault(5, "kill", "relay"),
     ]
     # The third draws its token before the ledger goes, and asks after.

@@ -8,140 +8,178 @@ from msgspec.structs import replace
 
 from blindpair.client import request
 from blindpair.client.attempt import Attempt
+from blindpair.client.book import Book
+from blindpair.client.replay import Replay
+from blindpair.client.shortlist import Shortlist
 from blindpair.gateway import attempt as at_gateway
-from blindpair.gateway import batch
 from blindpair.gateway.core import Core
 from blindpair.judge.node import Node
-from blindpair.ledger import meter
-from blindpair.ledger.meter import Meter
+from blindpair.ledger import charging, vetting
+from blindpair.protocol import lengths, tickets
 from blindpair.protocol.envelopes import Seat
-from blindpair.protocol.polls import TOKENS_PER_REPLY, Reason, Stream
+from blindpair.protocol.polls import Reason, Refusal
+from blindpair.protocol.tickets import NotNow, Record, Use
 from blindpair.volunteer.dealer import Dealing
+from blindpair_lab.cheating.swindler import Swindle
+from blindpair_lab.simulation import world
 from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
 from blindpair_lab.simulation.seams import substitute
+from blindpair_lab.simulation.sketch import sketch_engine
+from blindpair_lab.workloads.workload import Ask
+
+_enter = tickets.enter
 
 
 def a_retry_starts_a_token_late(_: object) -> None:
+    """With the device's check off, which would stop every such token."""
     create = Attempt.__init__
 
     def create_late(attempt: Attempt, *parts: Any) -> None:
         create(attempt, *parts)
-        attempt._start -= bool(attempt._start)
+        attempt.start -= bool(attempt.start)
 
     substitute(Attempt, __init__=create_late)
+    substitute(Replay, accepts=lambda *_: True)
 
 
-def a_closed_token_can_be_used_again(_: object) -> None:
-    apply = meter.apply
-
-    def reopen(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
-        return apply(record and replace(record, is_closed=False), write)
-
-    _replace_the_meter(reopen)
+def the_device_accepts_any_token(schedule: Schedule) -> Schedule:
+    substitute(Replay, accepts=lambda *_: True)
+    return _with_colluders(schedule)
 
 
-def a_retry_refills_the_balance(_: object) -> None:
-    apply = meter.apply
+def one_cheater_gets_past_the_macs(_: object) -> None:
+    """The device still stops it, so no wrong token is shown."""
 
-    def refill(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
-        if record and record.entries[-1].attempt.number < write.attempt.number:
-            entries = (
-                meter.Entry(each.attempt, 0, meter.Status.SETTLED) for each in record.entries
-            )
-            record = replace(record, entries=tuple(entries))
-        return apply(record, write)
+    def forging(stride: int, **_: object) -> object:
+        return sketch_engine(stride, is_forged=lambda manifest: manifest[0] % 2 == 0)
 
-    _replace_the_meter(refill)
+    substitute(world, sketch_engine=forging)
+
+
+def a_client_goes_back_to_forgers(schedule: Schedule) -> Schedule:
+    substitute(Shortlist, note_forgery=lambda *_: None)
+    return _with_colluders(schedule)
+
+
+def a_ticket_opens_3_s_early(schedule: Schedule) -> Schedule:
+    def hurry(record: Record | None, use: Use, now_s: int) -> Record | NotNow:
+        return _enter(record, use, now_s + 3 * bool(record))
+
+    _replace_the_rule(hurry)
+    return _with_a_thief(schedule)
+
+
+def a_used_ticket_runs_again(schedule: Schedule) -> Schedule:
+    """Its gateway takes any record for its own."""
+    saved = Core.saved
+
+    def mistake(core: Core, save: Any, found: Any, now_s: float) -> None:
+        as_if = found and {name: _as_entered(use, save.at_s) for name, use in save.uses.items()}
+        saved(core, save, as_if, now_s)
+
+    substitute(Core, saved=mistake)
+    return _with_a_thief(schedule)
 
 
 def a_retry_is_charged_afresh(_: object) -> None:
-    apply = meter.apply
+    def forget(record: Record | None, use: Use, now_s: int) -> Record | NotNow:
+        if record and use.entry.ticket.number == len(record.entries):
+            return replace(_enter(record, use, now_s), charged_at_s=now_s)
+        return _enter(record, use, now_s)
 
-    def forget(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
-        if (
-            isinstance(write, meter.Debit)
-            and record
-            and record.entries[-1].attempt != write.attempt
-        ):
-            return apply(None, write._replace(is_retry=False))
-        return apply(record, write)
-
-    _replace_the_meter(forget)
+    _replace_the_rule(forget)
 
 
-def a_gateway_gives_back_what_it_has_sent(_: object) -> None:
-    _alter_settlements(most=0, signed=0)
+def a_committee_starts_before_its_ticket_is_saved(_: object) -> None:
+    saved = Core.saved
+
+    def assume(core: Core, save: Any, found: Any, now_s: float) -> None:
+        as_if = {name: _as_entered(use, save.at_s) for name, use in save.uses.items()}
+        saved(core, save, as_if if found is None else found, now_s)
+
+    substitute(Core, saved=assume)
 
 
-def output_leaves_before_its_debit(_: object) -> None:
-    def stream(attempt: at_gateway.Attempt, index: int) -> Stream:
-        stop = min(index + TOKENS_PER_REPLY, attempt.output.count, attempt.limit)
-        attempt.sent = max(attempt.sent, stop)
-        return Stream(attempt.manifest, index, attempt.output.sealed(index, stop))
-
-    substitute(at_gateway.Attempt, stream=stream)
+def a_client_signs_whichever_ticket_it_is_told(schedule: Schedule) -> Schedule:
+    substitute(Book, number=lambda book, _: min(book._next, tickets.TICKETS - 1))
+    hoarding = ScheduledFault(0, Harm.SWINDLE, "gateway", 30, swindle=Swindle.HOARDING)
+    return _with(schedule, hoarding)
 
 
-def an_unanswered_debit_is_taken_as_saved(_: object) -> None:
-    take = batch.Accounts.saved
+def a_client_believes_that_its_token_is_used_up(schedule: Schedule) -> Schedule:
+    def give_up(book: Book, not_now: NotNow) -> None:
+        book.is_void = not_now.number > 0 and not_now.wait_s > 0
 
-    def assume(accounts: batch.Accounts, results: Any) -> Any:
-        writes = [write for _, write in accounts._under_way[0]]
-        return take(accounts, results or [meter.apply(None, write) for write in writes])
+    substitute(Book, note_not_now=give_up)
+    lying = ScheduledFault(0, Harm.SWINDLE, "gateway", 3, swindle=Swindle.FALSE_NOT_NOW)
+    return _with(schedule, lying)
 
-    substitute(batch.Accounts, saved=assume)
+
+def a_token_in_doubt_goes_back_to_the_wallet(schedule: Schedule) -> Schedule:
+    substitute(Book, note_sent=lambda _: None)
+    return _with(schedule, *[ScheduledFault(2.5, Harm.KILL, "gateway", 0)] * 2)
 
 
 def a_committee_that_was_replaced_is_not_paid(_: object) -> None:
-    """The last committee gets its share, so the token's total stays as it should be."""
-    apply = meter.apply
+    """The retry's ticket is for the whole answer, so the token's total stays as it should be."""
+    sign, longest = Book.sign, dict[Book, int]()
 
-    def pay_the_last(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
-        result = apply(record, write)
-        if not (isinstance(result, Meter) and result.is_closed):
-            return result
-        *earlier, last = result.entries
-        total = result.debited
-        unpaid = (replace(each, debited=0, sent=0) for each in earlier)
-        return replace(result, entries=(*unpaid, replace(last, debited=total, sent=total)))
+    def sign_for_all(book: Book, length: int, *rest: Any) -> tickets.Ticket:
+        return sign(book, longest.setdefault(book, length), *rest)
 
-    _replace_the_meter(pay_the_last)
+    substitute(Book, sign=sign_for_all)
 
 
-def a_meter_is_never_closed(_: object) -> None:
-    _alter_settlements(closes=False)
+def the_ledger_pays_the_first_committee_for_all(_: object) -> None:
+    pay = tickets.pay
+    substitute(tickets, pay=lambda record: pay(replace(record, entries=record.entries[:1])))
 
 
-def _replace_the_meter(apply: Any) -> None:
-    """The gate would stop most of these. Without it, the checkers must see what they do."""
+def an_attempt_is_refused_after_its_ticket_has_left(_: object) -> None:
+    saved = Core.saved
 
-    def always(*_: object) -> bool:
-        return True
+    def refuse(core: Core, save: Any, found: Any, now_s: float) -> None:
+        for attempt in core.writer._under_way[save]:
+            core._refuse(attempt, Refusal(Reason.BUSY), now_s)
+        saved(core, save, found, now_s)
 
-    substitute(meter, apply=apply, is_sound=always, follows=always)
-
-
-def _alter_settlements(**changes: Any) -> None:
-    apply = meter.apply
-
-    def alter(record: Meter | None, write: meter.Write) -> Meter | meter.Refusal:
-        return apply(
-            record, write._replace(**changes) if isinstance(write, meter.Settle) else write
-        )
-
-    _replace_the_meter(alter)
+    substitute(Core, saved=refuse)
+    substitute(Book, note_refused=lambda book: setattr(book, "_polls_in_doubt", 0))
 
 
-def an_attempt_is_refused_after_its_debit_has_left(_: object) -> None:
-    review = Core._review
+def a_usual_answer_comes_in_parts(schedule: Schedule) -> Schedule:
+    first_part = lengths.first_part
+    substitute(lengths, first_part=lambda tokens, _: first_part(tokens, 150))
+    return dataclasses.replace(schedule, asks=[(1.0, Ask("question", 300, schedule.seed, 0))])
 
-    def refuse(core: Core, attempt: at_gateway.Attempt, *rest: Any) -> None:
-        if attempt.state is at_gateway.State.COUNTING:
-            core._refuse(attempt, Reason.BUSY)
-        else:
-            review(core, attempt, *rest)
 
-    substitute(Core, _review=refuse)
+def a_ticket_waits_for_a_slow_ledger(_: object) -> None:
+    write = charging._write
+
+    async def dawdle(*arguments: Any) -> Any:
+        await asyncio.sleep(1.5)
+        return await write(*arguments)
+
+    substitute(charging, _write=dawdle)
+
+
+def _as_entered(use: Use, at_s: int) -> Record:
+    return Record(use.token, use.holder, at_s, (use.entry,))
+
+
+def _replace_the_rule(enter: Any) -> None:
+    """The gate might stop these. Without it, the checkers must see what they do."""
+    substitute(tickets, enter=enter)
+    substitute(charging, enter=enter)
+    substitute(vetting, follows=lambda *_: True)
+
+
+def _with_a_thief(schedule: Schedule) -> Schedule:
+    return dataclasses.replace(schedule, asks=[(1.0, Ask("?", 1, schedule.seed, 0, replay=True))])
+
+
+def _with_colluders(schedule: Schedule) -> Schedule:
+    return _with(schedule, *[ScheduledFault(0, Harm.COLLUDE, "committee", 0)] * schedule.volunteers)
 
 
 def a_client_shows_its_question_to_a_fourth_committee(schedule: Schedule) -> Schedule:

@@ -33,11 +33,11 @@ from blindpair.base.signing import Signer
 from blindpair.client import settings as client_settings
 from blindpair.client.mirror import Mirror
 from blindpair.client.wallet import Wallet
-from blindpair.ledger import kept, layout, meter, receipts, records
+from blindpair.ledger import layout, records
 from blindpair.ledger.accounts import Accounts
+from blindpair.ledger.charging import write_batch
 from blindpair.ledger.credentials import Credentials
 from blindpair.ledger.membership import Proof
-from blindpair.ledger.metering import Recall, write_batch
 from blindpair.ledger.replica import recovery, witness
 from blindpair.ledger.reports import HourlyReport
 from blindpair.ledger.store import Store, StoreSettings, Transaction
@@ -59,6 +59,7 @@ from blindpair.protocol import (
     polls,
     privacy_pass,
     rotation,
+    tickets,
 )
 from blindpair.protocol.amendments import Chain
 from blindpair.protocol.assignment import draw_committee
@@ -108,7 +109,7 @@ _ON_LINKS = (
     *(members.FromPartner, members.FromDealer, members.Hello, polls.Poll),
 )
 _IN_ACCOUNTS = (
-    *("gateway", "issuer", "office", meter.Meter, HourlyReport, rotation.Ballot),
+    *("gateway", "issuer", "office", tickets.Record, HourlyReport, rotation.Ballot),
     *(records.Group, records.Transfer, records.Totals, Proof, witness.Question),
 )
 _IN_REGISTRIES = ("registry", votes.Vote, agenda.Statement, agenda.Agenda, LastingNotice, Upheld)
@@ -400,23 +401,28 @@ class Fuzzer:
         return credit.token
 
     async def _submit(
-        self, caller: Caller, token: privacy_pass.Token, *, is_sound: bool, **changes: Any
+        self, caller: Caller, token: privacy_pass.Token, *, is_sound: bool, number: int = 0
     ) -> polls.Reply | None:
         forger, roster = self._forger, self._roster
-        ask = polls.Ask(roster.epoch, roster.version, self._committee, 16, 60, False)
-        ask = replace(ask, beside=changes.get("beside", b""))
+        ask = polls.Ask(roster.epoch, roster.version, self._committee, 16, 60, number)
         reply = await self._send_poll(caller, forger.encoded(polls.Poll(step=ask)))
+        run = bytes(polls.RUN_BYTES)
         if reply and isinstance(reply.decision, polls.Offer):
-            forger.nonces = reply.decision.nonces
+            forger.nonces, run = reply.decision.nonces, reply.decision.run
         question = forger.ask(is_sound=is_sound)
-        step = polls.Submit(token, 0, question, 60, False, reply.run if reply else b"")
-        step, fetch = replace(step, **changes), polls.Fetch(question.manifest.id(), 0)
-        forger.take_as_example(ask, step, fetch, token)
+        step = polls.Submit(token, self._ticket(number), question, 60, run)
+        fetch = polls.Fetch(question.manifest.id(), 0)
+        forger.take_as_example(ask, step, fetch, token, step.ticket)
         for _ in range(8):  # until the next batch has started
             reply = await self._send_poll(caller, forger.encoded(polls.Poll(fetch, step)))
             if reply and (reply.stream or reply.decision):
                 break
         return reply
+
+    def _ticket(self, number: int) -> tickets.Ticket:
+        a, b, c, d = self._committee.members
+        length = self._rng.choice((50, 1023))
+        return tickets.Ticket.signed(self._forger.holder, number, length, (a, b, c, d))
 
     async def _object(self, caller: Caller) -> None:
         """A false alarm, which sends two members to the first judge, and costs nobody a seat."""
@@ -657,8 +663,7 @@ class Fuzzer:
 
     async def _call_gates(self, store: Store) -> None:
         """Only a replica may call a witness."""
-        replicas = tuple(self._of("gateway")[-1].settings["store"]["replicas"])
-        async with Store(StoreSettings(replicas, str(self._of("ledger")[-1].dir))) as own:
+        async with self._as_a_replica() as own:
             calls: list[tuple[Any, type]] = [(each.amend, Proof) for each in store.replicas]
             calls += [(each.testify, witness.Question) for each in own.replicas]
             for call, kind in calls:
@@ -682,9 +687,9 @@ class Fuzzer:
             keys = (records.GROUPS + _ACCOUNT, records.GRANTS + name, f"{records.DRAWS}0/{name}")
             self.stored.update(map(layout.kind_of, keys))
         writes = [
-            (gateway, records.BATCHES + gateway.name, list[Recall]),
+            (gateway, records.BATCHES + gateway.name, bytes),
             (gateway, layout.REPORTS + gateway.name, HourlyReport),
-            (gateway, f"{records.TOKENS}{epoch}/{name}", meter.Meter),
+            (gateway, f"{records.TOKENS}{epoch}/{name}", tickets.Record),
             (gateway, records.TOTALS, records.Totals),
             (issuer, records.GROUPS + _ACCOUNT, records.Group),
             (issuer, f"{records.DRAWS}{epoch}/{name}", records.Transfer),
@@ -706,53 +711,30 @@ class Fuzzer:
         await self._put(issuer, rotation.BALLOTS + issuer.name, signed, forger.encoded(ballot))
 
     async def _retry_on_forgery(self, caller: Caller, store: Store) -> None:
-        """One gateway makes up a token's record, bar and endorsement. The other must read them."""
+        """One gateway enters a token's tickets, or a replica makes its record up.
+
+        The other gateway must read what they left.
+        """
         rng, token = self._rng, await self._take_token(caller)
-        epoch = privacy_pass.keyring(self._roster.listing.publication).verify(
-            token, self._forger.holder.public
-        )
-        name, series = records.TokenId(epoch, token.id), rng.randbytes(polls.SERIES_BYTES)
-        bar = rng.choice((series, series[:3], rng.randbytes(1000), b""))
-        await self._put(store, records.bar_key(name), bar)
-        with self._counting("ledger, made-up meter"):
-            if isinstance(
-                (await write_batch(store, self._meter(store, name, token)))[0], meter.Meter
-            ):
-                self.stored.add(layout.kind_of(records.token_key(name)))
-        await self._submit(
-            caller,
-            token,
-            is_sound=True,
-            number=rng.choice((1, 1, 2**32 - 1)),
-            is_retry=rng.random() < 0.7,
-            series=rng.choice((series, b"", b"x")),
-            beside=self._endorsed_pass(),
-        )
+        holder = self._forger.holder.public
+        epoch = privacy_pass.keyring(self._roster.listing.publication).verify(token, holder)
+        name = records.TokenId(epoch, token.id)
+        if rng.random() < 0.3:
+            async with self._as_a_replica() as replica:
+                made_up = self._forger.frame(tickets.Record)
+                await self._put(replica, records.token_key(name), made_up)
+        for number in range(rng.randint(1, 5)):
+            entry = tickets.Entry(self._ticket(number), rng.randbytes(tickets.NONCE_BYTES))
+            at_s = rng.choice((0, int(time.time()), int(time.time()) + 20))
+            with self._counting("ledger, a ticket entered"):
+                found = await write_batch(store, {name: tickets.Use(token, holder, entry)}, at_s)
+                if isinstance(record := found[name], tickets.Record) and entry in record.entries:
+                    self.stored.add(layout.kind_of(records.token_key(name)))
+        await self._submit(caller, token, is_sound=True, number=rng.choice((0, 1, 2, 15)))
 
-    def _meter(
-        self, store: Store, name: records.TokenId, token: privacy_pass.Token
-    ) -> list[meter.Write]:
-        """Its receipt and kept output are sealed as a gateway that had seen the token could."""
-        rng, secret = self._rng, token.signature
-        nonce = meter.mark_of(store.name) + rng.randbytes(meter.NONCE_BYTES)
-        attempt = meter.Attempt(0, nonce, self._committee.members)
-        sizes = (0, 1, SEALED_TOKEN_BYTES, *[16 * SEALED_TOKEN_BYTES] * 3)
-        sealed = rng.randbytes(rng.choice(sizes)), rng.randbytes(rng.choice(sizes))
-        stream = polls.Stream(rng.randbytes(32), rng.choice((0, 0, 0, 15, 2**16 - 1)), sealed)
-        output = kept.seal(secret, nonce, 1, kept.Kept(rng.choice((16, 16, 16, 0, 17)), stream))
-        receipt = receipts.seal(secret, nonce, 1, rng.choice((16, 16, 0, 2**16 - 1)))
-        model = self._roster.config.rules.model_digest
-        debit = meter.Debit(name, attempt, 16, 16, model=model, receipt=receipt, kept=output)
-        setback = self._forger.make(meter.Setback | None)
-        settle = meter.Settle(name, attempt, 16, False, 16, 16, False, receipt, setback, output)
-        return [debit, settle] if rng.random() < 0.7 else [debit]
-
-    def _endorsed_pass(self) -> bytes:
-        rng, signer = self._rng, self._of("gateway")[-1].signer
-        shown = rng.randbytes(polls.PASS_BYTES)
-        epoch = rng.choice((self._roster.epoch, self._roster.epoch, 0, 2**64 - 1)).to_bytes(8)
-        whole = shown + epoch + signer.public + signer.sign("endorsement", shown, epoch)
-        return rng.choice((whole, whole, whole[: rng.randrange(len(whole))]))
+    def _as_a_replica(self) -> Store:
+        replicas = tuple(self._of("gateway")[-1].settings["store"]["replicas"])
+        return Store(StoreSettings(replicas, str(self._of("ledger")[-1].dir)))
 
     # Impostors, for what a node takes only on links that it has dialled
 

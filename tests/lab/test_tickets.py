@@ -1,0 +1,78 @@
+"""Whole simulated federations against each kind of liar: thieves, swindlers and lone cheaters."""
+
+import dataclasses
+from collections import Counter
+from collections.abc import Callable
+
+import pytest
+
+from blindpair_lab.cheating.orders import Trick
+from blindpair_lab.cheating.swindler import Swindle
+from blindpair_lab.simulation.runs import simulate
+from blindpair_lab.simulation.schedule import Harm, Schedule, ScheduledFault
+from blindpair_lab.workloads.workload import Ask
+
+WORKERS = 2
+
+
+def play(stage: Callable[[Schedule], Schedule], seeds: range) -> Counter[str]:
+    results = list(simulate(seeds, WORKERS, f"{__name__}:{stage.__name__}"))
+    assert {result.seed: result.violations for result in results if result.violations} == {}
+    return sum((Counter(result.tally) for result in results), Counter[str]())
+
+
+def staged(schedule: Schedule, asks: list[Ask], *faults: ScheduledFault) -> Schedule:
+    timed = [(1.0 + 4 * number, ask) for number, ask in enumerate(asks)]
+    return Schedule(schedule.seed, False, 2, 8, 4, 1, 300.0, 0.01, timed, list(faults))
+
+
+def a_thief(schedule: Schedule) -> Schedule:
+    return staged(schedule, [Ask("?", 16, schedule.seed, 0, replay=True)])
+
+
+def test_a_thief_gets_exactly_seven_answers_in_90_s_at_one_write_each() -> None:
+    tally = play(a_thief, range(4))
+    assert (tally["finished"], tally["replayed tokens"]) == (4, 4 * 6 * 16)
+    assert tally["attempts started"] == tally["ledger writes"] == 4 * 7
+
+
+def swindlers(schedule: Schedule) -> Schedule:
+    """For 30 s both gateways lie about three submissions in four."""
+    swindle = list(Swindle)[schedule.seed % len(Swindle)]
+    asks = [Ask("?", 32, schedule.seed, 0, asks_again=True)]
+    return staged(schedule, asks, ScheduledFault(0, Harm.SWINDLE, "gateway", 30, swindle=swindle))
+
+
+@pytest.mark.parametrize("swindle", Swindle)
+def test_no_swindle_costs_an_answer_or_a_second_token(swindle: Swindle) -> None:
+    kinds = len(Swindle)
+    tally = play(swindlers, range(list(Swindle).index(swindle), 8 * kinds, kinds))
+    assert tally["swindles"] >= 8
+    assert tally["finished"] + tally["asked again: finished"] == 8
+
+
+def one_cheater(schedule: Schedule) -> Schedule:
+    trick = list(Trick)[schedule.seed % len(Trick)]
+    asks = [Ask("?", 16, schedule.seed + number, 0) for number in range(4)]
+    plain = staged(schedule, asks, ScheduledFault(0, Harm.CHEAT, "committee", 0, trick=trick))
+    return dataclasses.replace(plain, is_engine_real=True, volunteers=6)
+
+
+@pytest.mark.parametrize("trick", Trick)
+def test_the_device_stops_nothing_of_one_cheaters_because_the_macs_already_have(
+    trick: Trick,
+) -> None:
+    tally = play(one_cheater, range(list(Trick).index(trick), 3 * len(Trick), len(Trick)))
+    assert tally["corruptions"] + tally["unsigned lies"] > 0
+    assert (tally["finished"], tally["stopped by the device"]) == (3 * 4, 0)
+
+
+def a_long_answer(schedule: Schedule) -> Schedule:
+    """It takes 125 s. A host is lost on the way."""
+    loss = ScheduledFault(20 + 20 * schedule.seed, Harm.KILL, "committee", 0)
+    return staged(schedule, [Ask("?", 1000, schedule.seed, 0)], loss)
+
+
+def test_a_long_answer_comes_in_parts_on_one_token() -> None:
+    tally = play(a_long_answer, range(4))
+    assert tally["finished"] == tally["in parts"] == 4
