@@ -9,9 +9,27 @@ with blindpair.connect("me") as network:  # the folder that `blindpair sign-in` 
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from blindpair.client.library import BadInput, BlindpairError, Connection, Refused, connect
+    from blindpair.client.library import (
+        BadInput,
+        BlindpairError,
+        Connection,
+        Paused,
+        Refused,
+        TooLong,
+        connect,
+        stop,
+    )
 
-__all__ = ["BadInput", "BlindpairError", "Connection", "Refused", "connect"]
+__all__ = [
+    "BadInput",
+    "BlindpairError",
+    "Connection",
+    "Paused",
+    "Refused",
+    "TooLong",
+    "connect",
+    "stop",
+]
 
 
 def __getattr__(name: str) -> object:

@@ -11,6 +11,7 @@ settings.register_profile("untimed", deadline=None, suppress_health_check=[Healt
 settings.load_profile("untimed")
 
 pytest_plugins = [
+    "tests.support.agents",
     "tests.support.ledger",
     "tests.support.issuers",
     "tests.support.network",

@@ -1,5 +1,6 @@
 """OpenAI's completions and chat completions, as questions and answers of ours. No I/O."""
 
+import enum
 import secrets
 from collections.abc import Mapping, Sequence
 from typing import Any, TypeVar
@@ -7,6 +8,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from blindpair.base.errors import BadInput
+from blindpair.client.messages import Note, Wish
 from blindpair.model import tokenizer
 from blindpair.protocol.config import Rules
 from blindpair.protocol.lengths import ANSWER_LENGTHS, USUAL_MAX_TOKENS, round_down
@@ -14,8 +16,9 @@ from blindpair.protocol.lengths import ANSWER_LENGTHS, USUAL_MAX_TOKENS, round_d
 T = TypeVar("T")
 Json = dict[str, Any]
 
-_EITHER = {"model", "seed", "max_tokens", "stop", "stream", "stream_options"}
-_HONOURED = {False: _EITHER | {"prompt"}, True: _EITHER | {"messages", "max_completion_tokens"}}
+_EITHER = {"model", "seed", "max_tokens", "stop", "stream", "stream_options", "in_parts"}
+_CHAT = {"messages", "max_completion_tokens", "truncation"}
+_HONOURED = {False: _EITHER | {"prompt"}, True: _EITHER | _CHAT}
 # The engine samples in one way only, and only some models have a temperature. A program that asks
 # for more still gets a reply of the form that it expects, so these are named as ignored.
 _IGNORED = {"temperature", "top_p", "top_k", "frequency_penalty", "presence_penalty"}
@@ -44,6 +47,10 @@ class UnknownModel(BadParameter):
     """The federation runs only one."""
 
 
+class TooMuchText(BadInput):
+    """The prompt and the answer do not fit the context together."""
+
+
 class _Text(msgspec.Struct, tag="text", forbid_unknown_fields=True):
     text: str
 
@@ -60,10 +67,12 @@ class _Turn(msgspec.Struct):
         return content if isinstance(content, str) else "".join(part.text for part in content)
 
 
+class _Truncation(enum.Enum):
+    AUTO = "auto"
+    DISABLED = "disabled"
+
+
 class _StreamOptions(msgspec.Struct):
-    # It ends a stream with the counts of tokens; there is no gain to measure. It is off, as in
-    # OpenAI's API. Turn it on if a program that streams needs the counts. No journal entry treats
-    # it.
     include_usage: bool = False
 
 
@@ -73,41 +82,62 @@ class Completion:
     An answer ends by its length, at the model's end token, or at a `stop`.
     """
 
-    def __init__(self, body: bytes, rules: Rules, now_s: float, *, is_chat: bool) -> None:
+    def __init__(
+        self, body: bytes, rules: Rules, now_s: float, *, is_chat: bool, trims: bool = False
+    ) -> None:
         fields = _read_fields(body)
         honoured = _HONOURED[is_chat] | ({"temperature"} if rules.has_temperature else set())
         _refuse_the_rest(fields, honoured)
         if _field(fields, "model", str, rules.model_name) != rules.model_name:
             raise UnknownModel("model", f"must be {rules.model_name}, the federation's only one")
         wanted = _max_tokens(fields)
+        # Some programs can ask for trimming, by the name that OpenAI's newer API has for it.
+        truncation = _field(
+            fields, "truncation", _Truncation, _Truncation("auto" if trims else "disabled")
+        )
         room = tokenizer.CONTEXT_TOKENS - (USUAL_MAX_TOKENS if wanted is None else wanted)
-        self.prompt, dropped = _chat_prompt(fields, room) if is_chat else (_plain_prompt(fields), 0)
+        if is_chat:
+            self.prompt, dropped = _chat_prompt(
+                fields, room if truncation is _Truncation.AUTO else None
+            )
+        else:
+            self.prompt, dropped = _plain_prompt(fields), 0
+        # Or a chat's answers would grow shorter and shorter, with no word of why.
+        least = USUAL_MAX_TOKENS if is_chat and _has_history(fields, dropped) else 1
+        _require_room(self.prompt, least if wanted is None else wanted, is_chat)
         self.max_tokens = _usual_max_tokens(self.prompt) if wanted is None else wanted
         tokenizer.encode(self.prompt, self.max_tokens)
-        # A `seed` makes an answer repeatable; there is no gain to measure. It is off because a
-        # dealer can rehearse a guessed prompt with a guessable seed. Give one for tests, and not
-        # for a real question. No journal entry treats it; see docs/SECURITY.md.
         self.seed = _field(fields, "seed", int, 0) if "seed" in fields else None
-        # A lower one makes the answer more predictable; the gain was not measured. No reason is
-        # recorded for the default of 1. Lower it if the model has a temperature and its answers are
-        # too random. See journal/an-end-that-nobody-sees.md.
         self.temperature = _field(fields, "temperature", float, 1) if rules.has_temperature else 1
-        # `stream` gives the text as it comes; the gain was not measured. It is off, as in OpenAI's
-        # API. Turn it on when a person is waiting to read. No journal entry treats it; see
-        # docs/guides/asking.md.
         self.is_streamed = _field(fields, "stream", bool, False)
+        self._in_parts = _field(fields, "in_parts", bool, True)
         self.is_stopped = False
         self.has_ended = False
         self._is_chat = is_chat
         self._options = _field(fields, "stream_options", _StreamOptions, _StreamOptions())
-        # A `stop` cuts the text at a string, and saves no time or credit. It is off, as in OpenAI's
-        # API. Give one if a program needs the text cut. See journal/stop-and-hide.md.
         self._stops = [stop for stop in _strings(fields, "stop") if stop]
         self._held = ""  # It may turn out to begin a stop.
         name = f"cmpl-{secrets.token_hex(12)}"
         self._head = {"id": name, "created": int(now_s), "model": rules.model_name}
         ignored = sorted(fields.keys() & _IGNORED - honoured)
-        self._notes = {"ignored": ignored, "dropped_messages": dropped}
+        self._notes: Json = {"ignored": ignored, "dropped_messages": dropped}
+
+    def wish(self, now: bool | None) -> Wish:
+        return Wish(
+            self.prompt,
+            self.seed,
+            self.max_tokens,
+            self.temperature,
+            in_parts=self._in_parts,
+            now=now,
+            is_streamed=self.is_streamed,
+        )
+
+    def note(self, note: Note) -> None:
+        """Every later reply carries it, under `blindpair`."""
+        self._notes |= note.facts
+        if note.is_warning:
+            self._notes["warnings"] = [*self._notes.get("warnings", ()), note.words.strip()]
 
     def take(self, text: str) -> str:
         """Of the answer's next piece, and what was held back, the part that may now be given."""
@@ -195,11 +225,13 @@ def _plain_prompt(fields: Json) -> str:
     return prompts[0]
 
 
-def _chat_prompt(fields: Json, room_bytes: int) -> tuple[str, int]:
-    """Drops the oldest messages until it fits, but no instruction, nor the last. Says how many."""
+def _chat_prompt(fields: Json, room_bytes: int | None) -> tuple[str, int]:
+    """Drops the oldest messages to fit `room_bytes`, and says how many. It keeps instructions."""
     turns = _field(fields, "messages", list[_Turn], [])
     if not turns:
         raise BadParameter("messages", "must hold a message")
+    if room_bytes is None:
+        return _script(turns), 0
     surplus_bytes, kept = len(_script(turns).encode()) - room_bytes, []
     for turn in turns[:-1]:
         if surplus_bytes > 0 and turn.role not in _INSTRUCTING_ROLES:
@@ -208,6 +240,11 @@ def _chat_prompt(fields: Json, room_bytes: int) -> tuple[str, int]:
             kept.append(turn)
     kept.append(turns[-1])
     return _script(kept), len(turns) - len(kept)
+
+
+def _has_history(fields: Json, dropped: int) -> bool:
+    earlier = _field(fields, "messages", list[_Turn], [])[:-1]
+    return sum(turn.role not in _INSTRUCTING_ROLES for turn in earlier) > dropped
 
 
 def _script(turns: Sequence[_Turn]) -> str:
@@ -219,6 +256,18 @@ def _script(turns: Sequence[_Turn]) -> str:
 
 def _line(turn: _Turn) -> str:
     return f"{turn.role}: {turn.text}\n"
+
+
+def _require_room(prompt: str, max_tokens: int, is_chat: bool) -> None:
+    size = len(prompt.encode())
+    if size + max_tokens > tokenizer.CONTEXT_TOKENS:
+        remedy = (
+            '; send less, or "truncation": "auto" to drop the oldest messages' if is_chat else ""
+        )
+        raise TooMuchText(
+            f"this model's maximum context length is {tokenizer.CONTEXT_TOKENS} tokens, and the "
+            f"request needs {size} for its text and {max_tokens} for the answer{remedy}"
+        )
 
 
 def _usual_max_tokens(prompt: str) -> int:

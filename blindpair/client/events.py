@@ -78,7 +78,15 @@ class AnonymitySet(Message):
     is_waiting: bool = False
 
 
-Event = Accepted | AnonymitySet | Attempting | InParts | PartEnded | Reconnecting | Stopped
+class Waiting(Message):
+    """The session has only just begun, or the wallet has just drawn. Nothing has been sent yet."""
+
+    wait_s: float
+
+
+Event = (
+    Accepted | AnonymitySet | Attempting | InParts | PartEnded | Reconnecting | Stopped | Waiting
+)
 
 
 class Failed(BlindpairError):

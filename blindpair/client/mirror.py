@@ -1,7 +1,8 @@
-"""The roster, as the relays mirror it. All the clients of a process may share one."""
+"""The roster and its model, as the relays mirror them. A process's clients may share one."""
 
 import asyncio
 import contextlib
+import hashlib
 import math
 import random
 import time
@@ -12,14 +13,17 @@ from pathlib import Path
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Outdated, Unavailable
+from blindpair.model import catalogue
 from blindpair.net.calls import Caller
+from blindpair.net.files import Files
 from blindpair.net.folder import write_if_room
 from blindpair.net.member import background
-from blindpair.protocol.config import Config, Group
+from blindpair.protocol.config import MOST_REPLAYED_BYTES, Config, Group
 from blindpair.protocol.roster import (
     CERTIFICATE_PATH,
     MAX_ROSTER_BYTES,
     MIRROR_PATH,
+    MODEL_PREFIX,
     Roster,
     decode_certificate,
     open_roster,
@@ -32,6 +36,7 @@ _MOST_PERIOD_S = 15.0
 _MACHINES_PER_S = 100
 _LEAST_GAP_S = 1.0
 _FETCH_TIMEOUT_S = 5.0
+_MODEL_TIMEOUT_S = 60.0  # the largest, at half a megabit a second
 _RELAYS_HEARD = 2
 _RELAYS_TRIED_MAX = 5
 
@@ -50,8 +55,9 @@ class Mirror:
     """It calls only the relays that `config` names, since a group could enrol any number of others.
 
     `config` is the latest that we know of, and no roster of an earlier one is taken. `config_file`
-    keeps it for the next run. `spare_urls` are for an operator whose configuration may be older
-    than every relay that is left. An asker has none, since they would see her address.
+    keeps it for the next run, with the model beside it. `spare_urls` are for an operator whose
+    configuration may be older than every relay that is left. An asker has none, since they would
+    see her address.
     """
 
     def __init__(
@@ -62,6 +68,8 @@ class Mirror:
         self._outdated: Outdated | None = None
         self._roster: Roster | None = None
         self._relays: defaultdict[str, _Relay] = defaultdict(_Relay)  # by group
+        self._model_digest, self._model_file = b"", b""
+        self._fetching_model = asyncio.Lock()
 
     @property
     def roster(self) -> Roster:
@@ -91,6 +99,13 @@ class Mirror:
                 break
         return self.roster
 
+    async def model_file(self, digest: bytes) -> bytes:
+        """It waits for any download under way, but starts none: that would date a question."""
+        async with self._fetching_model:
+            if digest != self._model_digest:
+                raise Unavailable("no relay has yet given us the model that answers are checked by")
+            return self._model_file
+
     async def require_fresh(self) -> None:
         """A device that has slept may wake with a roster that has expired."""
         # Questions that are under way go on, in the protocol that they began in.
@@ -114,6 +129,36 @@ class Mirror:
         period_s = len(self.roster.listing.machines) / _MACHINES_PER_S
         return min(max(period_s, _LEAST_PERIOD_S), _MOST_PERIOD_S)
 
+    async def _fetch_model(self) -> None:
+        """Every client does so, whether or not it will ask."""
+        digest = self.config.rules.model_digest
+        is_lacking = self.config.rules.is_replayed and digest != self._model_digest
+        if is_lacking and not self._fetching_model.locked():
+            async with self._fetching_model:
+                if file := await self._find_model(digest):
+                    self._model_digest, self._model_file = digest, file
+
+    async def _find_model(self, digest: bytes) -> bytes | None:
+        files = Files(Path(self._config_file).parent) if self._config_file else None
+        file = catalogue.shipped_file(digest) or (files.get(digest) if files else None)
+        if not file and (file := await self._download_model(digest)) and files:
+            with contextlib.suppress(OSError):  # A full disk costs only our copy.
+                files.add(file)
+        return file
+
+    async def _download_model(self, digest: bytes) -> bytes | None:
+        urls = self.config.relays
+        for url in random.sample(urls, min(len(urls), _RELAYS_TRIED_MAX)):
+            with contextlib.suppress(BlindpairError):
+                file = await self._caller.get(
+                    url + MODEL_PREFIX + digest.hex(),
+                    timeout_s=_MODEL_TIMEOUT_S,
+                    max_bytes=MOST_REPLAYED_BYTES,
+                )
+                if hashlib.sha256(file).digest() == digest:
+                    return file
+        return None
+
     async def _hear_relays(self) -> None:
         """Those of two groups. A reply may bring an amendment, which names other relays."""
         wanted, tried = _RELAYS_HEARD, set[str]()
@@ -132,7 +177,9 @@ class Mirror:
                 began_at_s = time.time()
                 relay.epoch = await self._fetch_from(group.relay_url)
                 relay.began_at_s, relay.ended_at_s = began_at_s, time.monotonic()
-        return relay.epoch is not None
+        if is_heard := relay.epoch is not None:
+            await self._fetch_model()
+        return is_heard
 
     async def _fetch_from(self, url: str) -> int | None:
         """The epoch that the relay serves, unless it fails or is behind."""

@@ -20,6 +20,11 @@ from blindpair.protocol.polls import GatewayStatus
 _PREPARE_S = 0.02
 _REPLY_TIMEOUT_POLLS = 5
 
+HIDES_AFTER_S = (20.0, 120.0)
+"""A relay sees a session begin. A question that leaves at a random time in this span afterwards
+could be from any session that began within 100 s of it (journal/one-agent-for-each-folder.md)."""
+_BREAK_S = 60.0  # After a sleep or an outage of this length, a relay sees the session begin anew.
+
 
 class _Aboard(NamedTuple):
     request: Request
@@ -27,10 +32,18 @@ class _Aboard(NamedTuple):
 
 
 class Poller:
-    """Requests take turns in its polls, so a relay cannot see a second opinion either."""
+    """Requests take turns in its polls, so a relay cannot see a second opinion either.
+
+    One that `follows` another is begun by the clock, so its beginning says nothing.
+    """
 
     def __init__(
-        self, mirror: Mirror, caller: Caller, gateway: bytes = b"", is_early: bool = False
+        self,
+        mirror: Mirror,
+        caller: Caller,
+        gateway: bytes = b"",
+        is_early: bool = False,
+        follows: "Poller | None" = None,
     ) -> None:
         self._mirror, self._caller, self._rules = mirror, caller, mirror.config.rules
         self._unix_offset_s = time.time() - time.monotonic()
@@ -40,6 +53,8 @@ class Poller:
         self._aboard: deque[_Aboard] = deque()
         self._is_boarding = False  # A request waits until our epoch is confirmed.
         self._gateway_epoch, self._heard_at_s = 0, -math.inf
+        self._hides_from_s: float = follows.hides_from_s() if follows else _draw_hiding_time_s()
+        self._awake_at_s = self._online_at_s = time.time()  # which goes on while a device sleeps
         self.task = asyncio.create_task(self._run())
 
     @property
@@ -56,6 +71,16 @@ class Poller:
     def status(self) -> GatewayStatus | None:
         """The anonymity set that our present gateway announces, once it has answered."""
         return self._statuses.get(self.gateway)
+
+    def hides_from_s(self) -> float:
+        """By `time.monotonic`: from when a question would not be dated by the session's start."""
+        self._awake_at_s = self._notice_break(self._awake_at_s)
+        return self._hides_from_s
+
+    def _notice_break(self, since_s: float) -> float:
+        if (now_s := time.time()) - since_s > _BREAK_S:
+            self._hides_from_s = _draw_hiding_time_s()
+        return now_s
 
     def prolong(self, by_s: float = 0.0) -> None:
         """Go on for long enough to answer a question that is asked `by_s` from now."""
@@ -76,6 +101,7 @@ class Poller:
                 while not self._session.is_over:
                     at_s = self._session.next_at_s
                     await self._sleep_until(at_s - _PREPARE_S)
+                    self._awake_at_s = self._notice_break(self._awake_at_s)
                     route, probe = self._session.depart(self._mirror.roster, self._now_s())
                     exchanges.create_task(self._exchange(route, self._next_aboard(), at_s))
                     if self._aboard and self._session.is_over:
@@ -145,6 +171,7 @@ class Poller:
 
     def _hear(self, route: Route, status: GatewayStatus) -> None:
         self._statuses[route.gateway.key] = status
+        self._online_at_s = self._notice_break(self._online_at_s)
         if status.can_serve(self._mirror.roster.epoch):
             self._session.answered(route)
         if route.gateway.key == self.gateway:
@@ -165,3 +192,7 @@ class Poller:
 
     def _now_s(self) -> float:
         return time.monotonic() + self._unix_offset_s
+
+
+def _draw_hiding_time_s() -> float:
+    return time.monotonic() + random.SystemRandom().uniform(*HIDES_AFTER_S)

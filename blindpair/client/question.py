@@ -55,9 +55,15 @@ class Question:
         for book in books:
             self._add_request(book)
 
-    def begin(self, taken: Sequence[Credit], now_s: float, in_parts: bool = True) -> None:
-        """`taken` are the `credits_needed`. Without `in_parts`, a long answer may be `TooLong`."""
-        self._given, self._speller = 0, Speller(self.query.model.alphabet)
+    def begin(
+        self, taken: Sequence[Credit], now_s: float, in_parts: bool = True, given: int = 0
+    ) -> None:
+        """`taken` are the `credits_needed`. Without `in_parts`, a long answer may be `TooLong`.
+
+        `given` is where the last try's pieces stopped, if the same reader goes on with this one.
+        """
+        if not given:
+            self._given, self._speller = 0, Speller(self.query.model.alphabet)
         known = {request.book.credit: request.book for request in self.requests}
         books = (known.get(credit) or Book(credit) for credit in taken)
         for request in self.requests:

@@ -15,13 +15,19 @@ class Settings(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     config: str  # a file
     code: str  # the member's
     dir: str  # where the wallet is kept
+    is_local: bool = False  # The whole network is on this machine, so there is nobody to hide from.
 
     def __repr__(self) -> str:
         return "<Settings>"
 
 
 def load(path: Path) -> Settings:
+    """A folder that holds its own configuration is complete, even if it was moved or copied."""
     try:
-        return msgspec.toml.decode(read_file(path), type=Settings)
+        loaded = msgspec.toml.decode(read_file(path), type=Settings)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise BadInput(f"{path}: {error}") from None
+    config, folder = Path(loaded.config), path.parent.absolute()
+    if config.parent == Path(loaded.dir) and (folder / config.name).is_file():
+        loaded.config, loaded.dir = str(folder / config.name), str(folder)
+    return loaded

@@ -17,12 +17,11 @@ from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from pathlib import Path
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from blindpair.base.codec import Count, Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.client.mirror import Mirror
-from blindpair.client.offered import Offered
 from blindpair.client.turns import in_turns
 from blindpair.net.calls import Caller, Rejected
 from blindpair.net.folder import write_atomically
@@ -33,6 +32,8 @@ from blindpair.protocol.roster import Roster
 
 WAIT_AFTER_DRAW_MAX_S = 60.0
 _RESTOCK_WITHIN_S = 600.0
+_COLLECT_EVERY_S = 3600.0  # A draw that is set aside may be under a key that no issuer has.
+_LAST_DAY_S = 86400.0
 _ISSUER_TIMEOUT_S = 8.0
 _ISSUERS_TRIED_MAX = 5
 _DRAW_WITHIN_S = 20.0  # for a question that waits, and must still be refused or sent in time
@@ -53,11 +54,6 @@ class Contents(Message):
 
 
 _decode_contents: Decoder[Contents] = Decoder(Contents, BadInput)
-
-
-def _encode_contents(contents: Contents) -> bytes:
-    """Older code, which may still be running, would take one more field for damage."""
-    return encode(contents if contents.set_aside else astuple(contents)[:-1])
 
 
 class Purse:
@@ -82,7 +78,7 @@ class Purse:
             before = self.read()
             self._contents = change(before)
             if self._path and self._contents != before:
-                write_atomically(self._path, _encode_contents(self._contents))
+                write_atomically(self._path, encode(self._contents))
         return before
 
     @contextlib.asynccontextmanager
@@ -108,16 +104,11 @@ class Wallet:
     """With a `path`, any number of processes may use the same wallet at once.
 
     A draw names the member to an issuer, so a person's question must not leave just after one.
-    With `on_wait`, a `take` that had to draw then waits for a random time, and says how long.
+    A `take` that had to draw sets `held_back_until_s`, a random time that questions wait for.
     """
 
     def __init__(
-        self,
-        code: str,
-        caller: Caller,
-        path: Path | None = None,
-        batch: int = 16,
-        on_wait: Callable[[float], None] | None = None,
+        self, code: str, caller: Caller, path: Path | None = None, batch: int = 16
     ) -> None:
         if not (code.isascii() and code.isprintable() and 0 < len(code) <= _CODE_MAX_LENGTH):
             raise BadInput("that is not a member's code")
@@ -126,10 +117,9 @@ class Wallet:
         self._code = code
         self._caller = caller
         self._batch = batch
-        self._on_wait = on_wait
-        self.held_back_until_s = -math.inf  # monotonic; such a wait is no part of an ask's time
+        self.held_back_until_s = -math.inf  # monotonic
+        self._collected_at_s = -math.inf
         self._purse = Purse(path)
-        self.offered = Offered(path and path.with_suffix(".offered"))
 
     async def count(self) -> int:
         return len(self._purse.read().credits)
@@ -141,9 +131,10 @@ class Wallet:
         """Draw if running low. Call it when a session opens and not when a question is asked:
         whoever watches the member's link sees a draw. It fails only if no token is left."""
         try:
+            await self._collect(roster)
             await self.draw_up_to(roster, 1 + self._batch // 4)
         except BlindpairError:
-            if not _unexpired(self._purse.read(), _keyring(roster)).credits:
+            if not _usable(self._purse.read(), roster):
                 raise
 
     async def take(self, roster: Roster, waited_s: float = 0) -> Credit:
@@ -152,18 +143,20 @@ class Wallet:
         `waited_s` is how much of its time the question has used already.
         """
         # A round repeats only if others took all that it had just bought.
-        while not (credit := await self._pop(_keyring(roster))):
+        while not (credit := await self._pop(roster)):
             try:
                 async with asyncio.timeout(_DRAW_WITHIN_S - waited_s):
                     await self.draw_up_to(roster, 1)
             except TimeoutError:  # The draw stays pending, for the next try.
                 raise Refused("no issuer gave us tokens in time", _ISSUER_TIMEOUT_S) from None
-            if self._on_wait:
-                wait_s = random.SystemRandom().uniform(0, WAIT_AFTER_DRAW_MAX_S)
-                self._on_wait(wait_s)
-                await asyncio.sleep(wait_s)
-                self.held_back_until_s, waited_s = time.monotonic(), 0
+            wait_s = random.SystemRandom().uniform(0, WAIT_AFTER_DRAW_MAX_S)
+            self.held_back_until_s = time.monotonic() + wait_s
         return credit
+
+    async def take_back(self, credit: Credit) -> bool:
+        """Take the very token that was given back, unless another question has had it since."""
+        before = await self._purse.edit(lambda contents: _without(contents, [credit]))
+        return credit in before.credits
 
     async def restock(self, mirror: Mirror) -> None:
         """Top up at a random moment of the next minutes, so that `take` seldom has to draw."""
@@ -176,25 +169,33 @@ class Wallet:
         """Return a token that no gateway can have charged. It is the next to be taken."""
 
         def put(contents: Contents) -> Contents:
-            others = tuple(each for each in contents.credits if each != credit)
-            return replace(contents, credits=(credit, *others))
+            return replace(contents, credits=(credit, *_without(contents, [credit]).credits))
 
         await self._purse.edit(put)
 
-    async def _pop(self, ring: Keyring) -> Credit | None:
+    async def _pop(self, roster: Roster) -> Credit | None:
         def without_oldest(contents: Contents) -> Contents:
-            contents = _unexpired(contents, ring)
-            return replace(contents, credits=contents.credits[1:])
+            return _without(_unexpired(contents, _keyring(roster)), _usable(contents, roster)[:1])
 
-        before = await self._purse.edit(without_oldest)
-        return next(iter(_unexpired(before, ring).credits), None)
+        return next(iter(_usable(await self._purse.edit(without_oldest), roster)), None)
+
+    async def _collect(self, roster: Roster) -> None:
+        """Finish the draws that were set aside. They may be paid for, and their key is ageing."""
+        if time.monotonic() - self._collected_at_s < _COLLECT_EVERY_S:
+            return
+        for draw in _draws_to_finish(self._purse.read(), roster):
+            self._collected_at_s = time.monotonic()
+            with contextlib.suppress(BlindpairError):
+                async with self._purse.lock("draw"):
+                    if draw in self._purse.read().set_aside:
+                        await self._complete_set_aside(roster, draw)
 
     async def draw_up_to(self, roster: Roster, wanted: int) -> None:
         """Draw one batch, if it holds fewer tokens than `wanted`."""
 
         def lacking() -> bool:
             contents = _unexpired(self._purse.read(), _keyring(roster))
-            return contents.pending is not None or len(contents.credits) < wanted
+            return contents.pending is not None or len(_usable(contents, roster)) < wanted
 
         if lacking():
             async with self._purse.lock("draw"):
@@ -206,7 +207,7 @@ class Wallet:
         ring = _keyring(roster)
         await self._purse.edit(lambda contents: _with_old_draw_aside(contents, ring))
         contents = self._purse.read()
-        for draw in contents.set_aside:
+        for draw in _draws_to_finish(contents, roster):
             with contextlib.suppress(BlindpairError):
                 return await self._complete_set_aside(roster, draw)
         draw = contents.pending or _new_draw(ring, self._batch)
@@ -278,6 +279,33 @@ def _unexpired(contents: Contents, ring: Keyring) -> Contents:
     kept = tuple(credit for credit in contents.credits if ring.find(credit.token.key_id))
     alive = contents.pending and ring.find(TokenKey(contents.pending.key).id)
     return replace(contents, credits=kept, pending=contents.pending if alive else None)
+
+
+def _lasting_keys(roster: Roster) -> list[bytes]:
+    """The ids of the keys that a question may start under, oldest first.
+
+    One in its last day is passed over, since the question's later tickets would expire with it.
+    The next rotation may retire every key but the current one. A key that lives for less than the
+    usual 30 days has a last day that is shorter in proportion.
+    """
+    listing, life_s = roster.listing, roster.config.rules.token_key_s
+    left_s = listing.publication.token_key_since_s + life_s - listing.starts_at_s
+    keys = [key.id for key in _keyring(roster).keys]
+    return keys if left_s > min(_LAST_DAY_S, life_s / 30) else keys[-1:]
+
+
+def _usable(contents: Contents, roster: Roster) -> list[Credit]:
+    """In the order in which they expire."""
+    held = _unexpired(contents, _keyring(roster)).credits
+    return [each for key in _lasting_keys(roster) for each in held if each.token.key_id == key]
+
+
+def _draws_to_finish(contents: Contents, roster: Roster) -> list[Draw]:
+    return [draw for draw in contents.set_aside if TokenKey(draw.key).id in _lasting_keys(roster)]
+
+
+def _without(contents: Contents, taken: list[Credit]) -> Contents:
+    return replace(contents, credits=tuple(it for it in contents.credits if it not in taken))
 
 
 def _with_old_draw_aside(contents: Contents, ring: Keyring) -> Contents:

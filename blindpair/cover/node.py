@@ -12,18 +12,20 @@ import random
 import time
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from prometheus_client import Counter
 
-from blindpair.base.errors import BadInput, BlindpairError, ModelFault, Refused
+from blindpair.base.errors import BadInput, BlindpairError, ModelFault, Refused, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client import settings as client
-from blindpair.client.attempt import Query
 from blindpair.client.client import Client, Listener
 from blindpair.client.mirror import Mirror
 from blindpair.client.poller import Poller
+from blindpair.client.query import Query
+from blindpair.client.replay import Replay
+from blindpair.client.replays import Worker
 from blindpair.client.wallet import Wallet
 from blindpair.cover.pacing import Allowance, Pacer, next_window_s, quotas
 from blindpair.cover.questions import Composer, Lengths
@@ -35,7 +37,7 @@ from blindpair.net.links import Links
 from blindpair.net.logs import Event, log
 from blindpair.net.member import Declined, background
 from blindpair.net.metrics import serve_metrics
-from blindpair.protocol.config import Role, Rules, decode_config
+from blindpair.protocol.config import Role, Rules, decode_config, model_card
 from blindpair.protocol.lengths import USUAL_MAX_TOKENS
 from blindpair.protocol.polls import GatewayStatus
 
@@ -81,6 +83,13 @@ class Hindered(Event):
     error: str
 
 
+class _Canary(NamedTuple):
+    """It has its own replay, so that it exposes colluders even if no person's client could."""
+
+    query: Query
+    replay: Replay
+
+
 class Node:
     """The lab watches through `make_wallet` and `on_progress`."""
 
@@ -103,7 +112,7 @@ class Node:
         self._fresh = Mirror(config, self._caller, settings.config)
         self._aged = Mirror(config, self._caller)
         share = math.ceil(self._rules.cover_floor / settings.nodes)
-        self._stock: asyncio.Queue[Query] = asyncio.Queue(1 + _STOCK_PER_SHARE * share)
+        self._stock: asyncio.Queue[_Canary] = asyncio.Queue(1 + _STOCK_PER_SHARE * share)
         self._allowance = Allowance()
         self._hindrance = ""
         self._pacers: dict[bytes, Pacer] = {}
@@ -120,14 +129,20 @@ class Node:
         async with serve_metrics(self._settings.metrics_listen), self._caller:
             while not await self._do_chores(self._aged):  # noqa: ASYNC110 (the network is not up)
                 await asyncio.sleep(_CHORES_EVERY_S)
-            jobs = (self._aged.keep_fresh(), self._keep_doing_chores(), self._keep_stock())
-            async with background(*jobs):
-                try:
-                    await self._keep_filling()
-                finally:
-                    await self._drain()
+            with Worker() as worker:
+                jobs = (
+                    self._aged.keep_fresh(),
+                    self._keep_doing_chores(),
+                    self._keep_stock(worker),
+                )
+                async with background(*jobs):
+                    try:
+                        await self._keep_filling()
+                    finally:
+                        await self._drain()
 
-    async def _keep_stock(self) -> None:
+    async def _keep_stock(self, worker: Worker) -> None:
+        """Replays run in another process, or cover's polls would be less punctual than people's."""
         files, links = Files(Path(self._settings.dir)), Links(Signer.generate())
         while True:
             config = self._fresh.config
@@ -139,8 +154,13 @@ class Node:
                     await asyncio.sleep(_CHORES_EVERY_S)
                 continue
             composer = Composer(model, self._settings.lengths, self._texts, self._random)
+            file = await files.model_file(config, links)
             while self._fresh.config == config:
-                await self._stock.put(await asyncio.to_thread(composer.compose_canary))
+                query = dataclasses.replace(composer.compose(), model=model_card(config.rules))
+                try:
+                    await self._stock.put(_Canary(query, await worker(file, query)))
+                except Unavailable:  # Its process was killed, and the next call starts another.
+                    await asyncio.sleep(_CHORES_EVERY_S)
 
     async def _keep_doing_chores(self) -> None:
         while True:
@@ -199,9 +219,9 @@ class Node:
     async def _visit(self, gateway: bytes, *, is_first: bool = False) -> None:
         mirror = self._random.choice([self._fresh, self._aged])
         await asyncio.sleep(self._random.uniform(0, self._rules.batch_s))
-        query = await self._stock.get()
-        if is_first and query.max_tokens > USUAL_MAX_TOKENS:
-            query = dataclasses.replace(query, max_tokens=USUAL_MAX_TOKENS, expected="")
+        query, replay = await self._stock.get()
+        if is_first and query.max_tokens > USUAL_MAX_TOKENS:  # Its answer begins the longer one.
+            query = dataclasses.replace(query, max_tokens=USUAL_MAX_TOKENS)
         async with (
             Caller() as caller,
             self._own_wallet(mirror) as wallet,
@@ -209,7 +229,7 @@ class Node:
         ):
             self._unanswered.add(is_over := asyncio.Event())
             try:
-                await self._persist(visitor, mirror, query)
+                await self._persist(visitor, mirror, _Canary(query, replay))
                 await asyncio.sleep(2 * self._rules.poll_period_s)  # the gateway hears of the end
             finally:
                 self._unanswered.remove(is_over)
@@ -220,19 +240,21 @@ class Node:
         """So that a refused token comes back with the same question, as a person's does."""
         wallet = self._make_wallet(self._settings.code, self._caller, None, 1)
         with contextlib.suppress(BlindpairError):
-            await wallet.give_back(await self._wallet.take(mirror.roster))
+            for _ in range(1 if mirror.config.rules.is_replayed else 2):  # one for each opinion
+                await wallet.give_back(await self._wallet.take(mirror.roster))
         try:
             yield wallet
         finally:
             with contextlib.suppress(BlindpairError):
-                if await wallet.count():
+                for _ in range(await wallet.count()):
                     await self._wallet.give_back(await wallet.take(mirror.roster))
 
-    async def _persist(self, visitor: Client, mirror: Mirror, query: Query) -> None:
+    async def _persist(self, visitor: Client, mirror: Mirror, canary: _Canary) -> None:
+        digest = canary.query.model.digest
         # A canary that was made for another model would raise a false alarm.
-        while not self._is_draining and query.model.digest == mirror.config.rules.model_digest:
+        while not self._is_draining and digest == mirror.config.rules.model_digest:
             try:
-                _QUESTIONS.labels(await self._ask(visitor, query)).inc()
+                _QUESTIONS.labels(await self._ask(visitor, *canary)).inc()
                 return
             except Refused as refusal:
                 _QUESTIONS.labels("refused").inc()
@@ -244,13 +266,13 @@ class Node:
                 return
             await asyncio.sleep(min(wait_s, 2 * _HESITATION_S))
 
-    async def _ask(self, visitor: Client, query: Query) -> str:
+    async def _ask(self, visitor: Client, query: Query, replay: Replay) -> str:
         pieces = visitor.ask(
             query.prompt,
             seed=query.seed,
             max_tokens=query.max_tokens,
             on_progress=self._on_progress,
-            expected=query.expected,
+            canary=replay,
             temperature=query.temperature,
         )
         hangs_up = self._random.random() < self._settings.hang_up_share

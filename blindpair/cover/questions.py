@@ -1,13 +1,12 @@
 """Making up questions. Every committee sees their lengths, and colluders can read their words."""
 
-import dataclasses
 import re
 import tomllib
 from collections.abc import Sequence
 from pathlib import Path
 from random import Random
 
-from blindpair.client.attempt import Query
+from blindpair.client.query import Query
 from blindpair.cover.phrases import sentences_of
 from blindpair.model import reference
 from blindpair.model.model import Model
@@ -46,14 +45,6 @@ class Composer:
         return Query(
             self._model, self._write(size_bytes, tokens), seed, tokens, temperature=temperature
         )
-
-    def compose_canary(self) -> Query:
-        """This runs the plain model, which takes a while."""
-        query = self.compose()
-        tokens = reference.generate(
-            self._model, query.prompt, query.seed, query.max_tokens, query.temperature
-        )
-        return dataclasses.replace(query, expected="".join(tokens))
 
     def _guess(self) -> Lengths:
         """Mostly about 600 and 300, but no job is so odd that it must be a real one."""

@@ -41,6 +41,14 @@ def read(name: str) -> bytes:
     return load(name).file
 
 
+@lru_cache(maxsize=len(SHIPPED))
+def shipped_file(digest: bytes) -> bytes | None:
+    """None unless a model of that SHA-256 ships, and its file is undamaged."""
+    names = (name for name, pinned in SHIPPED.items() if pinned == digest.hex())
+    files = ((_SHIPPED_FOLDER / (name + SUFFIX)).read_bytes() for name in names)
+    return next((file for file in files if hashlib.sha256(file).digest() == digest), None)
+
+
 def find(digest: bytes, folder: Path, fetched: bytes | None = None) -> Model:
     """The model that a federation's configuration names: a shipped one, or one kept in `folder`.
 

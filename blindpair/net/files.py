@@ -40,6 +40,10 @@ class Files:
             fetched = await self._fetch(digest, config, links)
         return model_to_run(config.rules, self._folder.parent, fetched)
 
+    async def model_file(self, config: Config, links: Links) -> bytes:
+        digest = config.rules.model_digest
+        return catalogue.shipped_file(digest) or await self._fetch(digest, config, links)
+
     async def page(self, config: Config, links: Links) -> bytes:
         return launching.render_page(await self._fetch(config.page, config, links), config)
 

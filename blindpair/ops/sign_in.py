@@ -1,14 +1,16 @@
 """A member's folder, from the federation's card and their code."""
 
+import asyncio
 from pathlib import Path
 
 from blindpair.base.codec import Decoder, Message, encode
 from blindpair.base.errors import BadInput, BlindpairError
+from blindpair.client import agent_socket
 from blindpair.client.mirror import Mirror
-from blindpair.client.settings import SETTINGS_FILE, WALLET_FILE, Settings
+from blindpair.client.settings import SETTINGS_FILE, WALLET_FILE, Settings, load
 from blindpair.client.wallet import OutOfCredit, Wallet
 from blindpair.net.calls import Caller
-from blindpair.net.folder import Folder, write_atomically
+from blindpair.net.folder import Folder, read_file, write_atomically
 from blindpair.ops.sites import CONFIG_FILE, read_message, write_settings
 from blindpair.protocol.amendments import lineage
 from blindpair.protocol.config import Config, decode_config
@@ -37,10 +39,20 @@ async def sign_in(card_file: Path, code: str, folder: Path) -> str:
     async with Caller() as caller:
         roster = await Mirror(latest, caller).refresh()
         await _try_code(code, caller, home / WALLET_FILE, roster)
+    if not _is_signed_in(home, code, roster.config):
+        await asyncio.to_thread(agent_socket.stop_in, home)  # It would go on by the old ones.
     write_atomically(config, encode(roster.config))
     settings = Settings(config=str(config), code=code, dir=str(home))
     write_settings(home / SETTINGS_FILE, settings)
     return card.config.name
+
+
+def _is_signed_in(home: Path, code: str, config: Config) -> bool:
+    try:
+        known = load(home / SETTINGS_FILE)
+        return known.code == code and decode_config(read_file(known.config)) == config
+    except BlindpairError:
+        return False
 
 
 def _later_config(of_card: Config, path: Path) -> Config:

@@ -33,6 +33,7 @@ from blindpair.protocol.config import (
 MAX_ROSTER_BYTES = 4 * 2**20
 _MOST_MEDIANS = 4
 MIRROR_PATH = "/roster"  # on every relay
+MODEL_PREFIX = "/model/"  # likewise; the SHA-256 of a replayed model follows, in hex
 CERTIFICATE_PATH = "/certificate"  # of the same roster, without its listing
 
 

@@ -1,10 +1,12 @@
 """A relay's process."""
 
+from functools import partial
+
 from blindpair.net.calls import Caller
 from blindpair.net.http import collect_seldom, serve, server_tls, work_in_bursts
 from blindpair.net.links import split_address
-from blindpair.net.member import MemberSettings, belong, make_member
-from blindpair.protocol.config import Role
+from blindpair.net.member import Member, MemberSettings, belong, make_member
+from blindpair.protocol.config import Config, Role
 from blindpair.relay.service import Relay
 
 
@@ -24,7 +26,19 @@ async def run(settings: Settings) -> None:
         relay = Relay(caller, lambda: member.follower.roster)
         async with (
             serve(*split_address(settings.listen), relay.routes(), server_tls(settings.tls)),
-            belong(member, settings.metrics_listen),
+            belong(member, settings.metrics_listen, partial(_fetch_model, member, relay)),
         ):
             collect_seldom()
             await work_in_bursts()
+
+
+async def _fetch_model(member: Member, relay: Relay, config: Config) -> None:
+    """Before the configuration is in force, since every client will want its model at once."""
+    if config.rules.is_replayed:
+        relay.models[config.rules.model_digest] = await member.files.model_file(
+            config, member.links
+        )
+    directory = member.follower.directory
+    configs = (config, directory.latest, *(each.config for each in directory.rosters.values()))
+    for outdated in relay.models.keys() - {each.rules.model_digest for each in configs}:
+        del relay.models[outdated]

@@ -17,7 +17,14 @@ from blindpair.net.calls import Caller, Rejected
 from blindpair.net.http import Reply, Request, Route
 from blindpair.protocol import ohttp, polls
 from blindpair.protocol.config import Role
-from blindpair.protocol.roster import CERTIFICATE_PATH, MIRROR_PATH, Machine, Removal, Roster
+from blindpair.protocol.roster import (
+    CERTIFICATE_PATH,
+    MIRROR_PATH,
+    MODEL_PREFIX,
+    Machine,
+    Removal,
+    Roster,
+)
 
 # Gathers the polls for one gateway into batches. Only their times of arrival decide how.
 
@@ -83,6 +90,7 @@ class Relay:
         self._in_flight_max = in_flight_max
         self._in_flight: Counter[bytes] = Counter()
         self._batcher: dict[str, PollBatcher] = {}  # by URL, while any poll is in flight there
+        self.models: dict[bytes, bytes] = {}  # the files that clients replay, by SHA-256
 
     def routes(self) -> list[Route]:
         path = ohttp.RELAY_PREFIX + "*"
@@ -90,6 +98,7 @@ class Relay:
             Route("POST", path, self._relay, ohttp.REQUEST_TYPE, MESSAGE_MAX_BYTES),
             Route("GET", MIRROR_PATH, self._mirror),
             Route("GET", CERTIFICATE_PATH, self._certificate),
+            Route("GET", MODEL_PREFIX + "*", self._model),
         ]
 
     async def _mirror(self, _: Request) -> Reply:
@@ -98,6 +107,15 @@ class Relay:
 
     async def _certificate(self, _: Request) -> Reply:
         return Reply(_encoded(self._roster().signed.certificate), "application/octet-stream")
+
+    async def _model(self, request: Request) -> Reply:
+        name = request.path.removeprefix(MODEL_PREFIX)
+        if file := next((it for digest, it in self.models.items() if digest.hex() == name), None):
+            return Reply(file, "application/octet-stream")
+        rules = self._roster().config.rules
+        if rules.is_replayed and name == rules.model_digest.hex():
+            raise Unavailable("this relay has yet to fetch the model")
+        return Reply.error(HTTPStatus.NOT_FOUND, "no client replays such a model")
 
     async def _relay(self, request: Request) -> Reply:
         gateway = _named_gateway(self._roster(), request.path)

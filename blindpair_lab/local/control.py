@@ -12,7 +12,7 @@ import msgspec
 
 from blindpair.base.errors import BadInput, BlindpairError
 from blindpair.client import settings as client_settings
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.net.member import State, read_status
 from blindpair.ops.page import LAUNCHER_FILE
 from blindpair_lab.local.layout import Layout, NodeEntry
@@ -105,7 +105,7 @@ def down(layout: Layout) -> None:
     census = layout.census()
     ours = [census.launcher, *census.helpers, *(node.process for node in census.nodes)]
     everyone = [member for process in ours for member in (process, *process.descendants())]
-    stop_detached(layout.wallet)
+    stop_in(layout.wallet)
     if not _stop(everyone, signal.SIGKILL):
         raise BlindpairError("some of the network's processes would not stop")
 

@@ -15,7 +15,7 @@ import msgspec
 
 from blindpair.base.errors import BadInput, BlindpairError, Refused, Unavailable
 from blindpair.client import settings as client_settings
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.client.mirror import Mirror
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
@@ -252,7 +252,7 @@ async def launch(folder: Path, plan: Plan) -> AsyncIterator[Network]:
     allow_many_files()
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(_claim(layout))
-        stack.callback(stop_detached, layout.wallet)
+        stack.callback(stop_in, layout.wallet)
         ports = stack.enter_context(contextlib.closing(Ports()))
         network = Network(layout, plan, await _start_helpers(stack, plan), ports)
         await network.found()

@@ -103,6 +103,7 @@ class LocalOffice(Office):
             config=str(shutil.copy(self.path / CONFIG_FILE, Folder(wallet).path)),
             code=self.code_by_group[group],
             dir=str(wallet),
+            is_local=True,
         )
         write_settings(path, settings)
 

@@ -17,7 +17,7 @@ from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client.client import Client
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.client.events import Accepted, AnonymitySet, Attempting, Event, Failed, Reconnecting
 from blindpair.client.mirror import Mirror
 from blindpair.client.settings import SETTINGS_FILE, WALLET_FILE, Settings
@@ -157,7 +157,7 @@ async def test_ask_polls_while_its_question_is_typed(front: Front, tmp_path: Pat
     finally:
         asker.kill()
         await asker.wait()
-        stop_detached(tmp_path)
+        stop_in(tmp_path)
         os.close(keyboard)
         os.close(terminal)
 
@@ -178,7 +178,7 @@ async def test_a_question_that_has_not_left_when_its_asker_goes_never_does(
         await eventually(lambda: len(front.seen) > polls_so_far + 8)
         assert not front.honest.accepted
     finally:
-        stop_detached(tmp_path)
+        stop_in(tmp_path)
 
 
 async def test_a_question_waits_until_its_early_session_has_chosen_a_gateway(front: Front) -> None:

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 import blindpair
 from blindpair.client import settings
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.model import catalogue, reference
 from blindpair.ops.sites import write_settings
 from tests.support.network import LocalNetwork
@@ -61,7 +61,7 @@ def test_a_wrong_code_is_said(network: LocalNetwork, tmp_path: Path) -> None:
     write_settings(tmp_path / settings.SETTINGS_FILE, stranger)
     with blindpair.connect(tmp_path) as connection, pytest.raises(blindpair.BadInput, match="code"):
         connection.ask(PROMPT)
-    stop_detached(tmp_path)
+    stop_in(tmp_path)
 
 
 def test_a_folder_that_is_not_signed_in_is_bad_input(tmp_path: Path) -> None:

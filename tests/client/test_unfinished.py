@@ -9,7 +9,7 @@ import pytest
 import pytest_asyncio
 
 from blindpair.client.attempt import Query
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.client.question import Question
 from blindpair.client.request import State
 from blindpair.client.settings import WALLET_FILE
@@ -55,7 +55,7 @@ async def test_a_second_run_of_ask_continues_on_its_credit(
             assert (code, said, front.honest.charges) == (0, ANSWER, charges)
             assert (seed in notes) == (not gives_seed and charges == 1)
     finally:
-        stop_detached(tmp_path)
+        stop_in(tmp_path)
 
 
 def asked(world: Rehearsal, opinions: int = 1, seed: int = 1) -> Question:

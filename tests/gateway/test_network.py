@@ -7,21 +7,21 @@ from dataclasses import dataclass, field
 from unittest import mock
 
 import pytest
+from blindpair.ledger.meter import SPARE_TOKENS
 from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError, Refused, Unavailable
 from blindpair.base.signing import Signer
 from blindpair.client import settings as client_settings
+from blindpair.client.agent_socket import stop_in
 from blindpair.client.attempt import Query
 from blindpair.client.client import Client
-from blindpair.client.detach import stop_detached
 from blindpair.client.events import Accepted, BadToken, Event
 from blindpair.client.mirror import Mirror
 from blindpair.client.request import Request
 from blindpair.client.shortlist import Shortlist
 from blindpair.client.wallet import Wallet
-from blindpair.ledger.meter import SPARE_TOKENS
 from blindpair.model import catalogue, reference
 from blindpair.mpc.asker import Asker
 from blindpair.net.calls import Caller, Rejected
@@ -220,7 +220,7 @@ async def test_the_command_returns_at_once_and_leaves_its_polls_running(
     assert (result.returncode, result.stdout) == (0, expected(5, 9))
     assert "Accepted" in result.stderr
     assert process.alive
-    stop_detached(network.layout.wallet)
+    stop_in(network.layout.wallet)
     wait_until(lambda: not process.alive)
 
 

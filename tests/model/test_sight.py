@@ -17,7 +17,7 @@ def unseen(name: str, prompt: str) -> sight.Unseen:
 
 @pytest.mark.parametrize("name", ["tiny", "small"])
 def test_a_model_of_bytes_with_a_long_reach_sees_everything(name: str) -> None:
-    assert unseen(name, LETTER + "房东\t’") == (0, 0)
+    assert unseen(name, LETTER + "房东\t\u2019") == (0, 0)
 
 
 def test_the_tokens_beyond_the_reach_change_no_logit() -> None:
@@ -38,5 +38,5 @@ def test_characters_that_no_token_spells_are_counted_once_each() -> None:
     model, one, other = catalogue.load("dictionary"), "房东能换锁吗", "今天天气很好"
     assert reference.answer(model, one, 1, 16) == reference.answer(model, other, 1, 16)
     assert unseen("dictionary", one) == (0, 6)
-    assert unseen("dictionary", "the landlord’s key") == (0, 1)
+    assert unseen("dictionary", "the landlord\u2019s key") == (0, 1)
     assert unseen("dictionary", "the landlord's key") == (0, 0)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from blindpair.base.errors import BadInput
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.model import catalogue, reference
 from blindpair.net.member import read_status
 from blindpair.ops.sites import PORTS, SETTINGS_FILE, Port, Site
@@ -69,7 +69,7 @@ def test_folders_that_were_moved_make_a_working_federation(tmp_path: Path, ports
     folders = [site.folder.rename(tmp_path / site.folder.name) for site in sites]
     members = [folder for folder in folders if (folder / "credential").exists()]
     with contextlib.ExitStack() as stack:
-        stack.callback(stop_detached, tmp_path / "client")
+        stack.callback(stop_in, tmp_path / "client")
         nodes = [stack.enter_context(running(*each)) for each in zip(ROLES, folders, strict=True)]
         wait_until(
             lambda: all((s := read_status(m)) and s.serving == len(members) for m in members)

@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from typer.testing import CliRunner
 
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.ops import amendments, founding
 from blindpair.ops.commands.main import app
 from blindpair.ops.status import Status
@@ -139,7 +139,7 @@ class Apart:
 
     def close(self) -> None:
         for wallet in self.root.glob("**/polling"):
-            stop_detached(wallet.parent)
+            stop_in(wallet.parent)
         for process in self.running.values():
             with contextlib.suppress(ProcessLookupError):
                 process.kill()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
@@ -51,7 +52,9 @@ class Issuers:
         for key_epoch in key_epochs:
             add_key(self.folder, issuer_key(key_epoch))
         keys = tuple(issuer_key(key_epoch).public.encoded for key_epoch in key_epochs)
-        self.federation.publication = Publication(keys, token_key_floor=key_epochs[0])
+        self.federation.publication = Publication(
+            keys, token_key_floor=key_epochs[0], token_key_since_s=int(time.time())
+        )
         self.roster = self.federation.roster()
 
     async def paid(self) -> int:

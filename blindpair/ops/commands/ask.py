@@ -1,22 +1,26 @@
 """The asker's commands."""
 
 import sys
+from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
-from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.ops.commands.arguments import MaxTokens, ModelName, Prompt, Seed, read_prompt
 
 Folder = Annotated[Path, typer.Option("--dir", help="The folder that holds client.toml.")]
-# A lower one makes the answer more predictable; the gain was not measured. No reason is recorded
-# for the default of 1. Lower it if the model has a temperature and its answers are too random. See
-# journal/an-end-that-nobody-sees.md.
 Temperature = Annotated[
     float, typer.Option(help="From 1 down to 0.53, in eight steps, if the model has them.")
 ]
-ON_THE_SAME_CREDIT = "To use what is left of its credit, ask the same within ten minutes."
+Now = Annotated[
+    bool | None,
+    typer.Option(
+        "--now/--wait",
+        help="Send at once, without waiting to hide the question. The default on a local network.",
+    ),
+]
 LOG_WARNING = (
     "Some programs keep their own log of your questions, or send it away. "
     "With llm, run `llm logs off`; with LangChain, leave tracing off."
@@ -26,78 +30,102 @@ LOG_WARNING = (
 def ask(
     prompt: Prompt,
     folder: Folder,
-    # A seed makes an answer repeatable; there is no gain to measure. It is off because a dealer can
-    # rehearse a guessed prompt with a guessable seed. Give one for tests, and not for a real
-    # question. No journal entry treats it; see docs/SECURITY.md.
     seed: Annotated[
         int | None, typer.Option(help="Repeats an answer. By default a new one, which is safer.")
     ] = None,
     max_tokens: MaxTokens = 300,
     temperature: Temperature = 1,
-    # With 3% of machines colluding, it lets 1 wrong answer in 40,000 through, not 1 in 200 (by
-    # arithmetic). It is off because it costs two credits, and doubles the questions that colluders
-    # read. Turn it on when a wrong answer is worse than a read question. See
-    # journal/bug-x1-two-colluders.md.
     second_opinion: Annotated[
-        bool, typer.Option(help="Have two separate committees answer, for two tokens.")
-    ] = False,
-    # It hides the question in a larger batch; the gain was not measured. Off, a question does not
-    # wait for others, who may never come. Turn it on when hiding matters more than time. No journal
-    # entry treats it; see docs/guides/asking.md.
+        bool | None,
+        typer.Option(
+            help="Have two separate committees answer, for two credits. "
+            "The default for a model that this device cannot check."
+        ),
+    ] = None,
     min_crowd: Annotated[
         int, typer.Option(min=0, help="Ask only once this many questions set off together.")
     ] = 0,
     patience_s: Annotated[
         float, typer.Option(min=0, max=10**6, help="How long to wait for them.")
     ] = 300,
+    now: Now = None,
+    parts: Annotated[
+        bool | None,
+        typer.Option(help="Let a long answer come in parts. By default a terminal asks you."),
+    ] = None,
 ) -> None:
     """Stream an answer through the network."""
-    from blindpair.client.library import connect
+    from blindpair.client.library import TooLong, connect
     from blindpair.model import tokenizer
 
     is_typed = prompt == "-" and sys.stdin.isatty()
+    can_choose = parts is None and all(it.isatty() for it in (sys.stdin, sys.stdout, sys.stderr))
     if not is_typed:
         prompt = read_prompt(prompt)
         tokenizer.encode(prompt, max_tokens)  # Bad input needs no network.
-    with connect(folder, on_note=lambda words: typer.echo(words, err=True)) as network:
-        if is_typed:
-            network.idle()
-            prompt = read_prompt(prompt)
-        pieces = network.stream(
-            prompt,
+    with connect(folder, on_note=partial(typer.echo, err=True)) as network:
+        stream = partial(
+            network.stream,
+            read_prompt(prompt) if is_typed else prompt,
             seed=seed,
-            max_tokens=max_tokens,
             temperature=temperature,
             second_opinion=second_opinion,
             min_crowd=min_crowd,
             patience_s=patience_s,
+            now=now,
         )
         try:
-            for text in pieces:
-                sys.stdout.write(text)
-                sys.stdout.flush()
-        except BlindpairError as error:
-            if not isinstance(error, Refused | BadInput):
-                typer.echo(f"\n{ON_THE_SAME_CREDIT}", err=True)
-            raise
+            _show(stream(max_tokens=max_tokens, in_parts=parts is not False and not can_choose))
+        except TooLong as offer:
+            if not (can_choose and offer.parts):
+                raise
+            choice = (
+                f"This answer would come in {offer.parts} parts, for the same one credit. "
+                f"Go on? If not, you get a shorter one of {offer.fits} tokens."
+            )
+            is_wanted_whole = typer.confirm(choice, default=True, err=True)
+            _show(stream(max_tokens=max_tokens if is_wanted_whole else offer.fits))
+
+
+def _show(pieces: Iterator[str]) -> None:
+    for text in pieces:
+        sys.stdout.write(text)
+        sys.stdout.flush()
 
 
 def serve(
     folder: Folder,
     port: Annotated[int, typer.Option(min=0, max=65535, help="0 picks a free one.")] = 8741,
+    now: Now = None,
+    trim: Annotated[
+        bool, typer.Option(help="Drop the oldest messages of a chat that is too long.")
+    ] = False,
 ) -> None:
-    """Offer an OpenAI-compatible endpoint at /v1, to programs on this machine only."""
+    """Offer an OpenAI-compatible endpoint at /v1, to your own programs on this machine."""
     import asyncio
 
-    from blindpair.client import endpoint, settings
+    from blindpair.client import endpoint, notes
     from blindpair.ops.roles import until_signalled
+    from blindpair.protocol.config import Rules
 
-    def say_ready(url: str) -> None:
+    def say_ready(url: str, rules: Rules) -> None:
         typer.echo(f"Serving at {url}. Any API key will do.", err=True)
         typer.echo(LOG_WARNING, err=True)
+        if rules.is_pilot:
+            typer.echo(notes.PILOT.words, err=True)
 
-    loaded = settings.load(folder / settings.SETTINGS_FILE)
-    asyncio.run(until_signalled(endpoint.serve(loaded, port, say_ready)))
+    served = endpoint.Endpoint(folder.absolute(), now=now, trims=trim)
+    asyncio.run(until_signalled(endpoint.serve(served, port, say_ready)))
+
+
+def stop(folder: Folder) -> None:
+    """Go offline, and forget every question. An unfinished answer's credit is lost."""
+    from blindpair.client import agent_socket, settings
+
+    was_online = agent_socket.stop(folder)
+    if not was_online:
+        settings.load(folder / settings.SETTINGS_FILE)  # A mistyped folder must not seem offline.
+    typer.echo("Stopped." if was_online else "Nothing was running.", err=True)
 
 
 def sign_in(
@@ -108,10 +136,14 @@ def sign_in(
     """Prepare a folder for `ask` and `serve`. Whoever can read it can ask in your group's name."""
     import asyncio
 
+    from blindpair.client.library import connect
     from blindpair.ops.sign_in import sign_in
 
     name = asyncio.run(sign_in(card, code, folder))
     typer.echo(f"Signed in to {name!r}. Try: blindpair ask --dir {folder} -", err=True)
+    # The session begins now, so that it is not the first question that begins it.
+    connect(folder, on_note=partial(typer.echo, err=True)).close()
+    typer.echo(f"You stay online for an hour, or until: blindpair stop --dir {folder}", err=True)
 
 
 def reference(

@@ -20,6 +20,7 @@ app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_comp
 app.command()(ask.ask)
 app.command()(ask.serve)
 app.command()(ask.sign_in)
+app.command()(ask.stop)
 app.command()(machine.join)
 app.command()(machine.status)
 app.command()(ask.reference)

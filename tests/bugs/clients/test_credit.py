@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from blindpair.base.codec import encode
 from blindpair.base.errors import BadInput, BlindpairError, Refused
 from blindpair.client import settings
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.client.endpoint import Endpoint
 from blindpair.client.wallet import Purse, Wallet
 from blindpair.ops.sign_in import Card, sign_in
@@ -35,7 +35,7 @@ async def test_a_run_that_costs_a_credit_does_not_exit_as_bad_input(
     stage.say = TRICKS["says TOKEN_SPENT"]  # to the very first poll, which holds no token
     asker = await asyncio.create_subprocess_exec(*COMMAND, "ask", f"--dir={tmp_path}", "why")
     code = await asker.wait()
-    stop_detached(tmp_path)
+    stop_in(tmp_path)
     left = len(Purse(wallet).read().credits)
     assert code == 1 or left == 1, f"exit code {code}, and {left} of 1 tokens left"
 
@@ -106,7 +106,7 @@ async def test_runs_of_ask_share_three_committees_and_hold_up_no_other_question(
     stage: Stage, tmp_path: Path, request: pytest.FixtureRequest
 ) -> None:
     """Each run is a process of its own, and ends in a refusal or a failure. It writes nothing."""
-    request.addfinalizer(lambda: stop_detached(tmp_path))
+    request.addfinalizer(lambda: stop_in(tmp_path))
     stage.set_rules(poll_period_s=0.05, deadline_s=2.0)
     signed_in(stage, tmp_path)
     for _ in range(5):
@@ -150,7 +150,7 @@ async def test_runs_of_ask_share_three_committees_though_their_processes_are_kil
         try:
             assert await asker.wait() == 75
         finally:
-            stop_detached(tmp_path)
+            stop_in(tmp_path)
         count = len(fisher.offered)
         assert count <= 3, f"the same words were offered to {count} committees"
 

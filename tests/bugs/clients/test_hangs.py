@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from tests.bugs.clients.conftest import Stage
@@ -53,4 +53,4 @@ async def test_ask_says_that_its_wallet_cannot_be_written(stage: Stage, tmp_path
             asker.kill()
             pytest.fail("after 100 s there is neither an answer nor an error")
     finally:
-        stop_detached(tmp_path)
+        stop_in(tmp_path)

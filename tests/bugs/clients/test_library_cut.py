@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 import blindpair
-from blindpair.client.detach import stop_detached
+from blindpair.client.agent_socket import stop_in
 from blindpair.client.settings import WALLET_FILE
 from blindpair.client.wallet import Wallet
 from blindpair.model import catalogue, reference
@@ -63,7 +63,7 @@ async def test_an_interrupt_leaves_no_gap_and_mixes_no_answers(
     try:
         await asyncio.to_thread(ask)
     finally:
-        stop_detached(tmp_path)
+        stop_in(tmp_path)
 
 
 async def test_a_reader_that_leaves_a_second_try_shows_the_gateway_nothing(
@@ -96,4 +96,4 @@ async def test_a_reader_that_leaves_a_second_try_shows_the_gateway_nothing(
         await eventually(lambda: len(stage.seen) > polled + 20)
         assert len(fetches) > fetched + 10
     finally:
-        stop_detached(tmp_path)
+        stop_in(tmp_path)

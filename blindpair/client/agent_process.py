@@ -1,0 +1,136 @@
+"""An agent's process. `agent_socket.py` starts it, with its first caller as its standard input."""
+
+import asyncio
+import contextlib
+import fcntl
+import io
+import os
+import resource
+import signal
+import socket
+import sys
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from blindpair.base.errors import BlindpairError, Refused, Unavailable
+from blindpair.client import agent_socket, settings
+from blindpair.client.agent import Agent
+from blindpair.client.agent_socket import LOG_FILE, SOCKET_FILE
+from blindpair.client.client import Client
+from blindpair.client.messages import Result, as_line
+from blindpair.client.mirror import follow
+from blindpair.client.replays import Worker
+from blindpair.client.wallet import Wallet
+from blindpair.net.calls import Caller
+from blindpair.net.folder import read_file
+from blindpair.net.logs import log_bug
+from blindpair.net.member import background
+from blindpair.protocol.config import decode_config
+
+_LOCK_FILE = "agent.lock"
+_BATCH = 32
+_RETRY_S = 10
+_LOOK_EVERY_S = 1.0
+
+
+class _Log(io.TextIOBase):
+    """Standard error. It keeps only `log_bug`'s lines, since any other might quote a question."""
+
+    def write(self, text: str) -> int:
+        if text.startswith('{"at": '):
+            with Path(LOG_FILE).open("a") as file:
+                file.write(text)
+        return len(text)
+
+
+@contextlib.asynccontextmanager
+async def _online(loaded: settings.Settings) -> AsyncIterator[Client]:
+    config = decode_config(read_file(loaded.config))
+    async with Caller() as caller, contextlib.AsyncExitStack() as stack:
+        wallet = Wallet(loaded.code, caller, Path(settings.WALLET_FILE), _BATCH)
+        worker = stack.enter_context(Worker())
+        try:
+            mirror = await stack.enter_async_context(follow(config, caller, loaded.config))
+        except Unavailable as error:
+            raise Refused(str(error), _RETRY_S) from None
+        client = await stack.enter_async_context(Client(mirror, wallet, caller, replay_by=worker))
+        stack.callback(client.hang_up)
+        async with background(client.stay_online(), _keep_stocked(client)):
+            yield client
+
+
+async def _keep_stocked(client: Client) -> None:
+    """A question that needs the wallet meets the same errors, and reports them."""
+    with contextlib.suppress(BlindpairError, OSError):
+        await client.wallet.top_up(client.mirror.roster)
+    while True:
+        with contextlib.suppress(OSError):
+            await client.wallet.restock(client.mirror)
+
+
+async def _stop_with_the_folder(work: asyncio.Task[None], ours: os.stat_result) -> None:
+    """Nobody could reach an agent whose socket has gone, not even to stop it."""
+    with contextlib.suppress(OSError):
+        while os.path.samestat(Path(SOCKET_FILE).stat(), ours):  # noqa: ASYNC110, ASYNC240
+            await asyncio.sleep(_LOOK_EVERY_S)
+    work.cancel()
+
+
+async def _serve(loaded: settings.Settings, listener: socket.socket, first: socket.socket) -> None:
+    async with _online(loaded) as client:
+        agent = Agent(client, loaded.is_local)
+        async with agent.listening(listener):
+            agent.welcome(*await asyncio.open_unix_connection(sock=first))
+            await agent.stay()
+
+
+async def _run(loaded: settings.Settings, first: socket.socket) -> None:
+    loop = asyncio.get_running_loop()
+    loop.set_exception_handler(lambda _, it: log_bug(it.get("exception") or RuntimeError()))
+    with agent_socket.listen(Path()) as listener:
+        ours = Path(SOCKET_FILE).stat()  # noqa: ASYNC240
+        work = asyncio.create_task(_serve(loaded, listener, first))
+        for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+            loop.add_signal_handler(number, work.cancel)
+        async with background(_stop_with_the_folder(work, ours)):
+            await asyncio.wait([work])
+    with contextlib.suppress(OSError):
+        if os.path.samestat(Path(SOCKET_FILE).stat(), ours):  # noqa: ASYNC240
+            Path(SOCKET_FILE).unlink()  # noqa: ASYNC240
+    if not work.cancelled():
+        work.result()
+
+
+def _enter(folder: Path) -> settings.Settings:
+    """From here on it uses relative paths, so that it follows a folder that is moved."""
+    loaded = settings.load(folder / settings.SETTINGS_FILE)
+    home, config = Path(loaded.dir).absolute(), Path(loaded.config).absolute()
+    os.chdir(home)
+    loaded.config = config.name if config.parent == home else str(config)
+    return loaded
+
+
+def _main(folder: Path, first: socket.socket) -> None:
+    os.umask(0o077)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A crash would write the questions down.
+    try:
+        loaded = _enter(folder)
+        with Path(_LOCK_FILE).open("a") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:  # Our caller will find the agent that has it.
+                return
+            asyncio.run(_run(loaded, first))
+    except BlindpairError as error:
+        first.sendall(as_line(Result.of(error)))
+    except OSError as error:
+        first.sendall(as_line(Result(f"the client's folder cannot be used: {error}")))
+
+
+# The first process ends at once, so that the caller is left with no child to wait for.
+if __name__ == "__main__" and not os.fork():
+    _first = socket.socket(fileno=os.dup(0))
+    os.dup2(sys.stdout.fileno(), 0)  # or the caller would not see its line close
+    sys.stderr = _Log()
+    sys.excepthook = lambda _, error, __: log_bug(error)
+    _main(Path(sys.argv[1]), _first)

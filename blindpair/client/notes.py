@@ -1,0 +1,80 @@
+"""What an asker is told of a question's progress and its limits."""
+
+import math
+
+from blindpair.client import events
+from blindpair.client.messages import Note, Wish
+from blindpair.model import sight
+from blindpair.protocol.config import Rules
+
+PILOT = Note(
+    "This is a pilot: too few groups take part to keep your question private.",
+    is_warning=True,
+    facts={"pilot": 1},
+)
+
+
+def before_asking(wish: Wish, rules: Rules) -> list[Note]:
+    notes = [PILOT] if rules.is_pilot else []
+    first_bytes, characters = sight.unseen(rules.alphabet, rules.reach_tokens, wish.prompt)
+    if first_bytes:
+        words = (
+            "The model sees only the end of your question: "
+            f"it ignores the first {first_bytes} of {len(wish.prompt.encode())} bytes."
+        )
+        notes.append(Note(words, True, {"unseen_bytes": first_bytes}))
+    if characters:
+        words = (
+            f"The model cannot read {characters} of your question's characters, "
+            "and takes them for blanks."
+        )
+        notes.append(Note(words, True, {"unread_characters": characters}))
+    if not rules.is_replayed and wish.second_opinion is None:
+        words = (
+            "This device cannot check so large a model, so two committees answer, for two credits."
+        )
+        notes.append(Note(words, facts={"opinions": 2}))
+    elif not (rules.is_replayed or wish.second_opinion):
+        notes.append(
+            Note("Without a second opinion, two volunteers could forge this answer.", True)
+        )
+    return notes
+
+
+def of_seed(seed: int) -> Note:
+    return Note(f"The answer is that of --seed {seed}")
+
+
+def of_forgeries(count: int) -> Note:
+    words = (
+        f"\n[This device stopped forged output, and showed none of it. Stopped so far: {count}.]"
+    )
+    return Note(words, True, {"stopped_by_device": count})
+
+
+def of_event(event: events.Event) -> Note | None:
+    match event:
+        case events.Waiting(wait_s=wait_s):
+            words = (
+                f"Waiting {math.ceil(wait_s)} s, so that nobody can tell that you are the asker."
+            )
+            return Note(words, True, {"waited_s": math.ceil(wait_s)})
+        case events.AnonymitySet(size=size, is_waiting=True):
+            return Note(f"The crowd is about {size}. Waiting for a larger one.")
+        case events.AnonymitySet(size=0):
+            return Note("Few others are asking just now.")
+        case events.AnonymitySet(size=size):
+            return Note(f"Your question sets off in a crowd of about {size}.")
+        case events.InParts(count=count, length=length):
+            words = f"This answer comes in {count} parts of up to {length} tokens, on one credit."
+            return Note(words, True, {"parts": count})
+        case events.Accepted(start=0):
+            return Note("Accepted. Waiting for the next batch to set off.")
+        case events.Accepted(start=start):
+            return Note(f"\n[The answer goes on from token {start}.]")
+        case events.Reconnecting():
+            return Note("\n[The gateway is silent. Trying another.]")
+    return None
+
+
+RETRYING = Note("\n[Carrying on with other volunteers.]")

@@ -1,0 +1,101 @@
+"""Where a replay runs. It computes for up to seconds, and a late poll would date the question."""
+
+import asyncio
+import hashlib
+import os
+import pickle
+import subprocess
+import sys
+from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from queue import SimpleQueue
+from typing import Self
+
+from blindpair.base.errors import Unavailable
+from blindpair.client.query import Query
+from blindpair.client.replay import Replay, replay
+from blindpair.model import catalogue
+
+ReplayBy = Callable[[bytes, Query], Awaitable[Replay]]
+"""It is given the model's file, whose hash has been checked."""
+
+_NICENESS = 10  # On a single core, the polls must still go first.
+
+
+async def here(model_file: bytes, query: Query) -> Replay:
+    """On the event loop, which it holds up. That suits a simulated clock, and no person."""
+    return _replay(model_file, query)
+
+
+class Worker:
+    """Replays in other processes, which any number of clients may share. Use it as `with`.
+
+    A thread would not do, since it shares the interpreter's lock with the polls. The processes
+    start before any question, and end when their input does, so none outlives a killed parent.
+    """
+
+    def __init__(self, processes: int = 1) -> None:
+        self._threads = ThreadPoolExecutor(processes)  # They only wait on the pipes.
+        self._free = SimpleQueue[subprocess.Popen[bytes]]()
+        for _ in range(processes):
+            self._free.put(_start())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._threads.shutdown(cancel_futures=True)
+        while not self._free.empty():
+            _end(self._free.get())
+
+    async def __call__(self, model_file: bytes, query: Query) -> Replay:
+        loop = asyncio.get_running_loop()
+        return await loop.run_in_executor(self._threads, self._call, model_file, query)
+
+    def _call(self, model_file: bytes, query: Query) -> Replay:
+        process = self._free.get()
+        try:
+            if process.poll() is not None:
+                _end(process)
+                process = _start()
+            assert process.stdin
+            assert process.stdout
+            pickle.dump((model_file, query), process.stdin)
+            process.stdin.flush()
+            result: Replay = pickle.load(process.stdout)
+        except (OSError, EOFError, pickle.UnpicklingError):
+            _end(process)
+            raise Unavailable("this device could not run the model, to check the answer") from None
+        finally:
+            self._free.put(process)
+        return result
+
+
+def _start() -> subprocess.Popen[bytes]:
+    """Ctrl-C is for its parent to act on, and a traceback could quote a question."""
+    return subprocess.Popen(
+        [sys.executable, "-P", "-m", "blindpair.client.replays"],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        process_group=0,
+        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+    )
+
+
+def _end(process: subprocess.Popen[bytes]) -> None:
+    if process.stdout and not process.stdout.closed:
+        process.kill()
+        process.communicate()
+
+
+def _replay(model_file: bytes, query: Query) -> Replay:
+    return replay(catalogue.find(hashlib.sha256(model_file).digest(), Path(), model_file), query)
+
+
+if __name__ == "__main__":
+    os.nice(_NICENESS)
+    while sys.stdin.buffer.peek():  # type: ignore[union-attr]
+        pickle.dump(_replay(*pickle.load(sys.stdin.buffer)), sys.stdout.buffer)
+        sys.stdout.buffer.flush()

@@ -1,0 +1,80 @@
+"""The questions that have no answer yet, with their credit tokens and their committees.
+
+They are kept in memory alone. Whatever tells the same words from others can also test a guess at
+them, so no form of them is safe on a disk that may be searched. There is no I/O here.
+"""
+
+import math
+from dataclasses import replace
+
+from blindpair.client.query import Query
+from blindpair.client.question import Question
+from blindpair.client.shortlist import MEMORY_S, Shortlist
+
+PAID_KEPT_S = 3600.0
+"""For so long after it could go on, a question that may have been charged waits for its asker."""
+
+_UNDER_WAY = math.inf
+_KEPT_MAX = 1024
+
+
+class Unanswered:
+    """A question is under way from `take` or `add` until `put_down`, and nobody else gets it."""
+
+    def __init__(self) -> None:
+        self._kept_until_s: dict[Question, float] = {}
+
+    @property
+    def holds_credit(self) -> bool:
+        return any(map(_is_paid, self._kept_until_s))
+
+    def take(self, query: Query, opinions: int, *, any_seed: bool) -> Question | None:
+        """An earlier try at the same answer. Another model may call for other opinions."""
+
+        def fits(earlier: Question) -> bool:
+            asked = replace(query, seed=earlier.query.seed) if any_seed else query
+            is_same_model = earlier.query.model.digest == query.model.digest
+            is_alike = earlier.opinions == opinions or not is_same_model
+            return is_alike and earlier.can_continue and asked.may_follow(earlier.query)
+
+        found = list(filter(fits, self._resting(query.prompt)))
+        question = max(found, key=lambda it: (_is_paid(it), it.query == query), default=None)
+        if question:
+            self.add(question)
+        return question
+
+    def shortlist(self, prompt: str) -> Shortlist | None:
+        """With another seed, length or model, the same words still get no more committees."""
+        return next((it.shortlist for it in self._kept_until_s if it.query.prompt == prompt), None)
+
+    def add(self, question: Question) -> None:
+        self._kept_until_s[question] = _UNDER_WAY
+
+    def put_down(self, question: Question, now_s: float) -> None:
+        # They were kept only for their shortlist, which this one has or has finished with.
+        for other in self._resting(question.query.prompt):
+            if not other.can_continue:
+                del self._kept_until_s[other]
+        self._kept_until_s[question] = now_s + _worth_keeping_s(question, now_s)
+        self.forget_old(now_s)
+
+    def forget_old(self, now_s: float) -> None:
+        kept = {it: until_s for it, until_s in self._kept_until_s.items() if until_s > now_s}
+        if len(kept) > _KEPT_MAX:  # A paid one is kept for longer, so it goes last.
+            del kept[min(kept, key=kept.__getitem__)]
+        self._kept_until_s = kept
+
+    def _resting(self, prompt: str) -> list[Question]:
+        kept = self._kept_until_s.items()
+        return [it for it, until_s in kept if until_s != _UNDER_WAY and it.query.prompt == prompt]
+
+
+def _is_paid(question: Question) -> bool:
+    return question.can_continue and not all(each.needs_credit for each in question.requests)
+
+
+def _worth_keeping_s(question: Question, now_s: float) -> float:
+    if _is_paid(question):
+        return PAID_KEPT_S + max(each.book.wait_s(now_s) for each in question.requests)
+    is_of_use = question.shortlist.named or question.can_continue
+    return MEMORY_S if is_of_use and not question.is_answered else 0
