@@ -12,10 +12,11 @@ import { buildSync } from "esbuild";
 
 const ROOT = import.meta.dirname;
 
-function bundle(entry: string) {
+function bundle(entry: string, define: Record<string, string> = {}) {
   const { outputFiles, metafile } = buildSync({
     absWorkingDir: ROOT,
     entryPoints: [entry],
+    define,
     target: ["chrome103", "firefox110", "safari16"],
     format: "iife",
     legalComments: "none",
@@ -47,7 +48,9 @@ function allowed(text: string): string {
 }
 
 function build(name: string): string {
-  const [script, style] = [bundle(`src/${name}/main.ts`), bundle(`src/${name}/style.css`)];
+  const worker = bundle("src/client/replay-worker.ts"); // It uses no library that the page does not.
+  const script = bundle(`src/${name}/main.ts`, { WORKER_SCRIPT: JSON.stringify(worker.text) });
+  const style = bundle(`src/${name}/style.css`);
   const parts: Record<string, string> = {
     script: script.text,
     scriptHash: allowed(script.text),

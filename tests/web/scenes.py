@@ -1,8 +1,9 @@
 """The Python client's core against scripted gateways, with every poll and its effect on record."""
 
+import functools
 import hashlib
 import os
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from random import Random
 from typing import Any
 from unittest import mock
@@ -11,24 +12,29 @@ from msgspec.structs import replace
 
 from blindpair.base.codec import encode
 from blindpair.base.errors import BlindpairError
-from blindpair.client.attempt import Query
-from blindpair.client.events import Attempting, Event
+from blindpair.client.events import Event
+from blindpair.client.query import Query
 from blindpair.client.question import Question
+from blindpair.client.replay import Replay
+from blindpair.client.request import Sent
 from blindpair.client.session import Session
 from blindpair.client.shortlist import MEMORY_S, Shortlist
-from blindpair.protocol import envelopes, polls
+from blindpair.protocol import polls, tickets
 from blindpair.protocol.assignment import Committee
 from blindpair.protocol.draw import draw
-from blindpair.protocol.polls import Ask, Offer, PackedRemovals, Reason, Refusal, Reply, Submit
-from blindpair.protocol.roster import Removal, Roster, SignedRoster
+from blindpair.protocol.polls import Ask, Decision, PackedRemovals, Reason, Refusal, Reply, Submit
+from blindpair.protocol.privacy_pass import Credit
+from blindpair.protocol.roster import Publication, Removal, Roster, SignedRoster
+from blindpair.protocol.tickets import NotNow, Ticket
 from blindpair_lab.cheating.fisher import OFFER
 from tests.support.amending import amended, roster_under
-from tests.support.stand_ins import stream_of
+from tests.support.paper_gateway import stream_of
 from tests.support.tokens import mint
 from tests.web.world import World
 
 PROMPT, SEED, ANSWER = "¿Puede mi casero cambiar la cerradura? 🔑", 2**64 - 3, "No.\nCall us~"
 PADDED = ANSWER + "pad!"
+LONG = (PADDED * 25)[:400]
 
 Alter = Callable[[bytes, bytes], tuple[bytes, bytes]]
 Play = Callable[["Scene"], object]
@@ -41,29 +47,45 @@ def failure(error: Exception | None) -> str | None:
 class Scene:
     """Each step of the record is a try that `begins`, a roster that it `follows`, or a poll."""
 
-    def __init__(self, world: World, opinions: int = 1) -> None:
+    def __init__(self, world: World) -> None:
         self._world, self._source, self._roster = world, os.urandom, world.roster
         self.record: dict[str, Any] = {"entropy": b"", "steps": []}
         self._shortlist = Shortlist(world.roster, self._entropy(32))
-        self.question = self._new_question(opinions, SEED)
-        self.gateway, self.opinion, self.now_s = 0, 0, 0.0
+        self.gateway, self.opinion, self.now_s, self.due = 0, 0, 0.0, PADDED
         self._named: list[Committee] = []
-        self._sealed: dict[int, envelopes.Question] = {}  # each opinion's latest
-        self._earlier: dict[int, envelopes.Question] = {}  # and the one before that
-        self.ask(opinions)
+        self._submitted: dict[int, list[Submit]] = {0: [], 1: []}  # by opinion
+        self._unanswered: list[tuple[int, Sent]] = []  # this try's polls, and their steps' places
+        self._returned: list[Credit] = []
+        self.question = Question(self._query(SEED), 0, self._shortlist, self._entropy, None)
+        self.ask()
 
-    def ask(self, opinions: int = 1, seed: int = SEED, is_afresh: bool = False) -> None:
-        returned = len(self.question.stop())
-        is_same = (self.question.opinions, self.question.query.seed) == (opinions, seed)
+    def ask(
+        self,
+        opinions: int = 1,
+        seed: int = SEED,
+        *,
+        is_afresh: bool = False,
+        in_parts: bool = True,
+    ) -> None:
+        """Only one opinion is replayed. The tokens that the last try gave back are used first."""
+        self._returned += (returned := self.question.stop())
+        query = self._query(seed)
+        replay = Replay(self.due) if opinions == 1 else None
+        is_same = (self.question.opinions, self.question.query) == (opinions, query)
         continues = is_same and self.question.can_continue
         if not continues:
-            self.question = self._new_question(opinions, seed)
+            self.question = Question(query, opinions, self._shortlist, self._entropy, replay)
         elif is_afresh:
-            self.question.change_model(self.question.query, self._shortlist)
-        taken = [mint(self._world.issuer_key) for _ in range(self.question.credits_needed)]
-        self.question.begin(taken, self.now_s)
-        begins = {"opinions": opinions, "seed": str(seed), "returned": returned}
-        begins |= {"continues": continues, "isAfresh": is_afresh}
+            self.question.change_model(query, self._shortlist, replay)
+        taken = [
+            self._returned.pop() if self._returned else mint(self._world.issuer_key)
+            for _ in range(self.question.credits_needed)
+        ]
+        self.question.begin(taken, self.now_s, in_parts)
+        self.opinion, self._unanswered = 0, []
+        begins = {"opinions": opinions, "seed": str(seed), "maxTokens": query.max_tokens}
+        begins |= {"due": replay and self.due, "returned": len(returned), "continues": continues}
+        begins |= {"isAfresh": is_afresh, "inParts": in_parts}
         self._note(begins={**begins, "credits": [*map(encode, taken)]})
 
     def follow(self, signed: SignedRoster) -> None:
@@ -71,31 +93,34 @@ class Scene:
         self._note(follows=encode(signed))
 
     def turn(self, reply: Callable[[], Reply] | None = None, is_stale: bool = False) -> None:
-        """One poll, and the gateway's reply to it. A stale reply is one to the first poll."""
+        """One poll, and the gateway's reply to it. A stale reply is to the oldest that has none."""
         self.now_s += 1
         gateway, request = self._world.gateways[self.gateway], self.question.requests[self.opinion]
         with mock.patch("os.urandom", self._entropy):
-            poll = request.poll(gateway, self._roster, self.now_s)
-        step = poll.open(gateway).step if poll else None
-        if isinstance(step, Submit):
-            if (latest := self._sealed.get(self.opinion)) and latest != step.question:
-                self._earlier[self.opinion] = latest
-            self._sealed[self.opinion] = step.question
-        elif isinstance(step, Ask):
-            self._named.append(step.committee)
-        if said := reply() if reply else None:
+            sent = request.poll(gateway, self._roster, self.now_s)
+        if sent:
+            self._unanswered.append((len(self.record["steps"]), sent))
+            step, submitted = sent.poll.open(gateway).step, self._submitted[self.opinion]
+            if isinstance(step, Submit) and step.question not in [it.question for it in submitted]:
+                submitted.append(step)
+            elif isinstance(step, Ask):
+                self._named.append(step.committee)
+        said, place = None, None
+        if reply and sent:
+            said, (place, answered) = reply(), self._unanswered.pop(0 if is_stale else -1)
             with mock.patch("os.urandom", self._entropy):
-                request.hear(0 if is_stale else request.turn, said, self.now_s)
+                request.hear(answered, said, self.now_s)
+        plaintext = polls.pack_poll(self._world.config.rules, sent.poll if sent else None)
         outcome = {
-            "pollSha256": hashlib.sha256(polls.pack_poll(self._world.config.rules, poll)).digest(),
+            "pollSha256": hashlib.sha256(plaintext).digest(),
             "state": request.state.name.lower(),
-            "events": [_name(event) for event in request.take_events()],
+            "events": [_told(event) for event in request.take_events()],
             "read": self._read(),
         }
-        given = {"gateway": gateway, "opinion": self.opinion, "isStale": is_stale}
+        given = {"gateway": gateway, "opinion": self.opinion, "answers": place}
         self._note(polls={**given, "reply": said and encode(said), "outcome": outcome})
 
-    def decide(self, decision: Offer | Refusal, is_stale: bool = False) -> None:
+    def decide(self, decision: Decision, is_stale: bool = False) -> None:
         self.turn(lambda: Reply(None, decision), is_stale)
 
     def stream(
@@ -103,20 +128,38 @@ class Scene:
         first: int,
         last: int,
         alter: Alter = lambda a, b: (a, b),
-        text: str = PADDED,
-        decision: Offer | Refusal | None = None,
-        is_kept: bool = False,
+        text: str = "",
+        decision: Decision | None = None,
+        attempt: int = -1,
     ) -> None:
-        """Output that `is_kept` is of the attempt before the latest."""
+        """Of one of this opinion's attempts, if it has had so many."""
 
         def reply() -> Reply:
-            secrets = self._world.sealing_secrets
-            question = (self._earlier if is_kept else self._sealed)[self.opinion]
-            stream = stream_of(question, secrets, text, first, last)
-            endorsement = b"" if first else b"endorsed"
-            return Reply(replace(stream, sealed=alter(*stream.sealed)), decision, b"", endorsement)
+            if len(submitted := self._submitted[self.opinion]) < -attempt:
+                return Reply(None, decision)
+            ticket, question = submitted[attempt].ticket, submitted[attempt].question
+            later = ticket.length - question.manifest.terms.job.answer_length
+            part = (text or self.due)[: len(self.due) - later]
+            stream = stream_of(question, self._world.sealing_secrets, part, first, last)
+            return Reply(replace(stream, sealed=alter(*stream.sealed)), decision)
 
         self.turn(reply)
+
+    def find_charged(self, by: str) -> None:
+        """The ledger has a ticket 0: "ours", "a copy's" with the same key, or "a forged" one."""
+        holder = self.question.requests[self.opinion].book.holder
+        other = Ticket.signed(holder, 0, 77, self._named[0].members)
+        ours = [each.ticket for each in self._submitted[self.opinion]] or [other]
+        first = {"ours": ours[0], "a copy's": other, "a forged": replace(other, length=78)}[by]
+        self.decide(NotNow(1, 0, first))
+
+    def retire_key(self, *token_keys: bytes) -> None:
+        later = replace(self._world.listing, epoch=5, publication=Publication(token_keys))
+        self.follow(self._world.federation.sign(later))
+
+    def next_key(self) -> None:
+        key = self._world.issuer_key.public.encoded
+        self.retire_key(key[:-9] + bytes([key[-9] ^ 1]) + key[-8:])
 
     def remove(self, registries: tuple[int, ...] = (0, 1)) -> None:
         """The committee is unavailable, since a dealer of each one so far has been removed."""
@@ -166,12 +209,11 @@ class Scene:
 
     def finish(self) -> None:
         self.decide(OFFER)
-        self.stream(0, len(PADDED))
+        self.stream(0, len(self.due))
         self.turn()
 
-    def _new_question(self, opinions: int, seed: int) -> Question:
-        query = Query(self._world.model, PROMPT, seed, len(ANSWER))
-        return Question(query, opinions, self._shortlist, self._entropy)
+    def _query(self, seed: int) -> Query:
+        return Query(self._world.model, PROMPT, seed, len(self.due) - len("pad!"))
 
     def _read(self) -> str | None:
         try:
@@ -188,13 +230,15 @@ class Scene:
         self.record["steps"].append({"nowS": self.now_s, **step})
 
 
-def _name(event: Event) -> str:
-    is_retry = isinstance(event, Attempting) and event.number > 1
-    return "retrying" if is_retry else type(event).__name__.lower()
+def _told(event: Event) -> dict[str, object]:
+    name = type(event).__name__
+    fields = {"attempting": ["number"], "stopped": ["index"]}.get(name.lower())
+    told = {field: getattr(event, field) for field in fields or event.__struct_fields__}
+    return {"tag": name[0].lower() + name[1:], **told}
 
 
 def _flip(sealed: bytes, at: int) -> bytes:
-    return sealed[:at] + bytes([sealed[at] ^ 1]) + sealed[at + 1 :]
+    return bytes(byte ^ (place == at) for place, byte in enumerate(sealed))
 
 
 _LIES: Mapping[str, Alter] = {
@@ -216,7 +260,7 @@ def _honest(scene: Scene) -> None:
     scene.stream(0, 4)
     scene.stream(2, 7)
     scene.stream(9, 12)
-    scene.decide(Refusal(Reason.TOKEN_SPENT), is_stale=True)
+    scene.decide(Refusal(Reason.BUSY), is_stale=True)
     scene.stream(7, 14)
     scene.stream(14, 16)
     scene.turn()
@@ -237,10 +281,6 @@ def _move(scene: Scene) -> None:
     scene.turn()
 
 
-def _restart(scene: Scene) -> None:
-    scene.turn(lambda: Reply(None, Refusal(Reason.BUSY, 5), b"another"))
-
-
 def _wait(scene: Scene) -> None:
     scene.now_s += 25
 
@@ -255,6 +295,30 @@ def _lose_committees(scene: Scene) -> None:
     for _ in range(5):
         scene.stream(0, 1, decision=OFFER)
         scene.stream(0, 0)
+
+
+def _forge(scene: Scene, at: int = 5) -> None:
+    scene.decide(OFFER)
+    scene.stream(0, len(PADDED), text=PADDED[:at] + "?" + PADDED[at + 1 :])
+
+
+def _use_tickets(scene: Scene) -> None:
+    for _ in range(12):
+        scene.decide(OFFER)
+        scene.decide(NotNow(tickets.TICKETS - 1, 5))
+        scene.now_s += 1
+
+
+def _long(in_parts: bool = True) -> Play:
+    def play(scene: Scene) -> None:
+        scene.due = LONG
+        scene.ask(in_parts=in_parts)
+
+    return play
+
+
+def _fits(tokens: int) -> Play:
+    return lambda scene: scene.decide(Refusal(Reason.TOO_LONG, 5, tokens))
 
 
 def _forget(scene: Scene) -> None:
@@ -275,7 +339,7 @@ def _second_opinion(text: str) -> Play:
 
 def _both_offers(scene: Scene) -> None:
     scene.ask(opinions=2)
-    for scene.opinion in (0, 0, 1):
+    for scene.opinion in (0, 1):
         scene.decide(OFFER)
 
 
@@ -331,24 +395,34 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     full, busy = _refuses(Reason.UNAVAILABLE, 3), _refuses(Reason.BUSY)
     yield "an honest gateway on a lossy link", [_honest]
     yield "both hosts seal a token outside the alphabet", [_unprintable, finish]
-    yield "committee after committee is lost", [begin, _lose_committees]
+    yield "colluders forge a token", [_forge, finish]
+    yield "colluders forge the padding", [lambda s: _forge(s, len(PADDED) - 1), finish]
+    yield (
+        "three committees forge",
+        [*[_forge] * 3, Scene.turn, again, offer, _forget, again, finish],
+    )
+    yield "committee after committee is lost", [begin, _lose_committees, _wait, finish]
     yield "a new gateway before a question has left", [Scene.turn, _move, finish]
     yield "a new gateway while a question is undecided", [offer, Scene.turn, _move, busy, finish]
     yield "a new gateway in mid-answer", [begin, _move, _refuses(Reason.STALE), finish]
-    yield "gateway after gateway", [begin, *[_move] * 7, _silence, again, _move, _move, _move]
-    yield "a token is spent after that", [offer, Scene.turn, _move, _refuses(Reason.TOKEN_SPENT)]
-    yield "a restart while a question is undecided", [offer, _restart, Scene.turn, finish]
+    yield "gateway after gateway", [begin, *[_move, begin] * 7, _silence, again, _move, finish]
+    yield "a gateway wants the whole book", [_use_tickets, _silence, again, _use_tickets]
+    for by in ("ours", "a copy's", "a forged"):
+        charged: Play = functools.partial(Scene.find_charged, by=by)
+        yield f"the ledger has {by} charge", [offer, charged, finish, again, finish]
+    yield "the token's key is retired", [begin, Scene.next_key, Scene.turn, again]
+    yield "a roster has no token keys", [begin, Scene.retire_key, finish]
     yield "every committee is full, twice", [full, again, full, lambda s: s.ask(seed=1), finish]
     yield "a question that was refused long ago", [full, _forget, again, finish]
+    yield "a refused token comes back to its question", [offer, busy, _wait, again, finish]
+    yield "a refusal of one poll of two", [offer, Scene.turn, busy, _silence, again, finish]
     yield "the roster removes committees", [*[Scene.remove] * 4, finish]
     yield "a minority removes committees", [lambda s: s.remove(registries=(2,))] * 4
     yield "a new epoch", [begin, Scene.next_epoch, _refuses(Reason.OLD_EPOCH, 3), finish]
     yield "silence from the start", [_silence, again, finish]
     yield "silence after a question has left", [offer, _silence]
     yield "silence in mid-answer, and another try", [begin, _silence, again, finish]
-    spent = _refuses(Reason.TOKEN_SPENT)
-    yield "a spent token, and another try", [begin, offer, spent, again, finish]
-    yield "a token that was not shown is called spent", [begin, spent, finish]
+    yield "another try fetches the rest", [begin, _silence, again, lambda s: s.stream(4, 16)]
     yield "another try, afresh", [begin, _silence, lambda s: s.ask(is_afresh=True), finish]
     yield "members leave at a change of model", [begin, full, Scene.next_model, full, finish]
     restarts = Scene.next_model_after_restarts
@@ -356,36 +430,20 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
     yield "silence in the padding", [_reach_padding, _silence]
     yield "a new committee for the padding", [_reach_padding, finish]
     yield "a new gateway for the padding", [_reach_padding, _move]
+    yield "an answer in three parts", [_long(), _fits(160), finish, finish, finish]
+    yield "later parts must be shorter", [_long(), _fits(200), finish, _fits(120), finish, finish]
+    yield "a part is lost", [_long(), _fits(200), begin, _lose_committees, _silence, again, finish]
+    yield "parts are not wanted", [_long(in_parts=False), _fits(160), again, _fits(160), finish]
+    yield "too many parts", [_long(), _fits(50)]
     yield "two opinions agree", [_second_opinion(PADDED)]
     yield "two opinions differ", [_second_opinion(PADDED.replace("C", "D"))]
     yield "only one of two opinions has an offer", [_one_offer, again]
     yield "both opinions are refused after they left", [_both_offers, _refuse_both, again]
     yield "the second opinion is accepted late", [_both_offers, _admit_the_second_late, _silence]
-    uncharged = _refuses(Reason.UNCHARGED)
-    doubt = [offer, Scene.turn, _move, busy, offer]
-    yield "the ledger bars it, and there is no room", [*doubt, uncharged, busy, again, finish]
-    yield "the ledger bars it late", [*doubt, _wait, uncharged, offer, _silence, again, finish]
-    yield "the ledger bars it, and then silence", [*doubt, uncharged, _silence]
-    yield "a bar for what was never submitted", [*doubt[:-1], uncharged, busy, _silence]
     yield "one of two opinions is refused, and another try", [_half_an_opinion]
     wrong_tag = _LIES["alters the last byte of a tag"]
-    yield (
-        "a wrong tag comes with an offer",
-        [
-            begin,
-            lambda s: s.stream(4, 8, wrong_tag, decision=OFFER),
-            finish,
-        ],
-    )
-    owed = [begin, _move, _refuses(Reason.STALE)]
-
-    def kept(last: int, alter: Alter = lambda a, b: (a, b)) -> Play:
-        return lambda s: s.stream(2, last, alter, decision=OFFER, is_kept=True)
-
-    yield "kept output comes with an offer", [*owed, kept(9), finish]
-    yield "kept output ends the answer", [*owed, kept(len(PADDED)), Scene.turn]
-    yield "kept output in another try", [*owed, _silence, again, kept(len(PADDED))]
-    yield "kept output has its sides swapped", [*owed, kept(9, lambda a, b: (b, a)), finish]
+    with_offer: Play = lambda s: s.stream(4, 8, wrong_tag, decision=OFFER)  # noqa: E731
+    yield "a wrong tag comes with an offer", [begin, with_offer, finish]
     for name, lie in _LIES.items():
         yield f"the gateway {name}", _lied_to(lie)
     for reason in Reason:
@@ -394,12 +452,46 @@ def _plays() -> Iterator[tuple[str, list[Play]]]:
         yield f"{reason.name} in mid-answer", [begin, _refuses(reason), Scene.turn]
 
 
+def _recorded(world: World, name: str, plays: Iterable[Play]) -> dict[str, Any]:
+    scene = Scene(world)
+    for play in plays:
+        play(scene)
+    return {"name": name, **scene.record}
+
+
 def conversations(world: World) -> Iterator[dict[str, Any]]:
-    for name, plays in _plays():
-        scene = Scene(world)
-        for play in plays:
-            play(scene)
-        yield {"name": name, **scene.record}
+    return (_recorded(world, name, plays) for name, plays in _plays())
+
+
+def rambling(world: World, seed: int) -> dict[str, Any]:
+    """A conversation in which the gateway says whatever the lot falls on."""
+    rng = Random(seed)
+    opinions, due = rng.choice([1, 1, 2]), rng.choice([PADDED, LONG])
+
+    def ask(scene: Scene) -> None:
+        scene.due = due
+        scene.ask(opinions, is_afresh=rng.random() < 0.1, in_parts=rng.random() < 0.8)
+
+    def decision() -> Decision:
+        refusal = Refusal(rng.choice([*Reason]), rng.choice([0, 5]), rng.choice([0, 60, 110, 210]))
+        return rng.choice([OFFER, OFFER, refusal, NotNow(rng.randrange(8), 3)])
+
+    def stream(scene: Scene) -> None:
+        lie = rng.choice([*_LIES.values()]) if rng.random() < 0.1 else lambda a, b: (a, b)
+        text = due.replace("C", "D") if rng.random() < 0.1 else due
+        first, last = rng.choice([0, 0, 0, 3]), rng.randrange(len(due) + 5)
+        said = decision() if rng.random() < 0.2 else None
+        scene.stream(first, last, lie, text, said, rng.choice([-1, -1, -1, -2]))
+
+    def step(scene: Scene) -> None:
+        if any(request.error for request in scene.question.requests) or scene.question.is_answered:
+            ask(scene)
+        scene.opinion = rng.randrange(opinions)
+        weights: dict[Play, int] = {stream: 6, Scene.turn: 1, _move: 1, _wait: 1}
+        weights[lambda s: s.decide(decision(), is_stale=rng.random() < 0.2)] = 8
+        rng.choices([*weights], [*weights.values()])[0](scene)
+
+    return _recorded(world, f"rambling {seed}", [ask, *[step] * 60])
 
 
 def sessions(world: World) -> Iterator[dict[str, Any]]:

@@ -1,10 +1,9 @@
 """The committed page and vectors are what the sources make, and the two clients agree."""
 
 import gzip
+import json
 import re
 import shutil
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -13,17 +12,12 @@ from blindpair.ops import page
 from blindpair.protocol.launching import render_page
 from tests.support.amending import with_relays
 from tests.support.federation import Federation
-from tests.web import vectors
+from tests.web import scenes, vectors
+from tests.web.node import WEB, node
+from tests.web.world import World, fixed_randomness
 
-WEB = Path(__file__).parents[2] / "web"
+RAMBLES = 60
 STALE = "run `make page`, and commit what it writes"
-
-
-def node(*arguments: object) -> str:
-    command = [str(Path(sys.executable).with_name("node")), *map(str, arguments)]
-    result = subprocess.run(command, cwd=WEB, capture_output=True, text=True, timeout=300)
-    assert result.returncode == 0, result.stdout + result.stderr
-    return result.stdout
 
 
 def test_the_page_builds_the_same_twice_and_in_any_folder(tmp_path: Path) -> None:
@@ -66,3 +60,12 @@ def test_the_vectors_are_what_the_python_client_does_now() -> None:
 def test_the_web_client_does_the_same() -> None:
     report = node("--test", "--test-concurrency=1", "--test-reporter=dot", "test/*.test.ts")
     assert report.count(".") > 50, "its tests did not run"
+
+
+def test_it_does_the_same_whatever_a_gateway_says(tmp_path: Path) -> None:
+    with fixed_randomness():
+        world = World()
+        rambles = [scenes.rambling(world, seed) for seed in range(RAMBLES)]
+    (file := tmp_path / "conversations").write_text(json.dumps(rambles, default=bytes.hex))
+    report = node("--test", "--test-reporter=tap", "test/question.test.ts", CONVERSATIONS=str(file))
+    assert f"# pass {RAMBLES}\n" in report

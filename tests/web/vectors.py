@@ -15,7 +15,8 @@ from blindpair.base.codec import Message, encode
 from blindpair.base.errors import BlindpairError, Unavailable
 from blindpair.base.hashing import expand
 from blindpair.base.signing import Signer, is_signed
-from blindpair.model import tokenizer
+from blindpair.model import catalogue, reference, sight, tokenizer
+from blindpair.model.model import Model
 from blindpair.mpc.asker import Asker
 from blindpair.mpc.job import Job
 from blindpair.protocol import (
@@ -28,6 +29,7 @@ from blindpair.protocol import (
     polls,
     privacy_pass,
     roster,
+    tickets,
 )
 from blindpair.protocol.amendments import Chain, lineage
 from blindpair.protocol.dispatch import TagMismatch
@@ -64,6 +66,7 @@ _MESSAGES: tuple[type[Message], ...] = (
     ),
     *(polls.SignedPoll, polls.Poll, polls.Fetch, polls.Ask, polls.Submit, TagMismatch),
     *(polls.Reply, polls.Stream, polls.Offer, polls.Refusal, polls.PackedRemovals),
+    *(tickets.Ticket, tickets.NotNow),
 )
 
 
@@ -121,6 +124,22 @@ def _masked_inputs() -> Iterator[Case]:
         yield {**case, "result": asker.masked_input}
 
 
+def continuation(model: Model, prompt: str, seed: int, length: int, temperature: float) -> Case:
+    tokens = bytes(map(ord, reference.generate(model, prompt, seed, length, temperature)))
+    query = {"prompt": prompt, "seed": str(seed), "maxTokens": length, "length": length}
+    return {**query, "temperature": temperature, "result": tokens}
+
+
+def _continuations() -> Iterator[Case]:
+    for name in catalogue.SHIPPED:
+        model = catalogue.load(name)
+        for prompt, seed, length, temperature in (
+            (scenes.PROMPT, 2**64 - 3, 50, 1),
+            ("the rent " * 20, 7, 100, 2 / 3 if model.has_temperature else 1),
+        ):
+            yield {"name": name, **continuation(model, prompt, seed, length, temperature)}
+
+
 def _spellings() -> Iterator[Case]:
     for pieces in (
         ["\x02 \x01", "a\xc3", "\xb1"],
@@ -132,6 +151,20 @@ def _spellings() -> Iterator[Case]:
         speller = tokenizer.Speller(PIECES)
         result = [speller.spell(tokens, at == len(pieces)) for at, tokens in enumerate(pieces, 1)]
         yield {"pieces": pieces, "result": result}
+
+
+def _sights() -> Iterator[Case]:
+    for prompt, reach in (
+        ("the theme", 1024),
+        ("the theme", 3),
+        ("a\x01\x02 ñ the 🔑", 2),
+        ("", 1),
+    ):
+        yield {"prompt": prompt, "reach": reach, "result": sight.unseen(PIECES, reach, prompt)}
+    model = catalogue.load("dictionary")
+    for prompt in ("My landlord says so. " * 25, "房东 ñ 🔑"):
+        result = sight.unseen(model.alphabet, reach := sight.reach(model), prompt)
+        yield {"model": model.name, "prompt": prompt, "reach": reach, "result": result}
 
 
 def _lengths() -> Iterator[Case]:
@@ -366,6 +399,9 @@ def _replies(world: World) -> Iterator[Case]:
     def carrying(content: object) -> bytes:
         return bhttp.encode_response(bhttp.Response(200, encode(content)))
 
+    def not_now(number: int, length: int) -> object:
+        return [None, ["not-now", 1, 0, [number, length, [bytes(32)] * 4, bytes(64)]]]
+
     rules, stream = world.config.rules, polls.Stream(bytes(32), 3, (b"a" * 6, b"b" * 6))
     for name, data in {
         "idle": polls.pack_reply(rules, None, GatewayStatus(12)),
@@ -380,35 +416,45 @@ def _replies(world: World) -> Iterator[Case]:
         "a request": bhttp.encode_request(bhttp.Request("POST", "/poll")),
         "cut short": carrying(polls.Reply())[:-4],
         "dirty padding": carrying(polls.Reply()) + b"\0\1",
-        "an unknown tag": carrying([None, ["constructor", 0, 0, 0, None], b""]),
-        "an unknown reason": carrying([None, ["refusal", 99, 0, 0, None], b""]),
-        "a field too many": carrying([None, ["refusal", 10, 0, 0, None, 0], b""]),
-        "a negative count": carrying([None, ["refusal", 10, -1, 0, None], b""]),
-        "a count too large": carrying([None, ["refusal", 10, 2**32, 0, None], b""]),
-        "a short nonce": carrying([None, ["offer", [b"x"] * 4], b""]),
-        "a short manifest": carrying([[b"x", 0, [b"", b""]], None, b""]),
+        "an unknown tag": carrying([None, ["constructor", 0, 0, 0, None]]),
+        "an unknown reason": carrying([None, ["refusal", 99, 0, 0, None]]),
+        "a field too many": carrying([None, ["refusal", 10, 0, 0, None, 0]]),
+        "a negative count": carrying([None, ["refusal", 10, -1, 0, None]]),
+        "a count too large": carrying([None, ["refusal", 10, 2**32, 0, None]]),
+        "a short nonce": carrying([None, ["offer", [b"x"] * 4, bytes(8)]]),
+        "a short manifest": carrying([[b"x", 0, [b"", b""]], None]),
+        "not now": carrying(polls.Reply(None, tickets.USED_UP)),
+        "a ticket past the last": carrying(not_now(tickets.TICKETS, 1)),
+        "the last ticket": carrying(not_now(tickets.TICKETS - 1, 1023)),
+        "a ticket for nothing": carrying(not_now(0, 0)),
     }.items():
         yield {"name": name, "data": data, **_outcome(read, data)}
 
 
 def _vectors(world: World) -> Case:
-    query = {"prompt": scenes.PROMPT, "maxTokens": len(scenes.ANSWER)}
     return {
         "fields": {kind.__name__: kind.__struct_fields__ for kind in _MESSAGES},
         "version": polls.VERSION,
         "reasons": {reason.name: reason.value for reason in polls.Reason},
         "ephemeralSeed": EPHEMERAL_SEED,
         "nowS": NOW_S,
-        "config": encode(world.config),
+        "config": world.config.stored,
         "root": lineage(world.config)[-1],
         "roster": encode(world.roster.signed),
-        "query": query,
+        "prompt": scenes.PROMPT,
         "hashes": [*_hashes()],
         "signatures": [*_signatures()],
         "prompts": [*_prompts()],
         "alphabet": encode(PIECES),
         "maskedInputs": [*_masked_inputs()],
+        "continuations": [*_continuations()],
         "spellings": [*_spellings()],
+        "sights": [*_sights()],
+        "alwaysWhole": [
+            {"exchanges": n, "result": lengths.always_whole(n)} for n in (7, 9, 17, 999)
+        ],
+        "ticketsOpenAfterS": tickets.OPENS_AFTER_S,
+        "mostReplayedBytes": config.MOST_REPLAYED_BYTES,
         "lengths": [*_lengths()],
         "rosters": [*_rosters(world)],
         "chains": [*_chains(world)],

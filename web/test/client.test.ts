@@ -1,20 +1,20 @@
 /** What the client and its wallet keep between tries. Nothing is sent. */
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { fromHex, item } from "../src/base/bytes.ts";
+import { type TestContext, test } from "node:test";
+import { fromHex, item, randomBytes } from "../src/base/bytes.ts";
 import { decode } from "../src/base/codec.ts";
 import { BadInput, Refused } from "../src/base/errors.ts";
-import { Client } from "../src/client/client.ts";
-import { Failed } from "../src/client/events.ts";
-import type { Mirror } from "../src/client/mirror.ts";
+import { Client, type Wish } from "../src/client/client.ts";
+import { Paused } from "../src/client/events.ts";
 import { Poller } from "../src/client/poller.ts";
 import { Purse } from "../src/client/purse.ts";
 import { Question } from "../src/client/question.ts";
+import { Replay } from "../src/client/replay.ts";
 import type { Request } from "../src/client/request.ts";
 import { Session } from "../src/client/session.ts";
-import { Shortlist } from "../src/client/shortlist.ts";
 import { OutOfCredit, Wallet } from "../src/client/wallet.ts";
+import type { Rules } from "../src/protocol/config.ts";
 import { Keyring } from "../src/protocol/keyring.ts";
 import { Credit, TokenKey } from "../src/protocol/tokens.ts";
 import { config, rosterOf } from "./support.ts";
@@ -23,134 +23,125 @@ import vectors from "./vectors.json" with { type: "json" };
 const [first] = item(vectors.conversations, 0).steps;
 const credit = decode(Credit, fromHex(first?.begins?.credits[0] ?? ""));
 const listener = { onEvent() {}, onText() {} };
+const WHY = { prompt: "why", seed: 1n, maxTokens: 16, isSeedDrawn: false, inParts: false };
 
-test("each answer that failed keeps its token, even through a try with no gateway", async (t) => {
-  const roster = rosterOf();
-  const mirror = { roster, config, requireFresh: async () => roster };
-  let taken = 0;
+function mirrorWith(t: TestContext, changes: Partial<Rules> = {}) {
+  const rules = { ...config.rules, ...changes };
+  const roster = Object.assign(rosterOf(), { config: { ...config, rules } });
+  t.mock.method(roster, "copy", () => roster);
+  return { roster, config: roster.config, requireFresh: async () => roster };
+}
+
+/** Each of its requests is charged, gets one more output token, and fails. */
+function unlucky(t: TestContext, mirror = mirrorWith(t)) {
+  const drawn: Credit[] = [];
   const wallet = {
     giveBack() {},
     async take(_: unknown, count: number) {
-      taken += count;
-      return Array(count).fill(credit);
+      const taken = Array.from({ length: count }, () => ({
+        ...credit,
+        holderSecret: randomBytes(32),
+      }));
+      drawn.push(...taken);
+      return taken;
     },
   };
+  const replayer = { async ready() {}, replay: async () => new Replay(new Uint8Array()) };
   t.mock.getter(Session.prototype, "isOver", () => true);
-  t.mock.method(Poller.prototype, "carry", (request: Request) => {
-    request.state = "charged";
+  const carry = t.mock.method(Poller.prototype, "carry", (request: Request) => {
+    request.book.isCharged = true;
+    request.output += "w";
     request.stop("it failed");
   });
-  const client = new Client(mirror as unknown as Mirror, wallet as unknown as Wallet, () => {});
-  const ask = (seed: bigint) =>
-    client.ask({ prompt: "why", seed, maxTokens: 16, secondOpinion: false }, listener);
-  for (const seed of [1n, 2n, 1n, 2n]) await assert.rejects(ask(seed), Failed);
-  assert.equal(taken, 2);
+  const parts = [mirror, wallet, replayer, () => {}] as unknown;
+  const client = new Client(...(parts as ConstructorParameters<typeof Client>));
+  const ask = async (wish: Partial<Wish> = {}) =>
+    client.ask(await client.prepare({ ...WHY, ...wish }), listener);
+  return { client, ask, drawn, carry, output: () => carry.mock.calls.at(-1)?.arguments[0]?.output };
+}
+
+test("each answer that failed keeps its token, even through a try with no gateway", async (t) => {
+  const { ask, drawn } = unlucky(t);
+  for (const seed of [1n, 2n, 1n, 2n]) await assert.rejects(ask({ seed }), Paused);
+  assert.equal(drawn.length, 2);
 
   const refuses = t.mock.method(Session.prototype, "prolong", () => {
     throw new Refused("no gateway is online", 10);
   });
-  await assert.rejects(ask(1n), Failed);
+  await assert.rejects(ask(), Paused);
   refuses.mock.restore();
-  await assert.rejects(ask(1n), Failed);
-  assert.equal(taken, 2);
+  await assert.rejects(ask(), Paused);
+  assert.equal(drawn.length, 2);
+});
+
+test("the same words with a newly drawn seed get a new answer on the same token", async (t) => {
+  const { ask, drawn, output } = unlucky(t);
+  const outputs = [];
+  for (const seed of [1n, 1n, 2n]) {
+    await assert.rejects(ask({ seed, isSeedDrawn: true }), Paused);
+    outputs.push(output());
+  }
+  assert.deepEqual([outputs, drawn.length], [["w", "ww", "w"], 1]);
+  await assert.rejects(ask({ prompt: "why not", isSeedDrawn: true }), Paused);
+  assert.equal(drawn.length, 2);
 });
 
 test("a token stays with its question when the model loses its temperature", async (t) => {
-  const [warm, plain] = [true, false].map((hasTemperature) => {
-    const rules = { ...config.rules, hasTemperature, modelDigest: `${hasTemperature}` };
-    const roster = Object.assign(rosterOf(), { config: { ...config, rules } });
-    t.mock.method(roster, "copy", () => roster);
-    return { roster, config: roster.config, requireFresh: async () => roster };
-  });
-  const mirror = { ...warm };
-  let taken = 0;
-  const wallet = {
-    giveBack() {},
-    async take(_: unknown, count: number) {
-      taken += count;
-      return Array(count).fill(credit);
-    },
-  };
-  t.mock.getter(Session.prototype, "isOver", () => true);
-  t.mock.method(Poller.prototype, "carry", (request: Request) => {
-    request.state = "charged";
-    request.stop("it failed");
-  });
-  const client = new Client(mirror as unknown as Mirror, wallet as unknown as Wallet, () => {});
-  const wish = { prompt: "why", seed: 1n, maxTokens: 16, secondOpinion: false, temperature: 0.8 };
-  await assert.rejects(client.ask(wish, listener), Failed);
-  assert.equal(client.creditsNeeded({ ...wish, temperature: 1 }), 1);
+  const mirror = mirrorWith(t, { hasTemperature: true, modelDigest: "warm" });
+  const { client, ask, drawn, output } = unlucky(t, mirror);
+  await assert.rejects(ask({ temperature: 0.8 }), Paused);
+  assert.equal(client.creditsNeeded(WHY), 1);
 
-  Object.assign(mirror, plain);
-  await assert.rejects(client.ask(wish, listener), BadInput);
-  assert.equal(client.creditsNeeded({ ...wish, temperature: 1 }), 0);
-  for (const _ of [1, 2]) {
-    await assert.rejects(client.ask({ ...wish, temperature: 1 }, listener), Failed);
+  Object.assign(mirror, mirrorWith(t, { hasTemperature: false, modelDigest: "plain" }));
+  await assert.rejects(ask({ temperature: 0.8 }), BadInput);
+  assert.equal(client.creditsNeeded(WHY), 0);
+  for (const due of ["w", "ww"]) {
+    await assert.rejects(ask(), Paused);
+    assert.equal(output(), due);
   }
-  assert.equal(taken, 1);
+  assert.equal(drawn.length, 1);
 });
 
-for (const [temperature, length, then] of [
-  [0.8, 4, "wwww charged"],
-  [0.8, 16, `${"w".repeat(16)} finished`],
-  [1, 4, " charged"],
-] as const) {
-  test(`output returns only to its own model and temperature: ${then}`, (t) => {
-    const shortlistOf = (modelDigest: string) => {
-      const rules = { ...config.rules, modelDigest };
-      const roster = Object.assign(rosterOf(), { config: { ...config, rules } });
-      t.mock.method(roster, "copy", () => roster);
-      return new Shortlist(roster, new Uint8Array(32));
-    };
-    const query = { prompt: "why", seed: 1n, maxTokens: 16, length: 16, temperature: 0.8 };
-    const question = new Question(query, 1, shortlistOf("warm"), (size) => new Uint8Array(size));
-    question.begin([credit], 0);
-    const request = item(question.requests, 0);
-    const tryUnder = (model: string, at: number) => {
-      request.stop("it failed");
-      question.changeModel(shortlistOf(model), { ...query, temperature: at });
-      question.begin(Array(question.creditsNeeded).fill(credit), 0);
-      return `${request.output} ${request.state}`;
-    };
-    Object.assign(request, { state: "charged", output: "w".repeat(length) });
-    assert.equal(tryUnder("plain", 1), " charged");
-    request.output = "p";
-    assert.equal(tryUnder("warm", temperature), then);
-    assert.equal(tryUnder("plain", 1), "p charged");
+test("a question that outlives the replayed model gets a second opinion", async (t) => {
+  const mirror = mirrorWith(t);
+  const { client, ask, drawn, carry } = unlucky(t, mirror);
+  await assert.rejects(ask(), Paused);
+  Object.assign(mirror, mirrorWith(t, { isReplayed: false, modelDigest: "large" }));
+  assert.equal(client.creditsNeeded(WHY), 1);
+  await assert.rejects(ask(), Paused);
+  assert.deepEqual([carry.mock.callCount(), drawn.length], [3, 2]);
+});
 
-    request.state = "spent";
-    question.begin([credit], 0);
-    assert.equal(tryUnder("warm", temperature), " unspent");
-  });
-}
+test("a question that may have been charged may come in parts", async (t) => {
+  const { ask } = unlucky(t);
+  const begin = t.mock.method(Question.prototype, "begin");
+  for (const _ of [1, 2]) await assert.rejects(ask(), Paused);
+  assert.deepEqual(
+    begin.mock.calls.map((call) => call.arguments[2]),
+    [false, true],
+  );
+});
 
 test("a change of model buys a gateway no more committees", async (t) => {
-  const [before, after] = ["0", "1"].map((digit) => {
-    const rules = { ...config.rules, modelDigest: digit.repeat(64) };
-    const roster = Object.assign(rosterOf(), { config: { ...config, rules } });
-    t.mock.method(roster, "copy", () => roster);
-    return { roster, config: roster.config, requireFresh: async () => roster };
-  });
-  const mirror = { ...before };
-  const wallet = { giveBack() {}, take: async (_: unknown, n: number) => Array(n).fill(credit) };
-  t.mock.getter(Session.prototype, "isOver", () => true);
-  t.mock.method(Poller.prototype, "carry", (request: Request) => request.stop("it is refused"));
-  const under = t.mock.method(Shortlist.prototype, "under");
-  const client = new Client(mirror as unknown as Mirror, wallet as unknown as Wallet, () => {});
-  const wish = { prompt: "why", seed: 1n, maxTokens: 16, secondOpinion: false };
+  const mirror = mirrorWith(t, { modelDigest: "0".repeat(64) });
+  const { ask, carry } = unlucky(t, mirror);
+  carry.mock.mockImplementation((request: Request) => request.stop("it is refused"));
+  const begin = t.mock.method(Question.prototype, "begin");
   const askAndName = async () => {
-    await assert.rejects(client.ask(wish, listener), Refused);
-    const shortlist = under.mock.calls.at(-1)?.result;
-    return [0, 1, 2, 3].map((place) => shortlist?.choose(place, new Set(), 0));
+    await assert.rejects(ask(), Refused);
+    const { shortlist, model } = (item(begin.mock.calls.slice(-1), 0).this as Question).occasion;
+    const named = [0, 1, 2, 3].map((place) => shortlist.choose(place, new Set(), 0)?.committee);
+    return [model.modelDigest, named];
   };
-  await askAndName();
-  const first = await askAndName();
-  Object.assign(mirror, after);
-  const second = await askAndName();
-  assert.deepEqual(
-    second.map((choice) => [choice?.committee, choice?.rules.modelDigest]),
-    first.map((choice) => [choice?.committee, "1".repeat(64)]),
-  );
+  const [, first] = await askAndName();
+  Object.assign(mirror, mirrorWith(t, { modelDigest: "1".repeat(64) }));
+  assert.deepEqual(await askAndName(), ["1".repeat(64), first]);
+});
+
+test("a refused question gets its own token back, though another came back later", async () => {
+  const [wallet, other] = [new Wallet(new Purse("code")), { ...credit }];
+  wallet.giveBack([other, credit]);
+  assert.equal(item(await wallet.take(rosterOf(), 1, [credit]), 0), credit);
 });
 
 for (const statuses of [

@@ -48,7 +48,7 @@ function fuzz(name: string, rounds: number, data: Bytes, read: (data: Bytes) => 
 const roster = fromHex(vectors.roster);
 const { config: keyConfig, plaintext } = vectors.exchange;
 
-fuzz("replies", 5000, fromHex(item(vectors.replies, 1).data).subarray(0, 130), unpackReply);
+fuzz("replies", 5000, fromHex(item(vectors.replies, 1).data).subarray(0, 140), unpackReply);
 fuzz("listings", 2000, decode(SignedRoster, roster).listing, (data) => decode(Listing, data));
 fuzz("rosters", 500, roster, (data) => openRoster(config, data, vectors.nowS));
 fuzz("token keys", 2000, fromHex(item(vectors.tokenKeys, 0).key), (data) => new TokenKey(data));

@@ -15,7 +15,9 @@ test("the page uses only phrases that exist", () => {
 
 test("every language keeps the numbers in its phrases", async () => {
   const withNumbers = (phrases: object) =>
-    Object.entries(phrases).flatMap(([name, words]) => (words.includes("{n}") ? [name] : []));
+    Object.entries(phrases).flatMap(([name, words]) =>
+      ["{n}", "{m}"].flatMap((blank) => (words.includes(blank) ? name + blank : [])),
+    );
   for (const file of readdirSync(new URL("languages", PAGE))) {
     const module = await import(new URL(`languages/${file}`, PAGE).href);
     assert.deepEqual(withNumbers(module[file.replace(".ts", "")]), withNumbers(en));

@@ -1,23 +1,28 @@
 /** The protocol, against the vectors that the Python client made. */
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { concat, fromHex, item, toHex } from "../src/base/bytes.ts";
 import { decode, encode } from "../src/base/codec.ts";
 import { expected } from "../src/base/errors.ts";
 import { expand } from "../src/base/hashing.ts";
 import { isSigned } from "../src/base/signing.ts";
+import { replay } from "../src/client/replay.ts";
+import { parseModel } from "../src/model/model.ts";
+import { unseen } from "../src/model/sight.ts";
+import { Alphabet, Speller, tokenize } from "../src/model/tokenizer.ts";
 import { Asker } from "../src/mpc/asker.ts";
 import { Job } from "../src/mpc/job.ts";
-import { Alphabet, Speller, tokenize } from "../src/mpc/tokenizer.ts";
 import { Federation } from "../src/page/federation.ts";
 import { Committee, drawCommittee } from "../src/protocol/committees.ts";
 import * as configs from "../src/protocol/config.ts";
-import { roundDown, roundUp } from "../src/protocol/lengths.ts";
+import { alwaysWhole, roundDown, roundUp } from "../src/protocol/lengths.ts";
 import { sealRequest } from "../src/protocol/ohttp.ts";
 import * as polls from "../src/protocol/polls.ts";
 import * as questions from "../src/protocol/question.ts";
 import * as rosters from "../src/protocol/roster.ts";
+import * as tickets from "../src/protocol/tickets.ts";
 import { Credit, Token, TokenKey } from "../src/protocol/tokens.ts";
 import { agrees, config, fixEphemeralKeys, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
@@ -37,6 +42,7 @@ test("every message has Python's fields, in its order", () => {
     ...configs,
     ...questions,
     ...rosters,
+    ...tickets,
     Alphabet,
     Committee,
     Federation,
@@ -68,7 +74,31 @@ const alphabet = decode(Alphabet, fromHex(vectors.alphabet));
 
 each("masked inputs", vectors.maskedInputs, ({ prompt, given, temperature }) => {
   const query = { prompt, seed: 1n, maxTokens: 8, length: 8, temperature };
-  return toHex(new Asker(alphabet, query, given, new Uint8Array(32)).maskedInput);
+  return toHex(new Asker(alphabet, query, given, 8, new Uint8Array(32)).maskedInput);
+});
+
+function shipped(name: string) {
+  return parseModel(
+    readFileSync(new URL(`../../blindpair/model/${name}.safetensors`, import.meta.url)),
+  );
+}
+
+each("the shipped models' answers", vectors.continuations, ({ name, seed, ...query }) =>
+  toHex(replay(shipped(name), { ...query, seed: BigInt(seed) })),
+);
+
+each("what a model cannot take in", vectors.sights, ({ model, reach, prompt }) =>
+  Object.values(unseen(model ? shipped(model).alphabet : alphabet, reach, prompt)),
+);
+
+each("answers that are never split", vectors.alwaysWhole, ({ exchanges }) =>
+  alwaysWhole(exchanges),
+);
+
+test("tickets open at Python's times, and a model may be as large", () => {
+  const opening = Array.from({ length: tickets.TICKETS }, (_, at) => tickets.opensAfterS(at));
+  assert.deepEqual(opening, vectors.ticketsOpenAfterS);
+  assert.equal(configs.MOST_REPLAYED_BYTES, vectors.mostReplayedBytes);
 });
 
 each("spellings", vectors.spellings, ({ pieces }) => {

@@ -2,55 +2,58 @@
 
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { type Bytes, fromHex, item } from "../src/base/bytes.ts";
+import { fromHex, item, utf8 } from "../src/base/bytes.ts";
 import { decode } from "../src/base/codec.ts";
 import { expected } from "../src/base/errors.ts";
+import type { Occasion } from "../src/client/attempt.ts";
 import { Question } from "../src/client/question.ts";
+import { Replay } from "../src/client/replay.ts";
+import type { Request, Sent } from "../src/client/request.ts";
 import { Shortlist } from "../src/client/shortlist.ts";
 import { roundUp } from "../src/protocol/lengths.ts";
 import { packPoll, Reply } from "../src/protocol/polls.ts";
-import type { Roster } from "../src/protocol/roster.ts";
 import { Credit } from "../src/protocol/tokens.ts";
 import { config, failure, fixEphemeralKeys, rosterOf } from "./support.ts";
 import vectors from "./vectors.json" with { type: "json" };
 
-type Step = (typeof vectors.conversations)[number]["steps"][number];
-type Entropy = (size: number) => Bytes;
+type Conversation = (typeof vectors.conversations)[number];
+type Step = Conversation["steps"][number];
+
+// tests/web/test_build.py makes more of them, by lot, than are worth committing.
+const { CONVERSATIONS } = process.env;
+const conversations: Conversation[] = CONVERSATIONS
+  ? JSON.parse(readFileSync(CONVERSATIONS, "utf8"))
+  : vectors.conversations;
 
 fixEphemeralKeys();
 
 /** Returns the question of the new try. */
-function begin(last: Question | null, shortlist: Shortlist, entropy: Entropy, step: Step) {
+function begin(last: Question | null, rest: Pick<Occasion, "shortlist" | "entropy">, step: Step) {
   const { nowS, begins } = step;
   assert.ok(begins);
   assert.equal(last?.stop().length ?? 0, begins.returned);
   if (begins.continues) assert.ok(last?.canContinue);
-  const length = roundUp(vectors.query.maxTokens);
-  const query = { ...vectors.query, seed: BigInt(begins.seed), length };
-  const question =
-    begins.continues && last ? last : new Question(query, begins.opinions, shortlist, entropy);
-  if (begins.isAfresh) question.changeModel(shortlist);
+  const { maxTokens, opinions, due } = begins;
+  const query = {
+    prompt: vectors.prompt,
+    seed: BigInt(begins.seed),
+    maxTokens,
+    length: roundUp(maxTokens),
+  };
+  const occasion = {
+    ...rest,
+    query,
+    model: config.rules,
+    replay: due ? new Replay(utf8(due)) : null,
+  };
+  const question = begins.continues && last ? last : new Question(occasion, opinions);
+  if (begins.isAfresh) question.startAfresh(occasion, opinions);
   assert.equal(question.creditsNeeded, begins.credits.length);
   const taken = begins.credits.map((hex) => decode(Credit, fromHex(hex)));
-  question.begin(taken, nowS);
+  question.begin(taken, nowS, begins.inParts);
   return question;
-}
-
-async function poll(question: Question, roster: Roster, { nowS, polls }: Step): Promise<void> {
-  if (!polls) return;
-  const request = item(question.requests, polls.opinion);
-  const plaintext = packPoll(config.rules, await request.poll(polls.gateway, roster, nowS));
-  if (polls.reply) {
-    request.hear(polls.isStale ? 0 : request.turn, decode(Reply, fromHex(polls.reply)), nowS);
-  }
-  const outcome = {
-    pollSha256: hash("sha256", plaintext),
-    state: request.state,
-    events: request.takeEvents(),
-    read: read(question),
-  };
-  assert.deepEqual({ nowS, ...outcome }, { nowS, ...polls.outcome });
 }
 
 function read(question: Question): string | null {
@@ -61,17 +64,31 @@ function read(question: Question): string | null {
   }
 }
 
-for (const { name, entropy, steps } of vectors.conversations) {
+for (const { name, entropy: drawn, steps } of conversations) {
   test(name, async () => {
-    const left = [...fromHex(entropy)];
+    const left = [...fromHex(drawn)];
+    const entropy = (size: number) => Uint8Array.from(left.splice(0, size));
     let roster = rosterOf();
-    const draw: Entropy = (size) => Uint8Array.from(left.splice(0, size));
-    const shortlist = new Shortlist(roster, draw(32));
+    const shortlist = new Shortlist(roster, entropy(32));
+    const sent = new Map<number | null, Sent | null>(); // by step
     let question: Question | null = null;
-    for (const step of steps) {
+    for (const [place, step] of steps.entries()) {
+      const { nowS, polls } = step;
       if ("follows" in step) roster = rosterOf(step.follows);
-      if (step.begins) question = begin(question, shortlist, draw, step);
-      if (question) await poll(question, roster, step);
+      if (step.begins) question = begin(question, { shortlist, entropy }, step);
+      if (!question || !polls) continue;
+      const request: Request = item(question.requests, polls.opinion);
+      sent.set(place, await request.poll(polls.gateway, roster, nowS));
+      const answered = sent.get(polls.answers);
+      if (answered && polls.reply)
+        request.hear(answered, decode(Reply, fromHex(polls.reply)), nowS);
+      const outcome: object = {
+        pollSha256: hash("sha256", packPoll(config.rules, sent.get(place)?.poll ?? null)),
+        state: request.state,
+        events: request.takeEvents(),
+        read: read(question),
+      };
+      assert.deepEqual({ nowS, ...outcome }, { nowS, ...polls.outcome });
     }
   });
 }

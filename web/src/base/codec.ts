@@ -2,7 +2,7 @@
 
 import * as msgpack from "@msgpack/msgpack";
 import { type Bytes, fromHex, type Id, item, toHex } from "./bytes.ts";
-import { PeerFault } from "./errors.ts";
+import { Outdated, PeerFault } from "./errors.ts";
 
 // Twice what the largest roster needs.
 const VALUES_MAX = 2 ** 20;
@@ -27,8 +27,8 @@ export function decode<T>(codec: Codec<T>, data: Bytes): T {
   try {
     checkExtent(data);
     return codec.read(msgpack.decode(data));
-  } catch {
-    throw new PeerFault("malformed message");
+  } catch (error) {
+    throw error instanceof Outdated ? error : new PeerFault("malformed message");
   }
 }
 
@@ -84,6 +84,10 @@ export const flag = plain<boolean>((raw) => typeof raw === "boolean");
 export const real = plain<number>(Number.isFinite);
 export const count = plain<number>((raw) => typeof raw === "number" && raw >>> 0 === raw);
 
+export function within(least: number, most: number): Codec<number> {
+  return plain((raw) => least <= count.read(raw) && count.read(raw) <= most);
+}
+
 export function text(pattern = /^/): Codec<string> {
   return plain((raw) => typeof raw === "string" && pattern.test(raw));
 }
@@ -136,6 +140,23 @@ export function message<S extends Shape>(shape: S): Message<Values<S>> {
     read: (raw) => Object.fromEntries(row.read(raw).map(named)),
     write: (value) => row.write(fields.map((field) => value[field])),
   };
+}
+
+/**
+ * A stored message that later releases may lengthen. Its last fields may be missing, and then have
+ * their `defaults`. A field that we do not know could be a rule that we would break.
+ */
+export function growing<S extends Shape>(
+  shape: S,
+  defaults: Partial<Values<S>> = {},
+): Message<Values<S>> {
+  const whole = message(shape);
+  const read = (raw: unknown) => {
+    check(Array.isArray(raw));
+    if (raw.length > whole.fields.length) throw new Outdated("this page is too old");
+    return whole.read([...raw, ...whole.fields.slice(raw.length).map((name) => defaults[name])]);
+  };
+  return { ...whole, read };
 }
 
 /** Of messages whose first field is `tag`, each under that tag. */

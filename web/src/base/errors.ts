@@ -11,6 +11,9 @@ export class Unavailable extends BlindpairError {}
 /** Another machine sent what no honest one would. */
 export class PeerFault extends BlindpairError {}
 
+/** The model's file is not one that can be run. */
+export class ModelFault extends BlindpairError {}
+
 /** The federation has moved to a protocol that this page does not speak. */
 export class Outdated extends BlindpairError {}
 

@@ -1,9 +1,10 @@
-/** A question as sealed for one committee: fresh seeds, and the keys to its output. */
+/** A question as sealed for one committee: fresh seeds, and the reading of its output. */
 
 import { type Bytes, type Id, item, type Pair } from "../base/bytes.ts";
 import { expected } from "../base/errors.ts";
 import type { Signer } from "../base/signing.ts";
 import { Asker, type Query } from "../mpc/asker.ts";
+import type { Rules } from "../protocol/config.ts";
 import {
   type Fetch,
   type Offer,
@@ -11,41 +12,61 @@ import {
   signMismatch,
   type TagMismatch,
 } from "../protocol/polls.ts";
-import { type Question, type Sealed, type Secrets, sealQuestion } from "../protocol/question.ts";
+import { type Question, SECRET_BYTES, type Sealed, sealQuestion } from "../protocol/question.ts";
 import { isAuthentic, openToken, SEALED_TOKEN_BYTES } from "../protocol/sealed-tokens.ts";
-import type { Choice } from "./shortlist.ts";
+import type { Replay } from "./replay.ts";
+import type { Choice, Shortlist } from "./shortlist.ts";
 
-/** An attempt at the output that follows `given`. */
+/** What the attempts at one answer have in common. */
+export interface Occasion {
+  readonly query: Query;
+  readonly model: Pick<Rules, "modelDigest" | "alphabet">;
+  /** Of this query. It is null only if the rules say that the model is too large. */
+  readonly replay: Replay | null;
+  readonly shortlist: Shortlist;
+  readonly entropy: (size: number) => Bytes;
+}
+
+/** An attempt at the tokens that follow `given`, up to `stop`. */
 export class Attempt {
   readonly #asker: Asker;
+  readonly #replay: Replay | null;
   readonly #sealed: Sealed;
   readonly #start: number;
   readonly #holder: Signer;
+  readonly stop: number;
   readonly choice: Choice;
-  readonly offer: Offer;
   /** `null` if a member published a key that nothing can be sealed to. */
   readonly question: Promise<Question | null>;
-  isSpoilt = false;
+  isSpoilt = false; // by a wrong token, after which nothing more is read
+  isForged = false; // Both hosts vouched for that token.
   objection: TagMismatch | null = null;
 
   constructor(
-    query: Query,
+    { query, model, replay, entropy }: Occasion,
     given: string,
+    stop: number,
     choice: Choice,
-    offer: Offer,
+    { nonces }: Offer,
     holder: Signer,
-    secrets: Secrets,
   ) {
-    const { roster, rules, committee, members } = choice;
-    const asker = new Asker(rules.alphabet, query, given, secrets.master);
-    const model = rules.modelDigest;
-    const terms = { model, epoch: roster.epoch, job: asker.job, committee, nonces: offer.nonces };
+    const { roster, committee, members } = choice;
+    const secrets = { master: entropy(SECRET_BYTES), inputKey: entropy(SECRET_BYTES) };
+    const asker = new Asker(model.alphabet, query, given, stop, secrets.master);
+    const terms = {
+      model: model.modelDigest,
+      epoch: roster.epoch,
+      job: asker.job,
+      committee,
+      nonces,
+    };
     this.#asker = asker;
+    this.#replay = replay;
     this.#sealed = sealQuestion(terms, holder, secrets, asker.maskedInput);
     this.#start = given.length;
     this.#holder = holder;
+    this.stop = stop;
     this.choice = choice;
-    this.offer = offer;
     this.question = this.#sealed
       .question(members.map(({ sealingKey }) => sealingKey))
       .catch((error) => {
@@ -70,18 +91,25 @@ export class Attempt {
     const shorter = Math.min(...stream.sealed.map(({ length }) => length));
     const end = stream.index + Math.floor(shorter / SEALED_TOKEN_BYTES);
     let [text, index] = ["", have - this.#start];
-    if (this.isSpoilt || index < stream.index) return text;
-    try {
-      for (; index < Math.min(end, this.#asker.job.answerLength); index++) {
-        const masked = openToken(this.#sealed.replyKeys, index, sealedAt(stream, index));
-        text += this.#asker.unmask(index, masked);
-      }
-    } catch (error) {
-      expected(error);
-      this.isSpoilt = true;
-      this.objection = this.#mismatch(sealedAt(stream, index), index);
+    if (index < stream.index) return text;
+    for (; index < Math.min(end, this.stop - this.#start) && !this.isSpoilt; index++) {
+      text += this.#open(sealedAt(stream, index), index);
     }
     return text;
+  }
+
+  /** The token, or nothing if it is wrong. */
+  #open(sealed: Pair<Bytes>, index: number): string {
+    try {
+      const token = this.#asker.unmask(index, openToken(this.#sealed.replyKeys, index, sealed));
+      if (token && (this.#replay?.accepts(this.#start + index, token) ?? true)) return token;
+      this.isForged = true;
+    } catch (error) {
+      expected(error);
+      this.objection = this.#mismatch(sealed, index);
+    }
+    this.isSpoilt = true;
+    return "";
   }
 
   /** Our signature can open a host's view, so it goes only on a tag that is really wrong. */

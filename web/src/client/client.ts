@@ -2,21 +2,35 @@
 
 import { randomBytes } from "../base/bytes.ts";
 import { BadInput, Refused } from "../base/errors.ts";
+import { Speller, tokenize } from "../model/tokenizer.ts";
 import type { Query } from "../mpc/asker.ts";
-import { Speller, tokenize } from "../mpc/tokenizer.ts";
+import type { Rules } from "../protocol/config.ts";
 import { roundUp } from "../protocol/lengths.ts";
 import { SECRET_BYTES } from "../protocol/question.ts";
+import type { Roster } from "../protocol/roster.ts";
 import { steadyNowS } from "./clock.ts";
 import type { Event } from "./events.ts";
 import type { Mirror } from "./mirror.ts";
 import { Poller } from "./poller.ts";
 import { Question } from "./question.ts";
+import type { Replay } from "./replay.ts";
+import type { Replayer } from "./replayer.ts";
 import { Shortlist } from "./shortlist.ts";
 import type { Wallet } from "./wallet.ts";
 
 export interface Wish extends Omit<Query, "length"> {
-  /** Takes two tokens. */
-  readonly secondOpinion: boolean;
+  /** The asker did not choose the seed, so another seed does not make it another question. */
+  readonly isSeedDrawn: boolean;
+  /** Without it, an answer that could not finish within one deadline is refused as `TooLong`. */
+  readonly inParts: boolean;
+}
+
+/** A wish, with all that it needs from the model that was in force. */
+export interface Prepared {
+  readonly wish: Wish;
+  readonly query: Query;
+  readonly model: Rules;
+  readonly replay: Replay | null;
 }
 
 export interface Listener {
@@ -32,14 +46,21 @@ export interface Listener {
 export class Client {
   readonly #mirror: Mirror;
   readonly #wallet: Wallet;
+  readonly #replayer: Replayer;
   readonly #onAnonymitySet: (anonymitySet: number) => void;
-  readonly #unanswered = new Map<Question, Wish>();
+  readonly #unanswered = new Set<Question>();
   readonly #shortlists = new Map<string, Shortlist>(); // by prompt
   #poller: Poller | null = null;
 
-  constructor(mirror: Mirror, wallet: Wallet, onAnonymitySet: (anonymitySet: number) => void) {
+  constructor(
+    mirror: Mirror,
+    wallet: Wallet,
+    replayer: Replayer,
+    onAnonymitySet: (anonymitySet: number) => void,
+  ) {
     this.#mirror = mirror;
     this.#wallet = wallet;
+    this.#replayer = replayer;
     this.#onAnonymitySet = onAnonymitySet;
   }
 
@@ -54,55 +75,74 @@ export class Client {
 
   /** How many tokens `ask` would take from the wallet. */
   creditsNeeded(wish: Wish): number {
-    const { modelDigest } = this.#mirror.config.rules;
-    return this.#earlier(wish, modelDigest)?.creditsNeeded ?? opinionsOf(wish);
+    const { rules } = this.#mirror.config;
+    const { creditsNeeded = 0, opinions = 0 } = this.#earlier(wish, rules) ?? {};
+    return creditsNeeded + Math.max(0, opinionsUnder(rules) - opinions);
+  }
+
+  /** Replays the answer, which can take seconds. Nothing is sent. Throws `BadInput`. */
+  async prepare(wish: Wish): Promise<Prepared> {
+    const { prompt, seed, maxTokens, temperature = 1 } = wish;
+    tokenize(prompt, maxTokens); // bad input needs no network
+    await this.#replayer.ready();
+    const { rules } = this.#mirror.config;
+    if (temperature !== 1 && !rules.hasTemperature) {
+      throw new BadInput("this model samples only at a temperature of 1");
+    }
+    const query = { prompt, seed, maxTokens, temperature, length: roundUp(maxTokens) };
+    const replay = rules.isReplayed ? await this.#replayer.replay(rules.modelDigest, query) : null;
+    return { wish, query, model: rules, replay };
   }
 
   /**
-   * Resolves once the whole answer has been given. Throws `BadInput`, `Refused` or `Failed`.
+   * Resolves once the whole answer has been given. Throws `Refused` or `Failed`.
    *
    * The same words, asked again after a refusal or a failure, go to the same committees. If nothing
    * else has changed either, the answer goes on from where it stopped, on the same credit token.
    * After a change of model it starts afresh on that token, at any temperature that the model allows.
    */
-  async ask(wish: Wish, listener: Listener): Promise<void> {
-    tokenize(wish.prompt, wish.maxTokens); // bad input needs no network
+  async ask(prepared: Prepared, listener: Listener): Promise<void> {
+    const { wish } = prepared;
     const askedAtS = steadyNowS();
     const roster = await this.#mirror.requireFresh();
-    if (temperatureOf(wish) !== 1 && !roster.config.rules.hasTemperature) {
-      throw new BadInput("this model samples only at a temperature of 1");
-    }
-    const shortlist =
-      this.#shortlists.get(wish.prompt)?.under(roster) ??
-      new Shortlist(roster, randomBytes(SECRET_BYTES));
-    this.#shortlists.set(wish.prompt, shortlist);
-    const question = this.#questionFor(wish, shortlist);
-    question.begin(await this.#wallet.take(roster, question.creditsNeeded), askedAtS);
+    const question = this.#questionFor(prepared, roster);
+    const own = question.requests.map(({ book }) => book.credit);
+    const mayBeCharged = question.creditsNeeded < question.opinions; // so it is too late to refuse
+    const taken = await this.#wallet.take(roster, question.creditsNeeded, own);
+    question.begin(taken, askedAtS, wish.inParts || mayBeCharged);
     try {
       await this.#follow(question, listener);
       this.#shortlists.delete(wish.prompt);
     } finally {
       this.#wallet.giveBack(question.stop());
-      if (question.canContinue) this.#unanswered.set(question, wish);
+      if (question.canContinue) this.#unanswered.add(question);
       else this.#unanswered.delete(question);
     }
   }
 
-  #questionFor(wish: Wish, shortlist: Shortlist): Question {
-    const query = { ...wish, length: roundUp(wish.maxTokens) };
-    const { modelDigest } = shortlist.rules;
-    const question = this.#earlier(wish, modelDigest);
-    if (!question) return new Question(query, opinionsOf(wish), shortlist, randomBytes);
-    if (question.rules.modelDigest !== modelDigest) question.changeModel(shortlist, query);
-    this.#unanswered.set(question, wish);
+  #questionFor({ wish, query, model, replay }: Prepared, roster: Roster): Question {
+    const shortlist =
+      this.#shortlists.get(wish.prompt) ?? new Shortlist(roster, randomBytes(SECRET_BYTES));
+    this.#shortlists.set(wish.prompt, shortlist);
+    shortlist.follow(roster);
+    const occasion = { query, model, replay, shortlist, entropy: randomBytes };
+    const question = this.#earlier(wish, model) ?? new Question(occasion, opinionsUnder(model));
+    if (!isSameAnswer(question, wish, model)) question.startAfresh(occasion, opinionsUnder(model));
     return question;
   }
 
-  /** Under another model the answer starts afresh, and the temperature may have had to change. */
-  #earlier(wish: Wish, modelDigest: string): Question | undefined {
-    const alike = [...this.#unanswered].filter(([, each]) => nameOf(each) === nameOf(wish));
-    const same = alike.find(([, each]) => temperatureOf(each) === temperatureOf(wish));
-    return (same ?? alike.find(([{ rules }]) => rules.modelDigest !== modelDigest))?.[0];
+  /** The unanswered question whose credit token this wish goes on with. */
+  #earlier(wish: Wish, rules: Rules): Question | undefined {
+    const alike = [...this.#unanswered].filter(
+      ({ occasion: { query } }) =>
+        query.prompt === wish.prompt &&
+        query.maxTokens === wish.maxTokens &&
+        (query.seed === wish.seed || wish.isSeedDrawn),
+    );
+    // Under another model, the temperature may have had to change.
+    const mayFollow = ({ occasion: { query, model } }: Question) =>
+      model.modelDigest !== rules.modelDigest || temperatureOf(query) === temperatureOf(wish);
+    return alike.find((each) => isSameAnswer(each, wish, rules)) ?? alike.find(mayFollow);
   }
 
   /** The listener is called from here, so that its errors stop no poll. */
@@ -112,19 +152,19 @@ export class Client {
       for (const request of question.requests) this.#livePoller().carry(request, () => wake());
     } catch (error) {
       if (!(error instanceof Refused)) throw error;
-      for (const request of question.requests) request.turnAway(error);
+      for (const request of question.requests) request.stop(error.reason, error.retryAfterS);
     }
-    const speller = new Speller(question.rules.alphabet);
+    const speller = new Speller(question.occasion.model.alphabet);
     for (let given = 0, shown = 0; !question.isAnswered; ) {
       const tokens = question.nextPiece();
       const text = speller.spell(tokens, question.isAnswered);
       given += tokens.length;
+      const events = question.requests.flatMap((request) => request.takeEvents());
       // A reply may hold both a lost committee's last output and the next offer, which is later news.
+      for (const event of events) if (event.tag === "accepted") listener.onEvent(event);
       if (tokens) listener.onText(shown, text, given);
       shown += text.length;
-      for (const event of question.requests.flatMap((request) => request.takeEvents())) {
-        if (event !== "accepted" || !given) listener.onEvent(event);
-      }
+      for (const event of events) if (event.tag !== "accepted") listener.onEvent(event);
       if (tokens) continue;
       await new Promise<void>((resolve) => {
         wake = resolve;
@@ -139,15 +179,17 @@ export class Client {
   }
 }
 
-function opinionsOf(wish: Wish): number {
-  return wish.secondOpinion ? 2 : 1;
+/** A model that is too large to replay gets a second opinion. One that is replayed has no use for it. */
+export function opinionsUnder({ isReplayed }: Rules): number {
+  return isReplayed ? 1 : 2;
 }
 
-function temperatureOf(wish: Wish): number {
-  return wish.temperature ?? 1;
+function temperatureOf({ temperature = 1 }: Wish | Query): number {
+  return temperature;
 }
 
-/** With another seed or length it is another answer, on a credit token of its own. */
-function nameOf(wish: Wish): string {
-  return [wish.seed, wish.maxTokens, opinionsOf(wish), wish.prompt].join();
+/** For a question of the same words and length. */
+function isSameAnswer({ occasion: { query, model } }: Question, wish: Wish, rules: Rules): boolean {
+  const isSameDraw = query.seed === wish.seed && temperatureOf(query) === temperatureOf(wish);
+  return isSameDraw && model.modelDigest === rules.modelDigest;
 }

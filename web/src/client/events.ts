@@ -4,8 +4,17 @@ import { BlindpairError, Refused } from "../base/errors.ts";
 import { roundDown } from "../protocol/lengths.ts";
 import { Reason, type Refusal } from "../protocol/polls.ts";
 
-/** Once "accepted", the ask ends in an answer or in `Failed`. */
-export type Event = "attempting" | "accepted" | "retrying" | "reconnecting";
+export type Event =
+  // It could not finish within one deadline, so it comes in `count` parts of up to `length` tokens.
+  | { readonly tag: "inParts"; readonly count: number; readonly length: number }
+  // The question is sealed for a committee. Any `number` above 1 is a retry, or a further part.
+  | { readonly tag: "attempting"; readonly number: number }
+  // The deadline starts for these tokens. From here on the ask ends in an answer or in `Failed`.
+  | { readonly tag: "accepted"; readonly start: number; readonly stop: number }
+  | { readonly tag: "partEnded"; readonly stop: number }
+  // Both hosts vouched for a token that is not the reference's, so two members collude.
+  | { readonly tag: "stopped"; readonly index: number }
+  | { readonly tag: "reconnecting" };
 
 /** The ask is over, without its whole answer. The text already given is right. */
 export class Failed extends BlindpairError {}
@@ -13,22 +22,31 @@ export class Failed extends BlindpairError {}
 /** The two committees of a second opinion gave different tokens. */
 export class Disagreed extends Failed {}
 
-/** The gateway says that the token is forged or spent. */
+/** The token's key is retired, or it paid for another question. This one goes on with another. */
 export class BadToken extends Failed {}
 
-/** It was not accepted. Unlike a refusal it may have been charged, so ask the same again. */
-export class Unconfirmed extends Failed {
+/** The question keeps its credit and its answer so far, and goes on if it is asked again. */
+export class Paused extends Failed {
   readonly retryAfterS: number;
 
   constructor(reason: string, retryAfterS: number) {
-    super(`${reason}; ask the same again in ${Math.round(retryAfterS)} s`);
+    super(`${reason}; ask the same again in ${Math.round(retryAfterS)} s, on this credit`);
     this.retryAfterS = retryAfterS;
   }
 }
 
+/** Nothing was accepted. Unlike a refusal, it may have been charged. */
+export class Unconfirmed extends Paused {}
+
+/** `fits` tokens would finish in time. The whole could come in so many `parts`, unless 0. */
 export class TooLong extends Refused {
-  constructor(fits: number, retryAfterS: number) {
+  readonly fits: number;
+  readonly parts: number;
+
+  constructor(fits: number, retryAfterS: number, parts: number) {
     super(`only an answer of up to ${fits} tokens would finish in time`, retryAfterS);
+    this.fits = fits;
+    this.parts = parts;
   }
 }
 
@@ -36,17 +54,15 @@ const LONGEST_HINT_S = 3600;
 const COMPLAINTS: Partial<Record<Reason, string>> = {
   [Reason.BUSY]: "the network is busy",
   [Reason.OLD_EPOCH]: "the gateway has another roster",
-  [Reason.UNAVAILABLE]: "none of this question's committees is free",
   [Reason.MALFORMED]: "the gateway could not read the request",
-  [Reason.TOKEN_FORGED]: "the token is forged",
-  [Reason.TOKEN_SPENT]: "the token has been spent",
+  [Reason.TOKEN_FORGED]: "the gateway would not take the credit token",
+  [Reason.TOKEN_EXPIRED]: "the gateway has other token keys",
+  [Reason.UNAVAILABLE]: "none of this question's committees is free",
 };
 
-/** What a refusal means to a request that no gateway has accepted. */
-export function errorFor({ reason, retryAfterS, fits }: Refusal): BlindpairError {
+/** What a refusal means to a question that cannot have been charged. */
+export function errorFor({ reason, retryAfterS, fits }: Refusal, parts = 0): Refused {
   const hintS = Math.min(Math.max(retryAfterS, 1), LONGEST_HINT_S);
-  if (reason === Reason.TOO_LONG) return new TooLong(roundDown(fits), hintS);
-  const complaint = COMPLAINTS[reason] ?? "";
-  if (reason < Reason.MALFORMED) return new Refused(complaint, hintS);
-  return reason === Reason.MALFORMED ? new Failed(complaint) : new BadToken(complaint);
+  if (reason === Reason.TOO_LONG) return new TooLong(roundDown(fits), hintS, parts);
+  return new Refused(COMPLAINTS[reason] ?? "", hintS);
 }

@@ -72,6 +72,8 @@ export class Poller {
         const aboard = this.#nextAboard();
         const sent = aboard ? this.#exchange(route, aboard, atS) : this.#post(route, null, atS);
         void sent.then(() => this.#recheck(atS + this.#mirror.config.rules.pollPeriodS / 2));
+        // For an answer in parts, as if another question were asked.
+        if (this.#aboard.length && this.#session.isOver) this.prolong();
         if (probe) void this.#post(probe, null, atS);
       }
     } finally {
@@ -111,11 +113,10 @@ export class Poller {
   }
 
   async #exchange(route: Route, { request, onChange }: Aboard, atS: number): Promise<void> {
-    const poll = request.poll(route.gateway.key, this.#mirror.roster, steadyNowS());
-    const turn = request.turn;
+    const sent = await request.poll(route.gateway.key, this.#mirror.roster, steadyNowS());
     onChange();
-    const reply = await this.#post(route, await poll, atS);
-    if (reply) request.hear(turn, reply, steadyNowS());
+    const reply = await this.#post(route, sent?.poll ?? null, atS);
+    if (sent && reply) request.hear(sent, reply, steadyNowS());
     onChange();
   }
 

@@ -1,65 +1,59 @@
 /**
- * One answer, for all the times that it is asked for: a request for each opinion.
+ * One answer, for all the times that it is asked for: an ordinary request for each opinion.
  *
  * There is no I/O here. Each try calls `begin`, `nextPiece` as replies come, and `stop`.
  */
 
-import { type Bytes, item } from "../base/bytes.ts";
+import { equalBytes, item } from "../base/bytes.ts";
 import { type BlindpairError, Refused } from "../base/errors.ts";
-import type { Query } from "../mpc/asker.ts";
 import type { Credit } from "../protocol/tokens.ts";
+import type { Occasion } from "./attempt.ts";
+import { Book } from "./book.ts";
 import { Disagreed, Unconfirmed } from "./events.ts";
-import { type Occasion, Request } from "./request.ts";
-import type { Shortlist } from "./shortlist.ts";
+import { Request } from "./request.ts";
 
 export class Question {
-  #occasion: Occasion;
-  readonly #opinions: number;
+  occasion: Occasion;
+  opinions: number;
   #given = 0; // output tokens that the reader has had, in this try
   #isGivenUp = false;
   isAnswered = false;
-  readonly requests: Request[] = [];
+  requests: Request[] = [];
 
-  constructor(
-    query: Query,
-    opinions: number,
-    shortlist: Shortlist,
-    entropy: (size: number) => Bytes,
-  ) {
-    this.#occasion = { query, shortlist, entropy };
-    this.#opinions = opinions;
-  }
-
-  get rules() {
-    return this.#occasion.shortlist.rules;
+  constructor(occasion: Occasion, opinions: number) {
+    this.occasion = occasion;
+    this.opinions = opinions;
   }
 
   get creditsNeeded(): number {
-    return this.#opinions - this.requests.filter((request) => !request.needsCredit).length;
+    return this.opinions - this.requests.filter((request) => !request.needsCredit).length;
   }
 
-  /** Whether it holds a credit token or some output that another try could use. */
+  /**
+   * Whether another try could use its credit token, or its output. That includes a token that was
+   * refused, since a lying gateway may have charged it anyway.
+   */
   get canContinue(): boolean {
-    return !this.#isGivenUp && this.requests.some((each) => each.output || !each.needsCredit);
+    return !this.#isGivenUp && this.requests.some(({ output, book }) => output || book.hasSigned);
   }
 
-  /** Another model gives another answer, on the same credit tokens. */
-  changeModel(shortlist: Shortlist, query = this.#occasion.query): void {
-    this.#occasion = { ...this.#occasion, query, shortlist };
-    for (const request of this.requests) request.changeModel(this.#occasion);
+  /** Between two tries. Another model or seed gives another answer, on the next tickets. */
+  startAfresh(occasion: Occasion, opinions: number): void {
+    const books = this.requests.map(({ book }) => book);
+    this.occasion = occasion;
+    this.opinions = Math.max(this.opinions, opinions);
+    this.requests = [];
+    for (const book of books) this.#addRequest(book);
   }
 
-  begin(taken: readonly Credit[], nowS: number): void {
+  /** `taken` are the `creditsNeeded`. Without `inParts`, a long answer may be `TooLong`. */
+  begin(taken: readonly Credit[], nowS: number, inParts: boolean): void {
     this.#given = 0;
-    let used = 0;
-    for (const request of this.requests) {
-      request.resume(request.needsCredit ? item(taken, used++) : request.credit, nowS);
-    }
-    for (const credit of taken.slice(used)) {
-      const request = new Request(this.#occasion, credit, nowS);
-      for (const first of this.requests) [first.other, request.other] = [request, first];
-      this.requests.push(request);
-    }
+    const books = taken.map((credit) => this.#bookOf(credit));
+    const needy = this.requests.filter((request) => request.needsCredit);
+    for (const [at, request] of needy.entries()) request.book = item(books, at);
+    for (const book of books.slice(needy.length)) this.#addRequest(book);
+    for (const request of this.requests) request.begin(nowS, inParts);
   }
 
   /**
@@ -69,7 +63,7 @@ export class Question {
    * which can hand over one token at a time, where the padding begins.
    */
   nextPiece(): string {
-    const { length, maxTokens } = this.#occasion.query;
+    const { length, maxTokens } = this.occasion.query;
     const agreed = this.#agreed();
     this.isAnswered = agreed.length === length;
     const text = agreed.slice(this.#given, this.isAnswered ? maxTokens : maxTokens - 1);
@@ -90,7 +84,17 @@ export class Question {
     const isAbandoned = hasLeft && !this.requests.some(({ error }) => error);
     for (const request of this.requests) request.stop("the answer was abandoned");
     this.#isGivenUp = isAbandoned || this.isAnswered || this.#hasDisagreed();
-    return this.requests.filter(({ state }) => state === "refused").map(({ credit }) => credit);
+    return this.requests.flatMap(({ book }) => (book.isFree ? book.credit : []));
+  }
+
+  /** A token that comes back from the wallet has the book that it left with. */
+  #bookOf(credit: Credit): Book {
+    const isOurs = ({ book }: Request) => equalBytes(book.credit.holderSecret, credit.holderSecret);
+    return this.requests.find(isOurs)?.book ?? new Book(credit);
+  }
+
+  #addRequest(book: Book): void {
+    this.requests.push(new Request(this.occasion, book, this.requests));
   }
 
   #agreed(): string {
@@ -104,9 +108,8 @@ export class Question {
 
   #error(): BlindpairError | null {
     const error = this.requests.find((request) => request.error)?.error ?? null;
-    if (!(error instanceof Refused) || this.requests.every(({ isFree }) => isFree)) return error;
-    const reason = "one of the two opinions could not be had, and the other may be charged";
-    return new Unconfirmed(reason, error.retryAfterS);
+    if (!(error instanceof Refused) || this.requests.every(({ book }) => book.isFree)) return error;
+    return new Unconfirmed(error.reason, error.retryAfterS); // The other opinion has left.
   }
 }
 

@@ -2,431 +2,344 @@
  * The client's core for one request: replies and the time go in; polls and the answer come out.
  *
  * The client owns the request: the prompt, the answer so far and the deadline. Whatever is lost, a
- * host or a gateway, it asks again for the rest. The gateway is trusted with nothing. Whatever it
- * says, `output` grows only by what both hosts of a shortlisted committee authenticated, and the
- * request ends in time: it is accepted within `acceptanceS`, and then has its whole deadline.
+ * host or a gateway, it asks for the rest with its next ticket. The gateway is trusted with nothing.
+ * Whatever it says, `output` grows only by what both hosts of a shortlisted committee authenticated
+ * and the replay accepts, the request keeps its token, and each try ends in time.
  *
+ * An answer that could not finish within one deadline comes in parts, each accepted by itself.
  * Nothing here depends on where the padding begins, so no poll can show the answer's true length.
  */
 
-import { type Bytes, concat, equalBytes, type Id } from "../base/bytes.ts";
+import type { Bytes, Id } from "../base/bytes.ts";
 import { type BlindpairError, expected, Refused } from "../base/errors.ts";
-import { digest } from "../base/hashing.ts";
-import { Signer } from "../base/signing.ts";
-import type { Query } from "../mpc/asker.ts";
-import { acceptanceS } from "../protocol/config.ts";
+import { acceptanceS, type Rules } from "../protocol/config.ts";
+import { Keyring } from "../protocol/keyring.ts";
+import { alwaysWhole, countParts, firstPart, roundDown } from "../protocol/lengths.ts";
 import type { Offer, Poll, Refusal, Reply, SignedPoll, Stream } from "../protocol/polls.ts";
-import { certificateOf, companionPass, Reason, SERIES_BYTES, signPoll } from "../protocol/polls.ts";
-import { SECRET_BYTES } from "../protocol/question.ts";
+import { certificateOf, Reason, signPoll } from "../protocol/polls.ts";
 import type { Roster } from "../protocol/roster.ts";
-import type { Credit } from "../protocol/tokens.ts";
-import { Attempt } from "./attempt.ts";
-import { type Event, errorFor, Failed, Unconfirmed } from "./events.ts";
-import { avoids, type Choice, type Shortlist } from "./shortlist.ts";
+import { type NotNow, openBy, type Ticket } from "../protocol/tickets.ts";
+import { Attempt, type Occasion } from "./attempt.ts";
+import type { Book } from "./book.ts";
+import { BadToken, type Event, errorFor, Paused, Unconfirmed } from "./events.ts";
+import { type Choice, MEMORY_S, operatorsOf } from "./shortlist.ts";
 
 const MARGIN_POLLS = 2; // the time is looked at only once a poll, and that poll may be late
-const ADMISSION_POLLS = 25; // a request that no gateway has taken by then is refused
-const DECISION_POLLS = 5; // for a submission to be decided
+const ADMISSION_POLLS = 25; // a question that is still free by then is refused
 const RETRY_S = 10;
-// Relays that collude can drive a client from gateway to gateway, and each move costs one of a
-// token's eight attempts. After so many, a try stays with its gateway, and is idle at any other.
-const MOST_MOVES = 5;
 
 type State =
-  | "unspent" // no gateway can have charged the credit token
-  | "submitted" // one gateway has the token, and has yet to decide
-  | "in_doubt" // it went to a gateway that was lost before we heard the decision
-  | "charged" // an attempt was accepted
-  | "finished"
-  | "refused" // the token is unspent
-  | "unconfirmed" // never accepted, but a lost gateway may have charged, or may yet
-  | "failed" // the token's balance can continue this answer
-  | "spent"; // the answer is unfinished, and the token buys no more
+  | "open" // Each poll names a committee, and fetches if there is an attempt.
+  | "submitted" // Each poll repeats the sealed question and its ticket.
+  | "paused" // between two tries, and before the first
+  | "done";
 
 type Change =
-  | "sealed"
-  | "submitRefused"
-  | "newGateway" // or the same one, restarted
-  | "barred" // the ledger has no charge, and will take none for what was submitted
-  | "accepted"
+  | "asked"
+  | "offered"
+  | "decided" // by a stream or a refusal, or by our leaving that gateway
   | "answered"
-  | "noRoom"
-  | "badToken"
-  | "stopped"
-  | "resumed"
-  | "newModel"
-  | "wasWhole"; // under a model that has returned
+  | "stopped"; // by a deadline, by the reader, or by "busy" while the question is free
 
-// A change that is not listed leaves the state as it is: a charged request is never refused.
 const TRANSITIONS: Record<State, Partial<Record<Change, State>>> = {
-  unspent: { sealed: "submitted", noRoom: "refused", badToken: "spent", stopped: "refused" },
-  submitted: {
-    submitRefused: "unspent",
-    newGateway: "in_doubt",
-    accepted: "charged",
-    stopped: "unconfirmed",
-  },
-  in_doubt: { barred: "unspent", accepted: "charged", badToken: "spent", stopped: "unconfirmed" },
-  charged: { answered: "finished", badToken: "spent", stopped: "failed" },
-  finished: { newModel: "failed" },
-  refused: { resumed: "unspent" },
-  unconfirmed: { resumed: "in_doubt" },
-  failed: { resumed: "charged", wasWhole: "finished" },
-  spent: { resumed: "unspent", wasWhole: "finished" },
+  open: { offered: "submitted", answered: "done", stopped: "paused" },
+  submitted: { decided: "open", stopped: "paused" },
+  paused: { asked: "open" },
+  done: {},
 };
-const UNDER_WAY: readonly State[] = ["unspent", "submitted", "in_doubt", "charged"];
-const PAID: readonly State[] = ["charged", "finished", "failed"];
 
-export interface Occasion {
-  readonly query: Query;
-  readonly shortlist: Shortlist;
-  readonly entropy: (size: number) => Bytes;
+/** A poll. Its reply is read with this, and at most once. */
+export interface Sent {
+  readonly poll: SignedPoll;
+  readonly turn: number;
+  readonly carriesToken: boolean;
 }
 
-/** What a credit token has bought of one answer. */
-interface Draft {
-  readonly output: string;
-  readonly operators: readonly string[];
-  readonly accepted: Attempt | null;
+interface Submission {
+  readonly attempt: Attempt;
+  readonly ticket: Ticket;
+  readonly run: Bytes;
 }
 
-/** An answer can go on only under the same model, at the same temperature. */
-function answerName({ query, shortlist }: Occasion): string {
-  return [shortlist.rules.modelDigest, query.temperature ?? 1].join();
-}
-
-/**
- * The two requests of a second opinion are each the `other` of the other. No operator serves both.
- * Neither leaves until both have an offer, neither gives up alone once one has left, and they count
- * as accepted when both are.
- */
+/** `opinions` lists every request for this answer, itself included. No operator serves two. */
 export class Request {
-  #occasion: Occasion;
-  #holder: Signer;
+  book: Book; // Between two tries it is replaced, if `needsCredit`.
+  state: State = "paused";
   output = ""; // with the padding
+  error: BlindpairError | null = null; // why the last try stopped
+  hasLeft = false; // for a committee, in this try
+  readonly #occasion: Occasion;
+  readonly #opinions: readonly Request[];
+  readonly #rules: Rules;
   readonly #events: Event[] = [];
   #gateway: Id = ""; // the one polled last
-  #run: Bytes = new Uint8Array(); // of the gateway that decided last
-  #attempts = 0;
-  #endorsement: Bytes = new Uint8Array(); // for the other opinion, if our gateway should be lost
-  #moves = 0; // away from a gateway that had an attempt on this token
-  #series: Bytes = new Uint8Array(); // of the submissions since the token was last known unspent
-  other: Request | null = null;
-  readonly #operators = new Set<string>(); // of every committee that it was sealed for
-  #accepted: Attempt | null = null; // the latest, which is the one to fetch
-  #submitted: Attempt | null = null; // awaits a gateway's decision
-  readonly #setAside = new Map<string, Draft>(); // of earlier models, on this credit token
+  #turn = 0; // rises whenever earlier polls' decisions cease to matter
   #place = 0; // on the shortlist, of the committee to ask for next
   #asked: Choice | null = null;
-  #offer: Offer | null = null; // for that committee, while the other opinion has none
+  #submission: Submission | null = null;
+  #attempt: Attempt | null = null; // the last that was accepted, until its part ends
+  #lastFailed: Attempt | null = null;
+  #attempts = 0;
+  readonly #operators = new Set<string>(); // of every committee that it was sealed for
+  // Of this try:
+  #inParts = true;
+  #beganAtS = 0;
+  #endsAtS = 0;
+  #longest = 0; // of a part
+  #partsDone = 0;
+  #acceptedStop: number | null = null; // of the part whose deadline is running
   readonly #unavailable = new Set<number>(); // places on the shortlist
-  #admitByS = 0;
-  #acceptByS = 0;
-  #finishByS = 0;
-  turn = 0; // rises whenever earlier polls' decisions cease to matter
-  state: State = "unspent";
-  hasLeft = false; // for a committee, in this try
-  credit: Credit;
-  error: BlindpairError | null = null;
 
-  constructor(occasion: Occasion, credit: Credit, nowS: number) {
+  constructor(occasion: Occasion, book: Book, opinions: readonly Request[]) {
+    this.book = book;
     this.#occasion = occasion;
-    this.credit = credit;
-    this.#holder = new Signer(credit.holderSecret);
-    this.#begin(nowS);
-  }
-
-  get isWhole(): boolean {
-    return this.output.length === this.#occasion.query.length;
+    this.#opinions = opinions;
+    this.#rules = occasion.shortlist.roster.config.rules;
   }
 
   get isOver(): boolean {
-    return !UNDER_WAY.includes(this.state);
+    return this.state === "paused" || this.state === "done";
   }
 
+  /** Between two tries, a token that is still free is back in the wallet. */
   get needsCredit(): boolean {
-    return this.state === "refused" || this.state === "spent";
+    return this.state === "paused" && (this.book.isFree || this.book.isVoid);
   }
 
-  /** Whether no gateway can have charged its token. */
-  get isFree(): boolean {
-    return this.state === "unspent" || this.state === "refused";
+  /** Those who have served it, or else those whom it is asking to. */
+  get operators(): string[] {
+    return this.#operators.size || !this.#asked ? [...this.#operators] : operatorsOf(this.#asked);
   }
 
   takeEvents(): Event[] {
     return this.#events.splice(0);
   }
 
-  /** What to say now, if anything. Its reply belongs to `turn` as of the call. */
-  async poll(gateway: Id, roster: Roster, nowS: number): Promise<SignedPoll | null> {
-    this.checkTime(nowS);
-    this.#occasion.shortlist.follow(roster);
-    if (gateway !== this.#gateway && !this.isOver) {
-      if (this.hasLeft && this.#moves >= MOST_MOVES) return null;
-      this.#moveTo(gateway, nowS);
-    }
-    if (this.isOver) return null;
-    const poll = await (this.#submitted ? this.#submit(this.#submitted, nowS) : this.#ask(nowS));
-    return poll && signPoll(this.#holder, gateway, poll);
-  }
+  // A try
 
-  /** Output is welcome however late it comes, since it proves itself. A decision is not. */
-  hear(turn: number, { stream, decision, run, endorsement }: Reply, nowS: number): void {
-    if (stream && !this.isOver) {
-      if (endorsement.length) this.#endorsement = endorsement;
-      this.#takeStream(stream, nowS);
-    }
-    if (!decision || turn !== this.turn || this.isOver) return;
-    this.turn++;
-    if (!equalBytes(run, this.#run)) this.#change("newGateway");
-    this.#run = run;
-    this.#offer = null;
-    if (decision.tag === "refusal") this.#takeRefusal(decision, nowS);
-    else if (this.#asked && !this.#submitted) this.#takeOffer(this.#asked, decision);
+  /** Ask for the rest of the answer. Without `inParts`, one that is too long is refused. */
+  begin(nowS: number, inParts: boolean): void {
+    this.error = null;
+    this.hasLeft = false;
+    this.#inParts = inParts;
+    this.#beganAtS = nowS;
+    this.#endsAtS = nowS + acceptanceS(this.#rules);
+    this.#longest = this.#length;
+    this.#partsDone = 0;
+    this.#acceptedStop = null;
+    this.#unavailable.clear();
+    this.#change("asked");
   }
 
   checkTime(nowS: number): void {
-    if (this.state === "charged") {
-      const isLate = nowS >= this.#finishByS;
-      if (isLate) this.stop(`the answer did not finish within ${this.#rules.deadlineS} s`);
-      return;
-    }
-    // Whoever may have paid waits for longer.
-    if (nowS >= (this.isFree && !this.#isBound ? this.#admitByS : this.#acceptByS)) {
-      this.stop("no gateway confirmed that it took the question");
-    }
+    const { pollPeriodS, deadlineS } = this.#rules;
+    // A longer try would outlast its shortlist, and show the question to a fourth committee.
+    const endsAtS = this.#isFree
+      ? this.#beganAtS + ADMISSION_POLLS * pollPeriodS
+      : Math.min(this.#endsAtS, this.#beganAtS + MEMORY_S - pollPeriodS);
+    if (this.isOver || nowS < endsAtS) return;
+    let reason = "no gateway took the question";
+    if (this.#acceptedStop) reason = `the answer did not finish within ${Math.round(deadlineS)} s`;
+    else if (this.#gateway && !this.#asked) reason = "too few volunteers are online";
+    this.stop(reason, Math.max(RETRY_S, this.book.waitS(nowS)));
   }
 
-  stop(reason: string): void {
-    const lacksCommittee = this.#gateway && !this.#asked;
-    const lack = lacksCommittee ? "too few volunteers are online" : "no gateway took the question";
-    this.#change("stopped", this.isFree ? new Refused(lack, RETRY_S) : this.#failure(reason));
+  stop(reason: string, retryAfterS = RETRY_S): void {
+    const isCharged = this.#opinions.some(({ book }) => book.isCharged);
+    const kind = this.#isFree ? Refused : isCharged ? Paused : Unconfirmed;
+    this.#change("stopped", new kind(reason, retryAfterS));
   }
 
-  /** It cannot be sent. That is free only if no earlier try was charged. */
-  turnAway(refusal: Refused): void {
-    this.#change("stopped", this.isFree ? refusal : this.#failure(refusal.reason));
+  /** Whether a refusal would cost the asker nothing, for any opinion. */
+  get #isFree(): boolean {
+    return this.#opinions.every(({ book }) => book.isFree);
   }
 
-  /**
-   * Between two tries, turn to another model's answer. The token and the count of attempts stay.
-   *
-   * The answer so far is kept, since its model may return before the ledger has counted any attempt
-   * under another. The token then pays only for the rest of it.
-   */
-  changeModel(occasion: Occasion): void {
-    const ours = this.#setAside.get(answerName(occasion));
-    this.#setAside.set(answerName(this.#occasion), {
-      output: this.output,
-      operators: [...this.#operators],
-      accepted: this.#accepted,
-    });
-    this.#occasion = occasion;
-    this.output = ours?.output ?? "";
-    this.#place = 0;
-    this.#operators.clear();
-    for (const operator of ours?.operators ?? []) this.#operators.add(operator);
-    this.#accepted = ours?.accepted ?? null;
-    this.#submitted = this.#asked = null;
-    this.#change("newModel");
-    if (this.isWhole) this.#change("wasWhole");
-  }
-
-  /** Ask for the rest, with a new deadline. `credit` is our own, unless `needsCredit`. */
-  resume(credit: Credit, nowS: number): void {
-    if (this.needsCredit) {
-      this.#accepted = this.#submitted = null;
-      this.#moves = 0;
-      this.#setAside.clear();
-    }
-    this.#change("resumed");
-    this.credit = credit;
-    this.#holder = new Signer(credit.holderSecret);
-    this.#begin(nowS);
-  }
-
-  get #rules() {
-    return this.#occasion.shortlist.rules;
+  get #length(): number {
+    return this.#occasion.query.length;
   }
 
   get #spanS(): number {
     return this.#rules.deadlineS - MARGIN_POLLS * this.#rules.pollPeriodS;
   }
 
-  /** Whether the other opinion may be charged, so that a refusal would not be free. */
-  get #isBound(): boolean {
-    return this.other?.isFree === false;
+  /** Where the present part ends. */
+  get #partStop(): number {
+    const have = this.output.length;
+    return this.#acceptedStop ?? have + firstPart(this.#length - have, this.#longest);
   }
 
-  #begin(nowS: number): void {
-    this.error = this.#offer = null;
-    this.hasLeft = false;
-    this.turn++;
-    this.#admitByS = nowS + ADMISSION_POLLS * this.#rules.pollPeriodS;
-    this.#acceptByS = nowS + acceptanceS(this.#rules);
-    this.#finishByS = nowS + this.#spanS; // It is set again at acceptance.
-    this.#unavailable.clear();
+  // What it says
+
+  /** What to say now, if anything. */
+  async poll(gateway: Id, roster: Roster, nowS: number): Promise<Sent | null> {
+    this.checkTime(nowS);
+    this.#occasion.shortlist.follow(roster);
+    if (!this.isOver && isRetired(this.book, roster)) {
+      this.book.isVoid = true;
+      this.#dropToken("the credit token has expired");
+    }
+    const waitS = this.#occasion.shortlist.waitForHonestS(nowS);
+    if (waitS) this.stop("all three of this question's committees gave forged output", waitS);
+    if (this.isOver) return null;
+    if (gateway !== this.#gateway) this.#moveTo(gateway);
+    const submission = this.#submission;
+    const poll = submission ? await this.#submit(submission, nowS) : this.#ask(nowS);
+    // While its envelopes were being sealed, the try may have stopped and given its token back.
+    if (!poll || submission !== this.#submission) return null;
+    if (submission) this.book.noteSent();
+    const signed = signPoll(this.book.holder, gateway, poll);
+    return { poll: signed, turn: this.#turn, carriesToken: submission !== null };
   }
 
-  #urgency(nowS: number) {
-    const isPaid = this.state === "charged";
-    // A retry admits no token. If it was charged it has precedence, and if not it is barred.
-    const isRetry = isPaid || this.state === "in_doubt";
-    const firstHalf = this.other && PAID.includes(this.other.state) ? this.other : null;
-    const beside =
-      firstHalf && !isRetry
-        ? concat(companionPass(firstHalf.credit.token), firstHalf.#endorsement)
-        : new Uint8Array();
-    const leftS = Math.floor(isPaid ? this.#finishByS - nowS : this.#spanS);
-    return { leftS, isRetry, beside };
-  }
-
-  async #submit(attempt: Attempt, nowS: number): Promise<Poll | null> {
-    const fetch = attempt.fetch(this.output.length);
-    const run = this.state === "submitted" ? this.#run : new Uint8Array();
-    const { token } = this.credit;
-    const series = this.state === "charged" ? new Uint8Array() : this.#series;
-    const submit = { token, number: this.#attempts, ...this.#urgency(nowS), run, series };
-    // An offer may have come with the very output at fault.
-    const objection = this.#accepted?.objection ?? null;
+  async #submit({ attempt, ticket, run }: Submission, nowS: number): Promise<Poll | null> {
     const question = await attempt.question;
-    if (question) return { fetch, step: { tag: "submit", question, ...submit }, objection };
-    this.#withdraw();
-    this.#place = attempt.choice.place + 1;
-    return null;
+    if (!question) {
+      this.#noteFailure(attempt, nowS);
+      this.#change("decided");
+      return null;
+    }
+    const { token } = this.book.credit;
+    const step = { tag: "submit" as const, token, ticket, question, leftS: this.#leftS(nowS), run };
+    return { fetch: attempt.fetch(this.output.length), step, objection: null };
   }
 
   /** Beside a fetch this names the fallback, so that an offer comes with the news of a loss. */
   #ask(nowS: number): Poll | null {
-    const have = this.output.length;
-    const choice = this.#choose(nowS);
+    const [have, attempt, choice] = [this.output.length, this.#attempt, this.#choose(nowS)];
     const step = choice && {
       tag: "ask" as const,
       epoch: choice.roster.epoch,
       rosterVersion: choice.roster.certificate.version.number,
       committee: choice.committee,
-      answerLength: this.#occasion.query.length - have,
-      ...this.#urgency(nowS),
+      answerLength: this.#partStop - have,
+      leftS: this.#leftS(nowS),
+      number: this.book.number(nowS),
     };
-    const attempt = this.#accepted;
-    if (attempt) {
-      const fetch = attempt.isSpoilt ? null : attempt.fetch(have);
-      return { fetch, step, objection: attempt.objection };
-    }
-    // A roster without a committee is replaced as soon as volunteers return, so idle until then.
-    return step && { fetch: null, step, objection: null };
+    const fetch = attempt && !attempt.isSpoilt ? attempt.fetch(have) : null;
+    const objection = attempt?.objection ?? null;
+    return fetch || step || objection ? { fetch, step, objection } : null;
+  }
+
+  #leftS(nowS: number): number {
+    return Math.floor(this.#acceptedStop ? this.#endsAtS - nowS : this.#spanS);
   }
 
   #choose(nowS: number): Choice | null {
-    const choice = this.#occasion.shortlist.choose(this.#place, this.#avoided(), nowS);
-    if (choice !== this.#asked) {
-      this.turn++;
-      this.#offer = null;
-    }
+    const others = this.#opinions.flatMap((each) => (each === this ? [] : each.operators));
+    const choice = this.#occasion.shortlist.choose(this.#place, new Set(others), nowS);
+    if (choice !== this.#asked) this.#turn++;
     this.#asked = choice;
     return choice;
   }
 
-  #avoided(): Set<string> {
-    const { other } = this;
-    if (!other) return new Set();
-    const promised = other.#asked && other.#offer ? other.#asked.members : [];
-    return new Set([...other.#operators, ...promised.map(({ operator }) => operator)]);
-  }
-
-  /** The committee is not to blame, so it stays. Its nonces are good at any gateway. */
-  #moveTo(gateway: Id, nowS: number): void {
-    const isFirst = !this.#gateway;
-    this.#gateway = gateway;
-    this.turn++;
-    this.#change("newGateway");
-    this.#offer = null;
-    if (isFirst || this.isOver) return;
-    this.#events.push("reconnecting");
-    const latest = this.#submitted ?? this.#accepted;
-    if (latest) this.#moves++;
-    this.#submitted = null;
-    if (!latest || latest.isSpoilt) return;
-    this.#place = latest.choice.place;
-    if (this.#choose(nowS) === latest.choice) this.#seal(latest.choice, latest.offer);
-  }
-
-  #takeOffer(choice: Choice, offer: Offer): void {
-    if (!avoids(choice, this.#avoided())) return; // the other opinion was quicker
-    const { other } = this;
-    if (other?.isFree && this.isFree) {
-      if (!other.#asked || !other.#offer || other.isOver) {
-        this.#offer = offer;
-        return;
-      }
-      other.#seal(other.#asked, other.#offer);
+  /** The committee is not to blame, so the new gateway is asked for the same one first. */
+  #moveTo(gateway: Id): void {
+    if (this.#gateway) this.#events.push({ tag: "reconnecting" });
+    if (this.#attempt && this.#attempt !== this.#lastFailed && !this.#submission) {
+      this.#place = this.#attempt.choice.place;
     }
-    this.#seal(choice, offer);
+    this.#gateway = gateway;
+    this.#change("decided");
   }
 
-  #seal(choice: Choice, offer: Offer): void {
-    const { query, entropy } = this.#occasion;
-    this.#offer = null;
-    this.turn++;
-    const secrets = { master: entropy(SECRET_BYTES), inputKey: entropy(SECRET_BYTES) };
-    if (this.isFree) this.#series = digest("series", secrets.master).slice(0, SERIES_BYTES);
-    this.#submitted = new Attempt(query, this.output, choice, offer, this.#holder, secrets);
+  // What it hears
+
+  /** Output is welcome however late it comes, since it proves itself. A decision is not. */
+  hear(sent: Sent, { stream, decision }: Reply, nowS: number): void {
+    if (this.isOver || sent.poll.holder !== this.book.holder.public) return;
+    if (sent.carriesToken && decision?.tag === "refusal") this.book.noteRefused();
+    if (stream) this.#takeStream(stream, nowS);
+    if (!decision || sent.turn !== this.#turn || this.isOver) return;
+    // The gateway has the attempt, yet would have us move.
+    if (stream && this.#attempt && !this.#submission) this.#noteFailure(this.#attempt, nowS);
+    if (decision.tag === "offer" && !this.#submission) this.#takeOffer(decision, nowS);
+    else if (decision.tag === "not-now" && this.#submission) this.#takeNotNow(decision);
+    else if (decision.tag === "refusal" && this.#asked)
+      this.#takeRefusal(this.#asked, decision, nowS);
+  }
+
+  #takeOffer(offer: Offer, nowS: number): void {
+    const choice = this.#asked;
+    if (!choice || choice !== this.#choose(nowS)) return;
+    const { output, book } = this;
+    const attempt = new Attempt(this.#occasion, output, this.#partStop, choice, offer, book.holder);
+    const { hosts, dealers } = choice.committee;
+    const ticket = book.sign(this.#length - output.length, [...hosts, ...dealers], nowS);
+    this.#change("offered");
+    this.#submission = { attempt, ticket, run: offer.run };
+    this.#place = choice.place;
     this.hasLeft = true;
-    this.#events.push(this.#attempts++ ? "retrying" : "attempting");
-    for (const { operator } of choice.members) this.#operators.add(operator);
-    this.#change("sealed");
+    for (const operator of operatorsOf(choice)) this.#operators.add(operator);
+    this.#events.push({ tag: "attempting", number: ++this.#attempts });
   }
 
   #takeStream(stream: Stream, nowS: number): void {
-    if (stream.manifest === this.#submitted?.manifest) this.#accept(this.#submitted, nowS);
-    if (stream.manifest === this.#accepted?.manifest) {
-      this.output += this.#accepted.read(stream, this.output.length);
+    if (stream.manifest === this.#submission?.attempt.manifest) {
+      this.#attempt = this.#submission.attempt;
+      this.#place = this.#attempt.choice.place + 1;
+      this.book.noteAccepted(this.#submission.ticket);
+      this.#acceptPart(this.#attempt, nowS);
+      this.#change("decided");
     }
-    if (this.isWhole) this.#change("answered");
+    const attempt = this.#attempt;
+    if (stream.manifest !== attempt?.manifest || attempt.isSpoilt) return;
+    const text = attempt.read(stream, this.output.length);
+    if (text) this.#acceptPart(attempt, nowS); // It may be left from an earlier try.
+    this.output += text;
+    if (attempt.isSpoilt) {
+      this.#noteFailure(attempt, nowS);
+      this.#change("decided"); // so that the objection leaves before another attempt
+    }
+    if (attempt.isForged) {
+      this.#events.push({ tag: "stopped", index: this.output.length });
+      this.#occasion.shortlist.noteForgery(attempt.choice);
+    }
+    if (this.output.length === attempt.stop) this.#endPart(attempt, nowS);
   }
 
-  #accept(attempt: Attempt, nowS: number): void {
-    const isNew = this.state !== "charged";
-    const halves = isNew && this.other ? [this, this.other] : [this];
-    if (isNew) for (const each of halves) each.#finishByS = nowS + this.#spanS;
-    if (!this.#accepted && (!this.other || PAID.includes(this.other.state))) {
-      for (const _ of halves) this.#events.push("accepted");
-    }
-    this.#accepted = attempt;
-    this.#submitted = null;
-    this.#place = attempt.choice.place + 1;
-    this.turn++;
-    this.#change("accepted");
+  #acceptPart({ stop }: Attempt, nowS: number): void {
+    if (this.#acceptedStop) return;
+    this.#acceptedStop = stop;
+    this.#endsAtS = nowS + this.#spanS;
+    this.#events.push({ tag: "accepted", start: this.output.length, stop });
+    this.#change("decided"); // Any other submission may be for another length.
   }
 
-  #withdraw(): void {
-    this.#submitted = null;
-    this.#change("submitRefused");
+  #noteFailure(attempt: Attempt, nowS: number): void {
+    if (attempt !== this.#lastFailed) this.#occasion.shortlist.noteFailure(attempt.choice, nowS);
+    this.#lastFailed = attempt;
   }
 
-  #takeRefusal(refusal: Refusal, nowS: number): void {
-    const isTokenShown = this.#submitted !== null;
-    const choice = this.#submitted?.choice ?? this.#asked;
-    this.#withdraw();
-    if (refusal.reason === Reason.UNCHARGED && isTokenShown && this.state === "in_doubt") {
-      this.#change("barred");
-      // It is a newcomer again, for as long as a decision could still come in time.
-      this.#admitByS = this.#acceptByS - DECISION_POLLS * this.#rules.pollPeriodS;
-    }
-    if (!choice || refusal.reason === Reason.STALE || refusal.reason === Reason.UNCHARGED) return;
+  /** The next part goes to the same committee if it can, so that no more see the question. */
+  #endPart({ stop, choice }: Attempt, nowS: number): void {
+    this.#events.push({ tag: "partEnded", stop });
+    this.#attempt = this.#acceptedStop = null;
+    this.#place = choice.place;
+    this.#partsDone++;
+    this.#endsAtS = nowS + this.#spanS;
+    this.#change("decided");
+    if (stop === this.#length) this.#change("answered");
+  }
+
+  #takeNotNow(notNow: NotNow): void {
+    this.book.noteNotNow(notNow);
+    this.#change("decided");
+    if (this.book.isVoid) this.#dropToken("a copy of this wallet has spent the credit token");
+  }
+
+  #dropToken(reason: string): void {
+    this.#attempt = null;
+    this.#change("stopped", new BadToken(reason));
+  }
+
+  #takeRefusal(choice: Choice, refusal: Refusal, nowS: number): void {
+    this.#change("decided");
     const hasNewerEpoch = choice.roster.epoch < this.#occasion.shortlist.roster.epoch;
     const isOutdated = refusal.reason === Reason.OLD_EPOCH && hasNewerEpoch;
-    if (refusal.reason >= Reason.MALFORMED && !isTokenShown) {
-      this.#findNoRoom(new Refused("the gateway would not make an offer", RETRY_S));
-    } else if (refusal.reason === Reason.TOKEN_EXPIRED && this.isFree) {
-      // One of us has yet to hear of a key. The wallet drops the token if our roster does.
-      this.#findNoRoom(new Refused("the gateway has other token keys", RETRY_S));
-    } else if (refusal.reason >= Reason.MALFORMED) {
-      const spent = this.#failure("the credit token buys no more");
-      this.#change("badToken", this.isFree ? errorFor(refusal) : spent);
-    } else if (refusal.reason === Reason.UNAVAILABLE || isOutdated) {
-      this.#stepDown(choice, refusal, nowS);
-    } else this.#findNoRoom(errorFor(refusal));
+    if (refusal.reason === Reason.UNAVAILABLE || isOutdated) this.#stepDown(choice, refusal, nowS);
+    else if (refusal.reason === Reason.TOO_LONG) this.#shortenPart(refusal);
+    else if (refusal.reason !== Reason.STALE) this.#findNoRoom(errorFor(refusal));
   }
 
   #stepDown(choice: Choice, refusal: Refusal, nowS: number): void {
@@ -435,7 +348,7 @@ export class Request {
     } catch (error) {
       expected(error); // then the step counts, like any other
     }
-    // Without a hint the trouble may pass at once, so go round until the time for admission is up.
+    // Without a hint the trouble may pass at once, so go round until the time is up.
     if (refusal.retryAfterS) this.#unavailable.add(choice.place);
     else this.#unavailable.clear();
     this.#place = choice.place + 1;
@@ -443,18 +356,34 @@ export class Request {
     if (following && this.#unavailable.has(following.place)) this.#findNoRoom(errorFor(refusal));
   }
 
-  #findNoRoom(error: BlindpairError): void {
-    if (!this.#isBound) this.#change("noRoom", error);
+  /** Each part takes a ticket, so there are no more than a token has open in one deadline. */
+  #shortenPart(refusal: Refusal): void {
+    const [have, longest] = [this.output.length, roundDown(refusal.fits)];
+    const isLong = this.#length > alwaysWhole(this.#rules.exchangesPerToken);
+    const maySplit = isLong && !this.#acceptedStop && longest && longest < this.#partStop - have;
+    let parts = maySplit ? this.#partsDone + countParts(this.#length - have, longest) : 0;
+    if (parts > openBy(this.#rules.deadlineS)) parts = 0;
+    if (parts && this.#inParts) {
+      this.#longest = longest;
+      this.#events.push({ tag: "inParts", count: parts, length: this.#partStop - have });
+    } else this.#findNoRoom(errorFor(refusal, parts));
   }
 
-  #failure(reason: string): Failed {
-    return this.state === "charged" ? new Failed(reason) : new Unconfirmed(reason, RETRY_S);
+  /** A question that may have been charged goes on asking, until its time is up. */
+  #findNoRoom(refusal: Refused): void {
+    if (this.#isFree) this.#change("stopped", refusal);
   }
 
-  /** `error` is kept if this change ends the request without its answer. */
+  /** A change that the table does not list leaves the state as it is. */
   #change(change: Change, error: BlindpairError | null = null): void {
-    const before = this.state;
-    this.state = TRANSITIONS[before][change] ?? before;
-    if (this.state !== before && this.isOver && !this.isWhole) this.error = error;
+    if (change === "stopped" && !this.isOver) this.error = error;
+    this.state = TRANSITIONS[this.state][change] ?? this.state;
+    this.#submission = null;
+    this.#turn++;
   }
+}
+
+/** A roster with no token keys at all is one whose issuers have yet to report. */
+function isRetired({ credit }: Book, { listing: { publication } }: Roster): boolean {
+  return publication.tokenKeys.length > 0 && !new Keyring(publication).find(credit.token.keyId);
 }

@@ -43,12 +43,17 @@ export class Wallet {
     return wasShort;
   }
 
-  /** The oldest tokens, which nobody else gets. */
-  async take(roster: Roster, count: number): Promise<Credit[]> {
+  /**
+   * The oldest tokens, which nobody else gets. Any that are a question's `own` come first, since a
+   * lying gateway may have charged what it said that it refused.
+   */
+  async take(roster: Roster, count: number, own: readonly Credit[] = []): Promise<Credit[]> {
     await this.topUp(roster, count);
     const contents = this.#unexpired(roster);
-    this.#purse.write({ ...contents, credits: contents.credits.slice(count) });
-    return contents.credits.slice(0, count);
+    const rank = (credit: Credit) => Number(!own.includes(credit));
+    const credits = [...contents.credits].sort((a, b) => rank(a) - rank(b));
+    this.#purse.write({ ...contents, credits: credits.slice(count) });
+    return credits.slice(0, count);
   }
 
   /** Return tokens that no gateway can have charged. They are the next to be taken. */

@@ -1,8 +1,8 @@
 /** The launcher: fetches the page from any mirror, and runs it only if the registries endorse it. */
 
-import type { Bytes } from "../base/bytes.ts";
+import { type Bytes, toHex, utf8 } from "../base/bytes.ts";
+import { digest } from "../base/hashing.ts";
 import { call } from "../client/calls.ts";
-import { shuffled } from "../client/chance.ts";
 import { wallNowS } from "../client/clock.ts";
 import { isAtWebsite } from "../page/address.ts";
 import { showHelpline } from "../page/helpline.ts";
@@ -15,7 +15,16 @@ type Trouble = Exclude<Finding, "genuine"> | "unreachable";
 
 const find = <T extends HTMLElement>(selector: string) => document.querySelector(selector) as T;
 const genesis = find<HTMLMetaElement>("meta[name=genesis]").content;
-const knownMirrors: string[] = JSON.parse(find<HTMLMetaElement>("meta[name=mirrors]").content);
+const knownMirrors = inOrder(JSON.parse(find<HTMLMetaElement>("meta[name=mirrors]").content));
+
+/**
+ * By lot, but the same at every opening of this copy, since the lot is drawn from where it is saved.
+ * With a new lot each time every mirror would come to see this address, even one that has left.
+ */
+function inOrder(mirrors: string[]): string[] {
+  const lot = (mirror: string) => toHex(digest("mirror", utf8(location.pathname), utf8(mirror)));
+  return mirrors.sort((a, b) => (lot(a) < lot(b) ? -1 : 1));
+}
 
 /** One mirror at a time, so that usually only one learns that this address came. */
 async function launch(mirrors: readonly string[]): Promise<void> {
@@ -71,7 +80,7 @@ function retry(event: Event): void {
   event.preventDefault();
   const typed = find<HTMLInputElement>("#address").value.trim().replace(/\/+$/, "");
   const given = /^https?:\/\//i.test(typed) ? typed : `https://${typed}`;
-  void launch(typed ? [given, ...shuffled(knownMirrors)] : shuffled(knownMirrors));
+  void launch(typed ? [given, ...knownMirrors] : knownMirrors);
 }
 
 function offerLanguages(select: HTMLSelectElement): void {
@@ -87,4 +96,4 @@ find(".helpline").hidden = !showHelpline(find("#helpline"), globalThis.groupHelp
 offerLanguages(find("#language"));
 find("#exit").addEventListener("click", exit);
 find("form").addEventListener("submit", retry);
-void launch(shuffled(knownMirrors));
+void launch(knownMirrors);

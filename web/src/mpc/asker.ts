@@ -1,15 +1,10 @@
 /** The client's part of the engine: mask what goes in, unmask what comes out. */
 
-import { type Bytes, concat, item, littleEndian } from "../base/bytes.ts";
-import { PeerFault } from "../base/errors.ts";
-import { expand } from "../base/hashing.ts";
+import { type Bytes, concat, item } from "../base/bytes.ts";
+import { DRAW_BYTES, draws } from "../model/reference.ts";
+import { type Alphabet, inTokens, tokenize } from "../model/tokenizer.ts";
 import type { Job } from "./job.ts";
 import { maskInput, outputMasks } from "./seeds.ts";
-import { type Alphabet, inTokens, tokenize } from "./tokenizer.ts";
-
-const DRAW_BYTES = 3;
-const PIECE_VALUES = 2 ** 7;
-const COOLING_STEPS = 8;
 
 /**
  * `seed` only samples the answer. The committee is asked for `length` tokens, and only the client knows
@@ -24,49 +19,32 @@ export interface Query {
   readonly temperature?: number;
 }
 
-/** Throws `BadInput` if the model could not answer `query`. */
-export function jobOf(query: Query, given: number): Job {
-  const padded = tokenize(query.prompt, query.maxTokens);
-  return { inputLength: padded.length + given, answerLength: query.length - given };
-}
-
-/** One attempt at the tokens that follow `given`. `master` is fresh from the operating system. */
+/**
+ * One attempt at the tokens that follow `given`, up to `stop`. `master` is fresh from the operating
+ * system.
+ */
 export class Asker {
   readonly #alphabet: Alphabet;
   readonly #outputMasks: Bytes;
   readonly job: Job;
   readonly maskedInput: Bytes;
 
-  constructor(alphabet: Alphabet, query: Query, given: string, master: Bytes) {
+  constructor(alphabet: Alphabet, query: Query, given: string, stop: number, master: Bytes) {
     const prompt = inTokens(alphabet, tokenize(query.prompt, query.maxTokens));
     const tokens = concat(
       prompt,
       Uint8Array.from(given, (token) => token.charCodeAt(0)),
     );
     this.#alphabet = alphabet;
-    this.job = jobOf(query, given.length);
-    this.maskedInput = maskInput(master, tokens, draws(query).slice(DRAW_BYTES * given.length));
+    this.job = { inputLength: tokens.length, answerLength: stop - given.length };
+    const drawn = draws(query.seed, stop, query.temperature);
+    this.maskedInput = maskInput(master, tokens, drawn.slice(DRAW_BYTES * given.length));
     this.#outputMasks = outputMasks(master, this.job.answerLength);
   }
 
-  /** This attempt's token at `index`. Call it only once both hosts vouch for `masked`. */
-  unmask(index: number, masked: number): string {
+  /** This attempt's token at `index`, or null if both hosts vouched for one that the model lacks. */
+  unmask(index: number, masked: number): string | null {
     const token = this.#alphabet.tokens[(masked - item(this.#outputMasks, index)) & 255];
-    if (token === undefined) {
-      throw new PeerFault("both hosts vouched for a token that the model cannot produce");
-    }
-    return String.fromCharCode(token);
+    return token === undefined ? null : String.fromCharCode(token);
   }
-}
-
-/**
- * Each draw is three pieces: the two halves of a fraction, and a dither. Their bytes' top bits
- * spell the temperature, which is the nearest of the eight from 1 down to 8/15.
- */
-function draws(query: Query): Bytes {
-  const stream = expand("sampling", [littleEndian(query.seed, 8)], DRAW_BYTES * query.length);
-  const temperature = Math.min(Math.max(query.temperature ?? 1, 8 / 15), 1);
-  const cooling = Math.round(COOLING_STEPS / temperature) - COOLING_STEPS;
-  const topBit = (at: number) => (cooling >> (at % DRAW_BYTES)) & 1;
-  return stream.map((byte, at) => (byte % PIECE_VALUES) + topBit(at) * PIECE_VALUES);
 }

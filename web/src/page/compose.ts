@@ -1,56 +1,70 @@
 /** The second screen, where the question is written. */
 
 import { type Bytes, randomBytes, toHex, utf8 } from "../base/bytes.ts";
-import { CONTEXT_TOKENS } from "../mpc/tokenizer.ts";
+import { unseen } from "../model/sight.ts";
+import { CONTEXT_TOKENS } from "../model/tokenizer.ts";
+import type { Rules } from "../protocol/config.ts";
 import { converse } from "./conversation.ts";
 import { compose, erased, show } from "./elements.ts";
 import { type Order, type Visit, WANTED_CROWD } from "./visit.ts";
-import { lastPart, lettersLeft, turn } from "./wording.ts";
+import { lastPart, letters, lettersLeft, turn } from "./wording.ts";
 import { type Phrase, say } from "./words.ts";
 
 const PLAIN_TEMPERATURE = 2 / 3;
 
 let earlier = ""; // the chat that the question in the form follows up
 // By prompt, so that asking the same again continues the same answer, until the form is cleared.
+// After that the same words get a new answer, though still on any credit that they left unfinished.
 const drawnSeeds = new Map<string, Bytes>();
 
 export function invite(visit: Visit): void {
   say(compose.crowdHint, "crowdHint", WANTED_CROWD);
-  compose.plainChoice.hidden = !visit.hasTemperature;
+  compose.plainChoice.hidden = !visit.rules.hasTemperature;
   compose.form.addEventListener("input", () => {
     visit.noticeTyping();
-    review();
+    review(visit);
   });
   compose.form.addEventListener("submit", (event) => {
     event.preventDefault();
     const problem = problemWithForm();
     complain(problem);
     if (problem) pointAt(problem);
-    else void converse(visit, orderInForm(), onward);
+    else void converse(visit, orderInForm(), (answer) => onward(visit, answer));
   });
   compose.startAfresh.addEventListener("click", () => {
     earlier = "";
-    review();
+    review(visit);
     compose.question.focus();
   });
-  review();
+  review(visit);
   show(compose, compose.question);
 }
 
-function onward(answer: string | null): void {
+function onward(visit: Visit, answer: string | null): void {
   earlier = answer === null ? "" : `${earlier}${turn(compose.question.value)}${answer}\n`;
   compose.question = erased(compose.question);
   drawnSeeds.clear();
-  review();
+  review(visit);
 }
 
-function review(): void {
+function review(visit: Visit): void {
   const left = lettersLeftInForm();
   const isShortened = promptInForm() !== earlier + turn(compose.question.value);
   say(compose.left, left < 0 ? null : "lettersLeft", left);
   say(compose.followsText, isShortened ? "followsPart" : "follows");
   compose.follows.hidden = !earlier;
   complain(left < 0 ? "longQuestion" : null);
+  tellOfUnseen(visit.rules, left < 0 || !compose.question.value ? "" : promptInForm());
+}
+
+/** Whatever the model cannot take in has no bearing on its answer, which the asker cannot guess. */
+function tellOfUnseen({ alphabet, reachTokens }: Rules, prompt: string): void {
+  const { firstBytes, characters } = unseen(alphabet, reachTokens, prompt);
+  const seen = lastPart(prompt, utf8(prompt).length - firstBytes);
+  say(compose.outOfSight, "outOfSight", letters(seen).length);
+  say(compose.unspelt, "unspelt", characters);
+  compose.outOfSight.hidden = !firstBytes;
+  compose.unspelt.hidden = !characters;
 }
 
 function roomBytes(): number {
@@ -76,7 +90,8 @@ function orderInForm(): Order {
     seed: BigInt(compose.seed.value || `0x${toHex(drawnSeed)}`),
     maxTokens: Number(compose.length.value),
     temperature: compose.plain.checked ? PLAIN_TEMPERATURE : 1,
-    secondOpinion: compose.secondOpinion.checked,
+    isSeedDrawn: !compose.seed.value,
+    inParts: false,
     takesTime: compose.takeTime.checked,
     waitsForCrowd: compose.waitForCrowd.checked,
   };

@@ -19,6 +19,8 @@ export const page = {
   connection: part("connection"),
   announcement: part("announcement"),
   crowd: part("crowd"),
+  oldFile: part("old-file"),
+  limitForgery: part("limit-forgery"),
   atWebsite: part("at-website"),
 };
 
@@ -26,6 +28,8 @@ export const blank = { screen: part("blank"), show: part("show"), exit: part("le
 
 export const welcome = {
   screen: part("welcome"),
+  title: part("welcome-title"),
+  lead: part("welcome-lead"),
   form: part("code-form"),
   code: input("code"),
   problem: part("code-problem"),
@@ -34,10 +38,13 @@ export const welcome = {
 
 export const compose = {
   screen: part("compose"),
+  pilot: part("pilot"),
   form: part("question-form"),
   question: find("question", HTMLTextAreaElement),
   problem: part("question-problem"),
   left: part("letters-left"),
+  outOfSight: part("out-of-sight"),
+  unspelt: part("unspelt"),
   follows: part("follows"),
   followsText: part("follows-text"),
   startAfresh: part("start-afresh"),
@@ -48,11 +55,7 @@ export const compose = {
   // more than time. No journal entry treats it; see docs/guides/asking.md.
   waitForCrowd: input("wait-for-crowd"),
   crowdHint: part("crowd-hint"),
-  // Unticked in index.html. With 3% of machines colluding, it lets 1 wrong answer in 40,000
-  // through, not 1 in 200 (by arithmetic). It is off because it costs two credits, and doubles the
-  // questions that colluders read. Turn it on when a wrong answer is worse than a read question.
-  // See journal/bug-x1-two-colluders.md.
-  secondOpinion: input("second-opinion"),
+  twoTeams: part("two-teams"),
   plainChoice: part("plain-choice"),
   // Unticked in index.html. A temperature of 2/3 makes the answer more predictable; the gain was
   // not measured. No reason is recorded for the default of 1. Tick it if the model's answers are
@@ -72,6 +75,10 @@ export const conversation = {
   status: part("status"),
   statusText: part("status-text"),
   answer: part("answer"),
+  partial: part("partial"),
+  forgery: part("forgery"),
+  inParts: part("in-parts"),
+  shorter: part("shorter"),
   retry: part("retry"),
   followUp: part("follow-up"),
   back: part("back"),

@@ -1,18 +1,21 @@
 import { isCutOff } from "../client/calls.ts";
 import { Mirror } from "../client/mirror.ts";
 import type { Purse } from "../client/purse.ts";
+import { Replayer } from "../client/replayer.ts";
 import { Wallet } from "../client/wallet.ts";
 import { openConfig } from "../protocol/config.ts";
 import { isAtWebsite } from "./address.ts";
 import { invite } from "./compose.ts";
-import { blank, page, welcome } from "./elements.ts";
+import { blank, compose, page, welcome } from "./elements.ts";
 import { armExit } from "./exit.ts";
 import { readFederation } from "./federation.ts";
 import { showHelpline } from "./helpline.ts";
 import { armHiding } from "./hiding.ts";
+import { hasCalledFormerMirror } from "./launched.ts";
 import { Visit } from "./visit.ts";
 import { greet } from "./welcome.ts";
 import { offerLanguages, say } from "./words.ts";
+import { startWorker } from "./worker.ts";
 
 const LEAST_CROWD = 2;
 const LOOK_EVERY_MS = 500;
@@ -20,9 +23,10 @@ const LOOK_EVERY_MS = 500;
 const federation = readFederation();
 const config = openConfig(federation.config, federation.root);
 const mirror = new Mirror(config);
+const replayer = new Replayer(mirror, startWorker());
 
 async function open(purse: Purse): Promise<void> {
-  const visit = new Visit(mirror, new Wallet(purse), showCrowd);
+  const visit = new Visit(mirror, new Wallet(purse), replayer, showCrowd);
   await visit.open();
   invite(visit);
 }
@@ -39,9 +43,22 @@ function showConnection(): void {
   say(page.connection, isUntold ? trouble : null);
 }
 
+/** What the page may promise depends on the rules, which an amendment can change at any time. */
+function showRules(): void {
+  const { isPilot, isReplayed } = mirror.config.rules;
+  say(welcome.title, isPilot ? "pilotTitle" : "welcomeTitle");
+  say(welcome.lead, isPilot ? "pilotLead" : "welcomeLead");
+  say(page.limitForgery, isReplayed ? "forgeryIsCaught" : "forgeryNeedsTwo");
+  compose.pilot.hidden = !isPilot;
+  compose.twoTeams.hidden = isReplayed;
+}
+
 armExit(page.exit, blank.exit);
 armHiding();
 setInterval(showConnection, LOOK_EVERY_MS);
+setInterval(showRules, LOOK_EVERY_MS);
+showRules();
+page.oldFile.hidden = !hasCalledFormerMirror(config);
 const helpline = globalThis.groupHelpline ?? "";
 say(page.helplineText, showHelpline(page.helpline, helpline) ? "helpline" : "noHelpline");
 offerLanguages(page.language);

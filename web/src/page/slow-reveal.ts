@@ -7,6 +7,7 @@
 import { uniform } from "../client/chance.ts";
 import type { Listener } from "../client/client.ts";
 import { sleep, steadyNowS } from "../client/clock.ts";
+import type { Event } from "../client/events.ts";
 
 const MARGIN_S = 5; // so that the last letter is on show before the deadline
 
@@ -17,19 +18,27 @@ export async function revealSlowly(
   length: number,
   deadlineS: number,
 ): Promise<void> {
-  const [startS, share] = [steadyNowS(), uniform()];
+  const share = uniform();
+  let part = { atS: steadyNowS(), start: 0, stop: length }; // whose deadline is running
+  let isInParts = false;
   let shown = Promise.resolve();
   let hasFailed = false;
   const onText = (index: number, text: string, tokens: number) => {
-    const latestS = startS + ((deadlineS - MARGIN_S) * tokens) / length;
+    const latestS =
+      part.atS + ((deadlineS - MARGIN_S) * (tokens - part.start)) / (part.stop - part.start);
     const dueS = steadyNowS() + share * (latestS - steadyNowS());
     shown = shown.then(async () => {
       while (!hasFailed && steadyNowS() < dueS) await sleep(Math.min(1, dueS - steadyNowS()));
       listener.onText(index, text, tokens);
     });
   };
+  const onEvent = (event: Event) => {
+    isInParts ||= event.tag === "inParts";
+    if (isInParts && event.tag === "accepted") part = { ...event, atS: steadyNowS() };
+    listener.onEvent(event);
+  };
   try {
-    await ask({ onEvent: (event) => listener.onEvent(event), onText });
+    await ask({ onEvent, onText });
   } catch (error) {
     hasFailed = true;
     throw error;

@@ -1,5 +1,5 @@
-import { BlindpairError, Outdated, Refused, Unavailable } from "../base/errors.ts";
-import { Disagreed, TooLong } from "../client/events.ts";
+import { BlindpairError, ModelFault, Outdated, Refused, Unavailable } from "../base/errors.ts";
+import { Disagreed } from "../client/events.ts";
 import { OutOfCredit, UnknownCode } from "../client/wallet.ts";
 import { NoCrowd } from "./visit.ts";
 import type { Phrase } from "./words.ts";
@@ -8,11 +8,11 @@ const TROUBLES = [
   [UnknownCode, "unknownCode"],
   [OutOfCredit, "noCredit"],
   [NoCrowd, "noCrowd"],
-  [TooLong, "longAnswer"],
   [Refused, "stillBusy"],
   [Unavailable, "unreachable"],
   [Outdated, "outdated"],
   [Disagreed, "disagreed"],
+  [ModelFault, "unsupported"],
 ] as const;
 
 /** An error in plain words. Our own bug is a failure to the user, and is reported as well. */

@@ -12,6 +12,10 @@ export class Typewriter {
     this.#element = element;
   }
 
+  get isEmpty(): boolean {
+    return !this.#text;
+  }
+
   /** Put `text` at `index`. What is already on show is not typed out again. */
   write(index: number, text: string): void {
     this.#text = this.#text.slice(0, index) + text;

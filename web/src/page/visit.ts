@@ -3,13 +3,21 @@
 import { expected, Refused, Unavailable } from "../base/errors.ts";
 import { isCutOff } from "../client/calls.ts";
 import { uniform } from "../client/chance.ts";
-import { Client, type Listener, type Wish } from "../client/client.ts";
+import {
+  Client,
+  type Listener,
+  opinionsUnder,
+  type Prepared,
+  type Wish,
+} from "../client/client.ts";
 import { sleep, steadyNowS, wallNowS } from "../client/clock.ts";
-import { TooLong } from "../client/events.ts";
+import { BadToken, TooLong } from "../client/events.ts";
 import type { Mirror } from "../client/mirror.ts";
+import type { Replayer } from "../client/replayer.ts";
 import { BUSY_DAY_BATCH } from "../client/session.ts";
 import { MEMORY_S } from "../client/shortlist.ts";
 import type { Wallet } from "../client/wallet.ts";
+import type { Rules } from "../protocol/config.ts";
 import { revealSlowly } from "./slow-reveal.ts";
 
 export const WANTED_CROWD = 8;
@@ -49,16 +57,23 @@ export class Visit {
   readonly #mirror: Mirror;
   readonly #client: Client;
   readonly #wallet: Wallet;
+  readonly #replayer: Replayer;
   readonly #underWay = new Map<string, Promise<unknown>>(); // by prompt
   #crowd = 0;
   #toppedUpAtS = -Infinity;
   #quietUntilS = 0;
   #mingledAtS = 0;
 
-  constructor(mirror: Mirror, wallet: Wallet, onCrowd: (crowd: number) => void) {
+  constructor(
+    mirror: Mirror,
+    wallet: Wallet,
+    replayer: Replayer,
+    onCrowd: (crowd: number) => void,
+  ) {
     this.#mirror = mirror;
     this.#wallet = wallet;
-    this.#client = new Client(mirror, wallet, (crowd) => {
+    this.#replayer = replayer;
+    this.#client = new Client(mirror, wallet, replayer, (crowd) => {
       this.#crowd = crowd;
       onCrowd(crowd);
     });
@@ -66,17 +81,19 @@ export class Visit {
 
   /** Only a model that has learnt from text has pieces of words, or an end token. */
   get writesWords(): boolean {
-    return this.#mirror.config.rules.alphabet.spellings.some(({ length }) => length !== 1);
+    return this.rules.alphabet.spellings.some(({ length }) => length !== 1);
   }
 
-  get hasTemperature(): boolean {
-    return this.#mirror.config.rules.hasTemperature;
+  get rules(): Rules {
+    return this.#mirror.config.rules;
   }
 
   /** Throws unless the member can ask. */
   async open(): Promise<void> {
     await this.#topUp(1, WAIT_AFTER_EARLY_DRAW_MAX_S);
     this.#stayOnline();
+    // A relay chooses when the model arrives, as an issuer does with a token.
+    void this.#replayer.keepCurrent(() => this.#holdBack(WAIT_AFTER_EARLY_DRAW_MAX_S));
   }
 
   /** While the user types, the polls go on and a token is drawn, so that asking changes nothing. */
@@ -84,24 +101,28 @@ export class Visit {
     this.#prepare().catch(expected); // the ask will meet the same trouble, and report it
   }
 
-  /** Resolves once all that was ordered is given. Only the asker may settle for a shorter answer. */
-  async ask(order: Order, watcher: Watcher): Promise<void> {
+  /** Resolves once all that was ordered is given, with the rules by which it was checked. */
+  async ask(order: Order, watcher: Watcher): Promise<Rules> {
     let giveUpAtS = Infinity;
     for (let retries = 0; ; retries++) {
       watcher.onPreparing();
       // The same words may have been stopped on the screen, and still be with their committee.
       await this.#underWay.get(order.prompt);
       watcher.cancelled.throwIfAborted();
+      const prepared = await this.#prepareFor(order);
       await this.#drawFor(order, watcher);
       if (order.waitsForCrowd) await this.#waitForCrowd(watcher, giveUpAtS);
       giveUpAtS = Math.min(giveUpAtS, steadyNowS() + BUSY_PATIENCE_S);
       watcher.cancelled.throwIfAborted();
+      if (prepared.model.modelDigest !== this.rules.modelDigest) continue;
       try {
         watcher.onSending();
-        return await this.#track(order.prompt, this.#send(order, watcher));
+        await this.#track(order.prompt, this.#send(order, prepared, watcher));
+        return prepared.model;
       } catch (error) {
         if (error instanceof Refused && isCutOff()) throw new Unavailable("no relay answers");
-        if (error instanceof TooLong) throw error; // it would not fit on an idle network either
+        if (error instanceof TooLong) throw error; // The asker chooses what to do.
+        if (error instanceof BadToken && retries < RETRIES_MAX) continue;
         const isWorthWaiting =
           error instanceof Refused && steadyNowS() + error.retryAfterS < giveUpAtS;
         if (!isWorthWaiting || retries >= RETRIES_MAX) throw error;
@@ -116,15 +137,15 @@ export class Visit {
     return answering;
   }
 
-  #send(order: Order, watcher: Watcher): Promise<void> {
-    const ask = (listener: Listener) => this.#client.ask(this.#asAllowed(order), listener);
+  #send(order: Order, prepared: Prepared, watcher: Watcher): Promise<void> {
+    const ask = (listener: Listener) => this.#client.ask(prepared, listener);
     if (!this.#takesTime(order)) return ask(watcher);
-    return revealSlowly(ask, watcher, order.maxTokens, this.#mirror.config.rules.deadlineS);
+    return revealSlowly(ask, watcher, order.maxTokens, this.rules.deadlineS);
   }
 
   /** The model may have changed since the form offered a temperature. */
   #asAllowed(wish: Wish): Wish {
-    return this.hasTemperature ? wish : { ...wish, temperature: 1 };
+    return this.rules.hasTemperature ? wish : { ...wish, temperature: 1 };
   }
 
   #takesTime(order: Order): boolean {
@@ -144,11 +165,21 @@ export class Visit {
     this.#stayOnline();
     if (steadyNowS() - this.#toppedUpAtS < TOP_UP_GAP_S) return;
     this.#toppedUpAtS = steadyNowS();
-    await this.#topUp(1, WAIT_AFTER_EARLY_DRAW_MAX_S);
+    await this.#topUp(opinionsUnder(this.rules), WAIT_AFTER_EARLY_DRAW_MAX_S);
+  }
+
+  async #prepareFor(order: Order): Promise<Prepared> {
+    await this.#mirror.requireFresh();
+    this.#stayOnline();
+    return this.#client.prepare(this.#asAllowed(order));
   }
 
   async #topUp(count: number, waitMaxS: number): Promise<void> {
-    if (!(await this.#wallet.topUp(await this.#mirror.requireFresh(), count))) return;
+    if (await this.#wallet.topUp(await this.#mirror.requireFresh(), count))
+      this.#holdBack(waitMaxS);
+  }
+
+  #holdBack(waitMaxS: number): void {
     this.#quietUntilS = Math.max(this.#quietUntilS, wallNowS() + uniform() * waitMaxS);
     this.#mingle();
   }

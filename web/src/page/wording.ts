@@ -3,7 +3,7 @@
 import { utf8 } from "../base/bytes.ts";
 
 /** Firefox before 125 cannot find letters, so there an accent may count as one. */
-function letters(text: string): string[] {
+export function letters(text: string): string[] {
   if (!Intl.Segmenter) return [...text];
   return Array.from(new Intl.Segmenter().segment(text), ({ segment }) => segment);
 }

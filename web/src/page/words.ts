@@ -12,9 +12,9 @@ export function phrase(name: Phrase): string {
 }
 
 /** The element remembers its phrase, so that it follows a change of language. */
-export function say(element: HTMLElement, name: Phrase | null, number = 0): void {
-  Object.assign(element.dataset, { text: name ?? "", number });
-  const words = name ? phrase(name).replace("{n}", String(number)) : "";
+export function say(element: HTMLElement, name: Phrase | null, n = 0, m = 0): void {
+  Object.assign(element.dataset, { text: name ?? "", n, m });
+  const words = name ? phrase(name).replace("{n}", String(n)).replace("{m}", String(m)) : "";
   // A screen reader repeats a live region whenever it is written to.
   if (element.textContent !== words) element.textContent = words;
 }
@@ -33,7 +33,7 @@ function speak(code: string): void {
   document.documentElement.lang = code;
   document.documentElement.dir = phrase("direction");
   for (const element of document.querySelectorAll<HTMLElement>("[data-text]")) {
-    const { text, number } = element.dataset;
-    say(element, text as Phrase, Number(number ?? 0));
+    const { text, n = 0, m = 0 } = element.dataset;
+    say(element, text as Phrase, Number(n), Number(m));
   }
 }

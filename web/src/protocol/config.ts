@@ -6,6 +6,7 @@ import {
   count,
   decode,
   flag,
+  growing,
   id,
   list,
   message,
@@ -17,10 +18,12 @@ import {
 } from "../base/codec.ts";
 import { Outdated, PeerFault } from "../base/errors.ts";
 import { digest } from "../base/hashing.ts";
-import { Alphabet } from "../mpc/tokenizer.ts";
+import { Alphabet, CONTEXT_TOKENS } from "../model/tokenizer.ts";
 import { hashOf, holds, latestRoot, type Root, type SignedRoot } from "./roots.ts";
 
-export const PROTOCOLS: readonly number[] = [5];
+export const PROTOCOLS: readonly number[] = [6];
+export const MODEL_PREFIX = "/model/"; // at a relay, before the model's SHA-256
+export const MOST_REPLAYED_BYTES = 4 * 2 ** 20;
 /** Each configuration has epoch numbers of its own, so a later epoch is never under an earlier one. */
 export const EPOCHS_PER_CONFIG = 2 ** 20;
 
@@ -30,56 +33,62 @@ export const Address = text(/^.{0,200}$/su);
 export const Role = oneOf("volunteer", "gateway", "judge", "relay", "issuer", "mirror", "cover");
 export type Role = Of<typeof Role>;
 
-export const Rules = message({
-  modelName: text(),
-  modelDigest: id,
-  pollPeriodS: real,
-  pollRequestBytes: count,
-  pollResponseBytes: count,
-  pollBoundaryS: real,
-  batchS: real,
-  coverFloor: real,
-  deadlineS: real,
-  epochS: real,
-  rosterGraceS: real,
-  heartbeatS: real,
-  silenceS: real,
-  suspensionS: real,
-  maxPairs: count,
-  operatorShare: real,
-  regionFloor: count,
-  protocolVersion: count,
-  engineVersion: count,
-  minOperators: count,
-  minGroups: count,
-  plainHttp: flag,
-  aimS: real,
-  seatsPerGateway: count,
-  alphabet: Alphabet,
-  hasTemperature: flag,
-  exchangesPerToken: count,
-  tokenKeyS: real,
-  tokenKeyFloor: count,
-  tokenKeyAfterS: count,
-});
+export const Rules = growing(
+  {
+    modelName: text(),
+    modelDigest: id,
+    pollPeriodS: real,
+    pollRequestBytes: count,
+    pollResponseBytes: count,
+    pollBoundaryS: real,
+    batchS: real,
+    coverFloor: real,
+    deadlineS: real,
+    epochS: real,
+    rosterGraceS: real,
+    heartbeatS: real,
+    silenceS: real,
+    suspensionS: real,
+    maxPairs: count,
+    operatorShare: real,
+    regionFloor: count,
+    protocolVersion: count,
+    engineVersion: count,
+    minOperators: count,
+    minGroups: count,
+    plainHttp: flag,
+    aimS: real,
+    seatsPerGateway: count,
+    alphabet: Alphabet,
+    hasTemperature: flag,
+    exchangesPerToken: count,
+    tokenKeyS: real,
+    tokenKeyFloor: count,
+    tokenKeyAfterS: count,
+    isReplayed: flag,
+    isPilot: flag,
+    reachTokens: count,
+  },
+  { isReplayed: true, isPilot: false, reachTokens: CONTEXT_TOKENS },
+);
 export type Rules = Of<typeof Rules>;
 
 /** Each URL is empty unless the group has that role. */
-export const Group = message({
+export const Group = growing({
   name: Name,
   key: id,
   roles: list(Role),
   relayUrl: Address,
   mirrorUrl: Address,
 });
-export const Registry = message({ key: id, address: Address, operator: Name });
-export const Replica = message({
+export const Registry = growing({ key: id, address: Address, operator: Name });
+export const Replica = growing({
   operator: Name,
   client: Address,
   supervisor: Address,
   peers: tuple(Address, Address),
 });
-export const Config = message({
+export const Config = growing({
   name: text(),
   registries: list(Registry),
   groups: list(Group),

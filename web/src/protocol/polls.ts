@@ -3,9 +3,8 @@
 import { type Bytes, fromHex, type Id } from "../base/bytes.ts";
 import type { Of } from "../base/codec.ts";
 import * as wire from "../base/codec.ts";
-import { bytes, count, flag, id, message, oneOf, optional, tuple } from "../base/codec.ts";
+import { bytes, count, id, message, oneOf, optional, tuple } from "../base/codec.ts";
 import { PeerFault } from "../base/errors.ts";
-import { digest } from "../base/hashing.ts";
 import type { Signer } from "../base/signing.ts";
 import { decodeResponse, encodePost } from "./bhttp.ts";
 import { Committee } from "./committees.ts";
@@ -13,11 +12,11 @@ import { PROTOCOLS, type Rules } from "./config.ts";
 import { REQUEST_OVERHEAD_BYTES } from "./ohttp.ts";
 import { Nonces, Question } from "./question.ts";
 import { type Certificate, Couples, REMOVALS, type Roster, Signatures } from "./roster.ts";
+import { NotNow, Ticket } from "./tickets.ts";
 import { Token } from "./tokens.ts";
 
 export const VERSION = Math.max(...PROTOCOLS);
-export const SERIES_BYTES = 8;
-const ENDORSEMENT_BYTES = 104;
+const Run = bytes(8, 8);
 
 /** Send this attempt's output from `index` on. Indices count from the attempt's start. */
 export const Fetch = message({ manifest: id, index: count });
@@ -29,32 +28,20 @@ export const Ask = message({
   epoch: count,
   rosterVersion: count,
   committee: Committee,
-  answerLength: count,
+  answerLength: count, // of this attempt, which ends with its part of the answer
   leftS: count,
-  isRetry: flag,
-  beside: bytes(0, 32 + ENDORSEMENT_BYTES), // see `companionPass`
+  number: count, // of the ticket that it would use
 });
 
-/** An attempt. Its `number` is higher than that of any earlier one on this token. */
+/** An attempt. Its ticket names the manifest's committee, and at least the manifest's length. */
 export const Submit = message({
   tag: oneOf("submit"),
   token: Token,
-  number: count,
+  ticket: Ticket,
   question: Question,
   leftS: count,
-  isRetry: flag,
-  run: bytes(0, 8), // the offer's, while a refusal would be free
-  beside: bytes(0, 32 + ENDORSEMENT_BYTES),
-  series: bytes(0, SERIES_BYTES), // the same in all that may still be charged for
+  run: Run, // the offer's
 });
-
-/**
- * By this the second half of a second opinion shows that `token` has paid for the first.
- * Only the token's holder and its gateways can make it: no committee or ledger sees a signature.
- */
-export function companionPass(token: Token): Bytes {
-  return digest("companion pass", token.signature);
-}
 
 /** Our signed word that this sealed token, as it came from that host, has a bad tag. */
 export const TagMismatch = message({
@@ -82,7 +69,8 @@ export type SignedPoll = Of<typeof SignedPoll>;
 export const Stream = message({ manifest: id, index: count, sealed: tuple(bytes(), bytes()) });
 export type Stream = Of<typeof Stream>;
 
-export const Offer = message({ tag: oneOf("offer"), nonces: Nonces });
+/** A gateway draws `run` when it starts, and takes no submission with another. */
+export const Offer = message({ tag: oneOf("offer"), nonces: Nonces, run: Run });
 export type Offer = Of<typeof Offer>;
 
 /** A roster's certificate, at half a byte for each machine, so that it fits in a reply. */
@@ -93,21 +81,26 @@ export const PackedRemovals = message({
   separated: Couples,
 });
 
+/** Why admission refuses a step. The tens say what the client does next. */
 export const Reason = {
+  // No committee would do better. A question that is still free is refused; any other asks again.
   BUSY: 10,
   TOO_LONG: 11,
   OLD_EPOCH: 12,
+  MALFORMED: 13,
+  TOKEN_FORGED: 14,
+  TOKEN_EXPIRED: 15,
+  // Step down the list of committees.
   UNAVAILABLE: 20,
+  // Ask again, for the same committee.
   STALE: 30,
-  UNCHARGED: 31,
-  MALFORMED: 40,
-  TOKEN_FORGED: 41,
-  TOKEN_EXPIRED: 42,
-  TOKEN_SPENT: 43,
 } as const;
 export type Reason = (typeof Reason)[keyof typeof Reason];
 
-/** `fits` goes with `TOO_LONG`: the longest answer that would finish in time. */
+/**
+ * The gateway will write nothing on account of this poll. `fits` goes with `TOO_LONG`: the longest
+ * attempt that would finish in time.
+ */
 export const Refusal = message({
   tag: oneOf("refusal"),
   reason: oneOf(...Object.values(Reason)),
@@ -117,12 +110,10 @@ export const Refusal = message({
 });
 export type Refusal = Of<typeof Refusal>;
 
-/** `run` changes when the gateway restarts. It may then refuse what it had already charged for. */
+/** `stream` answers the fetch, and `decision` the step. Without either, say the same again. */
 export const Reply = message({
   stream: optional(Stream),
-  decision: optional(wire.union({ offer: Offer, refusal: Refusal })),
-  run: bytes(0, 8),
-  endorsement: bytes(0, ENDORSEMENT_BYTES), // of the accepted token's `companionPass`
+  decision: optional(wire.union({ offer: Offer, refusal: Refusal, "not-now": NotNow })),
 });
 export type Reply = Of<typeof Reply>;
 

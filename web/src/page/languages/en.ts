@@ -1,4 +1,4 @@
-/** English, and so the list of what every language must say. `{n}` stands for a number. */
+/** English, and so the list of what every language must say. `{n}` and `{m}` stand for numbers. */
 
 export const en = {
   name: "English",
@@ -18,6 +18,12 @@ export const en = {
   welcomeTitle: "Ask in private.",
   welcomeLead:
     "Your question is scrambled before it leaves this device. No one else sees both who you are and what you ask.",
+  pilotTitle: "This is only a pilot.",
+  pilotLead:
+    "Too few groups take part to keep your question private. Don’t ask anything that could put you at risk.",
+  pilotWarning: "This is a pilot, and is not private.",
+  oldFile:
+    "Your file is out of date. It shows your internet address to a server that is no longer ours, though never your question. Ask your group for a new file, and delete this one.",
   websiteTitle: "This doesn’t work from a website.",
   websiteLead:
     "Open the file that your group gave you. Never type your code or your question into a website.",
@@ -28,6 +34,10 @@ export const en = {
 
   composeTitle: "What’s your question?",
   lettersLeft: "Room for about {n} more letters.",
+  outOfSight: "Only the last {n} letters or so will count. The rest will be ignored.",
+  unspelt: "Letters or signs that can’t be read, and will count as blanks: {n}.",
+  twoTeams:
+    "This device can’t check this answer itself, so two separate teams must agree on it. That costs your group double.",
   follows: "Your earlier questions and answers go with this one.",
   followsPart: "Only the end of your earlier questions and answers fits with this one.",
   startAfresh: "Leave them out",
@@ -37,8 +47,6 @@ export const en = {
     "When few people are asking, this adds about 40 seconds. Untick it if you must be quick.",
   crowdLabel: "Wait for a crowd",
   crowdHint: "Hold my question until it can go in a crowd of {n} or more.",
-  opinionLabel: "Get a second opinion",
-  opinionHint: "Two separate teams must agree on the answer. It costs your group double.",
   plainLabel: "Prefer common words",
   lengthLabel: "Length of answer",
   lengthShort: "Short",
@@ -49,6 +57,8 @@ export const en = {
 
   answerTitle: "Your answer",
   youAsked: "You asked:",
+  inParts: "Get it in parts",
+  shorter: "Shorter answer ({n}% as long)",
   retry: "Try again",
   stop: "Stop and clear",
   followUp: "Follow up",
@@ -64,7 +74,15 @@ export const en = {
   busy: "The network is busy. Trying again in {n}\u00a0s.",
   waitingAfterDraw: "Waiting two minutes at most, so that it is hard to tell when you asked.",
   waitingForCrowd: "Waiting for more people to ask. Your question has not been sent.",
-  done: "Finished. Two separate machines vouched for every letter.",
+  offerParts:
+    "The network is slow just now. The whole answer would come in {n} parts, in about {m} minutes at most, for the same credit. Nothing has been charged yet.",
+  comesInParts: "This answer comes in {n} parts. It is not finished yet.",
+  nextPart: "Asking for the next part…",
+  unfinished: "This is only the start of the answer.",
+  forgery:
+    "This device caught volunteers changing the answer, and showed none of their changes. They may have read your question. Please tell your group.",
+  done: "Finished. This device checked every letter.",
+  doneByTwo: "Finished. Two separate teams gave the same answer.",
 
   noCode: "Enter your group’s code.",
   unknownCode: "We don’t know that code. Check it, or ask your group for a new one.",
@@ -73,14 +91,15 @@ export const en = {
   badSeed: "The repeat number may have only digits.",
   noCredit: "Your group has run out of credit. Please let them know, so they can add more.",
   stillBusy: "The network is too busy just now. Nothing was charged. Please try again later.",
-  longAnswer:
-    "The network is too slow just now for an answer of this length. Nothing was charged. Try again later, or edit your question and choose Short under More options.",
+  longAnswer: "The network is too slow just now for an answer of this length. Nothing was charged.",
   noCrowd: "Too few people are asking just now, so your question was not sent.",
   unreachable:
     "We can’t reach the network. Check your connection and your device’s clock, then try again.",
   failed: "Sorry, the answer could not be finished. Try again to carry on from where it stopped.",
-  noSecondOpinion:
-    "Sorry, two teams could not both finish the answer. Too few volunteers may be free, so you could try without a second opinion.",
+  paused:
+    "The answer is paused. Keep this page open, and try again in {n}\u00a0s. It will carry on at no extra cost.",
+  pausedLong:
+    "The answer is paused. Keep this page open, and try again in {n} minutes. It will carry on at no extra cost.",
   outdated: "This page is out of date. Please open it again.",
   disagreed:
     "The two teams disagreed, so we stopped the answer. Please try again, and tell your group.",
@@ -112,7 +131,11 @@ export const en = {
 
   limitsTitle: "What this can’t protect you from",
   limitCollusion:
-    "Four volunteers, chosen by lot, work on your question. If two of them secretly worked together, they could read it or change the answer. The groups that settle disputes could read it too, if they plotted. To learn that it was yours, they would also need the relay’s help.",
+    "Four volunteers, chosen by lot, work on your question. If two of them secretly worked together, they could read it. The groups that settle disputes could read it too, if they plotted. To learn that it was yours, they would also need the relay’s help.",
+  forgeryIsCaught:
+    "They could not change the answer. This device checks every letter before it shows it, which it can do only because the model is small.",
+  forgeryNeedsTwo:
+    "They could change their team’s answer too. So a second team answers as well, and you see only what both agree on. That also gives two teams the chance to read it.",
   limitWatcher:
     "Anyone who watches your Wi-Fi can tell that you use Blindpair, though not what you ask. Spy software, a browser add-on or a keyboard app on this device could see everything. If you suspect that, use another device.",
   safetyTitle: "Leaving safely",

@@ -19,6 +19,12 @@ export const es: Phrases = {
   welcomeTitle: "Pregunta en privado.",
   welcomeLead:
     "Tu pregunta se cifra antes de salir de este dispositivo. Nadie más ve a la vez quién eres y qué preguntas.",
+  pilotTitle: "Esto es solo un piloto.",
+  pilotLead:
+    "Participan muy pocos grupos para que tu pregunta sea privada. No preguntes nada que pueda ponerte en riesgo.",
+  pilotWarning: "Esto es un piloto y no es privado.",
+  oldFile:
+    "Tu archivo está desactualizado. Muestra tu dirección de internet a un servidor que ya no es nuestro, aunque nunca tu pregunta. Pide un archivo nuevo a tu grupo y borra este.",
   websiteTitle: "Esto no funciona desde un sitio web.",
   websiteLead:
     "Abre el archivo que te dio tu grupo. Nunca escribas tu código ni tu pregunta en un sitio web.",
@@ -29,6 +35,10 @@ export const es: Phrases = {
 
   composeTitle: "¿Qué quieres preguntar?",
   lettersLeft: "Caben unas {n} letras más.",
+  outOfSight: "Solo contarán las últimas {n} letras, más o menos. El resto se ignorará.",
+  unspelt: "Letras o signos que no se pueden leer y contarán como huecos: {n}.",
+  twoTeams:
+    "Este dispositivo no puede comprobar esta respuesta, así que dos equipos distintos deben coincidir en ella. A tu grupo le cuesta el doble.",
   follows: "Tus preguntas y respuestas anteriores van con esta.",
   followsPart: "Con esta solo cabe el final de tus preguntas y respuestas anteriores.",
   startAfresh: "No incluirlas",
@@ -37,9 +47,6 @@ export const es: Phrases = {
   timeHint: "Cuando pregunta poca gente, añade unos 40 segundos. Desmárcalo si tienes prisa.",
   crowdLabel: "Esperar a que haya más gente",
   crowdHint: "Retener mi pregunta hasta que pueda ir en una tanda de {n} o más.",
-  opinionLabel: "Pedir una segunda opinión",
-  opinionHint:
-    "Dos equipos distintos deben coincidir en la respuesta. A tu grupo le cuesta el doble.",
   plainLabel: "Preferir palabras comunes",
   lengthLabel: "Largo de la respuesta",
   lengthShort: "Corta",
@@ -50,6 +57,8 @@ export const es: Phrases = {
 
   answerTitle: "Tu respuesta",
   youAsked: "Preguntaste:",
+  inParts: "Recibirla por partes",
+  shorter: "Más corta ({n}\u00a0% del largo)",
   retry: "Reintentar",
   stop: "Parar y borrar",
   followUp: "Preguntar más",
@@ -66,7 +75,15 @@ export const es: Phrases = {
   waitingAfterDraw:
     "Esperando dos minutos como mucho, para que sea difícil saber cuándo preguntaste.",
   waitingForCrowd: "Esperando a que pregunte más gente. Tu pregunta no se ha enviado.",
-  done: "Listo. Dos máquinas distintas confirmaron cada letra.",
+  offerParts:
+    "La red va lenta ahora. La respuesta completa llegaría en {n} partes, en unos {m} minutos como mucho, por el mismo crédito. Aún no se ha cobrado nada.",
+  comesInParts: "Esta respuesta llega en {n} partes. Todavía no ha terminado.",
+  nextPart: "Pidiendo la siguiente parte…",
+  unfinished: "Esto es solo el principio de la respuesta.",
+  forgery:
+    "Este dispositivo detectó que unos voluntarios cambiaban la respuesta, y no mostró ninguno de sus cambios. Puede que hayan leído tu pregunta. Avisa a tu grupo.",
+  done: "Listo. Este dispositivo comprobó cada letra.",
+  doneByTwo: "Listo. Dos equipos distintos dieron la misma respuesta.",
 
   noCode: "Escribe el código de tu grupo.",
   unknownCode: "No reconocemos ese código. Revísalo o pide uno nuevo a tu grupo.",
@@ -75,15 +92,16 @@ export const es: Phrases = {
   badSeed: "El número de repetición solo puede tener cifras.",
   noCredit: "Tu grupo se quedó sin crédito. Avísale para que pueda añadir más.",
   stillBusy: "La red está demasiado ocupada. No se cobró nada. Inténtalo más tarde.",
-  longAnswer:
-    "La red va demasiado lenta para una respuesta de este largo. No se cobró nada. Inténtalo más tarde, o edita tu pregunta y elige Corta en Más opciones.",
+  longAnswer: "La red va demasiado lenta para una respuesta de este largo. No se cobró nada.",
   noCrowd: "Ahora pregunta muy poca gente, así que tu pregunta no se envió.",
   unreachable:
     "No podemos conectar con la red. Revisa tu conexión y la hora de tu dispositivo, e inténtalo de nuevo.",
   failed:
     "Lo sentimos, no se pudo terminar la respuesta. Inténtalo de nuevo para seguir donde se quedó.",
-  noSecondOpinion:
-    "Lo sentimos, no hubo dos equipos que terminaran la respuesta. Quizá haya pocos voluntarios libres: puedes probar sin segunda opinión.",
+  paused:
+    "La respuesta está en pausa. Deja esta página abierta y reintenta en {n}\u00a0s. Seguirá sin coste adicional.",
+  pausedLong:
+    "La respuesta está en pausa. Deja esta página abierta y reintenta en {n} minutos. Seguirá sin coste adicional.",
   outdated: "Esta página está desactualizada. Vuelve a abrirla, por favor.",
   disagreed:
     "Los dos equipos no coincidieron, así que detuvimos la respuesta. Inténtalo de nuevo y avisa a tu grupo.",
@@ -116,7 +134,11 @@ export const es: Phrases = {
 
   limitsTitle: "De qué no puede protegerte",
   limitCollusion:
-    "En tu pregunta trabajan cuatro voluntarios elegidos por sorteo. Si dos de ellos se aliaran en secreto, podrían leerla o cambiar la respuesta. También podrían leerla los grupos que resuelven disputas, si conspiraran. Para saber que es tuya, necesitarían además la ayuda del repetidor.",
+    "En tu pregunta trabajan cuatro voluntarios elegidos por sorteo. Si dos de ellos se aliaran en secreto, podrían leerla. También podrían leerla los grupos que resuelven disputas, si conspiraran. Para saber que es tuya, necesitarían además la ayuda del repetidor.",
+  forgeryIsCaught:
+    "No podrían cambiar la respuesta. Este dispositivo comprueba cada letra antes de mostrarla, y solo puede hacerlo porque el modelo es pequeño.",
+  forgeryNeedsTwo:
+    "También podrían cambiar la respuesta de su equipo. Por eso responde además un segundo equipo, y solo ves aquello en lo que coinciden. Así, también son dos los equipos que podrían leerla.",
   limitWatcher:
     "Quien vigile tu wifi puede saber que usas Blindpair, aunque no qué preguntas. Un programa espía, una extensión del navegador o una aplicación de teclado en este dispositivo podrían verlo todo. Si lo sospechas, usa otro dispositivo.",
   safetyTitle: "Salir con seguridad",

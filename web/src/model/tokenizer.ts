@@ -10,7 +10,7 @@ import { BadInput } from "../base/errors.ts";
 export const CONTEXT_TOKENS = 1024;
 const PAD_MULTIPLE = 64;
 const PAD = 0xff; // never part of UTF-8, so no prompt can imitate it
-const INPUT_TOKENS = 256;
+export const INPUT_TOKENS = 256;
 const MOST_SPELLING_BYTES = 16;
 
 /** The tokens that the model can sample, and what each spells. An end token spells nothing. */
@@ -41,21 +41,28 @@ function spellingsOf({ tokens, spellings }: Alphabet): Bytes[] {
   );
 }
 
+/** Takes the longest spelling each time. A byte that nothing spells is a piece with no `token`. */
+export function inPieces(alphabet: Alphabet, text: Bytes) {
+  const tokenOf = new Map(spellingsOf(alphabet).map((spelt, token) => [toHex(spelt), token]));
+  const longest = Math.max(1, ...alphabet.spellings.map(({ length }) => length));
+  const pieces: { start: number; token: number | undefined }[] = [];
+  for (let start = 0; start < text.length; ) {
+    let size = Math.min(longest, text.length - start);
+    const token = () => tokenOf.get(toHex(text.subarray(start, start + size)));
+    while (size > 1 && token() === undefined) size--;
+    pieces.push({ start, token: token() });
+    start += size;
+  }
+  return pieces;
+}
+
 /**
- * Takes the longest spelling each time; a byte that no token spells becomes padding. The result is
- * as long as `padded`, so that nobody learns how well the words pack.
+ * A byte that no token spells becomes padding. The result is as long as `padded`, so that nobody
+ * learns how well the words pack.
  */
 export function inTokens(alphabet: Alphabet, padded: Bytes): Bytes {
-  const tokenOf = new Map(spellingsOf(alphabet).map((spelt, token) => [toHex(spelt), token]));
-  const tokens: number[] = [];
-  for (let at = 0; at < padded.length; ) {
-    let size = Math.min(MOST_SPELLING_BYTES, padded.length - at);
-    const token = () => tokenOf.get(toHex(padded.subarray(at, at + size)));
-    while (size > 1 && token() === undefined) size--;
-    tokens.push(token() ?? PAD);
-    at += size;
-  }
-  return concat(new Uint8Array(padded.length - tokens.length).fill(PAD), Uint8Array.from(tokens));
+  const tokens = Uint8Array.from(inPieces(alphabet, padded), ({ token }) => token ?? PAD);
+  return concat(new Uint8Array(padded.length - tokens.length).fill(PAD), tokens);
 }
 
 /** Turns an answer's tokens into text as they come. It shows nothing after an end token. */

@@ -1,0 +1,98 @@
+/**
+ * A credit token in its holder's hands: which ticket to sign, and whether it may have been charged.
+ *
+ * Gateways may lie about both, so nothing here depends on their word for longer than one poll.
+ */
+
+import { toHex } from "../base/bytes.ts";
+import { encode } from "../base/codec.ts";
+import { Signer } from "../base/signing.ts";
+import {
+  isSignedBy,
+  type Members,
+  type NotNow,
+  openBy,
+  opensAfterS,
+  signTicket,
+  TICKETS,
+  Ticket,
+} from "../protocol/tickets.ts";
+import type { Credit } from "../protocol/tokens.ts";
+
+/** It serves one question. `nowS` is any steady clock. */
+export class Book {
+  readonly credit: Credit;
+  readonly holder: Signer;
+  isCharged = false; // A gateway has said so.
+  isVoid = false; // It can buy nothing for this question.
+  #next = 0; // by the last word of any gateway
+  #firstSignedAtS: number | null = null;
+  readonly #charges = new Set<string>(); // each ticket 0 that we have signed
+  #pollsInDoubt = 0;
+
+  constructor(credit: Credit) {
+    this.credit = credit;
+    this.holder = new Signer(credit.holderSecret);
+  }
+
+  /**
+   * Whether admission refused every poll that carried the token, in that poll's own reply.
+   * Otherwise the ledger may have seen it, and could link any other question that it paid for.
+   */
+  get isFree(): boolean {
+    return !(this.#pollsInDoubt || this.isCharged || this.isVoid);
+  }
+
+  get hasSigned(): boolean {
+    return this.#firstSignedAtS !== null;
+  }
+
+  /**
+   * Never one that has yet to open, or a lying gateway could collect the whole book.
+   * If the next is not open we offer the highest that is, since we may have been misinformed.
+   */
+  number(nowS: number): number {
+    return Math.min(this.#next, openBy(this.#ageS(nowS)) - 1);
+  }
+
+  /** For the next ticket, if the last gateway was truthful. It is only ever a hint. */
+  waitS(nowS: number): number {
+    return Math.max(0, opensAfterS(Math.min(this.#next, TICKETS - 1)) - this.#ageS(nowS));
+  }
+
+  sign(length: number, members: Members, nowS: number): Ticket {
+    this.#firstSignedAtS ??= nowS;
+    const ticket = signTicket(this.holder, this.number(nowS), length, members);
+    if (ticket.number === 0) this.#charges.add(nameOf(ticket));
+    return ticket;
+  }
+
+  noteSent(): void {
+    this.#pollsInDoubt++;
+  }
+
+  noteRefused(): void {
+    this.#pollsInDoubt--;
+  }
+
+  noteAccepted(ticket: Ticket): void {
+    this.isCharged = true;
+    this.#next = ticket.number + 1;
+  }
+
+  /** A ticket 0 that our key signed for another question proves that the token was copied. */
+  noteNotNow({ number, first }: NotNow): void {
+    this.#next = number;
+    if (first?.number === 0 && !this.#charges.has(nameOf(first)) && !this.isCharged) {
+      this.isVoid = isSignedBy(first, this.holder.public);
+    }
+  }
+
+  #ageS(nowS: number): number {
+    return nowS - (this.#firstSignedAtS ?? nowS);
+  }
+}
+
+function nameOf(ticket: Ticket): string {
+  return toHex(encode(Ticket, ticket));
+}
